@@ -1,0 +1,26 @@
+// What probes have shown of the paths to one peer.
+#pragma once
+
+#include <array>
+
+#include "time/time.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+struct PathHealth {
+  bool up = false;    ///< Probes come back, and full-size ones are not being dropped.
+  Duration delay{};   ///< Half the quickest recent round trip.
+  Duration jitter{};  ///< How much longer than `delay` a packet usually takes, at worst.
+  double loss = 0;    ///< One way.
+  Address address;    ///< The peer's control port, as last seen or else as the show file says.
+};
+
+struct LinkHealth {
+  bool up = false;  ///< On any path.
+  /// One way, jitter included, as if the best path were lost. The show's usual delay until it is measured.
+  Duration delay{};
+  std::array<PathHealth, kMaxPaths + 1> paths{};  ///< Indexed by Path. Peers in one site use only kLan.
+};
+
+}  // namespace framelock

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "wire/bytes.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+/// What a message between two nodes is about. Each topic's body is one struct, in wire/codec.h's format.
+enum class Topic : std::uint8_t {
+  kStatusRequest,  ///< Desk to any node.
+  kStatus,         ///< Any node to desk.
+  kSchedule,       ///< Router to router.
+  kCommand,        ///< Desk to router.
+  kAnswer,         ///< Router to desk.
+  kWatch,          ///< Desk to router: asks for a production's view or its as-run log.
+  kView,           ///< Router to desk.
+  kWants,          ///< Router or desk to venue.
+  kResend,         ///< Router to venue.
+  kSupply,         ///< Venue to router or desk.
+  kReceipt,        ///< Whoever gets media, to its sender.
+};
+
+/// Authenticated, and delivered at most once. Messages may be lost, or pass each other.
+struct Message {
+  Id from{};
+  Topic topic{};
+  Buffer body;
+};
+
+inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
+
+}  // namespace framelock

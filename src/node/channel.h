@@ -1,0 +1,48 @@
+// The two ways in which a node's threads share anything.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+namespace framelock {
+
+/// Items that any thread posts and one thread takes. The poster wakes the taker if it is urgent.
+template <class T>
+class Mailbox {
+ public:
+  void post(T item) {
+    const std::scoped_lock lock(mutex_);
+    items_.push_back(std::move(item));
+  }
+  std::vector<T> take() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(items_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<T> items_;
+};
+
+/// The newest version of a value that one thread publishes and any thread reads.
+template <class T>
+class Latest {
+ public:
+  void publish(T value) {
+    auto fresh = std::make_shared<const T>(std::move(value));
+    const std::scoped_lock lock(mutex_);
+    value_.swap(fresh);
+  }
+  std::shared_ptr<const T> get() const {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const T> value_ = std::make_shared<const T>();
+};
+
+}  // namespace framelock

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "link/health.h"
+#include "link/message.h"
+#include "node/channel.h"
+#include "node/host.h"
+#include "node/status.h"
+#include "show/show.h"
+#include "time/timebase.h"
+#include "wire/codec.h"
+
+namespace framelock {
+
+struct NodeSetup {
+  ShowPtr show;
+  Id self{};
+  Bundle bundle;
+  Host& host;
+};
+
+/// How closely a link is watched. A link that nobody keeps falls silent.
+enum class Attention : std::uint8_t {
+  kIdle,    ///< Ready to carry a message at once, with a rough idea of its delays.
+  kActive,  ///< A failed path or peer shows within about 100 ms and a round trip.
+};
+
+/// The control thread that all roles have: links to peers, show time, status and reloads. A role derives
+/// from it, and owns its media workers.
+class Node : public Actor {
+ public:
+  explicit Node(NodeSetup setup);
+  ~Node() override;
+
+  void receive(MonoTime now, const Batch& batch) final;
+  MonoTime poll(MonoTime now) final;
+
+  /// The actor of lane `index + 1`.
+  virtual Actor& worker(int index) = 0;
+
+  // Any thread may call these.
+
+  /// Runs `job` on the control thread.
+  void post(std::function<void(MonoTime now)> job);
+  /// Takes a new show file into use.
+  void reload(ShowPtr show);
+  const Latest<Timebase>& shared_timebase() const;
+  Host& host() const;
+  const Bundle& bundle() const;
+
+  // Only the control thread may call these.
+
+  const Show& show() const;
+  const ShowPtr& shared_show() const;
+  const NodeConfig& self() const;
+  const Timebase& timebase() const;
+  Status status(MonoTime now);
+
+  /// Keeps the link idle for as long as the show stays the same, or active for the next second.
+  void keep(MonoTime now, Id peer, Attention attention);
+  const LinkHealth& link(MonoTime now, Id peer);
+  /// Sends on every path at once. It is lost if the peer has not been heard from lately.
+  void send_bytes(MonoTime now, Id to, Topic topic, Bytes body);
+  template <class T>
+  void send(MonoTime now, Id to, Topic topic, const T& body) {
+    send_bytes(now, to, topic, encode(body));
+  }
+
+ protected:
+  /// Called before anything else, and after each reload.
+  virtual void on_show(MonoTime now) = 0;
+  /// The sender is in the show, and its role may send this topic.
+  virtual void on_message(MonoTime now, const Message& message) = 0;
+  virtual MonoTime on_poll(MonoTime now) = 0;
+  virtual void on_status(MonoTime now, Status& status) = 0;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace framelock

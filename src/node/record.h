@@ -1,0 +1,48 @@
+// The lines that a node writes for a drill's judge. Times are the judge's, in whole ns.
+//
+// A receiver writes a row of frames.csv for each frame that it hands on and each replica's copy that it gets,
+// less the first column. In a copy's row, the time is when it arrived.
+//   frame,FROM,OUTPUT,FRAME,KIND,CAMERAS,NUMBERS,CAPTURED_NS,INTACT,AT_NS
+// A router writes when the last packet of a picture or repeat marker has left it,
+//   sent,OUTPUT,FRAME,KIND,AT_NS
+// and, when it lets go of a camera's frame, the share of it that came here from the venue (in thousandths of
+// what rebuilds it, in its worst-served block) and whether the frame was made whole here.
+//   held,CAMERA,FRAME,SHARE,WHOLE
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "time/rate.h"
+
+namespace framelock {
+
+/// What the layers of a synthetic picture say of themselves, each list joined with '+'.
+struct Evidence {
+  std::string cameras;
+  std::string numbers;
+  std::string captured_ns;
+  bool intact = true;
+};
+
+/// `picture` is null for a repeat, and `from` is empty for a frame handed on.
+inline std::string frame_line(std::string_view from, std::string_view output, FrameNumber frame,
+                              const Evidence* picture, ShowTime at) {
+  const auto contents = picture == nullptr
+                            ? "repeat,,,,1"
+                            : fmt::format("picture,{},{},{},{:d}", picture->cameras, picture->numbers,
+                                          picture->captured_ns, picture->intact);
+  return fmt::format("frame,{},{},{},{},{}\n", from, output, frame, contents, at.time_since_epoch().count());
+}
+
+inline std::string sent_line(std::string_view output, FrameNumber frame, bool picture, ShowTime at) {
+  return fmt::format("sent,{},{},{},{}\n", output, frame, picture ? "picture" : "repeat",
+                     at.time_since_epoch().count());
+}
+
+inline std::string held_line(std::string_view camera, FrameNumber frame, int share, bool whole) {
+  return fmt::format("held,{},{},{},{:d}\n", camera, frame, share, whole);
+}
+
+}  // namespace framelock

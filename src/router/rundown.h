@@ -1,0 +1,51 @@
+// Where a router's schedule meets its media.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "show/show.h"
+
+namespace framelock {
+
+/// From this frame until the next cut, an output shows these cameras, one for each layer.
+struct Cut {
+  FrameNumber frame = 0;
+  std::vector<Id> cameras;
+};
+
+/// A camera that may be cut to, from this frame on.
+struct Standby {
+  Id camera{};
+  FrameNumber first = 0;
+  bool imminent = false;  ///< A switch that is still being decided names it. Otherwise it is on preview.
+};
+
+struct OutputRundown {
+  /// In order. The first is in force at every frame that is not yet due, and the last ones may be bookings.
+  std::vector<Cut> cuts;
+  std::vector<Standby> standby;
+};
+
+/// What one router knows of one production's outputs.
+struct Rundown {
+  /// It may air frames from `first` to `sealed`, and none while that range is empty.
+  FrameNumber first = 0;
+  FrameNumber sealed = -1;
+  /// Shared between snapshots, and replaced only when something in it changes.
+  std::shared_ptr<const std::map<Id, OutputRundown>> outputs;
+};
+
+/// What a slot's owner asks of the media side when it judges a switch.
+class CameraOutlook {
+ public:
+  virtual ~CameraOutlook() = default;
+  /// The first frame that all the production's replicas would get, if they asked for the camera at `asked`.
+  virtual FrameNumber first_cold_frame(MonoTime now, const Production& production, const Camera& camera,
+                                       ShowTime asked) = 0;
+  /// Its venue is holding back idle cameras, so being on preview or carried does not make this one warm.
+  virtual bool is_shed(const Camera& camera) const = 0;
+  virtual bool has_signal(MonoTime now, const Camera& camera) const = 0;
+};
+
+}  // namespace framelock

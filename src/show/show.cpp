@@ -1,0 +1,37 @@
+#include "show/show.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace framelock {
+
+Duration Production::delay_at(Rate rate, FrameNumber frame) const {
+  if (!delay_change || frame < delay_change->frame) return delay;
+  const Duration step = rate.period() / 10;
+  const Duration moved = step * std::min(frame - delay_change->frame + 1, kMaxDelay / step + 1);
+  return std::clamp(delay_change->delay, delay - moved, delay + moved);
+}
+
+FrameNumber Production::first_due_from(Rate rate, ShowTime time) const {
+  FrameNumber frame = rate.frame_from(time - std::max(delay, delay_change ? delay_change->delay : delay));
+  while (due(rate, frame) < time) ++frame;
+  return frame;
+}
+
+Duration Show::usual_delay(Id from_site, Id to_site) const {
+  if (from_site == to_site) return 0ms;
+  const auto* delays = lookup(usual_delays, std::pair(from_site, to_site));
+  return delays != nullptr ? std::ranges::max(*delays) : 80ms;
+}
+
+std::string Show::name_of(Id id) const {
+  if (const auto* camera = lookup(cameras, id)) return camera->name;
+  if (const auto* output = lookup(outputs, id)) return output->name;
+  if (const auto* node = lookup(nodes, id)) return node->name;
+  if (const auto* production = lookup(productions, id)) return production->name;
+  if (const auto* site = lookup(sites, id)) return site->name;
+  return fmt::format("#{:08x}", static_cast<std::uint32_t>(id));
+}
+
+}  // namespace framelock

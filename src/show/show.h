@@ -1,0 +1,153 @@
+// A show file, checked, with every default worked out.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "time/rate.h"
+#include "wire/address.h"
+#include "wire/id.h"
+#include "wire/keys.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+inline constexpr std::size_t kMaxFrameBytes = 16 << 20;
+inline constexpr std::size_t kMaxLayers = 4;
+inline constexpr int kMaxWorkers = 16;
+inline constexpr Duration kMaxDelay = 2s;
+
+enum class Role : std::uint8_t { kVenue, kRouter, kReceiver, kDesk };
+enum class ClockSource : std::uint8_t { kProbes, kHost };
+enum class Protection : std::uint8_t { kDuplicate, kCoded };
+
+/// A node's end of one path. Control uses the port itself, and worker w the port w + 1 above it.
+struct Endpoint {
+  Address address;  ///< Where others send. Not set for a venue behind NAT, which dials out.
+  Address bind;
+  std::string interface;  ///< Empty for any.
+};
+
+struct NodeConfig {
+  Id id{};
+  std::string name;  ///< "v1", "london/r1", "london/receiver" or "london/desk".
+  Role role = Role::kVenue;
+  Id site{};                    ///< A venue's site has the venue's own id.
+  std::vector<Endpoint> paths;  ///< Indexed by Path, so the first is the site's own network.
+  int workers = 1;              ///< Media threads.
+  ClockSource clock = ClockSource::kProbes;
+  bool timekeeper = false;
+  Address metrics;              ///< Where it serves /metrics and /health, if set.
+  std::filesystem::path store;  ///< A router's directory.
+
+  Circle circle() const {
+    return role == Role::kVenue ? id : role == Role::kReceiver ? kReceiverCircle : kHubCircle;
+  }
+  /// The worker that takes in a stream's packets.
+  int worker_for(Id stream) const { return static_cast<int>(static_cast<std::uint32_t>(stream) % workers); }
+};
+
+struct Site {
+  Id id{};
+  std::string name;
+  std::vector<Id> routers;  ///< Empty at a venue.
+  std::vector<Id> cameras;  ///< Empty at a hub.
+};
+
+/// A test signal whose frames carry their camera, number, capture time and a checksum.
+struct SyntheticSource {
+  double size_spread = 0;
+  std::uint64_t seed = 0;
+};
+
+struct Camera {
+  Id id{};
+  std::string name;  ///< "v1/cam1".
+  Id venue{};
+  Id proxy{};  ///< The stream of its small pictures.
+  double mbps = 0;
+  std::variant<SyntheticSource> source;
+};
+
+/// One receiver's taking of one output.
+struct Delivery {
+  Id receiver{};
+  Duration window{};  ///< From leaving the router to being handed on.
+};
+
+struct Output {
+  Id id{};
+  std::string name;  ///< "world/out1".
+  Id production{};
+  std::vector<Id> initial;  ///< A camera for each layer, shown until the first switch.
+  std::array<Id, 2> replicas{};
+  std::vector<Delivery> deliveries;
+};
+
+/// A new delay, from a named frame on.
+struct DelayChange {
+  FrameNumber frame = 0;
+  Duration delay{};
+};
+
+struct Production {
+  Id id{};
+  std::string name;
+  Id hub{};
+  std::array<Id, 3> routers{};  ///< Indexed by seat.
+  std::vector<Id> outputs;
+  std::vector<Id> venues;   ///< Whose cameras it may use.
+  std::vector<Id> carried;  ///< Cameras that are always warm.
+  Duration delay{};
+  std::optional<DelayChange> delay_change;
+
+  /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
+  Duration delay_at(Rate rate, FrameNumber frame) const;
+  /// When the frame must have left its routers.
+  ShowTime due(Rate rate, FrameNumber frame) const { return rate.capture(frame) + delay_at(rate, frame); }
+  /// The first frame that is due at or after `time`.
+  FrameNumber first_due_from(Rate rate, ShowTime time) const;
+};
+
+struct Show {
+  std::string name;
+  Rate rate;
+  Path paths = 4;
+  int mtu = 1500;  ///< The smallest of any link, IP and UDP headers included.
+  Protection protection = Protection::kDuplicate;
+
+  std::map<Id, Site> sites;
+  std::map<Id, NodeConfig> nodes;
+  std::map<Id, Camera> cameras;
+  std::map<Id, Output> outputs;
+  std::map<Id, Production> productions;
+  /// What the engineer expects, one way, for each path (indexed by Path) from the first site to the second.
+  std::map<std::pair<Id, Id>, std::vector<Duration>> usual_delays;
+  /// Of all that nodes must agree on.
+  std::uint64_t digest = 0;
+
+  /// The largest UDP payload, which leaves room for IPv6.
+  std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }
+  /// The slowest path's usual delay: zero inside a site, and a cautious guess where the file gives none.
+  Duration usual_delay(Id from_site, Id to_site) const;
+  /// The name of anything in the show, or the id in hex if there is no such thing.
+  std::string name_of(Id id) const;
+};
+
+/// A show never changes. A reload makes a new one.
+using ShowPtr = std::shared_ptr<const Show>;
+
+/// The value for `key`, or null.
+template <class Map, class Key>
+auto* lookup(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace framelock

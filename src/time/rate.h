@@ -1,0 +1,49 @@
+// Frame numbers, and their exact relation to show time.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "time/time.h"
+
+namespace framelock {
+
+/// Frame n is captured n periods after the SMPTE epoch.
+using FrameNumber = std::int64_t;
+
+/// The open end of a range of frames. It leaves room for arithmetic, but has no capture time.
+inline constexpr FrameNumber kForever = std::numeric_limits<FrameNumber>::max() / 2;
+
+/// Frames a second, as a fraction: 60000/1001 has no whole period in nanoseconds.
+struct Rate {
+  std::int64_t frames = 50;
+  std::int64_t seconds = 1;
+
+  /// Reads "50" or "60000/1001". Rates from 1 to 240 are accepted.
+  static std::optional<Rate> parse(std::string_view text);
+  std::string to_string() const;
+
+  /// The first whole nanosecond that is not before the frame's instant.
+  ShowTime capture(FrameNumber frame) const;
+  /// The last frame captured at or before `time`.
+  FrameNumber frame_at(ShowTime time) const;
+  /// The first frame captured at or after `time`.
+  FrameNumber frame_from(ShowTime time) const { return frame_at(time - 1ns) + 1; }
+  /// The number of periods that cover `span`.
+  FrameNumber frames_in(Duration span) const { return frame_from(ShowTime(span)); }
+  /// Rounded, so fit for margins but not for finding a frame's time.
+  Duration period() const { return capture(1).time_since_epoch(); }
+  double per_second() const { return static_cast<double>(frames) / static_cast<double>(seconds); }
+
+  /// HH:MM:SS:FF: the UTC time of day of the capture, and the frame's place in that second.
+  std::string timecode(FrameNumber frame) const;
+
+  bool operator==(const Rate&) const = default;
+};
+
+/// TAI minus UTC, unchanged since 2017. It labels timecodes, and corrects hosts that do not know it.
+inline constexpr std::chrono::seconds kTaiAheadOfUtc{37};
+
+}  // namespace framelock

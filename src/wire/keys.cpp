@@ -1,0 +1,90 @@
+#include "wire/keys.h"
+
+#include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+/// Picks the fastest code for this processor. Its direct GCM calls keep no state in it.
+IMB_MGR* library() {
+  static IMB_MGR* const manager = [] {
+    IMB_MGR* made = alloc_mb_mgr(0);
+    init_mb_mgr_auto(made, nullptr);
+    return made;
+  }();
+  return manager;
+}
+
+struct Purpose {
+  enum class Use : std::uint8_t { kCircleSecret, kPacketKey } use;
+  Id subject{};
+  Id recipient{};
+  Session session = 0;
+};
+
+/// Secrets are uniformly random, so one HMAC is all of HKDF that is needed (RFC 5869, section 3.3).
+Secret derive(const Secret& secret, const Purpose& purpose) {
+  const Buffer info = encode(purpose);
+  Secret derived;
+  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), info.data(), info.size(), derived.data(),
+       nullptr);
+  return derived;
+}
+
+std::array<std::uint8_t, 16> nonce(std::uint64_t counter) {
+  std::array<std::uint8_t, 16> bytes{};  // GCM uses the first twelve.
+  std::memcpy(bytes.data(), &counter, sizeof counter);
+  return bytes;
+}
+
+}  // namespace
+
+struct Cipher::Expanded {
+  alignas(64) gcm_key_data key;
+};
+
+Cipher::Cipher(const std::array<std::uint8_t, 16>& key) {
+  auto expanded = std::make_shared<Expanded>();
+  IMB_AES128_GCM_PRE(library(), key.data(), &expanded->key);
+  expanded_ = std::move(expanded);
+}
+
+void Cipher::seal(std::uint64_t counter, Bytes header, Bytes plain, std::uint8_t* sealed) const {
+  gcm_context_data context;
+  IMB_AES128_GCM_ENC(library(), &expanded_->key, &context, sealed, plain.data(), plain.size(),
+                     nonce(counter).data(), header.data(), header.size(), sealed + plain.size(), kTagBytes);
+}
+
+bool Cipher::open(std::uint64_t counter, Bytes header, Bytes sealed, std::uint8_t* plain) const {
+  if (sealed.size() < kTagBytes) return false;
+  const std::size_t size = sealed.size() - kTagBytes;
+  gcm_context_data context;
+  std::array<std::uint8_t, kTagBytes> tag{};
+  IMB_AES128_GCM_DEC(library(), &expanded_->key, &context, plain, sealed.data(), size, nonce(counter).data(),
+                     header.data(), header.size(), tag.data(), tag.size());
+  return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
+}
+
+std::optional<Bundle> Bundle::for_circle(Circle other) const {
+  if (other == circle) return *this;
+  if (circle != kHubCircle) return std::nullopt;
+  return Bundle{other, derive(secret, {Purpose::Use::kCircleSecret, other})};
+}
+
+std::optional<Cipher> Bundle::cipher(Circle other, Id sender, Id recipient, Session session) const {
+  const auto shared = for_circle(other);
+  if (!shared) return std::nullopt;
+  const Secret derived = derive(shared->secret, {Purpose::Use::kPacketKey, sender, recipient, session});
+  std::array<std::uint8_t, 16> key{};
+  std::copy_n(derived.begin(), key.size(), key.begin());
+  return Cipher(key);
+}
+
+}  // namespace framelock
