@@ -1,0 +1,150 @@
+// A drill file, checked, with every default worked out. docs/drills.md describes each key.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "show/show.h"
+
+namespace framelock::drill {
+
+template <class T>
+struct Range {
+  T low{};
+  T high{};
+};
+
+/// A venue, which has cameras, or a hub, which has routers.
+struct SiteSpec {
+  std::string name;
+  int cameras = 0;
+  int routers = 0;
+  Duration clock_offset{};
+  double clock_drift_ppm = 0;
+};
+
+struct ProductionSpec {
+  std::string name;
+  std::string hub;
+  int outputs = 10;
+  int layers = 1;
+  Duration delay = 200ms;
+  bool survive_hub = true;
+  std::vector<std::string> deliver;
+  std::vector<std::string> venues;
+  bool carry_all = false;
+};
+
+struct NetworkSpec {
+  int paths = 4;
+  std::optional<Protection> protection;  ///< Not set for the product's default.
+  Range<Duration> delay{20ms, 80ms};
+  Duration jitter = 5ms;
+  double loss = 0.005;
+  double loss_burst = 4;
+  int mtu = 1500;
+};
+
+inline constexpr std::string_view kAnySite = "*";
+
+/// Some of the paths between some pairs of sites.
+struct Links {
+  std::string first;
+  std::string second{kAnySite};
+  std::vector<int> paths;  ///< Counted from 1.
+};
+
+struct LinkSpec {
+  Links links;
+  std::optional<Range<Duration>> delay;
+  std::optional<Range<Duration>> return_delay;
+  std::optional<Duration> jitter;
+  std::optional<double> loss;
+  std::optional<double> loss_burst;
+  std::optional<int> mtu;
+};
+
+struct OperatorsSpec {
+  int count = 60;
+  double per_minute = 400;
+  double zipf = 1.1;
+  double preview_share = 0;
+  double remote_share = 0.2;
+  double exact_share = 0.1;
+  Range<Duration> exact_ahead{-100ms, 1000ms};
+  Duration patience = 15s;
+  double salvo_share = 0.05;
+};
+
+enum class Action : std::uint8_t {
+  // On the network.
+  kJitter,
+  kDelay,
+  kLoss,
+  kCut,
+  kDuplicate,
+  kCorrupt,
+  kLimit,
+  // On nodes.
+  kKill,
+  kPause,
+  kIsolate,
+  kSlowDisk,
+  kClockStep,
+  // Others.
+  kCameraOff,
+  kBurst,
+};
+
+enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
+
+/// When the disk that a router gets back as "old" is copied.
+inline constexpr Duration kOldDiskAt = 5s;
+
+/// Each action uses only the fields that its keys fill.
+struct Event {
+  Action action = Action::kCut;
+  Duration at{};
+  std::optional<Duration> lasts;  ///< Not set if it is never undone.
+  std::vector<std::string> excuses;
+  Duration recover = 1s;
+
+  Links links;
+  bool one_way = false;
+  bool whole_site = false;           ///< It was given `site`, not `between`.
+  std::vector<std::string> nodes;    ///< Full names: a hub has become its routers.
+  std::vector<std::string> cameras;  ///< Full names.
+
+  Duration amount{};  ///< `extra_ms`, `queue_ms` or `ms`.
+  double share = 0;   ///< `share` or `loss`.
+  std::optional<double> loss_burst;
+  double mbps = 0;
+  Disk disk = Disk::kKept;
+  int switches = 0;
+};
+
+struct Expect {
+  std::int64_t max_repeats = 0;
+  double min_acked_share = 0.99;
+  Duration max_cut = 500ms;
+};
+
+struct Drill {
+  std::string name = "drill";
+  std::uint64_t seed = 1;
+  Duration duration = 60s;
+  Rate rate;
+  double mbps = 300;
+  double size_spread = 0;
+  std::vector<SiteSpec> venues;
+  std::vector<SiteSpec> hubs;
+  std::vector<ProductionSpec> productions;
+  NetworkSpec network;
+  std::vector<LinkSpec> links;
+  OperatorsSpec operators;
+  std::vector<Event> events;  ///< In order of `at`.
+  Expect expect;
+};
+
+}  // namespace framelock::drill

@@ -1,0 +1,101 @@
+#include "drill/judge/record.h"
+
+#include <charconv>
+
+namespace framelock::drill {
+namespace {
+
+/// Cuts a line into fields. A field that is missing or is not a number spoils the whole line.
+class Fields {
+ public:
+  Fields(std::string_view text, char separator) : rest_(text), separator_(separator) {}
+
+  std::string_view text() {
+    sound_ &= !done_;
+    const auto end = rest_.find(separator_);
+    const auto field = rest_.substr(0, end);
+    done_ = end == std::string_view::npos;
+    rest_.remove_prefix(done_ ? rest_.size() : end + 1);
+    return field;
+  }
+
+  std::int64_t number() {
+    const auto field = text();
+    std::int64_t value = 0;
+    const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
+    sound_ &= error == std::errc{} && end == field.end() && value >= 0;
+    return value;
+  }
+
+  ShowTime time(Duration ahead) { return ShowTime(Duration(number())) - ahead; }
+
+  bool picture() {
+    const auto kind = text();
+    sound_ &= kind == "picture" || kind == "repeat";
+    return kind == "picture";
+  }
+
+  bool done() const { return done_; }
+  bool all_read() const { return sound_ && done_; }
+
+ private:
+  std::string_view rest_;
+  char separator_;
+  bool done_ = false;
+  bool sound_ = true;
+};
+
+bool add_frame(Record& record, Id receiver, Fields& fields, Duration ahead) {
+  const auto from = fields.text();
+  const StreamKey key{id_of(fields.text()), receiver, from.empty() ? Id{} : id_of(from)};
+  Row row{.frame = fields.number(), .picture = fields.picture()};
+  Fields cameras(fields.text(), '+');
+  Fields numbers(fields.text(), '+');
+  Fields captures(fields.text(), '+');
+  row.intact = fields.number() == 1;
+  row.at = fields.time(ahead);
+  if (!fields.all_read()) return false;
+
+  std::array<Layer, kMaxLayers> layers;
+  while (row.picture && !cameras.done() && row.layer_count < kMaxLayers) {
+    layers[row.layer_count++] = {id_of(cameras.text()), numbers.number(), captures.time({})};
+  }
+  // A picture too damaged to say what it is still belongs in the record.
+  if (row.picture && !(cameras.all_read() && numbers.all_read() && captures.all_read())) {
+    row.layer_count = 0;
+    row.intact = false;
+  }
+  Stream& stream = record.streams[key];
+  row.first_layer = static_cast<std::uint32_t>(stream.layers.size());
+  stream.layers.insert(stream.layers.end(), layers.begin(), layers.begin() + row.layer_count);
+  stream.rows.push_back(row);
+  return true;
+}
+
+bool add_sent(Record& record, Id router, Fields& fields, Duration ahead) {
+  const StreamKey key{.output = id_of(fields.text()), .from = router};
+  Row row{.frame = fields.number(), .picture = fields.picture()};
+  row.at = fields.time(ahead);
+  if (fields.all_read()) record.streams[key].rows.push_back(row);
+  return fields.all_read();
+}
+
+bool add_held(Record& record, Id hub, Fields& fields) {
+  const Id camera = id_of(fields.text());
+  const Held held{fields.number(), static_cast<int>(fields.number()), fields.number() == 1};
+  if (fields.all_read()) record.held[{camera, hub}].push_back(held);
+  return fields.all_read();
+}
+
+}  // namespace
+
+bool Record::add_line(const NodeConfig& node, std::string_view line, Duration ahead) {
+  if (line.ends_with('\n')) line.remove_suffix(1);
+  Fields fields(line, ',');
+  const auto kind = fields.text();
+  if (kind == "frame") return add_frame(*this, node.id, fields, ahead);
+  if (kind == "sent") return add_sent(*this, node.id, fields, ahead);
+  return kind == "held" && add_held(*this, node.site, fields);
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,101 @@
+// What operators, routers and receivers saw, in memory. All times are the judge's.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "show/show.h"
+
+namespace framelock::drill {
+
+/// From `begin` up to, but not including, `end`.
+struct Span {
+  ShowTime begin;
+  ShowTime end;
+
+  bool holds(ShowTime time) const { return begin <= time && time < end; }
+  bool overlaps(const Span& other) const { return begin <= other.end && other.begin <= end; }
+};
+
+/// What one layer of a synthetic picture says of itself.
+struct Layer {
+  Id camera{};
+  FrameNumber number = 0;
+  ShowTime captured;
+};
+
+/// A frame that was handed on, a replica's copy that reached a receiver, or one that left a router.
+struct Row {
+  FrameNumber frame = 0;
+  ShowTime at;
+  std::uint32_t first_layer = 0;  ///< In its Stream's `layers`.
+  std::uint8_t layer_count = 0;
+  bool picture = false;
+  bool intact = true;
+};
+
+/// Rows in the order in which they were written.
+struct Stream {
+  std::vector<Row> rows;
+  std::vector<Layer> layers;
+
+  std::span<const Layer> layers_of(const Row& row) const {
+    return std::span(layers).subspan(row.first_layer, row.layer_count);
+  }
+};
+
+struct StreamKey {
+  Id output{};
+  Id receiver{};  ///< Id{} for what a router says that it sent.
+  Id from{};      ///< Id{} for what a receiver handed on.
+
+  bool handed_on() const { return from == Id{}; }
+  bool sent() const { return receiver == Id{}; }
+  auto operator<=>(const StreamKey&) const = default;
+};
+
+/// What one router had of a camera's frame when it let it go.
+struct Held {
+  FrameNumber frame = 0;
+  int share = 0;  ///< In thousandths of what rebuilds the frame.
+  bool whole = false;
+};
+
+enum class Result : std::uint8_t { kUnknown, kAck, kRefused };
+
+/// The cameras for each output, one for each layer.
+using Changes = std::map<Id, std::vector<Id>>;
+
+/// A take or a preview. One that was never answered is `kUnknown`, with no `answered`.
+struct Switch {
+  std::string sender;
+  std::uint64_t sequence = 0;
+  ShowTime pressed;
+  std::optional<ShowTime> answered;
+  Changes changes;
+  std::optional<FrameNumber> exact;
+  bool warm = false;
+  Result result = Result::kUnknown;
+  FrameNumber frame = 0;  ///< If acknowledged.
+  std::string reason;     ///< If not.
+
+  std::string id() const { return sender + '-' + std::to_string(sequence); }
+};
+
+struct Record {
+  std::map<StreamKey, Stream> streams;
+  /// By camera, then hub.
+  std::map<std::pair<Id, Id>, std::vector<Held>> held;
+  std::vector<Switch> switches;  ///< In the order of pressing.
+  std::vector<Switch> previews;
+  std::vector<Span> stalls;  ///< In order, and apart.
+
+  /// Adds a line of node/record.h, with or without its newline, from `node`, whose host's clock is `ahead`
+  /// of the judge's. Returns false, and adds nothing, if it is not such a line.
+  bool add_line(const NodeConfig& node, std::string_view line, Duration ahead = {});
+};
+
+}  // namespace framelock::drill

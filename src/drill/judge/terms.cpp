@@ -1,0 +1,28 @@
+#include "drill/judge/terms.h"
+
+namespace framelock::drill {
+
+Incident Incident::of(const Event& event, ShowTime start) {
+  const ShowTime begin = start + event.at;
+  Incident incident{.action = event.action,
+                    .span = {begin, event.lasts ? begin + *event.lasts : kEndOfTime},
+                    .recover = event.recover};
+  for (const auto& name : event.nodes) incident.subjects.push_back(id_of(name));
+  for (const auto& name : event.cameras) incident.subjects.push_back(id_of(name));
+  for (const auto& name : event.excuses) incident.excuses.push_back(id_of(name));
+  return incident;
+}
+
+Terms Terms::of(const Drill& drill, Span judged) {
+  Terms terms{.judged = judged, .expect = drill.expect, .patience = drill.operators.patience};
+  for (const Event& event : drill.events) terms.incidents.push_back(Incident::of(event, judged.begin));
+  return terms;
+}
+
+Span Terms::judged_for(Id output_or_camera) const {
+  const Span* life = lookup(lifetimes, output_or_camera);
+  if (life == nullptr) return judged;
+  return {std::max(judged.begin, life->begin), std::min(judged.end, life->end)};
+}
+
+}  // namespace framelock::drill

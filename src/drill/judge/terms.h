@@ -1,0 +1,40 @@
+// What a record is judged against, besides the show.
+#pragma once
+
+#include "drill/file/drill.h"
+#include "drill/judge/record.h"
+
+namespace framelock::drill {
+
+/// The end of what is never undone. It leaves room for arithmetic.
+inline constexpr ShowTime kEndOfTime{Duration::max() / 2};
+
+/// An event as it happened.
+struct Incident {
+  Action action = Action::kCut;
+  Span span;
+  std::vector<Id> subjects;  ///< Its nodes or cameras.
+  std::vector<Id> excuses;   ///< Venues, cameras, productions or receivers.
+  Duration recover = 1s;
+
+  static Incident of(const Event& event, ShowTime start);
+  Span with_recovery() const { return {span.begin, span.end + recover}; }
+};
+
+struct Terms {
+  /// A frame is judged if it was to be handed on in this time.
+  Span judged;
+  /// A shorter time for outputs and cameras that were added or removed on air.
+  std::map<Id, Span> lifetimes;
+  std::vector<Incident> incidents;
+  Expect expect;
+  Duration patience = 15s;
+  /// How far apart the clocks that stamped the record may be. Zero on one machine.
+  Duration clock_tolerance{};
+
+  /// For a drill whose events happened exactly as written.
+  static Terms of(const Drill& drill, Span judged);
+  Span judged_for(Id output_or_camera) const;
+};
+
+}  // namespace framelock::drill

@@ -1,0 +1,192 @@
+#include "drill/operators/script.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "drill/file/dice.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kPreviewBefore = 1s;
+/// The preview is cleared soon after its take, so that a camera is never fetched for nobody.
+constexpr Duration kPreviewAfter = 200ms;
+
+/// Things to choose among, each as likely as its rank makes it.
+class Ranking {
+ public:
+  template <class Things>
+  Ranking(const Things& things, double zipf, Dice& dice) {
+    for (const auto& [id, thing] : things) ids_.push_back(id);
+    dice.shuffle(ids_);
+    for (std::size_t rank = 1; rank <= ids_.size(); ++rank) weights_.push_back(std::pow(rank, -zipf));
+  }
+
+  std::optional<Id> draw(Dice& dice, const std::function<bool(Id)>& allowed) const {
+    std::optional<Id> chosen;
+    double total = 0;
+    const double mark = dice.unit();
+    for (std::size_t rank = 0; rank < ids_.size(); ++rank) total += allowed(ids_[rank]) ? weights_[rank] : 0;
+    double left = mark * total;
+    for (std::size_t rank = 0; rank < ids_.size() && left >= 0; ++rank) {
+      if (!allowed(ids_[rank])) continue;
+      chosen = ids_[rank];
+      left -= weights_[rank];
+    }
+    return chosen;
+  }
+
+ private:
+  std::vector<Id> ids_;
+  std::vector<double> weights_;
+};
+
+class Writer {
+ public:
+  Writer(const Drill& drill, const Show& show, const std::map<Id, Range<Duration>>& tenures)
+      : drill_(drill),
+        show_(show),
+        tenures_(tenures),
+        dice_(drill.seed, "operators"),
+        outputs_(show.outputs, drill.operators.zipf, dice_),
+        cameras_(show.cameras, drill.operators.zipf, dice_) {}
+
+  Script write() {
+    for (int index = 0; index < drill_.operators.count; ++index) {
+      const auto& hub = drill_.hubs[index % drill_.hubs.size()].name;
+      script_.operators.push_back({"op" + std::to_string(index + 1), id_of(hub + "/desk")});
+    }
+    if (script_.operators.empty()) return {};
+    for (const auto& [at, in_burst] : draw_times()) add_switch(at, in_burst);
+    std::ranges::stable_sort(script_.presses, {}, &Press::at);
+    std::vector<std::uint64_t> pressed(script_.operators.size());
+    for (Press& press : script_.presses) press.sequence = ++pressed[press.by];
+    return std::move(script_);
+  }
+
+ private:
+  std::vector<std::pair<Duration, bool>> draw_times() {
+    std::vector<std::pair<Duration, bool>> times;
+    const auto steady = std::llround(drill_.operators.per_minute * to_seconds(drill_.duration) / 60);
+    for (auto left = steady; left > 0; --left) times.emplace_back(dice_.within({0s, drill_.duration}), false);
+    for (const Event& event : drill_.events) {
+      if (event.at >= drill_.duration) continue;
+      for (int left = event.switches; left > 0; --left) {
+        times.emplace_back(event.at + dice_.within({0s, event.lasts.value_or(0s)}), true);
+      }
+    }
+    std::ranges::sort(times);
+    return times;
+  }
+
+  void add_switch(Duration at, bool in_burst) {
+    const OperatorsSpec& spec = drill_.operators;
+    Press press{.at = at, .by = dice_.below(script_.operators.size())};
+    const bool remote = dice_.chance(spec.remote_share);
+    bool previewed = dice_.chance(spec.preview_share) && !in_burst && at >= kPreviewBefore;
+    const std::size_t outputs = dice_.chance(spec.salvo_share) ? 2 + dice_.below(3) : 1;
+    if (dice_.chance(spec.exact_share)) press.exact_ahead = dice_.within(spec.exact_ahead);
+
+    auto first = first_output(press, remote, previewed);
+    if (!first && previewed) first = first_output(press, remote, previewed = false);
+    if (!first) return;
+    const Production& production = show_.productions.at(show_.outputs.at(*first).production);
+    press.production = production.id;
+    for (auto output = first; output && press.changes.size() < outputs;) {
+      press.changes[*output] = draw_cameras(production, show_.outputs.at(*output), at);
+      output = outputs_.draw(dice_, [&](Id id) {
+        return show_.outputs.at(id).production == production.id && !press.changes.contains(id) &&
+               is_free(id, at, previewed);
+      });
+    }
+    press.warm = previewed || !production.carried.empty();
+    if (previewed) add_preview(press);
+    script_.presses.push_back(std::move(press));
+  }
+
+  /// An operator whose hub has no output of the kind that was drawn takes one of the other kind.
+  std::optional<Id> first_output(const Press& press, bool remote, bool previewed) {
+    const Id hub = show_.nodes.at(script_.operators[press.by].desk).site;
+    const auto is_kind = [&](Id id) {
+      return (show_.productions.at(show_.outputs.at(id).production).hub != hub) == remote;
+    };
+    const bool any =
+        std::ranges::any_of(show_.outputs, [&](const auto& each) { return is_kind(each.first); });
+    return outputs_.draw(dice_,
+                         [&](Id id) { return is_kind(id) == any && is_free(id, press.at, previewed); });
+  }
+
+  std::vector<Id> draw_cameras(const Production& production, const Output& output, Duration at) {
+    std::vector<Id> cameras;
+    while (cameras.size() < output.initial.size()) {
+      const auto camera = cameras_.draw(dice_, [&](Id id) {
+        return std::ranges::count(production.venues, show_.cameras.at(id).venue) > 0 && exists(id, at) &&
+               std::ranges::count(cameras, id) == 0;
+      });
+      cameras.push_back(camera.value_or(output.initial[cameras.size()]));
+    }
+    return cameras;
+  }
+
+  void add_preview(const Press& take) {
+    Press preview{.at = take.at - kPreviewBefore,
+                  .by = take.by,
+                  .preview = true,
+                  .production = take.production,
+                  .changes = take.changes};
+    script_.presses.push_back(preview);
+    preview.at = take.at + kPreviewAfter;
+    for (auto& [output, cameras] : preview.changes) {
+      cameras.clear();
+      preview_free_at_[output] = preview.at + kPreviewAfter;
+    }
+    script_.presses.push_back(std::move(preview));
+  }
+
+  bool exists(Id id, Duration at) const {
+    const auto* tenure = lookup(tenures_, id);
+    return tenure == nullptr || (tenure->low <= at && at < tenure->high);
+  }
+
+  /// An output has one preview, so a second operator's would leave the first one's camera cold.
+  bool is_free(Id output, Duration at, bool previewed) const {
+    if (!previewed) return exists(output, at);
+    const auto* free_at = lookup(preview_free_at_, output);
+    return exists(output, at) && exists(output, at - kPreviewBefore) &&
+           (free_at == nullptr || *free_at <= at - kPreviewBefore);
+  }
+
+  const Drill& drill_;
+  const Show& show_;
+  const std::map<Id, Range<Duration>>& tenures_;
+  Dice dice_;
+  Ranking outputs_;
+  Ranking cameras_;
+  std::map<Id, Duration> preview_free_at_;
+  Script script_;
+};
+
+}  // namespace
+
+Switch Script::entry(const Show& show, const Press& press, ShowTime now) const {
+  Switch entry{.sender = operators[press.by].name,
+               .sequence = press.sequence,
+               .pressed = now,
+               .changes = press.changes,
+               .warm = press.warm};
+  if (press.exact_ahead) {
+    entry.exact = show.productions.at(press.production).first_due_from(show.rate, now + *press.exact_ahead);
+  }
+  return entry;
+}
+
+Script write_script(const Drill& drill, const Show& show, const std::map<Id, Range<Duration>>& tenures) {
+  return Writer(drill, show, tenures).write();
+}
+
+FrameNumber last_acceptable(Rate rate, const Production& production, ShowTime pressed, Duration patience) {
+  return production.first_due_from(rate, pressed + patience + 1ns) - 1;
+}
+
+}  // namespace framelock::drill
