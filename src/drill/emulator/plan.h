@@ -1,0 +1,69 @@
+// What a drill tells the link emulator, and what it hears back.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "impairment/link_model.h"
+#include "wire/address.h"
+
+namespace framelock {
+
+/// A node's end of one path: 1 + workers consecutive IPv4 ports from each address.
+struct EmulatedEndpoint {
+  Address
+      front;  ///< The emulator's, where others send. If it equals `real`, the emulator stays out of the way.
+  Address real;  ///< Where the node binds. It must also be the source of what the node sends.
+};
+
+struct EmulatedNode {
+  Id id{};
+  Id site{};
+  bool at_hub = false;
+  int workers = 1;
+  std::vector<EmulatedEndpoint>
+      paths;                ///< Indexed by Path. A site's LAN is emulated for all its nodes or none.
+  double inbound_mbps = 0;  ///< A guess at what reaches it through the emulator. It sizes threads and memory.
+};
+
+struct EmulatorPlan {
+  NetworkPlan network;
+  std::vector<EmulatedNode> nodes;
+  bool gso = true;  ///< Off, each packet is sent on its own, so that no node gains from GRO.
+};
+
+/// Packets that were sent into a link from the events' zero on.
+struct LinkCounters {
+  LinkName name;
+  std::uint64_t bytes = 0;                          ///< Of them all, with IP and UDP headers.
+  std::array<std::uint64_t, kDropKinds> packets{};  ///< Indexed by Drop, so the first is those that passed.
+  std::uint64_t duplicated = 0;
+  std::uint64_t corrupted = 0;
+
+  std::uint64_t count(Drop drop) const { return packets.at(static_cast<std::size_t>(drop)); }
+};
+
+struct EmulatorReport {
+  std::uint64_t wan_bytes = 0;      ///< Sent by venues to hubs from the events' zero on, lost or not.
+  std::uint64_t hub_bytes = 0;      ///< The same, from hubs to other hubs.
+  std::vector<LinkCounters> links;  ///< Those that were used.
+
+  /// Lost by being too slow: out of memory, refused by the kernel, or dropped at a full front socket, where
+  /// the kernel may count a whole batch as one.
+  std::uint64_t emulator_dropped = 0;
+  std::uint64_t strays = 0;  ///< From an address that is no node's on that path.
+  /// How long after their time packets were delivered.
+  Duration late_p50{};
+  Duration late_p99{};
+  Duration late_max{};
+  int threads = 0;
+  bool real_time = false;  ///< Whether they had the right to real-time priority.
+};
+
+std::string to_json_text(const EmulatorPlan& plan);
+std::string to_json_text(const EmulatorReport& report);
+/// These throw on text that `to_json_text` did not write.
+EmulatorPlan parse_emulator_plan(std::string_view text);
+EmulatorReport parse_emulator_report(std::string_view text);
+
+}  // namespace framelock

@@ -1,0 +1,127 @@
+#include "impairment/link_model.h"
+
+#include <cmath>
+
+namespace framelock {
+namespace {
+
+Duration share_of(Duration span, double share) {
+  return Duration(static_cast<Duration::rep>(static_cast<double>(span.count()) * share));
+}
+
+}  // namespace
+
+std::optional<MonoTime> Bottleneck::pass(MonoTime now, std::size_t wire_bytes) {
+  const Duration on_line(std::llround(ns_per_byte_ * static_cast<double>(wire_bytes)));
+  MonoTime busy_until = busy_until_.load();
+  MonoTime done;
+  do {
+    if (busy_until > now + queue_) return std::nullopt;
+    done = std::max(busy_until, now) + on_line;
+  } while (!busy_until_.compare_exchange_weak(busy_until, done));
+  return done;
+}
+
+LinkModel::LinkModel(const LinkSettings& settings, std::uint64_t seed)
+    : settings_(settings),
+      seed_(Chance::bits_at(seed, 0)),
+      chance_(Chance::bits_at(seed, 1)),
+      own_loss_(settings.loss, settings.loss_burst) {}
+
+void LinkModel::add(const NetworkEvent& event, std::shared_ptr<Bottleneck> bottleneck) {
+  effects_.push_back({event, LossRuns(event.share, event.loss_burst), std::move(bottleneck)});
+  conditions_.at = kNever;
+}
+
+Fate LinkModel::carry(MonoTime now, MonoTime zero, std::size_t payload_bytes) {
+  if (now != conditions_.at) update_conditions(now, zero);
+  const std::size_t wire_bytes = payload_bytes + kIpUdpHeaderBytes;
+  if (conditions_.cut) return {Drop::kCut};
+  if (wire_bytes > settings_.mtu) return {Drop::kTooLarge};
+
+  MonoTime leaves = now;
+  for (Bottleneck* bottleneck : conditions_.bottlenecks) {
+    const auto passed = bottleneck->pass(leaves, wire_bytes);
+    if (!passed) return {Drop::kQueueFull};
+    leaves = *passed;
+  }
+  bool lost = false;
+  for (LossRuns* loss : conditions_.losses) lost |= loss->loses_next(chance_);
+  if (lost) return {Drop::kLoss};
+
+  Fate fate;
+  fate.copies = chance_.happens(conditions_.duplicate_share) ? 2 : 1;
+  const MonoTime arrives =
+      leaves + conditions_.delay + (leaves == now ? conditions_.jitter : jitter_at(leaves));
+  for (std::size_t copy = 0; copy < fate.copies; ++copy) fate.arrivals[copy] = arrives + draw_hold();
+  if (payload_bytes > 0 && chance_.happens(conditions_.corrupt_share)) {
+    fate.corrupt_at = static_cast<std::uint32_t>(chance_.below(payload_bytes));
+    fate.corrupt_mask = static_cast<std::uint8_t>(1 + chance_.below(255));
+  }
+  return fate;
+}
+
+void LinkModel::update_conditions(MonoTime now, MonoTime zero) {
+  Conditions& sum = conditions_;
+  sum.at = now;
+  sum.cut = false;
+  sum.delay = settings_.delay;
+  sum.jitter = jitter_at(now);
+  sum.duplicate_share = sum.corrupt_share = 0;
+  sum.holds.clear();
+  sum.losses.clear();
+  sum.bottlenecks.clear();
+  for (Effect& effect : effects_) {
+    const NetworkEvent& event = effect.event;
+    if (now < zero || !event.in_force(now - zero)) continue;
+    switch (event.kind) {
+      case NetworkEvent::Kind::kJitter:
+        sum.holds.push_back(event.extra);
+        break;
+      case NetworkEvent::Kind::kDelay:
+        sum.delay += event.extra;
+        break;
+      case NetworkEvent::Kind::kLoss:
+        sum.losses.push_back(&effect.loss);
+        break;
+      case NetworkEvent::Kind::kCut:
+        sum.cut = true;
+        break;
+      case NetworkEvent::Kind::kDuplicate:
+        sum.duplicate_share += event.share;
+        break;
+      case NetworkEvent::Kind::kCorrupt:
+        sum.corrupt_share += event.share;
+        break;
+      case NetworkEvent::Kind::kLimit:
+        sum.bottlenecks.push_back(effect.bottleneck.get());
+        break;
+      case NetworkEvent::Kind::kIsolate:
+        break;
+    }
+  }
+  if (sum.losses.empty()) sum.losses.push_back(&own_loss_);
+}
+
+// Jitter is a queue that fills and drains at random, whatever the link's own load. A point travels round a
+// circle, from one random place to the next by the shorter arc, and its distance from the top is the extra
+// delay. That is uniform from 0 to `jitter`, and never falls faster than time passes, so order is kept.
+Duration LinkModel::jitter_at(MonoTime time) const {
+  const Duration leg = settings_.jitter;
+  if (leg <= 0ns) return 0ns;
+  const auto since = static_cast<std::uint64_t>(time.time_since_epoch().count());
+  const auto leg_ns = static_cast<std::uint64_t>(leg.count());
+  const double from = Chance::share_at(seed_, since / leg_ns);
+  const double arc = Chance::share_at(seed_, since / leg_ns + 1) - from;
+  const double progress = static_cast<double>(since % leg_ns) / static_cast<double>(leg_ns);
+  const double place = from + (arc - std::round(arc)) * progress;
+  return share_of(leg, 2 * std::abs(place - std::round(place)));
+}
+
+Duration LinkModel::draw_hold() {
+  Duration hold{};
+  for (const Duration most : conditions_.holds) hold += share_of(most, chance_.share());
+  return hold;
+}
+
+}  // namespace framelock

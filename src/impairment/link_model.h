@@ -1,0 +1,87 @@
+// What one directed path does to each packet. It has no socket or clock, and a seed fixes every draw.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "impairment/chance.h"
+#include "impairment/network_plan.h"
+
+namespace framelock {
+
+enum class Drop : std::uint8_t { kNone, kIsolated, kCut, kTooLarge, kQueueFull, kLoss };
+inline constexpr std::size_t kDropKinds = 6;
+
+/// What becomes of one packet.
+struct Fate {
+  Drop drop = Drop::kNone;
+  std::uint8_t copies = 0;             ///< 0 if it is dropped, and 2 if it is duplicated.
+  std::uint8_t corrupt_mask = 0;       ///< To be XORed into one byte of every copy. 0 leaves it intact.
+  std::uint32_t corrupt_at = 0;        ///< That byte.
+  std::array<MonoTime, 2> arrivals{};  ///< One for each copy.
+};
+
+/// A tail-drop queue in front of a line of fixed rate. Links on different threads may share one.
+class Bottleneck {
+ public:
+  Bottleneck(double mbps, Duration queue) : ns_per_byte_(8000 / mbps), queue_(queue) {}
+  /// When the packet's last byte is on the line, or nothing if the queue is full.
+  std::optional<MonoTime> pass(MonoTime now, std::size_t wire_bytes);
+
+ private:
+  double ns_per_byte_;
+  Duration queue_;
+  std::atomic<MonoTime> busy_until_{MonoTime::min()};
+};
+
+/// One thread at a time may use a link.
+class LinkModel {
+ public:
+  LinkModel(const LinkSettings& settings, std::uint64_t seed);
+  LinkModel(const LinkModel&) = delete;
+  LinkModel& operator=(const LinkModel&) = delete;
+
+  /// Makes the link subject to an event. A limit comes with its queue.
+  void add(const NetworkEvent& event, std::shared_ptr<Bottleneck> bottleneck);
+
+  /// The fate of a UDP payload that is sent at `now`. `zero` is the events' zero, or kNever before it is
+  /// known.
+  Fate carry(MonoTime now, MonoTime zero, std::size_t payload_bytes);
+
+  const LinkSettings& settings() const { return settings_; }
+
+ private:
+  struct Effect {
+    NetworkEvent event;
+    LossRuns loss;
+    std::shared_ptr<Bottleneck> bottleneck;
+  };
+
+  /// The sum of all that acts on the link at one instant. A batch of packets shares one.
+  struct Conditions {
+    MonoTime at = kNever;
+    bool cut = false;
+    Duration delay{};
+    Duration jitter{};
+    double duplicate_share = 0;
+    double corrupt_share = 0;
+    std::vector<Duration> holds;
+    std::vector<LossRuns*> losses;
+    std::vector<Bottleneck*> bottlenecks;
+  };
+
+  void update_conditions(MonoTime now, MonoTime zero);
+  Duration jitter_at(MonoTime time) const;
+  Duration draw_hold();
+
+  LinkSettings settings_;
+  std::uint64_t seed_;
+  Chance chance_;
+  LossRuns own_loss_;
+  std::vector<Effect> effects_;
+  Conditions conditions_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,66 @@
+// A network as a drill describes it: its links, and what happens to them.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "time/time.h"
+#include "wire/id.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+/// IPv4 and UDP. MTUs, rate limits and byte counts all include them.
+inline constexpr std::size_t kIpUdpHeaderBytes = 28;
+
+/// One path from one site to another. The way back is a link of its own.
+struct LinkName {
+  Id from{};
+  Id to{};
+  Path path = 1;
+
+  auto operator<=>(const LinkName&) const = default;
+};
+
+struct LinkSettings {
+  LinkName name;
+  Duration delay{};
+  Duration jitter{};  ///< An extra delay from 0 to this, which keeps packets in order.
+  double loss = 0;
+  double loss_burst = 1;  ///< The mean length of a run of lost packets.
+  std::size_t mtu = 1500;
+};
+
+/// An event acts on the packets that are sent while it is in force. Events that overlap add up.
+struct NetworkEvent {
+  enum class Kind : std::uint8_t { kJitter, kDelay, kLoss, kCut, kDuplicate, kCorrupt, kLimit, kIsolate };
+
+  Kind kind = Kind::kCut;
+  Duration at{};                     ///< After the events' zero.
+  Duration lasts = Duration::max();  ///< By default it is never undone.
+
+  Id site{};                ///< All of this site's links, or with `other` those between the two.
+  std::optional<Id> other;  ///< Either end may be `kAnySite`.
+  std::vector<Path> paths;  ///< Empty for all.
+  bool one_way = false;     ///< Only what `site` sends, or for kIsolate only what `nodes` send.
+
+  Duration extra{};         ///< kJitter and kDelay.
+  double share = 0;         ///< kLoss, kDuplicate and kCorrupt.
+  double loss_burst = 1;    ///< kLoss.
+  double mbps = 0;          ///< kLimit. Without `other`, each path has one queue for all that leaves `site`.
+  Duration queue = 100ms;   ///< kLimit.
+  std::vector<Id> nodes{};  ///< kIsolate, which ignores sites and paths.
+
+  static constexpr Id kAnySite{};
+
+  bool in_force(Duration since_zero) const { return since_zero >= at && since_zero - at < lasts; }
+  bool touches(const LinkName& link) const;
+};
+
+struct NetworkPlan {
+  std::uint64_t seed = 1;
+  std::vector<LinkSettings> links;  ///< Each direction of each path between two sites.
+  std::vector<NetworkEvent> events;
+};
+
+}  // namespace framelock
