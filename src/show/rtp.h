@@ -1,0 +1,52 @@
+// The show file's settings for RTP in and out.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "show/video_format.h"
+#include "time/time.h"
+#include "wire/address.h"
+
+namespace framelock {
+
+/// Where a frame's instant of capture comes from.
+enum class Timing : std::uint8_t {
+  kSt2110,   ///< The RTP timestamp, which is TAI at 90 kHz.
+  kNtp64,    ///< RFC 6051's header extension, which is UTC.
+  kArrival,  ///< The venue's own clock, for a source that runs free.
+};
+
+/// One RTP stream that a venue takes in.
+struct RtpInput {
+  Address listen;         ///< One of the venue's addresses, or a multicast group.
+  std::string interface;  ///< On which a group is joined. Empty leaves it to the routing table.
+  VideoFormat format;
+  Timing timing = Timing::kSt2110;
+  int ntp_extension = 1;  ///< The id that the sender gives to ntp-64.
+  Duration offset{};      ///< How long after the capture the stamp, or the first packet, comes.
+
+  bool operator==(const RtpInput&) const = default;
+};
+
+/// A camera with a real encoder.
+struct RtpSource {
+  RtpInput picture;
+  std::optional<RtpInput> proxy;  ///< The encoder's second, small stream.
+
+  bool operator==(const RtpSource&) const = default;
+};
+
+/// Where one receiver sends one output.
+struct RtpOutput {
+  std::vector<Address> layers;  ///< A unicast or multicast destination for each.
+  std::string interface;        ///< Empty leaves it to the routing table.
+  int ttl = 16;                 ///< For multicast.
+  std::filesystem::path sdp;    ///< The receiver writes this file.
+
+  bool operator==(const RtpOutput&) const = default;
+};
+
+}  // namespace framelock

@@ -1,0 +1,85 @@
+#include "show/video_format.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <regex>
+#include <stdexcept>
+
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+constexpr std::array<std::string_view, 4> kEncodings{"jpeg-xs", "jpeg", "raw", "h264"};
+constexpr std::array<std::string_view, 4> kSamplings{"4:2:2", "4:2:0", "4:4:4", "rgb"};
+constexpr int kSmallestSide = 16;
+constexpr int kLargestSide = 8192;
+constexpr std::size_t kLongestText = 64;
+
+bool states_sampling(Encoding encoding) {
+  return encoding == Encoding::kJpegXs || encoding == Encoding::kRaw;
+}
+
+template <class Enum>
+Enum named(const std::array<std::string_view, 4>& names, std::string_view name) {
+  return static_cast<Enum>(std::find(names.begin(), names.end(), name) - names.begin());
+}
+
+void require(bool holds, const std::string& cause) {
+  if (!holds) throw std::invalid_argument(cause);
+}
+
+}  // namespace
+
+std::string_view name_of(Encoding encoding) { return kEncodings.at(static_cast<std::size_t>(encoding)); }
+std::string_view name_of(Sampling sampling) { return kSamplings.at(static_cast<std::size_t>(sampling)); }
+
+VideoFormat VideoFormat::parse(std::string_view text) {
+  static const std::regex kGrammar(
+      R"((jpeg-xs|jpeg|raw|h264) (\d{1,5})x(\d{1,5})(?: (4:2:2|4:2:0|4:4:4|rgb) (8|10|12)-bit)?)");
+  std::cmatch words;
+  require(text.size() <= kLongestText && std::regex_match(text.begin(), text.end(), words, kGrammar),
+          R"(expected a format such as "jpeg-xs 1920x1080 4:2:2 10-bit", "raw 1280x720 rgb 8-bit" or )"
+          R"("jpeg 1280x720": other encodings, such as long-GOP video, cannot be cut on any frame)");
+
+  VideoFormat format{named<Encoding>(kEncodings, words.str(1)), std::stoi(words[2]), std::stoi(words[3])};
+  require(std::min(format.width, format.height) >= kSmallestSide &&
+              std::max(format.width, format.height) <= kLargestSide,
+          fmt::format("width and height must be from {} to {}", kSmallestSide, kLargestSide));
+  if (!states_sampling(format.encoding)) {
+    require(!words[4].matched, fmt::format("{} takes a size and nothing more", name_of(format.encoding)));
+    return format;
+  }
+  require(words[4].matched, R"(a sampling and a depth must follow the size, such as "4:2:2 10-bit")");
+  format.sampling = named<Sampling>(kSamplings, words.str(4));
+  format.depth = std::stoi(words[5]);
+  if (format.encoding == Encoding::kRaw) {
+    require(format.sampling != Sampling::k420, "raw video must be 4:2:2, 4:4:4 or rgb");
+    require(format.width % format.pixel_group().pixels == 0,
+            fmt::format("the width must be a multiple of {}", format.pixel_group().pixels));
+    require(format.raw_bytes() <= kMaxFrameBytes,
+            fmt::format("a frame has {} bytes, and the limit is {}", format.raw_bytes(), kMaxFrameBytes));
+  }
+  return format;
+}
+
+std::string VideoFormat::to_string() const {
+  const auto size = fmt::format("{} {}x{}", name_of(encoding), width, height);
+  return states_sampling(encoding) ? fmt::format("{} {} {}-bit", size, name_of(sampling), depth) : size;
+}
+
+PixelGroup VideoFormat::pixel_group() const {
+  if (sampling == Sampling::k422) return {2, 4 * depth / 8};
+  const int pixels = 8 / std::gcd(3 * depth, 8);
+  return {pixels, pixels * 3 * depth / 8};
+}
+
+std::size_t VideoFormat::line_bytes() const {
+  const PixelGroup group = pixel_group();
+  return static_cast<std::size_t>(width / group.pixels) * static_cast<std::size_t>(group.bytes);
+}
+
+}  // namespace framelock
