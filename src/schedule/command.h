@@ -1,0 +1,151 @@
+// What operators ask of a production's schedule, and what it answers.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "time/rate.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+inline constexpr std::size_t kMaxSenderBytes = 96;  ///< Of a sender's name, and of an operator's.
+inline constexpr std::size_t kMaxSalvoOutputs = 64;
+inline constexpr std::size_t kMaxBatchCommands = 256;
+
+/// For each output, a camera for each layer.
+using Changes = std::map<Id, std::vector<Id>>;
+
+/// Fixed before the first try, so that every copy and retry gets the one first answer.
+struct CommandId {
+  std::string sender;
+  std::uint64_t sequence = 0;
+
+  bool operator==(const CommandId&) const = default;
+  std::strong_ordering operator<=>(const CommandId&) const = default;
+};
+
+/// Cuts all its outputs on one frame, or none.
+struct Take {
+  Changes changes;
+  FrameNumber not_before = 0;
+  FrameNumber not_after = kForever;
+  bool exact = false;  ///< It names its frame, stands apart from its sender's order, and can be cancelled.
+};
+
+/// Keeps cameras warm. An empty list clears an output's preview.
+struct Preview {
+  Changes changes;
+};
+
+struct Cancel {
+  CommandId booking;
+};
+
+/// Keeps other operators off an output.
+struct Lock {
+  Id output{};
+  bool locked = true;
+  bool force = false;  ///< Even if another operator holds the lock.
+};
+
+using Action = std::variant<Take, Preview, Cancel, Lock>;
+
+struct Command {
+  CommandId id;
+  std::string operator_name;  ///< As the desk authenticated it.
+  FrameNumber pressed = 0;    ///< The frame that was next to leave the routers at the press.
+  Action action;
+};
+
+/// Tells a retry from a different command under the same id.
+struct CommandKey {
+  CommandId id;
+  std::uint32_t fingerprint = 0;
+
+  bool operator==(const CommandKey&) const = default;
+  std::strong_ordering operator<=>(const CommandKey&) const = default;
+};
+
+CommandKey key_of(const Command& command);
+/// Within the limits on names, lists and frame numbers. No other command gets as far as a slot.
+bool is_well_formed(const Command& command);
+/// Empty unless it is a take or a preview.
+const Changes& changes_of(const Command& command);
+
+/// A command, with all that the slot's owner knew of its cameras. The machine knows nothing else of them.
+struct Judged {
+  Command command;
+  FrameNumber cold = 0;  ///< From this frame on they all arrive, whether or not they were asked for before.
+  std::vector<Id> carried;  ///< Those that are always warm.
+  std::vector<Id> shed;     ///< Those that their venue sends only while they are on air.
+  bool no_signal = false;
+  bool unknown_camera = false;
+};
+
+/// The outputs in the owner's show file, with their initial cameras.
+struct Declaration {
+  Changes outputs;
+  FrameNumber cold = 0;
+};
+
+/// One way, from a router to each seat.
+using SeatDelays = std::array<Duration, 3>;
+
+/// What an owner puts in its slot.
+struct CommandBatch {
+  std::optional<Declaration> declaration;
+  std::optional<SeatDelays> delays;  ///< As the owner now measures them. The lead follows from these.
+  std::vector<Judged> commands;
+
+  bool empty() const { return !declaration && !delays && commands.empty(); }
+};
+
+enum class Result : std::uint8_t { kAck, kRefused, kUnknown };
+
+enum class Reason : std::uint8_t {
+  kNone,
+  // Of a refusal.
+  kUnknownOutput,
+  kUnknownCamera,
+  kWrongLayers,
+  kLocked,
+  kTooLate,
+  kCameraCold,
+  kFrameTaken,
+  kOvertaken,
+  kTooFarAhead,
+  kTooManyCuts,
+  kTooManyBookings,
+  kNoSuchBooking,
+  kIdReused,
+  kMalformed,
+  kDeskBusy,
+  // Of an unknown result.
+  kForgotten,
+  kPressedInFuture,
+  kNoAnswer,
+  kNoClock,
+};
+
+struct Answer {
+  CommandKey key;
+  Result result = Result::kUnknown;
+  Reason reason = Reason::kNone;
+  /// Of an acknowledged take, its frame. Of any other command, the tick that first answered it.
+  FrameNumber frame = 0;
+  bool no_signal = false;  ///< A warning: one of its cameras sends nothing.
+
+  bool operator==(const Answer&) const = default;
+};
+
+/// "ack", "refused" or "unknown".
+std::string_view to_string(Result result);
+/// A sentence for the operator. Empty for kNone.
+std::string explain(Reason reason);
+
+}  // namespace framelock

@@ -1,0 +1,95 @@
+// The deterministic state machine that every router of a production feeds with the same sealed ticks.
+// It reads no clock and no show file, and an empty slot changes nothing, so it need not be told of one.
+#pragma once
+
+#include "schedule/command.h"
+
+namespace framelock {
+
+/// An answer is kept this long after the press (30 s at 50 frames a second), unless there are too many.
+inline constexpr FrameNumber kAnswerLifeFrames = 1500;
+inline constexpr std::size_t kMaxAnswers = 8192;
+/// A press may seem this far ahead of its tick, for the sake of clocks that are a little out.
+inline constexpr FrameNumber kMaxPressAheadFrames = 50;
+/// The state tells what was on air this far back from its last tick, which is more than any lead.
+inline constexpr FrameNumber kHistoryFrames = 250;
+/// Of all the outputs of one production together.
+inline constexpr std::size_t kMaxCuts = 8192;
+inline constexpr std::size_t kMaxBookings = 1024;
+inline constexpr FrameNumber kMaxAheadFrames = FrameNumber{50} * 60 * 60 * 48;
+/// A preview that another sender replaces stays warm this long, since its own sender may be about to take it.
+inline constexpr FrameNumber kDisplacedPreviewFrames = 75;
+inline constexpr std::size_t kMaxPreviewsPerOutput = 8;
+inline constexpr Duration kMaxLead = 1s;
+
+/// One output's part of an acknowledged take. An output's initial cameras have no sender.
+struct Switch {
+  std::vector<Id> cameras;
+  CommandId id;
+  std::string operator_name;
+  bool exact = false;
+};
+
+struct Previewed {
+  std::vector<Id> cameras;
+  CommandId id;
+  FrameNumber warm_from = 0;
+  FrameNumber until = kForever;  ///< Earlier once it has been displaced.
+};
+
+/// A sender's latest take on an output.
+struct LastTake {
+  std::uint64_t sequence = 0;
+  FrameNumber frame = 0;
+};
+
+struct OutputState {
+  std::map<FrameNumber, Switch> cuts;  ///< Never empty. The first is in force from before the history begins.
+  std::vector<Previewed> previews;     ///< Oldest first. At most one has not been displaced.
+  std::string locked_by;               ///< An operator's name, or empty.
+  std::map<std::string, LastTake> last_takes;
+  FrameNumber warm_from = 0;     ///< When its initial cameras began to arrive.
+  std::array<bool, 3> listed{};  ///< By which seats' show files. It goes when the last of them drops it.
+};
+
+/// What the state keeps of an answer.
+struct Remembered {
+  FrameNumber pressed = 0;
+  FrameNumber tick = 0;  ///< It may be released once this tick is on two disks.
+  Result result = Result::kUnknown;
+  Reason reason = Reason::kNone;
+  FrameNumber frame = 0;
+  bool no_signal = false;
+
+  Answer answer(const CommandKey& key) const { return {key, result, reason, frame, no_signal}; }
+};
+
+/// A production's whole schedule. The default value is that of a production that has never run.
+struct ScheduleState {
+  FrameNumber changed = 0;     ///< The last tick that had something in it, or that began a generation.
+  std::uint64_t commands = 0;  ///< How many operators' commands it has ever answered.
+  FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
+  Duration lead{};            ///< Zero until a router has reported its delays.
+  std::array<SeatDelays, 3> delays{};
+  std::map<Id, OutputState> outputs;
+  std::map<CommandKey, Remembered> answers;
+};
+
+/// Applies one slot of a sealed tick, and gives an answer for each of its commands, repeated ones included.
+/// Ticks must come in order, and each tick's slots in the order of their owners' seats.
+std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch);
+
+/// Begins a generation. Commands that were pressed before it, and are not in the state, become `unknown`.
+void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
+
+/// How long before a frame is due its slots close, for routers with these delays between them.
+Duration lead_for(const std::array<SeatDelays, 3>& delays);
+
+/// Whether declaring these outputs from this seat would change the state.
+bool needs_declaring(const ScheduleState& state, int seat, const Changes& outputs);
+
+/// The first frame from `from` on that this take's outputs all have free, and that keeps its sender's order.
+FrameNumber first_free_frame(const ScheduleState& state, const CommandId& id, const Take& take,
+                             FrameNumber from);
+
+}  // namespace framelock
