@@ -29,6 +29,7 @@ target_link_libraries(core PUBLIC Boost::headers OpenSSL::SSL SQLite::SQLite3 Th
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(framelock ${cli_sources})
 target_link_libraries(framelock PRIVATE core CLI11::CLI11)
+set_property(SOURCE src/cli/main.cpp PROPERTY COMPILE_DEFINITIONS FRAMELOCK_VERSION="${PROJECT_VERSION}")
 
 include(CTest)
 if(BUILD_TESTING)

@@ -1,7 +1,49 @@
-#include <CLI/CLI.hpp>
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+
+namespace framelock {
+namespace {
+
+/// Status 1 is left for a command that ran and whose answer is no: a refused take, or a failed drill.
+constexpr int kCouldNotRun = 2;
+
+int run(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("framelock"));
+  CLI::App app{"A live production router for distant venues", "framelock"};
+  app.set_version_flag("--version", "framelock " FRAMELOCK_VERSION);
+
+  // Setting up.
+
+  // Running nodes.
+
+  // Operating.
+
+  // Rehearsing.
+
+  app.require_subcommand(0, 1);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kCouldNotRun;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return kCouldNotRun;
+}
+
+}  // namespace
+}  // namespace framelock
 
 int main(int argc, char** argv) {
-  CLI::App app{"A live production router for distant venues", "framelock"};
-  app.require_subcommand(1);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    return framelock::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "framelock: " << error.what() << '\n';
+    return framelock::kCouldNotRun;
+  }
 }

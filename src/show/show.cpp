@@ -6,6 +6,11 @@
 
 namespace framelock {
 
+std::string_view role_name(Role role) {
+  constexpr std::array<std::string_view, 4> kNames{"venue", "router", "receiver", "desk"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
+
 Duration Production::delay_at(Rate rate, FrameNumber frame) const {
   if (!delay_change || frame < delay_change->frame) return delay;
   const Duration step = rate.period() / 10;

@@ -22,15 +22,26 @@ inline constexpr std::size_t kMaxFrameBytes = 16 << 20;
 inline constexpr std::size_t kMaxLayers = 4;
 inline constexpr int kMaxWorkers = 16;
 inline constexpr Duration kMaxDelay = 2s;
+inline constexpr int kMaxCameras = 20'000;
+inline constexpr int kMaxVenueCameras = 1000;
+inline constexpr int kMaxOutputs = 4000;
+inline constexpr int kMaxProductionOutputs = 500;
+inline constexpr int kMaxVenues = 500;
+inline constexpr int kMaxHubs = 64;
+inline constexpr int kMaxNodes = 2000;
+inline constexpr int kMaxTimekeepers = 5;
 
 enum class Role : std::uint8_t { kVenue, kRouter, kReceiver, kDesk };
 enum class ClockSource : std::uint8_t { kProbes, kHost };
 enum class Protection : std::uint8_t { kDuplicate, kCoded };
 
+/// "venue", "router", "receiver" or "desk".
+std::string_view role_name(Role role);
+
 /// A node's end of one path. Control uses the port itself, and worker w the port w + 1 above it.
 struct Endpoint {
-  Address address;  ///< Where others send. Not set for a venue behind NAT, which dials out.
-  Address bind;
+  Address address;        ///< Where others send. Not set for a venue behind NAT, which dials out.
+  Address bind;           ///< Set, except perhaps on a venue's own network, where it has no peer.
   std::string interface;  ///< Empty for any.
 };
 
@@ -117,6 +128,7 @@ struct Production {
 
 struct Show {
   std::string name;
+  std::filesystem::path secrets;  ///< The folder of the nodes' bundles.
   Rate rate;
   Path paths = 4;
   int mtu = 1500;  ///< The smallest of any link, IP and UDP headers included.

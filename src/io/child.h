@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "time/time.h"
+
+namespace framelock {
+
+/// The running program's own file, from which it starts its other roles.
+std::filesystem::path this_program();
+
+/// A process that cannot outlive this object, or the thread that started it. It has a process group of its
+/// own, so that Ctrl-C reaches only the parent, which stops its children in good order.
+class Child {
+ public:
+  /// `command` starts with the program, which is looked for on PATH. Its output is appended to `log`, or
+  /// shares the parent's if that is empty. A program that cannot be run exits with status 127.
+  explicit Child(const std::vector<std::string>& command, const std::filesystem::path& log = {});
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  /// Kills it.
+  ~Child();
+
+  pid_t pid() const { return pid_; }
+  /// Does nothing once it has ended.
+  void signal(int number);
+  /// Empty while it runs. Then, as in a shell, its exit status, or 128 plus the signal that ended it.
+  std::optional<int> status();
+  /// The status, once it has ended or `patience` has run out.
+  std::optional<int> wait(Duration patience);
+  /// Sends SIGTERM, and SIGKILL if it is still running after `patience`. Returns the status.
+  int stop(Duration patience = 3s);
+
+ private:
+  void reap(int options);
+
+  pid_t pid_ = 0;
+  std::optional<int> status_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,96 @@
+// Strict reading of TOML. Every mistake throws an InputError that names the file, the line and the key.
+#pragma once
+
+#include <filesystem>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "show/input_error.h"
+#include "time/rate.h"
+#include "wire/address.h"
+
+namespace framelock {
+
+/// A user's whole file, which must be a regular file of a sane size.
+std::string read_text_file(const std::filesystem::path& file);
+
+/// A place in a TOML file: a table, a list, a value, or a key that the file leaves out.
+///
+///     const Setting file = Setting::parse(text, "a.toml");
+///     const double mbps = file["video"]["mbps"].number(1, 5000, 300);  // Optional: it has a default.
+///     for (const Setting& venue : file["venue"].list()) use(venue["name"].text());  // Required.
+///     file.reject_unknown_keys();
+class Setting {
+ public:
+  /// `origin` is the file's name. Relative paths in the text start from its folder.
+  static Setting parse(std::string_view text, const std::filesystem::path& origin);
+
+  /// A key of this table, which becomes a known key. A table that is left out is an empty one.
+  Setting operator[](std::string_view key) const;
+  /// Fails on the first key in the whole file that nobody has asked for.
+  void reject_unknown_keys() const;
+
+  /// Whether the file gives it.
+  explicit operator bool() const { return node_ != nullptr; }
+  bool is_text() const;
+  bool is_number() const;
+  bool is_list() const;
+  bool is_table() const;
+
+  // Each of these fails if the setting is left out and has no `fallback`. Ranges include both ends, and any
+  // number may be written as an integer or a float.
+
+  std::string text(std::optional<std::string> fallback = {}) const;
+  bool flag(std::optional<bool> fallback = {}) const;
+  double number(double least, double most, std::optional<double> fallback = {}) const;
+  std::int64_t integer(std::int64_t least, std::int64_t most,
+                       std::optional<std::int64_t> fallback = {}) const;
+  /// An integer that fits an int.
+  int count(int least, int most, std::optional<int> fallback = {}) const;
+  Duration milliseconds(Duration least, Duration most, std::optional<Duration> fallback = {}) const;
+  Duration seconds(Duration least, Duration most, std::optional<Duration> fallback = {}) const;
+  /// "192.0.2.1:7000" or "[2001:db8::1]:7000".
+  Address address(std::optional<Address> fallback = {}) const;
+  /// 50, "50" or "60000/1001".
+  Rate rate(std::optional<Rate> fallback = {}) const;
+  /// An absolute path.
+  std::filesystem::path path(std::optional<std::string> fallback = {}) const;
+  /// One part of a name, such as "v1" or "cam1".
+  std::string name(std::optional<std::string> fallback = {}) const;
+
+  /// `setting.choice<Colour>({{"red", kRed}, {"green", kGreen}}, kRed)`
+  template <class T>
+  T choice(std::initializer_list<std::pair<std::string_view, T>> options,
+           std::optional<T> fallback = {}) const {
+    if (!*this && fallback) return *fallback;
+    std::vector<std::string_view> words;
+    for (const auto& option : options) words.push_back(option.first);
+    return std::data(options)[index_among(words)].second;
+  }
+
+  /// The items. Anything but a list is a list of one, and a list that is left out is empty.
+  std::vector<Setting> list() const;
+
+  /// "show.toml:12: venue.cameras", with the line of the enclosing table if the setting is left out.
+  std::string place() const;
+  [[noreturn]] void fail(std::string_view cause) const;
+
+ private:
+  struct File;
+
+  Setting(std::shared_ptr<File> file, const void* node, const void* parent, std::string key);
+  std::size_t index_among(const std::vector<std::string_view>& words) const;
+  [[noreturn]] void fail_as_not(std::string_view wanted) const;
+
+  std::shared_ptr<File> file_;
+  const void* node_;    ///< A toml::node, whose header is too slow to compile to be named here.
+  const void* parent_;  ///< The nearest node above it that the file gives.
+  std::string key_;
+};
+
+}  // namespace framelock
