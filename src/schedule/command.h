@@ -1,9 +1,9 @@
 // What operators ask of a production's schedule, and what it answers.
 #pragma once
 
-#include <array>
 #include <compare>
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -13,9 +13,9 @@
 
 namespace framelock {
 
-inline constexpr std::size_t kMaxSenderBytes = 96;  ///< Of a sender's name, and of an operator's.
+inline constexpr std::size_t kMaxSenderBytes = 130;  ///< Of a sender's name, and of an operator's.
 inline constexpr std::size_t kMaxSalvoOutputs = 64;
-inline constexpr std::size_t kMaxBatchCommands = 256;
+inline constexpr std::size_t kMaxSlotBytes = 32 << 10;  ///< An owner adds no command to a batch this large.
 
 /// For each output, a camera for each layer.
 using Changes = std::map<Id, std::vector<Id>>;
@@ -93,16 +93,13 @@ struct Declaration {
   FrameNumber cold = 0;
 };
 
-/// One way, from a router to each seat.
-using SeatDelays = std::array<Duration, 3>;
-
 /// What an owner puts in its slot.
 struct CommandBatch {
   std::optional<Declaration> declaration;
-  std::optional<SeatDelays> delays;  ///< As the owner now measures them. The lead follows from these.
+  std::optional<Duration> lead;
   std::vector<Judged> commands;
 
-  bool empty() const { return !declaration && !delays && commands.empty(); }
+  bool empty() const { return !declaration && !lead && commands.empty(); }
 };
 
 enum class Result : std::uint8_t { kAck, kRefused, kUnknown };

@@ -2,19 +2,21 @@
 // It reads no clock and no show file, and an empty slot changes nothing, so it need not be told of one.
 #pragma once
 
+#include <array>
+
 #include "schedule/command.h"
 
 namespace framelock {
 
 /// An answer is kept this long after the press (30 s at 50 frames a second), unless there are too many.
 inline constexpr FrameNumber kAnswerLifeFrames = 1500;
-inline constexpr std::size_t kMaxAnswers = 8192;
+inline constexpr std::size_t kMaxAnswers = 6000;
 /// A press may seem this far ahead of its tick, for the sake of clocks that are a little out.
 inline constexpr FrameNumber kMaxPressAheadFrames = 50;
 /// The state tells what was on air this far back from its last tick, which is more than any lead.
 inline constexpr FrameNumber kHistoryFrames = 250;
 /// Of all the outputs of one production together.
-inline constexpr std::size_t kMaxCuts = 8192;
+inline constexpr std::size_t kMaxCuts = 6000;
 inline constexpr std::size_t kMaxBookings = 1024;
 inline constexpr FrameNumber kMaxAheadFrames = FrameNumber{50} * 60 * 60 * 48;
 /// A preview that another sender replaces stays warm this long, since its own sender may be about to take it.
@@ -69,8 +71,7 @@ struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or that began a generation.
   std::uint64_t commands = 0;  ///< How many operators' commands it has ever answered.
   FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
-  Duration lead{};            ///< Zero until a router has reported its delays.
-  std::array<SeatDelays, 3> delays{};
+  Duration lead{};            ///< Zero until a router has set it.
   std::map<Id, OutputState> outputs;
   std::map<CommandKey, Remembered> answers;
 };
@@ -81,9 +82,6 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 
 /// Begins a generation. Commands that were pressed before it, and are not in the state, become `unknown`.
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
-
-/// How long before a frame is due its slots close, for routers with these delays between them.
-Duration lead_for(const std::array<SeatDelays, 3>& delays);
 
 /// Whether declaring these outputs from this seat would change the state.
 bool needs_declaring(const ScheduleState& state, int seat, const Changes& outputs);
