@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "io/http.h"
-#include "time/time.h"
+#include "io/service_thread.h"
 
 namespace framelock::http {
 
@@ -20,19 +20,17 @@ struct Remote {
 /// Makes one request on a connection of its own. Throws if there is no response in time.
 Response fetch(const Remote& remote, const Request& request, Duration timeout = 5s);
 
-/// One thread that serves any number of WebSockets.
+/// One thread that serves any number of WebSockets. When it is destroyed it drops them, with no call to
+/// `on_close`, so let go of them first.
 class Client {
  public:
-  Client();
-  /// Drops its sockets, without a call to `on_close`. Let go of them first.
-  ~Client();
+  Client() { thread_.start(); }
 
   /// Returns at once. Text that is sent before the socket is open waits, in order.
   std::shared_ptr<Socket> open(const Remote& remote, const Request& request, SocketEvents events);
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  ServiceThread thread_;
 };
 
 }  // namespace framelock::http

@@ -1,0 +1,232 @@
+#include "io/http_server.h"
+
+#include <fmt/core.h>
+
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "io/http_beast.h"
+
+namespace framelock::http {
+namespace {
+
+constexpr Duration kIdleTime = 60s;
+constexpr Duration kResponseTime = 30s;
+constexpr Duration kLingerTime = 1s;
+constexpr std::size_t kReadBytes = 4096;
+/// Keeps old pictures from queueing in the kernel, where a newer one cannot replace them.
+constexpr int kMaxUnsentBytes = 32 << 10;
+
+struct Server {
+  ServerConfig config;
+  Handler& handler;
+  std::list<Tcp::socket*> connections;  ///< The one that has been quiet longest is first.
+};
+
+template <class Stream>
+class Connection : public std::enable_shared_from_this<Connection<Stream>> {
+ public:
+  Connection(std::shared_ptr<Server> server, Stream stream)
+      : server_(std::move(server)), stream_(std::move(stream)) {}
+  ~Connection() { server_->connections.remove(&tcp()); }
+
+  static asio::awaitable<void> run(std::shared_ptr<Connection> self) {
+    self->mark_active();
+    self->allow(self->server_->config.request_time);
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      co_await self->stream_.async_handshake(TlsStream::server, asio::use_awaitable);
+    }
+    for (bool again = true; again;) again = co_await self->serve_request();
+  }
+
+ private:
+  using Parser = beast::http::request_parser<beast::http::string_body>;
+
+  Tcp::socket& tcp() { return beast::get_lowest_layer(stream_); }
+
+  void mark_active() {
+    auto& connections = server_->connections;
+    connections.remove(&tcp());
+    connections.push_back(&tcp());
+    if (connections.size() <= server_->config.max_connections) return;
+    server_->handler.count_refusal("too_many_connections");
+    beast::error_code ignored;
+    connections.front()->close(ignored);
+    connections.pop_front();
+  }
+
+  /// Cancels what is awaited after `span`. It tries again, since that may fall between two reads.
+  void allow(Duration span) {
+    watchdog_.expires_after(span);
+    watchdog_.async_wait([weak = this->weak_from_this()](beast::error_code error) {
+      const auto self = weak.lock();
+      if (error || !self || self->watchdog_.expiry() > asio::steady_timer::clock_type::now()) return;
+      self->tcp().cancel(error);
+      self->allow(10ms);
+    });
+  }
+
+  /// Returns whether the connection stays open for another.
+  asio::awaitable<bool> serve_request() {
+    if (buffer_.size() == 0) {
+      buffer_.commit(co_await stream_.async_read_some(buffer_.prepare(kReadBytes), asio::use_awaitable));
+    }
+    allow(server_->config.request_time);
+    Parser parser;
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(kMaxBodyBytes);
+    beast::error_code error;
+    co_await beast::http::async_read(stream_, buffer_, parser, into(error));
+    if (error) {
+      co_await respond(refusal(error), false);
+      co_await linger();
+      co_return false;
+    }
+
+    mark_active();
+    Outcome outcome = co_await ask_handler(parser.get());
+    if (const auto* upgrade = std::get_if<Upgrade>(&outcome)) {
+      co_await converse(parser.get(), *upgrade);
+      co_return false;
+    }
+    const bool is_head = parser.get().method() == beast::http::verb::head;
+    co_await respond(std::get<Response>(std::move(outcome)), parser.keep_alive(), is_head);
+    allow(kIdleTime);
+    co_return parser.keep_alive();
+  }
+
+  Response refusal(beast::error_code error) {
+    const auto refuse = [&](unsigned status, std::string_view cause, const std::string& text) {
+      server_->handler.count_refusal(cause);
+      return error_response(status, text);
+    };
+    if (error == beast::http::error::body_limit || error == beast::http::error::buffer_overflow) {
+      return refuse(413, "too_large", fmt::format("the body is over {} bytes", kMaxBodyBytes));
+    }
+    if (error == beast::http::error::header_limit) {
+      return refuse(431, "too_large", fmt::format("the headers are over {} bytes", kMaxHeaderBytes));
+    }
+    if (error == asio::error::operation_aborted) {
+      return refuse(
+          408, "too_slow",
+          fmt::format("the request took over {} s to arrive", to_seconds(server_->config.request_time)));
+    }
+    return refuse(400, "malformed", "the request is not HTTP: " + error.message());
+  }
+
+  asio::awaitable<Outcome> ask_handler(const Parser::value_type& message) {
+    struct Awaited {
+      asio::steady_timer ready;
+      std::optional<Outcome> outcome;
+    };
+    const auto awaited = std::make_shared<Awaited>(Awaited{asio::steady_timer(tcp().get_executor())});
+    const Request request{message.method_string(), message.target(), headers_of(message), message.body()};
+    server_->handler.handle(request, [weak = std::weak_ptr(awaited)](Outcome outcome) {
+      if (const auto still = weak.lock()) {
+        still->outcome = std::move(outcome);
+        still->ready.cancel();
+      }
+    });
+    if (!awaited->outcome) {
+      beast::error_code cancelled;
+      awaited->ready.expires_at(asio::steady_timer::time_point::max());
+      watchdog_.cancel();
+      co_await awaited->ready.async_wait(into(cancelled));
+    }
+    co_return std::move(*awaited->outcome);
+  }
+
+  asio::awaitable<void> respond(Response response, bool keep_alive, bool is_head = false) {
+    beast::http::response<beast::http::string_body> message;
+    message.result(response.status);
+    set_headers(message, server_->config.headers);
+    set_headers(message, response.headers);
+    message.keep_alive(keep_alive);
+    message.body() = std::move(response.body);
+    message.prepare_payload();
+    if (is_head) message.body().clear();
+    allow(kResponseTime);
+    co_await beast::http::async_write(stream_, message, asio::use_awaitable);
+  }
+
+  /// Closing with bytes unread would reset the connection, and the client might never see why.
+  asio::awaitable<void> linger() {
+    allow(kLingerTime);
+    tcp().shutdown(Tcp::socket::shutdown_send);
+    std::array<char, kReadBytes> unread{};
+    beast::error_code error;
+    while (!error) co_await tcp().async_read_some(asio::buffer(unread), into(error));
+  }
+
+  asio::awaitable<void> converse(const Parser::value_type& request, const Upgrade& upgrade) {
+    watchdog_.cancel();
+    server_->connections.remove(&tcp());
+    setsockopt(tcp().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
+               sizeof kMaxUnsentBytes);
+    const auto socket = std::make_shared<BeastSocket<Stream>>(std::move(stream_));
+    auto& stream = socket->stream();
+    stream.read_message_max(kMaxBodyBytes);
+    stream.set_option(beast::websocket::stream_base::decorator(
+        [protocol = upgrade.protocol](beast::websocket::response_type& response) {
+          if (!protocol.empty()) response.set("sec-websocket-protocol", protocol);
+        }));
+    const SocketEvents events = upgrade.open(socket);
+    beast::error_code error;
+    co_await stream.async_accept(request, into(error));
+    std::string reason = error.message();
+    if (!error) reason = co_await socket->read_all(events);
+    events.on_close(reason);
+  }
+
+  std::shared_ptr<Server> server_;
+  Stream stream_;
+  asio::steady_timer watchdog_{stream_.get_executor()};
+  beast::flat_buffer buffer_{kMaxBodyBytes};
+};
+
+template <class Stream>
+void start_connection(const std::shared_ptr<Server>& server, Stream stream) {
+  const auto executor = stream.get_executor();
+  // A connection that fails throws, which ends it alone.
+  asio::co_spawn(executor,
+                 Connection<Stream>::run(std::make_shared<Connection<Stream>>(server, std::move(stream))),
+                 asio::detached);
+}
+
+std::shared_ptr<asio::ssl::context> load_certificate(const ServerConfig& config) {
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  beast::error_code error;
+  if (tls->use_certificate_chain_file(config.certificate, error)) {
+    throw std::runtime_error(fmt::format("certificate {}: {}", config.certificate.string(), error.message()));
+  }
+  if (tls->use_private_key_file(config.private_key, asio::ssl::context::pem, error) ||
+      SSL_CTX_check_private_key(tls->native_handle()) != 1) {
+    throw std::runtime_error(fmt::format("private key {}: it cannot be read, or is not the certificate's",
+                                         config.private_key.string()));
+  }
+  return tls;
+}
+
+}  // namespace
+
+void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler) {
+  const auto server = std::make_shared<Server>(Server{config, handler});
+  const auto tls = config.certificate.empty() ? nullptr : load_certificate(config);
+  listen_tcp(thread, config.listen, [server, tls](Tcp::socket socket) {
+    if (tls) {
+      start_connection(server, TlsStream(std::move(socket), *tls));
+    } else {
+      start_connection(server, std::move(socket));
+    }
+  });
+}
+
+Response error_response(unsigned status, const std::string& text) {
+  const nlohmann::json body{{"error", text}};
+  return {status,
+          {{"content-type", "application/json"}},
+          body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+}  // namespace framelock::http

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <variant>
+
+#include "io/http.h"
+#include "io/service_thread.h"
+#include "wire/address.h"
+
+namespace framelock::http {
+
+/// Of a request's body, and of a message on a WebSocket.
+inline constexpr std::size_t kMaxBodyBytes = 256 << 10;
+inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
+
+struct ServerConfig {
+  Address listen;
+  std::filesystem::path certificate;  ///< Empty for plain HTTP.
+  std::filesystem::path private_key;
+  Headers headers;  ///< Added to every response.
+  /// One more closes the one that has been quiet longest, so idle strangers cannot keep an operator out.
+  std::size_t max_connections = 2048;
+  Duration request_time = 5s;  ///< From a request's first byte to its last.
+};
+
+/// A WebSocket that the handler agrees to.
+struct Upgrade {
+  std::string protocol;
+  std::function<SocketEvents(std::shared_ptr<Socket>)> open;
+};
+
+using Outcome = std::variant<Response, Upgrade>;
+/// To be called once, on the server's thread, at once or later.
+using Reply = std::function<void(Outcome)>;
+
+class Handler {
+ public:
+  virtual ~Handler() = default;
+  virtual void handle(const Request& request, Reply reply) = 0;
+  /// The server itself has turned a client away. The cause is a fixed word, such as "too_slow".
+  virtual void count_refusal(std::string_view cause) = 0;
+};
+
+/// Serves until the thread stops. Throws if it cannot listen, or cannot use the certificate.
+void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler);
+
+/// {"error": text}
+Response error_response(unsigned status, const std::string& text);
+
+}  // namespace framelock::http

@@ -1,0 +1,44 @@
+#include "io/tcp.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+namespace framelock {
+namespace {
+
+asio::awaitable<void> accept_all(Tcp::acceptor acceptor, std::function<void(Tcp::socket)> serve) {
+  asio::steady_timer rest(acceptor.get_executor());
+  for (;;) {
+    boost::system::error_code error;
+    Tcp::socket socket = co_await acceptor.async_accept(into(error));
+    if (error) {  // Out of descriptors, which trying again at once would not mend.
+      rest.expires_after(20ms);
+      co_await rest.async_wait(asio::use_awaitable);
+    } else if (!socket.set_option(Tcp::no_delay(true), error)) {
+      serve(std::move(socket));
+    }
+  }
+}
+
+/// The usual soft limit of 1,024 is below the servers' own limits.
+void allow_all_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+void listen_tcp(ServiceThread& thread, const Address& address, std::function<void(Tcp::socket)> serve) {
+  allow_all_descriptors();
+  try {
+    Tcp::acceptor acceptor(thread.context(), {asio::ip::make_address(address.ip_string()), address.port});
+    asio::co_spawn(thread.context(), accept_all(std::move(acceptor), std::move(serve)), asio::detached);
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+  }
+}
+
+}  // namespace framelock
