@@ -13,7 +13,7 @@
 
 namespace framelock {
 
-inline constexpr std::size_t kMaxSenderBytes = 130;  ///< Of a sender's name, and of an operator's.
+inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, and of an operator's.
 inline constexpr std::size_t kMaxSalvoOutputs = 64;
 inline constexpr std::size_t kMaxSlotBytes = 32 << 10;  ///< An owner adds no command to a batch this large.
 
@@ -121,12 +121,12 @@ enum class Reason : std::uint8_t {
   kNoSuchBooking,
   kIdReused,
   kMalformed,
-  kDeskBusy,
   // Of an unknown result.
   kForgotten,
   kPressedInFuture,
   kNoAnswer,
   kNoClock,
+  kDeskBusy,
 };
 
 struct Answer {

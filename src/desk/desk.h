@@ -1,0 +1,84 @@
+// The desk's node: commands out to the routers, and answers, views and status back. It keeps nothing.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "node/node.h"
+#include "schedule/view.h"
+
+namespace framelock {
+
+/// A command that no router has answered by then is `unknown`.
+inline constexpr Duration kAnswerTimeout = 8s;
+inline constexpr std::size_t kMaxCommandsInFlight = 8192;
+
+/// A command as an operator gives it. The desk fills in the rest.
+struct Press {
+  std::string operator_name;  ///< Locks belong to it.
+  std::string sender;
+  /// Without one the desk numbers the command, under the sender's name plus '@' and its own.
+  std::optional<std::uint64_t> sequence;
+  std::optional<FrameNumber> pressed_frame;  ///< The frame being captured at the press. By default, now.
+  /// A take with no `not_after` accepts frames that leave within this time of the press or of `not_before`.
+  Duration patience = 1s;
+  Id production{};
+  Action action;
+};
+
+/// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.
+std::optional<std::string> find_mistake(const Show& show, Id production, const Action& action);
+
+struct Watched {
+  /// A router has lately confirmed this view, and its schedule was running. Otherwise do not trust it.
+  bool live = false;
+  std::shared_ptr<const View> view = std::make_shared<const View>();
+};
+
+/// By production. It has those that are being watched.
+using Views = std::map<Id, Watched>;
+/// By node, the desk included. Empty for a node that did not answer.
+using Statuses = std::map<Id, std::optional<Status>>;
+
+/// Only `shared_views` is for any thread. Call the rest on the control thread (Node::post), where each
+/// callback is also called: once, from a later poll or message.
+class Desk final : public Node {
+ public:
+  explicit Desk(NodeSetup setup);
+  ~Desk() override;
+
+  Actor& worker(int index) override;
+
+  /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
+  void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);
+
+  /// Follows a production for the next minute. Those whose home is this hub are always followed.
+  void watch(MonoTime now, Id production);
+  /// Follows every production, and calls back once each is live or has had a second to become so.
+  void watch_all(MonoTime now, std::function<void(const Views&)> done);
+  const Latest<Views>& shared_views() const;
+  /// Called after each change to the views, liveness included. It replaces the last such callback.
+  void on_views_changed(std::function<void()> changed);
+
+  /// Asks every node. It takes a second if one is down. Calls that overlap share one round.
+  void gather_status(MonoTime now, std::function<void(const Statuses&)> done);
+
+  /// The newest `most` cuts that went to air from frame `from` on, oldest first, merged from the three
+  /// routers' logs. Empty if none of them answered.
+  void fetch_as_run(MonoTime now, Id production, FrameNumber from, std::size_t most,
+                    std::function<void(std::optional<std::vector<AsRun>>)> done);
+
+  /// Tells routers that raise `start_needs_order` to start from the one disk that still holds a schedule.
+  void order_start(MonoTime now, Id production);
+
+ private:
+  void on_show(MonoTime now) override;
+  void on_message(MonoTime now, const Message& message) override;
+  MonoTime on_poll(MonoTime now) override;
+  void on_status(MonoTime now, Status& status) override;
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace framelock

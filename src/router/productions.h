@@ -1,0 +1,50 @@
+// The schedule's side of a router: one seat for each production that it sits in.
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+
+#include "node/node.h"
+#include "router/rundown.h"
+#include "schedule/store.h"
+
+namespace framelock {
+
+class ProductionSeat;
+
+/// Only the node's control thread may use it.
+class Productions {
+ public:
+  Productions(Node& node, CameraOutlook& outlook, schedule::Store& store);
+  ~Productions();
+
+  // The router passes these on.
+
+  void on_show(MonoTime now);
+  /// Takes Topic::kSchedule, kCommand and kWatch.
+  void on_message(MonoTime now, const Message& message);
+  /// Throws Replaced when the process must exit.
+  MonoTime on_poll(MonoTime now);
+  void on_status(MonoTime now, Status& status);
+
+  /// By production, as of the last poll. `outputs` is never null.
+  const std::map<Id, Rundown>& rundowns() const { return rundowns_; }
+  /// Whether any of them has changed since the last call. Ask after each poll.
+  bool take_changed() { return std::exchange(changed_, false); }
+
+ private:
+  Node& node_;
+  CameraOutlook& outlook_;
+  schedule::Store& store_;
+  std::map<Id, std::unique_ptr<ProductionSeat>> seats_;
+  std::map<Id, Rundown> rundowns_;
+  bool changed_ = false;
+  std::uint64_t bad_messages_ = 0;
+};
+
+/// A newer router has taken this one's name.
+struct Replaced : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace framelock

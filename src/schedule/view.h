@@ -1,0 +1,85 @@
+// What desks and a production's routers say to each other.
+#pragma once
+
+#include "schedule/machine.h"
+
+namespace framelock {
+
+/// Topic::kCommand. Topic::kAnswer carries a list of Answers back.
+struct Submission {
+  Id production{};
+  Command command;
+  Duration spread{};  ///< How much later than this router the last replica may get it.
+};
+
+struct OutputView {
+  /// The last few seconds' cuts, then those still to come. Of the latter, the exact ones are bookings.
+  std::map<FrameNumber, Switch> cuts;
+  std::vector<Id> preview;
+  std::string locked_by;
+
+  /// The cut that is in force at a recent or future frame. There must be one.
+  const std::pair<const FrameNumber, Switch>& cut_at(FrameNumber frame) const;
+};
+
+/// A production's sealed schedule, as operators see it.
+struct View {
+  FrameNumber changed = 0;  ///< A view with a higher value is newer.
+  Duration lead{};
+  std::map<Id, OutputView> outputs;
+};
+
+View view_of(const ScheduleState& state, FrameNumber sealed);
+
+/// A cut whose frame has been sealed, and which therefore went to air.
+struct AsRun {
+  FrameNumber frame = 0;
+  Id output{};
+  Switch cut;
+
+  /// Its place in the log.
+  std::pair<FrameNumber, Id> place() const { return {frame, output}; }
+};
+
+/// Asks for a Pulse now, and for each change during the next kWatchLife.
+struct Watch {
+  FrameNumber has = 0;  ///< View::changed of the view that the desk holds.
+  MonoTime sent;        ///< By the desk's clock.
+};
+inline constexpr Duration kWatchLife = 1s;
+
+/// Sent only by a router whose ticks are being sealed on time.
+struct Pulse {
+  FrameNumber changed = 0;
+  MonoTime watch_sent;  ///< Echoed, so that a pulse that was held up on the way does not pass for a fresh one.
+  std::optional<View> view;  ///< Unless the desk has it.
+};
+
+/// Asks for the newest entries that come before a place in the log.
+struct AsRunQuery {
+  std::uint64_t query = 0;
+  std::pair<FrameNumber, Id> before;
+  std::uint32_t most = 0;
+};
+
+struct AsRunPage {
+  AsRunQuery asked;
+  std::vector<AsRun> entries;  ///< Newest first. Empty at the start of the log.
+};
+
+/// An engineer's order to start from the one disk that holds a schedule, though the other two are empty.
+struct StartOrder {};
+
+/// Topic::kWatch.
+struct Inquiry {
+  Id production{};
+  std::variant<Watch, AsRunQuery, StartOrder> what;
+};
+
+/// Topic::kView.
+struct Bulletin {
+  Id production{};
+  std::variant<Pulse, AsRunPage> what;
+};
+
+}  // namespace framelock
