@@ -18,7 +18,7 @@ inline constexpr Path kLan = 0;
 inline constexpr Path kMaxPaths = 8;
 
 /// What the kernel takes in one segmented send.
-inline constexpr std::size_t kMaxBatchBytes = 65'000;
+inline constexpr std::size_t kMaxBatchBytes = 65'500;
 inline constexpr std::size_t kMaxBatchPackets = 64;
 
 /// Packets laid end to end, as GSO takes them and GRO gives them. Only the last may be shorter.

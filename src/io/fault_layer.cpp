@@ -1,0 +1,62 @@
+#include "io/fault_layer.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <ctime>
+#include <thread>
+
+#include "io/descriptor.h"
+#include "time/rate.h"
+
+namespace framelock {
+namespace {
+
+Duration read(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Duration drift(Duration span, std::int64_t ppb) {
+  return Duration(static_cast<Duration::rep>(__int128_t{span.count()} * ppb / 1'000'000'000));
+}
+
+}  // namespace
+
+ShowTime true_time() {
+  const Duration utc = read(CLOCK_REALTIME);
+  const Duration tai = read(CLOCK_TAI);
+  // CLOCK_TAI is just UTC until a time daemon tells the kernel the difference.
+  return ShowTime(tai - utc > kTaiAheadOfUtc / 2 ? tai : tai + kTaiAheadOfUtc);
+}
+
+FaultLayer::FaultLayer() : faults_(std::make_shared<Faults>()) {}
+
+FaultLayer::FaultLayer(const std::filesystem::path& file) {
+  const Descriptor fd(checked(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), file));
+  checked(ftruncate(fd.get(), sizeof(Faults)), file);
+  void* mapped = mmap(nullptr, sizeof(Faults), PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
+  checked(mapped == MAP_FAILED ? -1 : 0, file);
+  faults_.reset(static_cast<Faults*>(mapped), [](Faults* faults) { munmap(faults, sizeof(Faults)); });
+}
+
+MonoTime FaultLayer::now() const {
+  const Duration raw = read(CLOCK_MONOTONIC);
+  return MonoTime(raw + drift(raw, faults_->drift_ppb));
+}
+
+ShowTime FaultLayer::wall(MonoTime at) const {
+  const ShowTime truth = true_time();
+  const Duration since = truth.time_since_epoch() - Duration(faults_->drift_origin_ns);
+  return truth + Duration(faults_->wall_offset_ns) + drift(since, faults_->drift_ppb) - (now() - at);
+}
+
+void FaultLayer::delay_sync() const { std::this_thread::sleep_for(Duration(faults_->sync_extra_ns)); }
+
+bool FaultLayer::camera_off(Id camera) const {
+  return std::ranges::any_of(faults_->cameras_off, [&](const auto& off) { return off == camera; });
+}
+
+}  // namespace framelock

@@ -1,0 +1,48 @@
+// The thin layer under a node's clocks and disk, through which a drill breaks them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "time/time.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+/// Shared between a drill and one node through a mapped file. All zeros means no fault.
+struct Faults {
+  /// Both clocks run this much fast, the wall clock since `drift_origin_ns` (true time). Set before the
+  /// start.
+  std::atomic<std::int64_t> drift_ppb;
+  std::atomic<std::int64_t> drift_origin_ns;
+  std::atomic<std::int64_t> wall_offset_ns;
+  std::atomic<std::int64_t> sync_extra_ns;
+  std::atomic<bool> disk_full;
+  std::array<std::atomic<Id>, 256> cameras_off;
+};
+
+/// The machine's own clock as TAI, which no fault touches.
+ShowTime true_time();
+
+class FaultLayer {
+ public:
+  /// With no faults.
+  FaultLayer();
+  /// Maps the file, and makes it if it is not there.
+  explicit FaultLayer(const std::filesystem::path& file);
+
+  Faults& faults() const { return *faults_; }
+
+  MonoTime now() const;
+  ShowTime wall(MonoTime at) const;
+  /// The store calls this for each sync.
+  void delay_sync() const;
+  bool camera_off(Id camera) const;
+
+ private:
+  std::shared_ptr<Faults> faults_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,56 @@
+#include "io/loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+namespace framelock {
+
+Loop::Loop(FaultLayer clock)
+    : clock_(std::move(clock)),
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
+      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+  watch(bell_.get(), [this] {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+    rung_ = false;
+  });
+}
+
+void Loop::watch(int fd, std::function<void()> on_readable) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = &handlers_.emplace_back(std::move(on_readable))}};
+  checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll");
+}
+
+void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
+  thread_ = std::jthread([this, name = std::move(name), poll = std::move(poll)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+    for (MonoTime due = kNever; !stop.stop_requested();) {
+      const MonoTime now = clock_.now();
+      if (now > due && (now - due).count() > worst_lag_ns_) worst_lag_ns_ = (now - due).count();
+      due = std::max(now, poll(now));
+      wait(std::clamp<Duration>(due - clock_.now(), 0s, 500ms));
+    }
+  });
+}
+
+void Loop::stop() {
+  if (!thread_.request_stop()) return;
+  wake();
+  thread_.join();
+}
+
+void Loop::wake() {
+  if (!rung_.exchange(true)) eventfd_write(bell_.get(), 1);
+}
+
+void Loop::wait(Duration timeout) {
+  std::array<epoll_event, 32> events;
+  const timespec span{.tv_sec = 0, .tv_nsec = timeout.count()};
+  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &span, nullptr);
+  for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
+}
+
+}  // namespace framelock

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "io/descriptor.h"
+#include "io/fault_layer.h"
+
+namespace framelock {
+
+/// One thread that sleeps until a descriptor is readable, a time comes or another thread wakes it.
+class Loop {
+ public:
+  explicit Loop(FaultLayer clock = {});
+  ~Loop() { stop(); }
+
+  /// Call before `start`, or from the loop's own thread. Closing the descriptor ends the watch.
+  void watch(int fd, std::function<void()> on_readable);
+  /// Calls `poll` after every event, and by the time that it last returned.
+  void start(std::string name, std::function<MonoTime(MonoTime now)> poll);
+  /// Waits for the thread to end.
+  void stop();
+  /// Any thread may call this.
+  void wake();
+
+  /// The furthest behind its wake-up time that the loop has been since this was last called.
+  Duration take_worst_lag() { return Duration(worst_lag_ns_.exchange(0)); }
+
+ private:
+  void wait(Duration timeout);
+
+  FaultLayer clock_;
+  Descriptor epoll_;
+  Descriptor bell_;
+  std::deque<std::function<void()>> handlers_;
+  std::atomic<bool> rung_ = false;
+  std::atomic<Duration::rep> worst_lag_ns_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,152 @@
+#include "io/udp.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/udp.h>
+
+#include <cstring>
+
+namespace framelock {
+namespace {
+
+int set_option(int fd, int level, int name, int value) {
+  return setsockopt(fd, level, name, &value, sizeof value);
+}
+
+template <class Value>
+Value get_option(int fd, int name) {
+  Value value{};
+  socklen_t size = sizeof value;
+  getsockopt(fd, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+template <class Value>
+Value control_value(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+struct alignas(cmsghdr) ControlSpace {
+  std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+};
+
+}  // namespace
+
+sockaddr_storage to_sockaddr(const Address& address) {
+  sockaddr_storage storage{};
+  if (address.v6) {
+    sockaddr_in6 v6{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&v6.sin6_addr, address.ip.data(), sizeof v6.sin6_addr);
+    std::memcpy(&storage, &v6, sizeof v6);
+  } else {
+    sockaddr_in v4{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&v4.sin_addr, address.ip.data(), sizeof v4.sin_addr);
+    std::memcpy(&storage, &v4, sizeof v4);
+  }
+  return storage;
+}
+
+Address from_sockaddr(const sockaddr_storage& address) {
+  Address result{.v6 = address.ss_family == AF_INET6};
+  if (result.v6) {
+    sockaddr_in6 v6;
+    std::memcpy(&v6, &address, sizeof v6);
+    std::memcpy(result.ip.data(), &v6.sin6_addr, sizeof v6.sin6_addr);
+    result.port = ntohs(v6.sin6_port);
+  } else {
+    sockaddr_in v4;
+    std::memcpy(&v4, &address, sizeof v4);
+    std::memcpy(result.ip.data(), &v4.sin_addr, sizeof v4.sin_addr);
+    result.port = ntohs(v4.sin_port);
+  }
+  return result;
+}
+
+UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
+  const std::string what = "cannot listen on " + bind.to_string();
+  fd_ = Descriptor(
+      checked(socket(bind.v6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
+  set_option(fd(), SOL_IP, IP_FREEBIND, 1);
+  set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
+  set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(fd(), SOL_UDP, UDP_GRO, options.gro ? 1 : 0);
+  // The first two stop at net.core.rmem_max and wmem_max. The others pass them, given CAP_NET_ADMIN.
+  for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    set_option(fd(), SOL_SOCKET, name, options.buffer_bytes);
+  }
+  if (!options.interface.empty()) {
+    checked(setsockopt(fd(), SOL_SOCKET, SO_BINDTODEVICE, options.interface.data(), options.interface.size()),
+            what + " at interface " + options.interface);
+  }
+  const sockaddr_storage address = to_sockaddr(bind);
+  checked(::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
+}
+
+Address UdpSocket::local_address() const {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size);
+  return from_sockaddr(address);
+}
+
+// The kernel reports twice what was asked for, to cover its own bookkeeping.
+int UdpSocket::buffer_bytes() const { return get_option<int>(fd(), SO_RCVBUF) / 2; }
+
+std::uint32_t UdpSocket::kernel_drops() const {
+  return get_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(fd(), SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+bool UdpSocket::send(const Batch& batch) const {
+  sockaddr_storage to = to_sockaddr(batch.peer);
+  iovec data{const_cast<std::uint8_t*>(batch.bytes.data()), batch.bytes.size()};
+  msghdr message{.msg_name = &to, .msg_namelen = sizeof to, .msg_iov = &data, .msg_iovlen = 1};
+  ControlSpace space{};
+  if (batch.bytes.size() > batch.packet_bytes) {
+    const auto segment = static_cast<std::uint16_t>(batch.packet_bytes);
+    message.msg_control = &space;
+    message.msg_controllen = CMSG_SPACE(sizeof segment);
+    cmsghdr* control = CMSG_FIRSTHDR(&message);
+    control->cmsg_len = CMSG_LEN(sizeof segment);
+    control->cmsg_level = SOL_UDP;
+    control->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
+  }
+  return sendmsg(fd(), &message, 0) >= 0;
+}
+
+std::size_t UdpSocket::receive(ReceiveSpace& space,
+                               const std::function<void(const Batch&, Duration)>& take) const {
+  constexpr std::size_t kBatches = ReceiveSpace::kBatches;
+  std::array<mmsghdr, kBatches> messages;
+  std::array<iovec, kBatches> data;
+  std::array<sockaddr_storage, kBatches> from;
+  std::array<ControlSpace, kBatches> controls;
+  for (std::size_t i = 0; i < kBatches; ++i) {
+    data[i] = {&space.bytes[i * ReceiveSpace::kStride], ReceiveSpace::kStride};
+    messages[i].msg_hdr = {&from[i], sizeof from[i], &data[i], 1, &controls[i], sizeof controls[i]};
+  }
+  const std::size_t count = std::max(0, recvmmsg(fd(), messages.data(), kBatches, 0, nullptr));
+  for (std::size_t i = 0; i < count; ++i) {
+    msghdr& message = messages[i].msg_hdr;
+    Batch batch{.peer = from_sockaddr(from[i]),
+                .bytes = Bytes(space.bytes).subspan(i * ReceiveSpace::kStride, messages[i].msg_len),
+                .packet_bytes = messages[i].msg_len};
+    Duration age{};
+    for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+         control = CMSG_NXTHDR(&message, control)) {
+      if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+        batch.packet_bytes = control_value<int>(control);
+      } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+        const auto stamp = control_value<timespec>(control);
+        age = std::chrono::system_clock::now().time_since_epoch() - std::chrono::seconds(stamp.tv_sec) -
+              Duration(stamp.tv_nsec);
+      }
+    }
+    take(batch, std::max(age, 0ns));
+  }
+  return count;
+}
+
+}  // namespace framelock

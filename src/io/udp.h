@@ -1,0 +1,55 @@
+// UDP in batches: GSO on the way out, GRO on the way in.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <functional>
+#include <string>
+
+#include "io/descriptor.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+struct UdpOptions {
+  std::string interface;       ///< Empty for any.
+  int buffer_bytes = 4 << 20;  ///< Asked of the kernel each way. It may grant less.
+  bool gro = true;
+  bool reuse_address = false;  ///< For multicast groups.
+};
+
+/// Scratch space for receiving. One serves all of a thread's sockets.
+struct ReceiveSpace {
+  static constexpr std::size_t kBatches = 8;
+  /// A little over 64 KiB, so that the batches do not share cache sets.
+  static constexpr std::size_t kStride = 65'536 + 1'600;
+  Buffer bytes = Buffer(kBatches * kStride);
+};
+
+class UdpSocket {
+ public:
+  /// The address need not be up yet. Throws if the port is taken.
+  explicit UdpSocket(const Address& bind, const UdpOptions& options = {});
+
+  int fd() const { return fd_.get(); }
+  Address local_address() const;
+  /// What the kernel granted for receiving.
+  int buffer_bytes() const;
+  /// Packets that the kernel dropped because the buffer was full. A GRO batch counts as one.
+  std::uint32_t kernel_drops() const;
+
+  /// Never blocks. False if the kernel refused.
+  bool send(const Batch& batch) const;
+
+  /// Hands over some of what is waiting, each batch with the time that it has waited in the kernel.
+  /// Returns the number of batches, which is ReceiveSpace::kBatches if there may be more.
+  std::size_t receive(ReceiveSpace& space, const std::function<void(const Batch&, Duration age)>& take) const;
+
+ private:
+  Descriptor fd_;
+};
+
+sockaddr_storage to_sockaddr(const Address& address);
+Address from_sockaddr(const sockaddr_storage& address);
+
+}  // namespace framelock

@@ -1,0 +1,85 @@
+#include "media/picture.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <cstring>
+
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+struct LayerEntry {
+  std::uint32_t bytes;  ///< 0 past the last layer.
+  std::uint32_t version;
+};
+using LayerList = std::array<LayerEntry, kMaxLayers>;
+
+}  // namespace
+
+void Picture::copy_to(Buffer& out) const {
+  out.clear();
+  out.reserve(bytes);
+  for_each_piece([&](Bytes piece) { out.insert(out.end(), piece.begin(), piece.end()); });
+}
+
+PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t version,
+                        std::span<const Bytes> pieces) {
+  auto store = std::make_shared<Symbols>(pool);
+  Picture picture{.symbol_bytes = pool->symbol_bytes(), .version = version, .owners = {store}};
+  MutableBytes room;
+  for (Bytes piece : pieces) {
+    picture.bytes += piece.size();
+    while (!piece.empty()) {
+      if (room.empty()) {
+        std::uint8_t* symbol = store->add();
+        if (symbol == nullptr) return nullptr;
+        picture.symbols.push_back(symbol);
+        room = {symbol, picture.symbol_bytes};
+      }
+      const std::size_t count = std::min(room.size(), piece.size());
+      std::memcpy(room.data(), piece.data(), count);
+      room = room.subspan(count);
+      piece = piece.subspan(count);
+    }
+  }
+  std::ranges::fill(room, 0);
+  return picture.bytes == 0 ? nullptr : std::make_shared<const Picture>(std::move(picture));
+}
+
+PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt) {
+  Picture joined{.symbol_bytes = layers.front()->symbol_bytes};
+  auto first = std::make_shared<Buffer>(joined.symbol_bytes);
+  joined.symbols = {first->data()};
+  joined.owners = {first};
+  LayerList list{};
+  for (std::size_t i = 0; i < layers.size(); ++i) {
+    list.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
+    joined.symbols.insert(joined.symbols.end(), layers[i]->symbols.begin(), layers[i]->symbols.end());
+    joined.owners.push_back(layers[i]);
+  }
+  std::memcpy(first->data(), list.data(), sizeof list);
+  joined.bytes = joined.symbols.size() * joined.symbol_bytes;
+  joined.version = XXH32(list.data(), sizeof list, salt);
+  return std::make_shared<const Picture>(std::move(joined));
+}
+
+std::vector<PicturePtr> split_layers(const PicturePtr& joined) {
+  LayerList list;
+  std::memcpy(list.data(), joined->symbols.front(), sizeof list);
+  std::vector<PicturePtr> layers;
+  auto rest = std::span(joined->symbols).subspan(1);
+  for (const auto [bytes, version] : list) {
+    if (bytes == 0) break;
+    const std::size_t count = (bytes + joined->symbol_bytes - 1) / joined->symbol_bytes;
+    if (count > rest.size()) return {};
+    const auto own = rest.first(count);
+    layers.push_back(std::make_shared<const Picture>(
+        Picture{bytes, joined->symbol_bytes, version, {own.begin(), own.end()}, {joined}}));
+    rest = rest.subspan(count);
+  }
+  return layers;
+}
+
+}  // namespace framelock

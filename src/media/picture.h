@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "media/pool.h"
+#include "wire/bytes.h"
+
+namespace framelock {
+
+/// The bytes of one whole frame, in symbols that need not lie together. It never changes, and any thread may
+/// hold it. Holding it keeps pool memory, so let go within a few frames.
+struct Picture {
+  std::size_t bytes = 0;
+  std::size_t symbol_bytes = 0;
+  /// Tells apart two makings of one frame number, as before and after a venue's restart.
+  std::uint32_t version = 0;
+  std::vector<const std::uint8_t*> symbols;  ///< The last is padded with zeros.
+  std::vector<std::shared_ptr<const void>> owners;
+
+  template <class Visit>
+  void for_each_piece(Visit&& visit) const {
+    for (std::size_t i = 0; i < symbols.size(); ++i) {
+      visit(Bytes(symbols[i], std::min(symbol_bytes, bytes - i * symbol_bytes)));
+    }
+  }
+  /// Replaces the contents of `out`.
+  void copy_to(Buffer& out) const;
+};
+
+using PicturePtr = std::shared_ptr<const Picture>;
+
+/// Copies `pieces`, one after another, into the pool. Null if they are empty or the pool is at its limit.
+PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t version,
+                        std::span<const Bytes> pieces);
+
+/// An output frame: a symbol that lists the layers' sizes, then the layers' own symbols, uncopied.
+/// Every replica makes the same bytes and the same version from the same layers.
+PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt);
+/// Empty if `joined` is not what `join_layers` makes.
+std::vector<PicturePtr> split_layers(const PicturePtr& joined);
+
+}  // namespace framelock

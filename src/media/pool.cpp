@@ -1,0 +1,70 @@
+#include "media/pool.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <new>
+
+namespace framelock {
+namespace {
+
+constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kHugePage = 2 << 20;
+
+}  // namespace
+
+SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes)
+    : symbol_bytes_(symbol_bytes),
+      stride_((symbol_bytes + kCacheLine - 1) / kCacheLine * kCacheLine),
+      limit_bytes_(limit_bytes),
+      memory_(static_cast<std::uint8_t*>(mmap(nullptr, limit_bytes, PROT_READ | PROT_WRITE,
+                                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
+  if (memory_ == MAP_FAILED) throw std::bad_alloc();
+  if (expected_bytes < kHugePage) return;
+  madvise(memory_, limit_bytes, MADV_HUGEPAGE);
+  madvise(memory_, std::min(expected_bytes, limit_bytes), MADV_POPULATE_WRITE);
+}
+
+SymbolPool::~SymbolPool() { munmap(memory_, limit_bytes_); }
+
+std::size_t SymbolPool::used_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return carved_bytes_ - free_.size() * kPageSymbols * stride_;
+}
+
+std::uint64_t SymbolPool::refusals() const {
+  const std::scoped_lock lock(mutex_);
+  return refusals_;
+}
+
+std::uint8_t* SymbolPool::take_page() {
+  const std::scoped_lock lock(mutex_);
+  if (!free_.empty()) {
+    std::uint8_t* page = free_.back();
+    free_.pop_back();
+    return page;
+  }
+  const std::size_t page_bytes = kPageSymbols * stride_;
+  if (carved_bytes_ + page_bytes > limit_bytes_) {
+    ++refusals_;
+    return nullptr;
+  }
+  carved_bytes_ += page_bytes;
+  return memory_ + carved_bytes_ - page_bytes;
+}
+
+void SymbolPool::give_back(const std::vector<std::uint8_t*>& pages) {
+  const std::scoped_lock lock(mutex_);
+  free_.insert(free_.end(), pages.rbegin(), pages.rend());
+}
+
+std::uint8_t* Symbols::add() {
+  if (count_ == pages_.size() * SymbolPool::kPageSymbols) {
+    std::uint8_t* page = pool_->take_page();
+    if (page == nullptr) return nullptr;
+    pages_.push_back(page);
+  }
+  return pages_.back() + count_++ % SymbolPool::kPageSymbols * pool_->stride_;
+}
+
+}  // namespace framelock

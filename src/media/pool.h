@@ -1,0 +1,62 @@
+// Memory for frames: bounded, touched at start, and handed out a symbol at a time.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+namespace framelock {
+
+/// A symbol is one packet's worth of a frame. Any thread may use the pool.
+class SymbolPool {
+ public:
+  static constexpr std::size_t kPageSymbols = 16;
+
+  /// Touches `expected_bytes` now, since first use of a page costs more than a frame can wait.
+  SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes);
+  ~SymbolPool();
+
+  std::size_t symbol_bytes() const { return symbol_bytes_; }
+  std::size_t used_bytes() const;
+  /// How often the limit has been met.
+  std::uint64_t refusals() const;
+
+ private:
+  friend class Symbols;
+  std::uint8_t* take_page();
+  void give_back(const std::vector<std::uint8_t*>& pages);
+
+  std::size_t symbol_bytes_;
+  std::size_t stride_;
+  std::size_t limit_bytes_;
+  std::uint8_t* memory_;
+  mutable std::mutex mutex_;
+  std::size_t carved_bytes_ = 0;
+  std::vector<std::uint8_t*>
+      free_;  ///< A stack, so that the page that is next used is the likeliest in cache.
+  std::uint64_t refusals_ = 0;
+};
+
+/// The symbols of one frame, which go back to the pool together.
+class Symbols {
+ public:
+  explicit Symbols(std::shared_ptr<SymbolPool> pool) : pool_(std::move(pool)) {}
+  Symbols(Symbols&&) = default;
+  ~Symbols() {
+    if (!pages_.empty()) pool_->give_back(pages_);
+  }
+
+  std::size_t symbol_bytes() const { return pool_->symbol_bytes(); }
+  /// Room for one more symbol, or null at the pool's limit.
+  std::uint8_t* add();
+  /// Takes back the last `add`.
+  void undo() { --count_; }
+
+ private:
+  std::shared_ptr<SymbolPool> pool_;
+  std::vector<std::uint8_t*> pages_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace framelock

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "time/rate.h"
+#include "wire/bytes.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+/// Where frames enter a venue. A stream is a camera or its proxy. Any thread may call it.
+class Intake {
+ public:
+  virtual ~Intake() = default;
+  /// Copies a whole frame in. One whose number has been delivered before is counted and dropped.
+  virtual void deliver(Id stream, FrameNumber frame, Bytes bytes) = 0;
+  /// Whether anyone is asking for the stream. Cameras are delivered regardless, to show that they have
+  /// signal.
+  virtual bool is_wanted(Id stream) const = 0;
+};
+
+}  // namespace framelock
