@@ -1,0 +1,165 @@
+// Checks 5 and 6.
+#include <algorithm>
+#include <utility>
+
+#include "drill/judge/hearing.h"
+#include "drill/operators/script.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kAnswerWithin = 200ms;
+constexpr double kLeastPromptShare = 0.99;
+constexpr double kLeastExactShare = 0.9;
+
+/// Switches that were put to a test, and the first that failed it.
+struct Tally {
+  std::int64_t all = 0;
+  std::int64_t passed = 0;
+  const Switch* first_failure = nullptr;
+
+  void add(const Switch& take, bool pass) {
+    ++all;
+    passed += pass ? 1 : 0;
+    if (!pass && first_failure == nullptr) first_failure = &take;
+  }
+  double share() const { return all == 0 ? 1 : static_cast<double>(passed) / static_cast<double>(all); }
+};
+
+Id first_output(const Switch& take) { return take.changes.begin()->first; }
+
+bool counts(const Hearing& hearing, const Switch& take) {
+  return std::ranges::none_of(hearing.terms.incidents, [&](const Incident& incident) {
+    return incident.with_recovery().holds(take.pressed) &&
+           std::ranges::any_of(take.changes, [&](const auto& change) {
+             return hearing.names(incident, change.first, change.second);
+           });
+  });
+}
+
+std::string describe(const Hearing& hearing, const Switch& take) {
+  return fmt::format("{} ({} to {} at {:.2f} s{}{})", take.id(), hearing.show.name_of(first_output(take)),
+                     hearing.name_list(take.changes.begin()->second), hearing.seconds_in(take.pressed),
+                     take.reason.empty() ? "" : ": ", take.reason);
+}
+
+/// Whether a switch other than `take` was acknowledged for that frame of one of its outputs.
+bool is_taken(const Hearing& hearing, const Switch& take, FrameNumber frame) {
+  return std::ranges::any_of(take.changes, [&](const auto& change) {
+    const Switch* other = hearing.acked.landing(change.first, frame);
+    return other != nullptr && other != &take;
+  });
+}
+
+void check_frame(Hearing& hearing, const Switch& take) {
+  Finding& finding = hearing.verdict.checks[kAnswers];
+  for (const auto& [output, cameras] : take.changes) {
+    if (const Switch* other = hearing.acked.landing(output, take.frame); other != &take) {
+      finding.fail("{} and {} were both given frame {} of {}", other->id(), take.id(), take.frame,
+                   hearing.show.name_of(output));
+    }
+  }
+  if (take.exact && take.frame != *take.exact) {
+    finding.fail("{} named frame {}, and was given {}", describe(hearing, take), *take.exact, take.frame);
+  }
+  const FrameNumber last = last_acceptable(hearing.show.rate, hearing.production_of(first_output(take)),
+                                           take.pressed, hearing.terms.patience);
+  if (!take.exact && take.frame > last) {
+    finding.fail("{} accepted frames up to {}, and was given {}", describe(hearing, take), last, take.frame);
+  }
+}
+
+void measure_cuts(Hearing& hearing) {
+  std::vector<Duration> waits;
+  std::array<std::vector<Duration>, 2> cold_and_warm;
+  const Switch* slowest = nullptr;
+  Duration longest{};
+  for (const Switch& take : hearing.record.switches) {
+    if (take.result != Result::kAck || take.exact || !counts(hearing, take)) continue;
+    FrameNumber head = take.frame;
+    while (is_taken(hearing, take, head - 1)) --head;
+    const Duration cut = std::max<Duration>(0ms, hearing.due(first_output(take), head) - take.pressed);
+    cold_and_warm[take.warm ? 1 : 0].push_back(cut);
+    waits.push_back(hearing.due(first_output(take), take.frame) - take.pressed);
+    if (cut >= longest) std::tie(slowest, longest) = std::pair(&take, cut);
+  }
+  Verdict& verdict = hearing.verdict;
+  auto& [cold, warm] = cold_and_warm;
+  verdict.wait = Spread::of(std::move(waits));
+  verdict.cold_cut = Spread::of(cold);
+  verdict.warm_cut = Spread::of(warm);
+  cold.insert(cold.end(), warm.begin(), warm.end());
+  verdict.cut = Spread::of(std::move(cold));
+  if (slowest != nullptr && verdict.cut.p99 > hearing.terms.expect.max_cut) {
+    verdict.checks[kExpected].fail(
+        "press to cut is {:.1f} ms at p99, over max_cut_ms = {}; the slowest took {:.1f}: {}",
+        to_ms(verdict.cut.p99), to_ms(hearing.terms.expect.max_cut), to_ms(longest),
+        describe(hearing, *slowest));
+  }
+}
+
+}  // namespace
+
+void check_answers(Hearing& hearing) {
+  Verdict& verdict = hearing.verdict;
+  Finding& finding = verdict.checks[kAnswers];
+  std::map<std::pair<std::string_view, Id>, const Switch*> latest;
+  Tally prompt;
+  for (const Switch& take : hearing.record.switches) {
+    ++(take.result == Result::kAck       ? verdict.acked
+       : take.result == Result::kRefused ? verdict.refused
+                                         : verdict.unknown);
+    if (take.result != Result::kAck) continue;
+    ++finding.checked;
+    check_frame(hearing, take);
+    if (counts(hearing, take)) {
+      prompt.add(take, take.answered <= hearing.due(first_output(take), take.frame) + kAnswerWithin);
+    }
+    if (take.exact) continue;
+    for (const auto& [output, cameras] : take.changes) {
+      const Switch* earlier = std::exchange(latest[{take.sender, output}], &take);
+      if (earlier != nullptr && earlier->frame > take.frame) {
+        finding.fail("{} landed on frame {} of {}, before the same operator's earlier {} on {}", take.id(),
+                     take.frame, hearing.show.name_of(output), earlier->id(), earlier->frame);
+      }
+    }
+  }
+  if (prompt.share() < kLeastPromptShare) {
+    finding.fail("{} of {} acknowledgements came over 200 ms after their frame was due, the first for {}",
+                 prompt.all - prompt.passed, prompt.all, describe(hearing, *prompt.first_failure));
+  }
+}
+
+void check_expectations(Hearing& hearing) {
+  Verdict& verdict = hearing.verdict;
+  Finding& finding = verdict.checks[kExpected];
+  const Expect& expect = hearing.terms.expect;
+  Tally patient;
+  Tally exact;
+  for (const Switch& take : hearing.record.switches) {
+    if (!counts(hearing, take)) continue;
+    if (!take.exact) {
+      patient.add(take, take.result == Result::kAck);
+    } else if (hearing.due(first_output(take), *take.exact) - take.pressed >= expect.max_cut &&
+               !is_taken(hearing, take, *take.exact)) {
+      exact.add(take, take.result == Result::kAck);
+    }
+  }
+  finding.checked = verdict.checks[kPlayout].checked + patient.all + exact.all;
+  verdict.acked_share = patient.share();
+  if (verdict.repeats > expect.max_repeats) {
+    finding.fail("{} repeats have no excuse, over max_repeats = {}", verdict.repeats, expect.max_repeats);
+  }
+  if (patient.share() < expect.min_acked_share) {
+    finding.fail(
+        "{} of {} switches were acknowledged, under min_acked_share = {}; the first that was not is {}",
+        patient.passed, patient.all, expect.min_acked_share, describe(hearing, *patient.first_failure));
+  }
+  if (exact.share() < kLeastExactShare) {
+    finding.fail("{} of {} timely exact switches were acknowledged; the first that was not is {}",
+                 exact.passed, exact.all, describe(hearing, *exact.first_failure));
+  }
+  measure_cuts(hearing);
+}
+
+}  // namespace framelock::drill

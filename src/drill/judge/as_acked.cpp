@@ -1,0 +1,36 @@
+#include "drill/judge/as_acked.h"
+
+#include "drill/operators/script.h"
+
+namespace framelock::drill {
+
+AsAcked::AsAcked(const Show& show, const Terms& terms, const std::vector<Switch>& switches) {
+  for (const auto& [id, output] : show.outputs) outputs_[id].initial = output.initial;
+  for (const Switch& take : switches) {
+    for (const auto& [output, cameras] : take.changes) {
+      Timeline& timeline = outputs_.at(output);
+      if (take.result == Result::kAck) timeline.cuts.emplace(take.frame, &take);
+      if (take.result != Result::kUnknown) continue;
+      const Production& production = show.productions.at(show.outputs.at(output).production);
+      const Range<FrameNumber> frames{
+          production.first_due_from(show.rate, take.pressed - terms.clock_tolerance),
+          last_acceptable(show.rate, production, take.pressed, terms.patience)};
+      timeline.maybes.push_back({&take, take.exact ? Range<FrameNumber>{*take.exact, *take.exact} : frames});
+    }
+  }
+}
+
+AsAcked::InForce AsAcked::at(Id output, FrameNumber frame) const {
+  const Timeline& timeline = outputs_.at(output);
+  const auto next = timeline.cuts.upper_bound(frame);
+  if (next == timeline.cuts.begin()) return {.cameras = timeline.initial};
+  const auto [since, take] = *std::prev(next);
+  return {take, since, take->changes.at(output)};
+}
+
+const Switch* AsAcked::landing(Id output, FrameNumber frame) const {
+  const auto* found = lookup(outputs_.at(output).cuts, frame);
+  return found != nullptr ? *found : nullptr;
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,40 @@
+// The schedule, rebuilt from nothing but the answers that operators got.
+#pragma once
+
+#include "drill/judge/terms.h"
+
+namespace framelock::drill {
+
+class AsAcked {
+ public:
+  /// A switch that was answered `unknown`, or never, and the frames on which it may have landed.
+  struct Maybe {
+    const Switch* take = nullptr;
+    Range<FrameNumber> frames;
+  };
+
+  /// What is in force, and the frame from which it has been.
+  struct InForce {
+    const Switch* take = nullptr;  ///< Null before the first switch.
+    FrameNumber since = 0;
+    std::span<const Id> cameras;
+  };
+
+  /// Keeps pointers into `show` and `switches`.
+  AsAcked(const Show& show, const Terms& terms, const std::vector<Switch>& switches);
+
+  InForce at(Id output, FrameNumber frame) const;
+  /// The first switch that was acknowledged for exactly this frame of the output, or null.
+  const Switch* landing(Id output, FrameNumber frame) const;
+  const std::vector<Maybe>& maybes(Id output) const { return outputs_.at(output).maybes; }
+
+ private:
+  struct Timeline {
+    std::span<const Id> initial;
+    std::map<FrameNumber, const Switch*> cuts;
+    std::vector<Maybe> maybes;
+  };
+  std::map<Id, Timeline> outputs_;
+};
+
+}  // namespace framelock::drill

@@ -1,0 +1,133 @@
+// Check 7, and the count of merged frames.
+#include <algorithm>
+#include <set>
+
+#include "drill/judge/hearing.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr int kWholeShare = 1000;
+constexpr double kLeastShareOfHub = 0.999;
+/// So that a big show cannot hide a bad stretch of one camera in its average.
+constexpr double kLeastShareOfCamera = 0.99;
+constexpr Duration kHubRecovery = 3s;
+
+/// The frames that were captured in the judged time, early enough to be due in it.
+Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& production, Id camera) {
+  const Span span = hearing.terms.judged_for(camera);
+  return {hearing.show.rate.frame_from(span.begin),
+          production.first_due_from(hearing.show.rate, span.end) - 1};
+}
+
+std::vector<bool> arrivals(const Hearing& hearing, Id camera, Id hub, Range<FrameNumber> frames) {
+  const auto count = static_cast<std::size_t>(std::max<FrameNumber>(0, frames.high - frames.low + 1));
+  std::vector<int> shares(count);
+  std::vector<bool> arrived(count);
+  const auto* held = lookup(hearing.record.held, std::pair(camera, hub));
+  if (held == nullptr) return arrived;
+  for (const Held& part : *held) {
+    const auto index = static_cast<std::size_t>(part.frame - frames.low);
+    if (index >= count) continue;
+    // A venue gives each of a hub's routers different coded packets, but may give them the same plain ones.
+    if (hearing.show.protection == Protection::kCoded) shares[index] += part.share;
+    if (part.whole || shares[index] >= kWholeShare) arrived[index] = true;
+  }
+  return arrived;
+}
+
+/// Whether the frame could not have come: its camera was off or excused, or the production had no router
+/// left in the hub to take it, or to say so afterwards.
+bool is_excused(const Hearing& hearing, const Production& production, Id camera, Id hub, Span on_its_way) {
+  std::set<Id> standing;
+  for (const Id router : production.routers) {
+    if (hearing.show.nodes.at(router).site == hub) standing.insert(router);
+  }
+  for (const Incident& incident : hearing.terms.incidents) {
+    if (incident.with_recovery().overlaps(on_its_way) &&
+        hearing.names(incident, production.outputs.front(), std::span(&camera, 1))) {
+      return true;
+    }
+    if (incident.action == Action::kCameraOff && incident.span.overlaps(on_its_way) &&
+        std::ranges::count(incident.subjects, camera) > 0) {
+      return true;
+    }
+    const bool stops = incident.action == Action::kKill || incident.action == Action::kPause ||
+                       incident.action == Action::kIsolate;
+    if (stops && on_its_way.overlaps({incident.span.begin - 1s, incident.span.end + kHubRecovery})) {
+      for (const Id node : incident.subjects) standing.erase(node);
+    }
+  }
+  return standing.empty();
+}
+
+void check_hub(Hearing& hearing, const Production& production, Id hub) {
+  Finding& finding = hearing.verdict.checks[kCarried];
+  const Show& show = hearing.show;
+  std::int64_t owed = 0;
+  std::int64_t lost = 0;
+  std::string first_loss;
+  for (const Id camera : production.carried) {
+    const auto frames = carried_frames(hearing, production, camera);
+    const auto arrived = arrivals(hearing, camera, hub, frames);
+    Allowance allowance(hearing, Id{});
+    std::vector<FrameNumber> missing;
+    for (FrameNumber frame = frames.low; frame <= frames.high; ++frame) {
+      if (arrived[frame - frames.low]) continue;
+      const Span on_its_way{show.rate.capture(frame), production.due(show.rate, frame)};
+      if (!is_excused(hearing, production, camera, hub, on_its_way) && !allowance.stalled(on_its_way)) {
+        missing.push_back(frame);
+      }
+    }
+    owed += std::ssize(arrived);
+    lost += std::ssize(missing);
+    if (missing.empty()) continue;
+    const auto loss =
+        fmt::format("{} lost {} of {} frames, from frame {} ({:.2f} s)", show.name_of(camera), missing.size(),
+                    arrived.size(), missing.front(), hearing.seconds_in(show.rate.capture(missing.front())));
+    if (first_loss.empty()) first_loss = loss;
+    if (static_cast<double>(missing.size()) >
+        (1 - kLeastShareOfCamera) * static_cast<double>(arrived.size())) {
+      finding.fail("on the way to {}, {}", show.name_of(hub), loss);
+    }
+  }
+  finding.checked += owed;
+  if (static_cast<double>(lost) > (1 - kLeastShareOfHub) * static_cast<double>(owed)) {
+    finding.fail("{} of {} frames that {} carries never reached {}; {}", lost, owed, production.name,
+                 show.name_of(hub), first_loss);
+  }
+}
+
+std::int64_t count_merged(const Hearing& hearing) {
+  std::int64_t merged = 0;
+  const auto& held = hearing.record.held;
+  for (auto it = held.begin(); it != held.end();) {
+    const Id camera = it->first.first;
+    std::vector<FrameNumber> whole;
+    for (; it != held.end() && it->first.first == camera; ++it) {
+      for (const Held& part : it->second) {
+        if (part.whole && hearing.terms.judged.holds(hearing.show.rate.capture(part.frame)))
+          whole.push_back(part.frame);
+      }
+    }
+    std::ranges::sort(whole);
+    merged += std::unique(whole.begin(), whole.end()) - whole.begin();
+  }
+  return merged;
+}
+
+}  // namespace
+
+void check_carried(Hearing& hearing) {
+  const Show& show = hearing.show;
+  for (const auto& [id, production] : show.productions) {
+    std::set<Id> hubs;
+    for (const Id output : production.outputs) {
+      for (const Id replica : show.outputs.at(output).replicas) hubs.insert(show.nodes.at(replica).site);
+    }
+    for (const Id hub : hubs) check_hub(hearing, production, hub);
+  }
+  hearing.verdict.merged_frames = count_merged(hearing);
+}
+
+}  // namespace framelock::drill

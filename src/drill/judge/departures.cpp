@@ -1,0 +1,125 @@
+// Check 4, and the join that tells when each copy left its router.
+#include <algorithm>
+
+#include "drill/judge/hearing.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kClockAllowance = 2ms;
+constexpr Duration kEarlyAllowance = 5ms;
+constexpr Duration kQuietAfter = 3s;
+constexpr double kLeastReplicaShare = 0.99;
+/// No copy arrives this long after its router's death, and no router's line waits this long to be written.
+constexpr Duration kNearKill = 1s;
+
+auto identity(const Row& row) { return std::pair(row.frame, row.picture); }
+
+/// The latest that a copy can have left a router which was killed before it could say.
+std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
+                                         const Row& copy) {
+  for (const Incident& incident : terms.incidents) {
+    if (incident.action != Action::kKill || std::ranges::count(incident.subjects, key.from) == 0 ||
+        std::chrono::abs(copy.at - incident.span.begin) > kNearKill) {
+      continue;
+    }
+    const auto* delays =
+        lookup(show.usual_delays, std::pair(show.nodes.at(key.from).site, show.nodes.at(key.receiver).site));
+    const Duration quickest = delays != nullptr ? *std::min_element(delays->begin() + 1, delays->end()) : 0ms;
+    return std::min(incident.span.begin, copy.at - quickest);
+  }
+  return std::nullopt;
+}
+
+void check_times(Hearing& hearing, const StreamKey& key, const Stream& sent) {
+  Finding& finding = hearing.verdict.checks[kOnTime];
+  Allowance allowance(hearing, key.from);
+  const Duration tolerance = hearing.terms.clock_tolerance;
+  for (const Row& row : sent.rows) {
+    if (!row.picture) continue;
+    ++finding.checked;
+    const Duration late = row.at - hearing.due(key.output, row.frame);
+    if (-late > hearing.show.rate.period() + kEarlyAllowance + tolerance) {
+      finding.fail("{} left {:.2f} ms before it was due", hearing.place(key, row.frame), to_ms(-late));
+    } else if (late <= kClockAllowance + tolerance) {
+      continue;
+    } else if (allowance.caught({hearing.show.rate.capture(row.frame), row.at})) {
+      ++hearing.verdict.stalled_frames;
+    } else {
+      finding.fail("{} left {:.2f} ms late", hearing.place(key, row.frame), to_ms(late));
+    }
+  }
+}
+
+/// A receiver's word is taken for what a replica sent, not the replica's own.
+void check_share(Hearing& hearing, const Output& output, Id replica, const Delivery& delivery) {
+  const StreamKey key{output.id, delivery.receiver, replica};
+  const auto frames = judged_frames(hearing.show, hearing.terms, output, delivery.window);
+  if (frames.high < frames.low) return;
+  std::vector<bool> arrived(frames.high - frames.low + 1);
+  for (const Row& row : hearing.stream(key).rows) {
+    if (row.picture && frames.low <= row.frame && row.frame <= frames.high)
+      arrived[row.frame - frames.low] = true;
+  }
+  Allowance allowance(hearing, replica);
+  std::int64_t owed = 0;
+  std::vector<FrameNumber> missing;
+  for (FrameNumber frame = frames.low; frame <= frames.high; ++frame) {
+    const ShowTime due = hearing.due(output.id, frame);
+    const bool quiet = std::ranges::none_of(hearing.terms.incidents, [&](const Incident& incident) {
+      return incident.span.overlaps({due - kQuietAfter, due});
+    });
+    if (!quiet) continue;
+    ++owed;
+    if (!arrived[frame - frames.low] &&
+        !allowance.stalled({hearing.show.rate.capture(frame), due + delivery.window})) {
+      missing.push_back(frame);
+    }
+  }
+  if (missing.empty()) return;
+  const double share = 1 - static_cast<double>(missing.size()) / static_cast<double>(owed);
+  hearing.verdict.least_replica_share = std::min(hearing.verdict.least_replica_share, share);
+  if (share < kLeastReplicaShare) {
+    hearing.verdict.checks[kOnTime].fail(
+        "{} is the first of {} pictures that never came, of {} due in quiet times",
+        hearing.place(key, missing.front()), missing.size(), owed);
+  }
+}
+
+}  // namespace
+
+void join_departures(const Show& show, const Terms& terms, Record& record, Finding& finding) {
+  // An output's `sent` streams sort before its copies, and a map keeps its place as they are added.
+  for (auto& [key, stream] : record.streams) {
+    if (key.sent())
+      std::ranges::sort(stream.rows, {}, [](const Row& row) { return std::pair(identity(row), row.at); });
+    if (key.sent() || key.handed_on()) continue;
+    auto& sent = record.streams[{.output = key.output, .from = key.from}].rows;
+    for (Row& copy : stream.rows) {
+      const auto after = std::ranges::upper_bound(sent, identity(copy), {}, identity);
+      if (after != sent.begin() && identity(*std::prev(after)) == identity(copy)) {
+        copy.at = std::prev(after)->at;
+      } else if (const auto latest = latest_departure(show, terms, key, copy)) {
+        copy.at = *latest;
+        sent.insert(after, {.frame = copy.frame, .at = copy.at, .picture = copy.picture});
+      } else if (terms.judged_for(key.output).holds(copy.at)) {
+        finding.fail("{} got frame {} of {} from {}, which has no record of sending it",
+                     show.name_of(key.receiver), copy.frame, show.name_of(key.output),
+                     show.name_of(key.from));
+      }
+    }
+  }
+}
+
+void check_departures(Hearing& hearing) {
+  for (const auto& [key, stream] : hearing.record.streams) {
+    if (key.sent()) check_times(hearing, key, stream);
+  }
+  for (const auto& [id, output] : hearing.show.outputs) {
+    for (const Id replica : output.replicas) {
+      for (const Delivery& delivery : output.deliveries) check_share(hearing, output, replica, delivery);
+    }
+  }
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,66 @@
+#include "drill/judge/judge.h"
+
+#include <algorithm>
+
+#include "drill/judge/hearing.h"
+
+namespace framelock::drill {
+namespace {
+
+/// The window of the delivery that a stream belongs to, or nothing if the show has no place for the stream.
+std::optional<Duration> window_of(const Show& show, const StreamKey& key) {
+  const Output* output = lookup(show.outputs, key.output);
+  if (output == nullptr) return std::nullopt;
+  if (!key.handed_on() && std::ranges::count(output->replicas, key.from) == 0) return std::nullopt;
+  if (key.sent()) return 0ms;
+  const auto delivery = std::ranges::find(output->deliveries, key.receiver, &Delivery::receiver);
+  return delivery != output->deliveries.end() ? std::optional(delivery->window) : std::nullopt;
+}
+
+void drop_strays(const Show& show, Record& record, Finding& finding) {
+  std::erase_if(record.streams, [&](const auto& entry) {
+    const StreamKey& key = entry.first;
+    if (window_of(show, key)) return false;
+    finding.fail("the show has no way for {} from {} to {}, yet the record has {} rows of it",
+                 show.name_of(key.output), key.handed_on() ? "a router" : show.name_of(key.from),
+                 key.sent() ? "a receiver" : show.name_of(key.receiver), entry.second.rows.size());
+    return true;
+  });
+}
+
+/// Keeps the judged frames, and any other that went out in the judged time and is no near neighbour of them.
+void trim(const Show& show, const Terms& terms, Record& record) {
+  for (auto& entry : record.streams) {
+    const StreamKey& key = entry.first;
+    const Output& output = show.outputs.at(key.output);
+    const Production& production = show.productions.at(output.production);
+    const Duration window = *window_of(show, key);
+    const auto frames = judged_frames(show, terms, output, window);
+    const Span span = terms.judged_for(key.output);
+    std::erase_if(entry.second.rows, [&](const Row& row) {
+      if (frames.low <= row.frame && row.frame <= frames.high) return false;
+      const Duration off = std::chrono::abs(row.at - production.due(show.rate, row.frame));
+      return !span.holds(row.at) || off <= window + 2 * show.rate.period() + terms.clock_tolerance;
+    });
+  }
+}
+
+}  // namespace
+
+Verdict judge(const Show& show, const Terms& terms, Record& record) {
+  Hearing hearing{show, terms, record, AsAcked(show, terms, record.switches)};
+  drop_strays(show, record, hearing.verdict.checks[kPlayout]);
+  join_departures(show, terms, record, hearing.verdict.checks[kOnTime]);
+  trim(show, terms, record);
+
+  check_playout(hearing);
+  check_instants(hearing);
+  check_cameras(hearing);
+  check_departures(hearing);
+  check_answers(hearing);
+  check_expectations(hearing);
+  check_carried(hearing);
+  return std::move(hearing.verdict);
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,161 @@
+// Check 1, and the count of repeats.
+#include <algorithm>
+
+#include "drill/judge/hearing.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kMaxLocalWindow = 15ms;
+constexpr Duration kMaxWindowBeyondPath = 60ms;
+
+Duration window_limit(const Show& show, const Output& output, Id receiver) {
+  const Id site = show.nodes.at(receiver).site;
+  Duration limit = kMaxLocalWindow;
+  for (const Id replica : output.replicas) {
+    const Id from = show.nodes.at(replica).site;
+    if (from != site) limit = std::max(limit, show.usual_delay(from, site) + kMaxWindowBeyondPath);
+  }
+  return limit;
+}
+
+/// Walks through what one receiver handed on of one output.
+class Viewer {
+ public:
+  Viewer(Hearing& hearing, const Output& output, const Delivery& delivery)
+      : hearing_(hearing),
+        verdict_(hearing.verdict),
+        finding_(verdict_.checks[kPlayout]),
+        key_{output.id, delivery.receiver},
+        window_(delivery.window),
+        frames_(judged_frames(hearing.show, hearing.terms, output, window_)),
+        allowance_(hearing, delivery.receiver) {}
+
+  void watch() {
+    FrameNumber next = frames_.low;
+    std::vector<Duration> playouts;
+    for (const Row& row : hearing_.stream(key_).rows) {
+      ++finding_.checked;
+      if (row.frame < next || row.frame > frames_.high) {
+        finding_.fail("{} was handed on twice or out of order: frame {} was next", place(row.frame), next);
+        continue;
+      }
+      skip(next, row.frame);
+      next = row.frame + 1;
+      playouts.push_back(row.at - hearing_.show.rate.capture(row.frame));
+      verdict_.pictures += row.picture ? 1 : 0;
+      const bool stalled = check_time(row);
+      if (!row.picture) count_repeat(row, stalled);
+    }
+    skip(next, frames_.high + 1);
+    end_run();
+    verdict_.playout[key_] = Spread::of(std::move(playouts)).p50;
+  }
+
+ private:
+  std::string place(FrameNumber frame) const { return hearing_.place(key_, frame); }
+  ShowTime playout(FrameNumber frame) const { return hearing_.due(key_.output, frame) + window_; }
+  Span way(FrameNumber frame, ShowTime handed_on) const {
+    return {hearing_.show.rate.capture(frame), handed_on};
+  }
+
+  void skip(FrameNumber first, FrameNumber end) {
+    std::optional<FrameNumber> first_missing;
+    std::int64_t missing = 0;
+    for (FrameNumber frame = first; frame < end; ++frame) {
+      const Span on_its_way = way(frame, playout(frame));
+      if (receiver_excused(on_its_way)) continue;
+      if (allowance_.stalled(on_its_way)) {
+        ++verdict_.stalled_frames;
+        continue;
+      }
+      first_missing = first_missing.value_or(frame);
+      ++missing;
+    }
+    if (first_missing)
+      finding_.fail("{} was never handed on ({} missing there)", place(*first_missing), missing);
+  }
+
+  /// Returns whether the frame was late, and excused for it.
+  bool check_time(const Row& row) {
+    const Duration off = row.at - playout(row.frame);
+    if (std::chrono::abs(off) <= hearing_.show.rate.period() / 2 + hearing_.terms.clock_tolerance)
+      return false;
+    if (off > 0ms && allowance_.caught(way(row.frame, row.at))) {
+      ++verdict_.stalled_frames;
+      return true;
+    }
+    finding_.fail("{} was handed on {:+.2f} ms from its time", place(row.frame), to_ms(off));
+    return false;
+  }
+
+  void count_repeat(const Row& row, bool stalled) {
+    if (stalled) return;
+    const Span on_its_way = way(row.frame, row.at);
+    if (receiver_excused(on_its_way) || schedule_excused(row.frame, on_its_way)) {
+      ++verdict_.excused_repeats;
+    } else if (allowance_.stalled(on_its_way)) {
+      ++verdict_.stalled_frames;
+    } else {
+      ++verdict_.repeats;
+      if (run_ && run_->high + 1 != row.frame) end_run();
+      run_ = {run_ ? run_->low : row.frame, row.frame};
+    }
+  }
+
+  void end_run() {
+    if (run_ && verdict_.repeat_runs.size() < Finding::kMaxExamples) {
+      verdict_.repeat_runs.push_back(
+          fmt::format("{}: {} repeated, on {}", place(run_->low), run_->high - run_->low + 1,
+                      hearing_.name_list(hearing_.acked.at(key_.output, run_->low).cameras)));
+    }
+    run_.reset();
+  }
+
+  bool receiver_excused(Span on_its_way) const {
+    return std::ranges::any_of(hearing_.terms.incidents, [&](const Incident& incident) {
+      return std::ranges::count(incident.excuses, key_.receiver) > 0 &&
+             incident.with_recovery().overlaps(on_its_way);
+    });
+  }
+
+  /// A repeat says nothing of its cameras, so an unanswered switch that may be in force counts as well.
+  bool schedule_excused(FrameNumber frame, Span on_its_way) const {
+    const auto in_force = hearing_.acked.at(key_.output, frame);
+    return std::ranges::any_of(hearing_.terms.incidents, [&](const Incident& incident) {
+      if (incident.excuses.empty() || !incident.with_recovery().overlaps(on_its_way)) return false;
+      return hearing_.names(incident, key_.output, in_force.cameras) ||
+             std::ranges::any_of(hearing_.acked.maybes(key_.output), [&](const AsAcked::Maybe& maybe) {
+               return maybe.frames.low <= frame && maybe.frames.high > in_force.since &&
+                      hearing_.names(incident, key_.output, maybe.take->changes.at(key_.output));
+             });
+    });
+  }
+
+  const Hearing& hearing_;
+  Verdict& verdict_;
+  Finding& finding_;
+  StreamKey key_;
+  Duration window_;
+  Range<FrameNumber> frames_;
+  Allowance allowance_;
+  std::optional<Range<FrameNumber>> run_;
+};
+
+}  // namespace
+
+void check_playout(Hearing& hearing) {
+  const Show& show = hearing.show;
+  for (const auto& [id, output] : show.outputs) {
+    for (const Delivery& delivery : output.deliveries) {
+      if (const Duration limit = window_limit(show, output, delivery.receiver); delivery.window > limit) {
+        hearing.verdict.checks[kPlayout].fail("{} at {} has a window of {:.1f} ms, and may have {:.1f}",
+                                              output.name, show.name_of(delivery.receiver),
+                                              to_ms(delivery.window), to_ms(limit));
+      }
+      Viewer(hearing, output, delivery).watch();
+    }
+  }
+}
+
+}  // namespace framelock::drill
