@@ -32,6 +32,14 @@ struct Switch {
   bool exact = false;
 };
 
+using Cuts = std::map<FrameNumber, Switch>;
+
+/// The last cut at or before `frame`, or else the first.
+inline Cuts::const_iterator cut_in_force(const Cuts& cuts, FrameNumber frame) {
+  const auto after = cuts.upper_bound(frame);
+  return after == cuts.begin() ? after : std::prev(after);
+}
+
 struct Previewed {
   std::vector<Id> cameras;
   CommandId id;
@@ -46,12 +54,14 @@ struct LastTake {
 };
 
 struct OutputState {
-  std::map<FrameNumber, Switch> cuts;  ///< Never empty. The first is in force from before the history begins.
-  std::vector<Previewed> previews;     ///< Oldest first. At most one has not been displaced.
-  std::string locked_by;               ///< An operator's name, or empty.
+  Cuts cuts;                        ///< Never empty. The first is in force from before the history begins.
+  std::vector<Previewed> previews;  ///< Oldest first. At most one has not been displaced.
+  std::string locked_by;            ///< An operator's name, or empty.
   std::map<std::string, LastTake> last_takes;
   FrameNumber warm_from = 0;     ///< When its initial cameras began to arrive.
   std::array<bool, 3> listed{};  ///< By which seats' show files. It goes when the last of them drops it.
+
+  std::size_t layers() const { return cuts.begin()->second.cameras.size(); }
 };
 
 /// What the state keeps of an answer.
@@ -68,7 +78,7 @@ struct Remembered {
 
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
-  FrameNumber changed = 0;     ///< The last tick that had something in it, or that began a generation.
+  FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
   std::uint64_t commands = 0;  ///< How many operators' commands it has ever answered.
   FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
   Duration lead{};            ///< Zero until a router has set it.

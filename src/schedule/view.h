@@ -14,7 +14,7 @@ struct Submission {
 
 struct OutputView {
   /// The last few seconds' cuts, then those still to come. Of the latter, the exact ones are bookings.
-  std::map<FrameNumber, Switch> cuts;
+  Cuts cuts;
   std::vector<Id> preview;
   std::string locked_by;
 
@@ -51,7 +51,8 @@ inline constexpr Duration kWatchLife = 1s;
 /// Sent only by a router whose ticks are being sealed on time.
 struct Pulse {
   FrameNumber changed = 0;
-  MonoTime watch_sent;  ///< Echoed, so that a pulse that was held up on the way does not pass for a fresh one.
+  MonoTime
+      watch_sent;  ///< Echoed, so that a pulse that was held up on the way does not pass for a fresh one.
   std::optional<View> view;  ///< Unless the desk has it.
 };
 

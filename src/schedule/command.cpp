@@ -1,0 +1,102 @@
+#include "schedule/command.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "schedule/machine.h"
+#include "show/show.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxSenderBytes; }
+bool is_frame(FrameNumber frame) { return frame >= 0 && frame <= kForever; }
+
+}  // namespace
+
+CommandKey key_of(const Command& command) {
+  Action action = command.action;
+  // Each desk works the range out afresh from its own clock, so a retry's may differ.
+  if (auto* take = std::get_if<Take>(&action); take != nullptr && !take->exact) {
+    take->not_before = take->not_after = 0;
+  }
+  const Buffer bytes = encode(std::pair(command.operator_name, action));
+  return {command.id, XXH32(bytes.data(), bytes.size(), 0)};
+}
+
+const Changes& changes_of(const Command& command) {
+  static const Changes none;
+  if (const auto* take = std::get_if<Take>(&command.action)) return take->changes;
+  if (const auto* preview = std::get_if<Preview>(&command.action)) return preview->changes;
+  return none;
+}
+
+bool is_well_formed(const Command& command) {
+  const Changes& changes = changes_of(command);
+  if (!is_name(command.id.sender) || !is_name(command.operator_name) || !is_frame(command.pressed) ||
+      changes.size() > kMaxSalvoOutputs ||
+      std::ranges::any_of(changes, [](const auto& change) { return change.second.size() > kMaxLayers; })) {
+    return false;
+  }
+  if (const auto* take = std::get_if<Take>(&command.action)) {
+    return !changes.empty() && is_frame(take->not_before) && is_frame(take->not_after) &&
+           (!take->exact || take->not_before == take->not_after);
+  }
+  if (const auto* cancel = std::get_if<Cancel>(&command.action)) return is_name(cancel->booking.sender);
+  return true;
+}
+
+std::string_view to_string(Result result) {
+  return result == Result::kAck ? "ack" : result == Result::kRefused ? "refused" : "unknown";
+}
+
+std::string explain(Reason reason) {
+  switch (reason) {
+    case Reason::kNone:
+      return "";
+    case Reason::kUnknownOutput:
+      return "the routers do not have that output in this production";
+    case Reason::kUnknownCamera:
+      return "the routers do not have that camera in this production";
+    case Reason::kWrongLayers:
+      return "the output has a different number of layers";
+    case Reason::kLocked:
+      return "another operator has locked the output";
+    case Reason::kTooLate:
+      return "too late: the frame was already decided";
+    case Reason::kCameraCold:
+      return "the camera's frames cannot arrive in time; put it on preview first";
+    case Reason::kFrameTaken:
+      return "other switches have the output on every frame that this one accepts";
+    case Reason::kOvertaken:
+      return "a later command from the same sender reached the output first";
+    case Reason::kTooFarAhead:
+      return fmt::format("the frame is more than {} frames ahead", kMaxAheadFrames);
+    case Reason::kTooManyCuts:
+      return fmt::format("the production already has {} recent and waiting cuts", kMaxCuts);
+    case Reason::kTooManyBookings:
+      return fmt::format("the production already has {} booked cuts", kMaxBookings);
+    case Reason::kNoSuchBooking:
+      return "there is no such booking";
+    case Reason::kIdReused:
+      return "a different command has already used this sender and sequence number";
+    case Reason::kMalformed:
+      return "the command does not fit this show";
+    case Reason::kForgotten:
+      return "it was pressed too long ago, or before the schedule restarted; the as-run log shows if it "
+             "aired";
+    case Reason::kPressedInFuture:
+      return "by the routers' clocks it has not been pressed yet";
+    case Reason::kNoAnswer:
+      return "no router answered in time";
+    case Reason::kNoClock:
+      return "the desk has not locked to show time";
+    case Reason::kDeskBusy:
+      return "the desk has too many commands waiting for answers";
+  }
+  return "for a reason that this version does not know";
+}
+
+}  // namespace framelock

@@ -1,0 +1,106 @@
+#include "schedule/machine.h"
+
+#include <algorithm>
+
+#include "schedule/actions.h"
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+/// Tidying reads the whole state, so a burst does not do it for every slot.
+constexpr FrameNumber kTidyEveryFrames = 25;
+
+void forget_before(ScheduleState& state, FrameNumber pressed) {
+  state.remembers = std::max(state.remembers, pressed);
+  std::erase_if(state.answers, [&](const auto& answer) { return answer.second.pressed < pressed; });
+}
+
+void forget_oldest_answers(ScheduleState& state) {
+  std::vector<FrameNumber> presses;
+  presses.reserve(state.answers.size());
+  for (const auto& answer : state.answers) presses.push_back(answer.second.pressed);
+  const auto last_to_go = presses.begin() + std::ssize(presses) / 8;
+  std::ranges::nth_element(presses, last_to_go);
+  forget_before(state, *last_to_go + 1);
+}
+
+void tidy(ScheduleState& state, FrameNumber tick) {
+  forget_before(state, tick - kAnswerLifeFrames);
+  for (auto& [id, output] : state.outputs) {
+    output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - kHistoryFrames));
+    std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
+    // Any take that these could overtake was pressed so long ago that it is unknown.
+    std::erase_if(output.last_takes, [&](const auto& last) {
+      return last.second.frame + kMaxPressAheadFrames < std::min(tick, state.remembers);
+    });
+  }
+}
+
+/// A seat lists an output only with the layers that it has in the state.
+bool lists(const Changes& declared, Id id, const OutputState& output) {
+  const auto* initial = lookup(declared, id);
+  return initial != nullptr && initial->size() == output.layers();
+}
+
+void declare(ScheduleState& state, int seat, const Declaration& declaration) {
+  for (auto& [id, output] : state.outputs) output.listed.at(seat) = lists(declaration.outputs, id, output);
+  std::erase_if(state.outputs,
+                [](const auto& output) { return output.second.listed == std::array<bool, 3>{}; });
+  for (const auto& [id, initial] : declaration.outputs) {
+    if (state.outputs.contains(id)) continue;
+    OutputState& output = state.outputs[id];
+    output.cuts[0].cameras = initial;
+    output.warm_from = declaration.cold;
+    output.listed.at(seat) = true;
+  }
+}
+
+Answer answer(ScheduleState& state, FrameNumber tick, const Judged& judged) {
+  const Command& command = judged.command;
+  const CommandKey key = key_of(command);
+  if (const Remembered* first = lookup(state.answers, key)) return first->answer(key);
+  if (!is_well_formed(command)) return {key, Result::kRefused, Reason::kMalformed};
+  if (state.answers.size() >= kMaxAnswers) forget_oldest_answers(state);
+  if (command.pressed < state.remembers) return {key, Result::kUnknown, Reason::kForgotten};
+  // A refusal would have to be kept until that frame has passed, however far off it is.
+  if (command.pressed > tick + kMaxPressAheadFrames) return {key, Result::kUnknown, Reason::kPressedInFuture};
+
+  const auto namesake = state.answers.lower_bound({key.id, 0});
+  const bool reused = namesake != state.answers.end() && namesake->first.id == key.id;
+  ++state.commands;
+  const Remembered first = reused
+                               ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
+                               : carry_out(state, tick, judged);
+  state.answers[key] = first;
+  return first.answer(key);
+}
+
+}  // namespace
+
+std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
+  if (batch.empty()) return {};
+  if (tick / kTidyEveryFrames != state.changed / kTidyEveryFrames) tidy(state, tick);
+  state.changed = tick;
+  if (batch.declaration) declare(state, owner, *batch.declaration);
+  if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
+  std::vector<Answer> answers;
+  answers.reserve(batch.commands.size());
+  for (const Judged& judged : batch.commands) answers.push_back(answer(state, tick, judged));
+  return answers;
+}
+
+void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
+  state.changed = first_tick - 1;
+  state.remembers = std::max(state.remembers, first_tick);
+}
+
+bool needs_declaring(const ScheduleState& state, int seat, const Changes& outputs) {
+  return std::ranges::any_of(outputs,
+                             [&](const auto& output) { return !state.outputs.contains(output.first); }) ||
+         std::ranges::any_of(state.outputs, [&](const auto& output) {
+           return output.second.listed.at(seat) != lists(outputs, output.first, output.second);
+         });
+}
+
+}  // namespace framelock

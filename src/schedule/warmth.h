@@ -1,0 +1,12 @@
+#pragma once
+
+#include "schedule/machine.h"
+
+namespace framelock {
+
+/// The first frame from which all these cameras arrive without a gap. That is `judged.cold` at the latest,
+/// and earlier where the sealed state has already had routers ask for every frame up to it.
+FrameNumber first_warm_frame(const ScheduleState& state, const Judged& judged,
+                             const std::vector<Id>& cameras);
+
+}  // namespace framelock
