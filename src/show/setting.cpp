@@ -40,6 +40,15 @@ bool resembles(std::string_view a, std::string_view b) {
   return lacks_unit || row.back() <= (std::min(a.size(), b.size()) < 4 ? 1U : 2U);
 }
 
+using Keys = std::set<std::string, std::less<>>;
+
+std::string hint(std::string_view unknown, const Keys& known) {
+  Keys meant = known;
+  std::erase_if(meant, [&](const std::string& key) { return !resembles(key, unknown); });
+  return meant.empty() ? fmt::format("the keys here are {}", fmt::join(known, ", "))
+                       : fmt::format("did you mean {}?", fmt::join(meant, " or "));
+}
+
 std::string describe(const toml::node& node) {
   if (node.is_table()) return "a table";
   if (node.is_array()) return "a list";
@@ -68,7 +77,7 @@ std::string read_text_file(const std::filesystem::path& file) {
 struct Setting::File {
   std::filesystem::path origin;
   toml::table root;
-  std::map<const toml::node*, std::set<std::string, std::less<>>> known_keys;
+  std::map<const toml::node*, Keys> known_keys;
 
   std::string place(const toml::node& node, const std::string& key) const {
     const auto line = std::max<toml::source_index>(node.source().begin.line, 1);
@@ -83,11 +92,8 @@ struct Setting::File {
       for (const auto& [key, value] : *table) {
         const std::string_view word = key.str();
         if (!known.contains(word)) {
-          const auto meant = std::ranges::find_if(known, [&](const auto& k) { return resembles(k, word); });
-          throw InputError(fmt::format("{}: unknown key; {}", place(value, joined(path, word)),
-                                       meant != known.end()
-                                           ? fmt::format("did you mean {}?", *meant)
-                                           : fmt::format("the keys here are {}", fmt::join(known, ", "))));
+          throw InputError(
+              fmt::format("{}: unknown key; {}", place(value, joined(path, word)), hint(word, known)));
         }
         reject_unknown_keys(value, joined(path, word));
       }

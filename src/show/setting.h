@@ -35,6 +35,9 @@ class Setting {
   /// Fails on the first key in the whole file that nobody has asked for.
   void reject_unknown_keys() const;
 
+  /// The same place, as if the file left it out.
+  Setting left_out() const { return {file_, nullptr, parent_, key_}; }
+
   /// Whether the file gives it.
   explicit operator bool() const { return node_ != nullptr; }
   bool is_text() const;

@@ -27,7 +27,7 @@ FrameNumber Production::first_due_from(Rate rate, ShowTime time) const {
 Duration Show::usual_delay(Id from_site, Id to_site) const {
   if (from_site == to_site) return 0ms;
   const auto* delays = lookup(usual_delays, std::pair(from_site, to_site));
-  return delays != nullptr ? std::ranges::max(*delays) : 80ms;
+  return delays != nullptr ? std::ranges::max(*delays) : kGuessedDelay;
 }
 
 std::string Show::name_of(Id id) const {

@@ -10,6 +10,8 @@
 #include <variant>
 #include <vector>
 
+#include "show/door.h"
+#include "show/rtp.h"
 #include "time/rate.h"
 #include "wire/address.h"
 #include "wire/id.h"
@@ -22,6 +24,8 @@ inline constexpr std::size_t kMaxFrameBytes = 16 << 20;
 inline constexpr std::size_t kMaxLayers = 4;
 inline constexpr int kMaxWorkers = 16;
 inline constexpr Duration kMaxDelay = 2s;
+/// One way between two sites, where the file gives none.
+inline constexpr Duration kGuessedDelay = 80ms;
 inline constexpr int kMaxCameras = 20'000;
 inline constexpr int kMaxVenueCameras = 1000;
 inline constexpr int kMaxOutputs = 4000;
@@ -56,6 +60,7 @@ struct NodeConfig {
   bool timekeeper = false;
   Address metrics;              ///< Where it serves /metrics and /health, if set.
   std::filesystem::path store;  ///< A router's directory.
+  DoorConfig door;              ///< A desk's.
 
   Circle circle() const {
     return role == Role::kVenue ? id : role == Role::kReceiver ? kReceiverCircle : kHubCircle;
@@ -69,6 +74,8 @@ struct Site {
   std::string name;
   std::vector<Id> routers;  ///< Empty at a venue.
   std::vector<Id> cameras;  ///< Empty at a hub.
+  std::vector<Id> receivers;
+  std::vector<Id> desks;
 };
 
 /// A test signal whose frames carry their camera, number, capture time and a checksum.
@@ -83,13 +90,14 @@ struct Camera {
   Id venue{};
   Id proxy{};  ///< The stream of its small pictures.
   double mbps = 0;
-  std::variant<SyntheticSource> source;
+  std::variant<SyntheticSource, RtpSource> source;
 };
 
 /// One receiver's taking of one output.
 struct Delivery {
   Id receiver{};
   Duration window{};  ///< From leaving the router to being handed on.
+  std::optional<RtpOutput> rtp;
 };
 
 struct Output {
@@ -99,6 +107,7 @@ struct Output {
   std::vector<Id> initial;  ///< A camera for each layer, shown until the first switch.
   std::array<Id, 2> replicas{};
   std::vector<Delivery> deliveries;
+  std::optional<VideoFormat> format;
 };
 
 /// A new delay, from a named frame on.
@@ -139,6 +148,8 @@ struct Show {
   std::map<Id, Camera> cameras;
   std::map<Id, Output> outputs;
   std::map<Id, Production> productions;
+  /// As the file lists them.
+  std::vector<Id> venue_order, hub_order, node_order, production_order;
   /// What the engineer expects, one way, for each path (indexed by Path) from the first site to the second.
   std::map<std::pair<Id, Id>, std::vector<Duration>> usual_delays;
   /// Of all that nodes must agree on.

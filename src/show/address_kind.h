@@ -1,0 +1,14 @@
+#pragma once
+
+#include "wire/address.h"
+
+namespace framelock {
+
+/// 0.0.0.0 or ::, which stand for every address of a machine.
+inline bool is_wildcard(const Address& address) { return address.ip == Address{}.ip; }
+
+inline bool is_loopback(const Address& address) {
+  return address.v6 ? address.ip_string() == "::1" : address.ip[0] == 127;
+}
+
+}  // namespace framelock

@@ -1,0 +1,30 @@
+#include "show/digest.h"
+
+#include <fmt/ranges.h>
+
+namespace framelock {
+
+/// Lets fmt print an Id, alone or in a list.
+static std::uint32_t format_as(Id id) { return static_cast<std::uint32_t>(id); }
+
+std::uint64_t digest_of(const Show& show) {
+  std::string text;
+  const auto add = [&](const auto&... values) { ((text += fmt::format("{};", values)), ...); };
+  add(show.name, show.rate.to_string(), show.paths, show.mtu, static_cast<int>(show.protection));
+  for (const auto& [id, node] : show.nodes) {
+    add(node.name, role_name(node.role), node.workers, node.timekeeper);
+    for (const Endpoint& endpoint : node.paths) add(endpoint.address.to_string());
+  }
+  for (const auto& [id, camera] : show.cameras) add(camera.name, camera.mbps);
+  for (const auto& [id, output] : show.outputs) {
+    add(output.name, output.initial, output.replicas);
+    for (const Delivery& delivery : output.deliveries) add(delivery.receiver, delivery.window.count());
+  }
+  for (const auto& [id, production] : show.productions) {
+    add(production.name, production.routers, production.venues, production.carried, production.delay.count());
+    if (const auto& change = production.delay_change) add(change->frame, change->delay.count());
+  }
+  return XXH3_64bits(text.data(), text.size());
+}
+
+}  // namespace framelock

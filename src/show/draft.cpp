@@ -1,0 +1,70 @@
+#include "show/draft.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace framelock {
+
+std::vector<Member> read_members(const std::string& owner, const Setting& listed, const Setting& tables,
+                                 std::string_view prefix, int most) {
+  std::vector<Member> members;
+  const auto add = [&](const std::string& name, const Setting& place, const Setting& table) {
+    if (std::ssize(members) == most) place.fail(fmt::format("{} is past its limit of {}", owner, most));
+    members.push_back({name, place, table});
+  };
+  const Setting no_table = tables.left_out();
+  if (listed.is_list()) {
+    for (const Setting& item : listed.list()) add(owner + "/" + item.name(), item, no_table);
+  } else {
+    const int count = listed.count(0, most, 0);
+    for (int n = 1; n <= count; ++n) add(fmt::format("{}/{}{}", owner, prefix, n), listed, no_table);
+  }
+  for (const Setting& table : tables.list()) {
+    const std::string name = owner + "/" + table["name"].name();
+    const auto member = std::ranges::find(members, name, &Member::name);
+    if (member != members.end() && !member->table) {
+      member->table = table;
+    } else {
+      add(name, table["name"], table);
+    }
+  }
+  return members;
+}
+
+Id Draft::claim(const std::string& name, const Setting& place) {
+  const Id id = id_of(name);
+  if (id == kHubCircle || id == kReceiverCircle)
+    place.fail(fmt::format("\"{}\" has a reserved id; rename it", name));
+  const auto [claim, fresh] = claims_.try_emplace(id, name, place);
+  if (fresh) return id;
+  const auto& [other, other_place] = claim->second;
+  if (other == name) place.fail(fmt::format("\"{}\" is already named at {}", name, other_place.place()));
+  place.fail(fmt::format("\"{}\" and \"{}\" happen to hash to the same id; rename one", name, other));
+}
+
+NodeConfig& Draft::add_node(Id id, const std::string& name, Role role, Id site, const Setting& table) {
+  if (std::ssize(show.nodes) == kMaxNodes)
+    table.fail(fmt::format("a show may have at most {} nodes", kMaxNodes));
+  node_tables.emplace(id, table);
+  NodeConfig& node = show.nodes[id] = {.id = id, .name = name, .role = role, .site = site};
+  node.clock = table["clock"].choice<ClockSource>(
+      {{"probes", ClockSource::kProbes}, {"host", ClockSource::kHost}}, ClockSource::kProbes);
+  node.metrics = table["metrics"].address(Address{});
+  show.node_order.push_back(id);
+  return node;
+}
+
+const Site& Draft::hub(const Setting& name) const {
+  const Site& site = named(show.sites, name, "hub");
+  if (show.nodes.contains(site.id)) name.fail(fmt::format("\"{}\" is a venue, not a hub", site.name));
+  return site;
+}
+
+const Site& Draft::venue(const Setting& name) const {
+  const Site& site = named(show.sites, name, "venue");
+  if (!show.nodes.contains(site.id)) name.fail(fmt::format("\"{}\" is a hub, not a venue", site.name));
+  return site;
+}
+
+}  // namespace framelock

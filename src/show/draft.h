@@ -1,0 +1,57 @@
+// A show while its file is being read. Each step adds one part of the file, in the order below.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "show/setting.h"
+#include "show/show.h"
+
+namespace framelock {
+
+/// A camera or output, which a file may name in a list, describe in a table of its own, or both.
+struct Member {
+  std::string name;  ///< In full.
+  Setting named_at;
+  Setting table;  ///< Left out if it has none.
+};
+
+/// `listed` is a count, which makes PREFIX1 to PREFIXn, or a list of names.
+std::vector<Member> read_members(const std::string& owner, const Setting& listed, const Setting& tables,
+                                 std::string_view prefix, int most);
+
+struct Draft {
+  Show show;
+  std::map<Id, Setting> node_tables;
+
+  /// Gives the name its id, and fails at `place` if something else has that name or id.
+  Id claim(const std::string& name, const Setting& place);
+  /// Reads the keys that every node has, but for its addresses and workers.
+  NodeConfig& add_node(Id id, const std::string& name, Role role, Id site, const Setting& table);
+
+  /// The hub or venue that the setting names.
+  const Site& hub(const Setting& name) const;
+  const Site& venue(const Setting& name) const;
+
+ private:
+  std::map<Id, std::pair<std::string, Setting>> claims_;
+};
+
+/// The thing in `things` that the setting names. `kind` is what to call it if there is none.
+template <class T>
+const T& named(const std::map<Id, T>& things, const Setting& name, const std::string& kind) {
+  const std::string text = name.text();
+  const T* thing = lookup(things, id_of(text));
+  if (thing == nullptr || thing->name != text) name.fail("the show has no " + kind + " \"" + text + "\"");
+  return *thing;
+}
+
+void read_venues(Draft& draft, const Setting& file);
+void read_hubs(Draft& draft, const Setting& file);
+void read_network(Draft& draft, const Setting& file);
+void read_productions(Draft& draft, const Setting& file);
+/// Comes last, because a node's ports follow from its workers, and those from its load.
+void read_endpoints(Draft& draft);
+
+}  // namespace framelock

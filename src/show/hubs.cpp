@@ -1,0 +1,80 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "show/draft.h"
+
+namespace framelock {
+namespace {
+
+constexpr Address kFirstDoor{.ip = {127, 0, 0, 1}, .port = 8080};
+
+NodeConfig& add_hub_node(Draft& draft, const Site& hub, Role role, const Setting& table, std::size_t number) {
+  const std::string fallback = role == Role::kRouter ? fmt::format("r{}", number)
+                               : number == 1         ? std::string(role_name(role))
+                                                     : fmt::format("{}{}", role_name(role), number);
+  const std::string name = hub.name + "/" + table["name"].name(fallback);
+  return draft.add_node(draft.claim(name, table["name"]), name, role, hub.id, table);
+}
+
+void read_hub(Draft& draft, const Setting& table, const std::filesystem::path& stores) {
+  Show& show = draft.show;
+  const std::string name = table["name"].name();
+  const Id id = draft.claim(name, table["name"]);
+  Site& hub = show.sites[id] = {.id = id, .name = name};
+  show.hub_order.push_back(id);
+
+  for (const Setting& router : table["router"].list()) {
+    NodeConfig& node = add_hub_node(draft, hub, Role::kRouter, router, hub.routers.size() + 1);
+    node.store = router["store"] ? router["store"].path() : stores / node.name;
+    node.timekeeper = router["timekeeper"].flag(false);
+    hub.routers.push_back(node.id);
+  }
+  for (const Setting& receiver : table["receiver"].list()) {
+    hub.receivers.push_back(add_hub_node(draft, hub, Role::kReceiver, receiver, hub.receivers.size() + 1).id);
+  }
+  for (const Setting& desk : table["desk"].list()) {
+    // Each desk has a port of its own by default, so that a whole show can run on one machine.
+    const auto earlier =
+        std::ranges::count(show.nodes, Role::kDesk, [](const auto& n) { return n.second.role; });
+    NodeConfig& node = add_hub_node(draft, hub, Role::kDesk, desk, hub.desks.size() + 1);
+    node.door.listen = desk["listen"].address(kFirstDoor.plus(static_cast<int>(earlier)));
+    hub.desks.push_back(node.id);
+  }
+  if (table["routers"]) table["routers"].fail("give each router a [[hub.router]] table, with its address");
+}
+
+/// Taking one from each hub in turn leaves no hub with a majority, wherever there are three.
+void choose_timekeepers(Draft& draft, const Setting& hubs) {
+  Show& show = draft.show;
+  const auto named =
+      std::ranges::count_if(show.nodes, [](const auto& node) { return node.second.timekeeper; });
+  if (named > kMaxTimekeepers)
+    hubs.fail(fmt::format("{} routers are timekeepers, and the limit is {}", named, kMaxTimekeepers));
+  if (named > 0) return;
+
+  std::multimap<std::size_t, Id> by_rank;
+  for (const Id hub : show.hub_order) {
+    std::size_t rank = 0;
+    for (const Id router : show.sites.at(hub).routers) {
+      if (!draft.node_tables.at(router)["timekeeper"]) by_rank.emplace(rank++, router);
+    }
+  }
+  if (by_rank.empty()) hubs.fail("a show needs a [[hub.router]] that may keep the time");
+  int chosen = 0;
+  for (const auto& [rank, router] : by_rank) show.nodes.at(router).timekeeper = chosen++ < kMaxTimekeepers;
+}
+
+}  // namespace
+
+void read_hubs(Draft& draft, const Setting& file) {
+  const std::filesystem::path stores = file["stores"].path("stores");
+  const auto tables = file["hub"].list();
+  if (tables.empty()) file["hub"].fail("a show needs at least one [[hub]]");
+  if (tables.size() > kMaxHubs)
+    tables[kMaxHubs].fail(fmt::format("a show may have at most {} hubs", kMaxHubs));
+  for (const Setting& table : tables) read_hub(draft, table, stores);
+  choose_timekeepers(draft, file["hub"]);
+}
+
+}  // namespace framelock

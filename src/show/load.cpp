@@ -1,0 +1,72 @@
+#include "show/load.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace framelock {
+namespace {
+
+constexpr double kProtectionFactor = 2;
+
+/// What one worker carries with room to spare: a venue's cameras, a receiver's outputs, or all that goes in
+/// and out of a router, protection included.
+double worker_mbps(Role role) {
+  return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 3000 : 10'000;
+}
+
+/// A hub takes each carried camera once, spread over up to three of its routers.
+void add_carried(const Show& show, std::map<Id, double>& mbps) {
+  std::map<Id, std::set<Id>> cameras_at_hub;
+  std::map<Id, std::set<Id>> routers_at_hub;
+  for (const auto& [id, production] : show.productions) {
+    if (production.carried.empty()) continue;
+    for (const Id router : production.routers) {
+      const Id hub = show.nodes.at(router).site;
+      cameras_at_hub[hub].insert(production.carried.begin(), production.carried.end());
+      routers_at_hub[hub].insert(router);
+    }
+  }
+  for (const auto& [hub, routers] : routers_at_hub) {
+    double carried_mbps = 0;
+    for (const Id camera : cameras_at_hub[hub]) carried_mbps += show.cameras.at(camera).mbps;
+    const auto sharers = static_cast<double>(std::min<std::size_t>(routers.size(), 3));
+    for (const Id router : routers) mbps[router] += kProtectionFactor * carried_mbps / sharers;
+  }
+}
+
+}  // namespace
+
+double camera_mbps(const Show& show, const Production& production) {
+  double fastest = 0;
+  for (const Id venue : production.venues) {
+    for (const Id camera : show.sites.at(venue).cameras)
+      fastest = std::max(fastest, show.cameras.at(camera).mbps);
+  }
+  return fastest;
+}
+
+std::map<Id, int> workers_needed(const Show& show) {
+  std::map<Id, double> mbps;
+  for (const auto& [id, camera] : show.cameras) mbps[camera.venue] += camera.mbps;
+  add_carried(show, mbps);
+  for (const auto& [id, production] : show.productions) {
+    const double layer_mbps = camera_mbps(show, production);
+    for (const Id output_id : production.outputs) {
+      const Output& output = show.outputs.at(output_id);
+      const double output_mbps = layer_mbps * static_cast<double>(output.initial.size());
+      // A replica takes in program and preview, and sends a copy to each receiver.
+      const auto streams = static_cast<double>(2 + output.deliveries.size());
+      for (const Id replica : output.replicas) mbps[replica] += kProtectionFactor * streams * output_mbps;
+      for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += output_mbps;
+    }
+  }
+  std::map<Id, int> workers;
+  for (const auto& [id, node] : show.nodes) {
+    workers[id] =
+        static_cast<int>(std::clamp<double>(std::ceil(mbps[id] / worker_mbps(node.role)), 1, kMaxWorkers));
+  }
+  return workers;
+}
+
+}  // namespace framelock

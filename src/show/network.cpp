@@ -1,0 +1,81 @@
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "show/draft.h"
+
+namespace framelock {
+namespace {
+
+constexpr int kLeastMtu = 576;
+constexpr int kMostMtu = 9216;
+
+/// One number for all of `count` paths, or one for each. Empty if it is left out.
+std::vector<Duration> read_delays(const Setting& setting, std::size_t count) {
+  std::vector<Duration> delays;
+  for (const Setting& item : setting.list()) delays.push_back(item.milliseconds(0ms, kMaxDelay));
+  if (setting.is_number()) delays.resize(count, delays.front());
+  if (setting && delays.size() != count) {
+    setting.fail(fmt::format("must be one number, or one for each of the {} paths", count));
+  }
+  return delays;
+}
+
+std::vector<Path> read_paths(const Setting& setting, Path count) {
+  std::vector<Path> paths(setting ? 0 : count);
+  std::iota(paths.begin(), paths.end(), 1);
+  for (const Setting& item : setting.list()) paths.push_back(static_cast<Path>(item.count(1, count)));
+  return paths;
+}
+
+std::vector<Id> read_end(const Show& show, const Setting& name) {
+  if (name.text() != "*") return {named(show.sites, name, "venue or hub").id};
+  std::vector<Id> sites = show.hub_order;
+  sites.insert(sites.end(), show.venue_order.begin(), show.venue_order.end());
+  return sites;
+}
+
+void read_link(Show& show, const Setting& link) {
+  const auto ends = link["between"].list();
+  if (ends.size() != 2) link["between"].fail(R"(must name two sites, such as ["v1", "london"])");
+  const auto paths = read_paths(link["paths"], show.paths);
+  const auto out = read_delays(link["delay_ms"], paths.size());
+  const auto back = link["return_delay_ms"] ? read_delays(link["return_delay_ms"], paths.size()) : out;
+  show.mtu = std::min(show.mtu, link["mtu"].count(kLeastMtu, kMostMtu, kMostMtu));
+
+  const auto set = [&](Id from, Id to, const std::vector<Duration>& delays) {
+    auto* usual = lookup(show.usual_delays, std::pair(from, to));
+    for (std::size_t i = 0; usual != nullptr && i < delays.size(); ++i) (*usual)[paths[i]] = delays[i];
+  };
+  const auto seconds = read_end(show, ends[1]);
+  for (const Id first : read_end(show, ends[0])) {
+    for (const Id second : seconds) {
+      set(first, second, out);
+      set(second, first, back);
+    }
+  }
+}
+
+}  // namespace
+
+void read_network(Draft& draft, const Setting& file) {
+  Show& show = draft.show;
+  const Setting network = file["network"];
+  show.paths = static_cast<Path>(network["paths"].count(1, kMaxPaths, show.paths));
+  show.mtu = network["mtu"].count(kLeastMtu, kMostMtu, show.mtu);
+  show.protection = network["protection"].choice<Protection>(
+      {{"duplicate", Protection::kDuplicate}, {"coded", Protection::kCoded}}, show.protection);
+
+  std::vector<Duration> delays = read_delays(network["delay_ms"], show.paths);
+  delays.resize(show.paths, kGuessedDelay);
+  delays.insert(delays.begin(), 0ms);
+  // Venues never talk to each other, so only pairs with a hub have a link.
+  for (const Id hub : show.hub_order) {
+    for (const auto& [id, site] : show.sites) {
+      if (id != hub) show.usual_delays[{hub, id}] = show.usual_delays[{id, hub}] = delays;
+    }
+  }
+  for (const Setting& link : file["link"].list()) read_link(show, link);
+}
+
+}  // namespace framelock

@@ -1,0 +1,89 @@
+#include "show/placement.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace framelock {
+namespace {
+
+/// The cameras of a production, one from each venue in turn, so that the venues share the first pictures.
+std::vector<Id> cameras_across_venues(const Show& show, const Production& production) {
+  std::vector<Id> cameras;
+  for (std::size_t rank = 0, before = 1; cameras.size() != before; ++rank) {
+    before = cameras.size();
+    for (const Id venue : production.venues) {
+      const auto& own = show.sites.at(venue).cameras;
+      if (rank < own.size()) cameras.push_back(own[rank]);
+    }
+  }
+  return cameras;
+}
+
+}  // namespace
+
+std::vector<Id> Seating::hubs_for(Id home, const std::vector<Id>& delivery_hubs) const {
+  std::vector<Id> hubs = show_.hub_order;
+  std::erase_if(hubs, [&](Id hub) { return hub != home && show_.sites.at(hub).routers.empty(); });
+  std::ranges::stable_sort(hubs, {},
+                           [&](Id hub) { return std::pair(hub != home, show_.usual_delay(home, hub)); });
+  for (const Id delivery : delivery_hubs) {
+    const auto found = std::ranges::find(hubs, delivery);
+    if (found == hubs.end() || delivery == home) continue;
+    std::rotate(hubs.begin() + 1, found, found + 1);
+    break;
+  }
+  return hubs;
+}
+
+std::optional<std::array<Id, 3>> Seating::choose(Survive survive, Id home,
+                                                 const std::vector<Id>& delivery_hubs) {
+  const std::vector<Id> hubs =
+      survive == Survive::kHub ? hubs_for(home, delivery_hubs) : std::vector(3, home);
+  std::array<Id, 3> routers{};
+  if (hubs.size() < routers.size()) return std::nullopt;
+  for (std::size_t seat = 0; seat < routers.size(); ++seat) {
+    std::vector<Id> free = show_.sites.at(hubs[seat]).routers;
+    std::erase_if(free, [&](Id router) { return std::ranges::count(routers, router) > 0; });
+    if (free.empty()) return std::nullopt;
+    routers[seat] = std::ranges::min(free, {}, [&](Id router) { return work_[router]; });
+  }
+  return routers;
+}
+
+void Seating::seat(Survive survive, const std::array<Id, 3>& routers) {
+  // In sixths of a production's outputs. A seat that only votes counts a little, to spread those too.
+  const auto shares = survive == Survive::kHub ? std::array{6, 6, 1} : std::array{4, 4, 4};
+  for (std::size_t seat = 0; seat < routers.size(); ++seat) work_[routers[seat]] += shares[seat];
+}
+
+std::array<Id, 2> choose_replicas(Survive survive, const Production& production, std::string_view output) {
+  if (survive == Survive::kHub) return {production.routers[0], production.routers[1]};
+  // The number that ends a name deals numbered outputs round evenly. Other names fall by their hash.
+  auto turn = static_cast<std::uint32_t>(id_of(output));
+  const std::string_view digits = output.substr(output.find_last_not_of("0123456789") + 1);
+  std::from_chars(digits.begin(), digits.end(), turn);
+  return {production.routers[(turn + 2) % 3], production.routers[turn % 3]};
+}
+
+void choose_initial_cameras(Show& show) {
+  std::map<Id, int> uses;
+  for (const auto& [id, output] : show.outputs) {
+    for (const Id camera : output.initial) ++uses[camera];
+  }
+  for (const Id id : show.production_order) {
+    const Production& production = show.productions.at(id);
+    const std::vector<Id> cameras = cameras_across_venues(show, production);
+    for (const Id output : production.outputs) {
+      for (Id& camera : show.outputs.at(output).initial) {
+        if (camera != Id{}) continue;
+        const auto unused = std::ranges::find_if(cameras, [&](Id other) { return !uses.contains(other); });
+        camera = unused != cameras.end()
+                     ? *unused
+                     : std::ranges::min(cameras, {}, [&](Id other) { return uses[other]; });
+        ++uses[camera];
+      }
+    }
+  }
+}
+
+}  // namespace framelock

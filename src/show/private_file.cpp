@@ -1,0 +1,52 @@
+#include "show/private_file.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "show/setting.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail_to_write(const fs::path& path, int error) {
+  throw InputError(
+      fmt::format("{}: cannot be written: {}", path.string(), std::generic_category().message(error)));
+}
+
+void make_private_folder(const fs::path& folder) {
+  if (folder.empty() || fs::exists(folder)) return;
+  make_private_folder(folder.parent_path());
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail_to_write(folder, errno);
+}
+
+}  // namespace
+
+std::string read_private_file(const fs::path& file) {
+  std::string text = read_text_file(file);
+  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+    throw InputError(fmt::format("{}: is open to other users; chmod 600 it", file.string()));
+  }
+  return text;
+}
+
+void write_private_file(const fs::path& file, std::string_view text) {
+  make_private_folder(file.parent_path());
+  std::string temporary = file.string() + ".XXXXXX";
+  const int descriptor = mkstemp(temporary.data());
+  if (descriptor < 0) fail_to_write(file, errno);
+  errno = ENOSPC;  // What a short write means.
+  const bool saved = write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                     fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
+  const int error = errno;
+  close(descriptor);
+  if (saved) return;
+  unlink(temporary.c_str());
+  fail_to_write(file, error);
+}
+
+}  // namespace framelock

@@ -1,0 +1,16 @@
+// Files that only their owner may read.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace framelock {
+
+/// Throws an InputError if other users have access to it.
+std::string read_private_file(const std::filesystem::path& file);
+
+/// Replaces the file in one step, with mode 0600. Folders that it has to make get mode 0700.
+void write_private_file(const std::filesystem::path& file, std::string_view text);
+
+}  // namespace framelock

@@ -1,0 +1,221 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "show/draft.h"
+#include "show/placement.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kLeastDelay = 1ms;
+constexpr Duration kLocalWindow = 10ms;
+constexpr Duration kRemoteWindowMargin = 30ms;
+
+void add_once(std::vector<Id>& ids, Id id) {
+  if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+}
+
+std::vector<Id> read_receivers(const Draft& draft, const Setting& deliver, const Site& home) {
+  const Show& show = draft.show;
+  std::vector<Id> receivers;
+  const auto add_hub = [&](const Site& hub, const Setting& place) {
+    if (hub.receivers.empty()) place.fail(fmt::format("{} has no [[hub.receiver]] to deliver to", hub.name));
+    for (const Id receiver : hub.receivers) add_once(receivers, receiver);
+  };
+  if (!deliver) add_hub(home, deliver);
+  for (const Setting& name : deliver.list()) {
+    if (name.text().find('/') == std::string::npos) {
+      add_hub(draft.hub(name), name);
+    } else if (const NodeConfig& node = named(show.nodes, name, "receiver"); node.role == Role::kReceiver) {
+      add_once(receivers, node.id);
+    } else {
+      name.fail(fmt::format("\"{}\" is a {}, not a receiver", node.name, role_name(node.role)));
+    }
+  }
+  if (receivers.empty()) deliver.fail("must name a hub or a receiver");
+  return receivers;
+}
+
+std::vector<Id> read_venue_list(const Draft& draft, const Setting& names) {
+  if (!names) return draft.show.venue_order;
+  std::vector<Id> venues;
+  for (const Setting& name : names.list()) add_once(venues, draft.venue(name).id);
+  return venues;
+}
+
+Id read_usable_camera(const Show& show, const Production& production, const Setting& name) {
+  const Camera& camera = named(show.cameras, name, "camera");
+  if (std::ranges::count(production.venues, camera.venue) == 0) {
+    name.fail(fmt::format("\"{}\" is not at one of the venues of {}", camera.name, production.name));
+  }
+  return camera.id;
+}
+
+std::vector<Id> read_carried(const Draft& draft, const Production& production, const Setting& carry) {
+  std::set<Id> cameras;
+  std::set<Id> venues;
+  if (carry.is_list()) {
+    for (const Setting& name : carry.list()) {
+      if (name.text().find('/') != std::string::npos) {
+        cameras.insert(read_usable_camera(draft.show, production, name));
+      } else if (const Id venue = draft.venue(name).id; std::ranges::count(production.venues, venue) > 0) {
+        venues.insert(venue);
+      } else {
+        name.fail(fmt::format("\"{}\" is not one of the venues of {}", name.text(), production.name));
+      }
+    }
+  } else if (carry.choice<bool>({{"needed", false}, {"all", true}}, false)) {
+    venues.insert(production.venues.begin(), production.venues.end());
+  }
+  std::vector<Id> carried;
+  for (const Id venue : production.venues) {
+    for (const Id camera : draft.show.sites.at(venue).cameras) {
+      if (venues.contains(venue) || cameras.contains(camera)) carried.push_back(camera);
+    }
+  }
+  return carried;
+}
+
+template <std::size_t kCount>
+std::array<Id, kCount> read_routers(const Show& show, const Setting& names) {
+  const auto items = names.list();
+  if (items.size() != kCount) names.fail(fmt::format("must name {} routers", kCount));
+  std::array<Id, kCount> routers{};
+  for (std::size_t i = 0; i < kCount; ++i) {
+    const NodeConfig& node = named(show.nodes, items[i], "router");
+    if (node.role != Role::kRouter)
+      items[i].fail(fmt::format("\"{}\" is a {}, not a router", node.name, role_name(node.role)));
+    if (std::ranges::count(routers, node.id) > 0)
+      items[i].fail(fmt::format("\"{}\" is named twice", node.name));
+    routers[i] = node.id;
+  }
+  return routers;
+}
+
+/// Fills `production.routers`, and returns what they survive.
+Survive read_seats(const Show& show, const Setting& table, const std::vector<Id>& receivers, Seating& seating,
+                   Production& production) {
+  const Setting given = table["routers"];
+  std::set<Id> hubs;
+  if (given) {
+    production.routers = read_routers<3>(show, given);
+    for (const Id router : production.routers) hubs.insert(show.nodes.at(router).site);
+  } else {
+    for (const Id hub : show.hub_order) {
+      if (!show.sites.at(hub).routers.empty()) hubs.insert(hub);
+    }
+  }
+  const auto survive =
+      table["survive"].choice<Survive>({{"hub", Survive::kHub}, {"router", Survive::kRouter}},
+                                       hubs.size() >= 3 ? Survive::kHub : Survive::kRouter);
+  if (survive == Survive::kHub && hubs.size() < 3) {
+    table["survive"].fail(fmt::format("surviving a hub needs routers in three hubs, not {}", hubs.size()));
+  }
+  if (!given) {
+    std::vector<Id> delivery_hubs;
+    for (const Id receiver : receivers) add_once(delivery_hubs, show.nodes.at(receiver).site);
+    const auto routers = seating.choose(survive, production.hub, delivery_hubs);
+    if (!routers) {
+      table["hub"].fail(fmt::format("{} needs {} in its home hub, {}", production.name,
+                                    survive == Survive::kHub ? "a router" : "three routers",
+                                    show.name_of(production.hub)));
+    }
+    production.routers = *routers;
+  }
+  seating.seat(survive, production.routers);
+  return survive;
+}
+
+Duration read_window(const Show& show, const Setting& setting, const Output& output, Id hub) {
+  Duration window = kLocalWindow;
+  for (const Id replica : output.replicas) {
+    const Id site = show.nodes.at(replica).site;
+    if (site != hub) window = std::max(window, show.usual_delay(site, hub) + kRemoteWindowMargin);
+  }
+  return (setting.is_table() ? setting[show.sites.at(hub).name] : setting)
+      .milliseconds(1ms, kMaxDelay, window);
+}
+
+Output read_output(Draft& draft, const Member& member, const Setting& shared, const Production& production,
+                   Survive survive, const std::vector<Id>& receivers) {
+  const Show& show = draft.show;
+  const Setting& table = member.table;
+  Output output{
+      .id = draft.claim(member.name, member.named_at), .name = member.name, .production = production.id};
+
+  const auto layers = static_cast<std::size_t>(
+      table["layers"].count(1, kMaxLayers, shared["layers"].count(1, kMaxLayers, 1)));
+  for (const Setting& name : table["initial"].list())
+    output.initial.push_back(read_usable_camera(show, production, name));
+  if (table["initial"] && output.initial.size() != layers) {
+    table["initial"].fail(
+        fmt::format("must name one camera for each layer, and {} has {}", output.name, layers));
+  }
+  output.initial.resize(layers);
+
+  output.replicas = table["replicas"] ? read_routers<2>(show, table["replicas"])
+                                      : choose_replicas(survive, production, output.name);
+  for (const Id replica : output.replicas) {
+    if (std::ranges::count(production.routers, replica) > 0) continue;
+    table["replicas"].fail(
+        fmt::format("\"{}\" is not one of the three routers of {}", show.name_of(replica), production.name));
+  }
+
+  for (const Id receiver : receivers) {
+    output.deliveries.push_back(
+        {.receiver = receiver,
+         .window = read_window(show, shared["window_ms"], output, show.nodes.at(receiver).site)});
+  }
+  return output;
+}
+
+void read_production(Draft& draft, const Setting& table, Seating& seating) {
+  Show& show = draft.show;
+  // A production may share the name of its hub, so its id is checked against other productions alone.
+  const std::string name = table["name"].name();
+  Production production{.id = id_of(name), .name = name};
+  if (const Production* other = lookup(show.productions, production.id)) {
+    table["name"].fail(fmt::format("another production, \"{}\", has this name or its id", other->name));
+  }
+  const Site& home = table["hub"] ? draft.hub(table["hub"]) : show.sites.at(show.hub_order.front());
+  production.hub = home.id;
+  production.delay = table["delay_ms"].milliseconds(kLeastDelay, kMaxDelay, 200ms);
+  if (const Setting change = table["delay_change"]) {
+    production.delay_change = {.frame = change["frame"].integer(0, kForever),
+                               .delay = change["delay_ms"].milliseconds(kLeastDelay, kMaxDelay)};
+  }
+  production.venues = read_venue_list(draft, table["venues"]);
+  if (std::ranges::all_of(production.venues,
+                          [&](Id venue) { return show.sites.at(venue).cameras.empty(); })) {
+    table["venues"].fail(fmt::format("{} has no camera to use", name));
+  }
+  production.carried = read_carried(draft, production, table["carry"]);
+
+  const std::vector<Id> receivers = read_receivers(draft, table["deliver"], home);
+  const Survive survive = read_seats(show, table, receivers, seating, production);
+  for (const Member& member :
+       read_members(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
+    Output output = read_output(draft, member, table, production, survive, receivers);
+    production.outputs.push_back(output.id);
+    show.outputs.emplace(production.outputs.back(), std::move(output));
+  }
+  if (production.outputs.empty()) table["outputs"].fail(fmt::format("{} needs at least one output", name));
+  if (std::ssize(show.outputs) > kMaxOutputs)
+    table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));
+  show.production_order.push_back(production.id);
+  show.productions.emplace(show.production_order.back(), std::move(production));
+}
+
+}  // namespace
+
+void read_productions(Draft& draft, const Setting& file) {
+  const auto tables = file["production"].list();
+  if (tables.empty()) file["production"].fail("a show needs at least one [[production]]");
+  Seating seating(draft.show);
+  for (const Setting& table : tables) read_production(draft, table, seating);
+  choose_initial_cameras(draft.show);
+}
+
+}  // namespace framelock

@@ -1,0 +1,99 @@
+#include "show/secrets.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+
+#include "show/private_file.h"
+#include "show/setting.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kBundleVersion = 1;
+
+Bundle read_bundle(const fs::path& file) {
+  const Setting bundle = Setting::parse(read_private_file(file), file);
+  if (bundle["version"].count(0, INT32_MAX) != kBundleVersion) {
+    bundle["version"].fail(
+        fmt::format("is unknown to this framelock, which reads version {}", kBundleVersion));
+  }
+  Bundle read{.circle = Circle{static_cast<std::uint32_t>(bundle["circle"].integer(0, UINT32_MAX))}};
+  std::size_t size = 0;
+  const std::string hex = bundle["secret"].text();
+  if (OPENSSL_hexstr2buf_ex(read.secret.data(), read.secret.size(), &size, hex.c_str(), '\0') != 1 ||
+      size != read.secret.size()) {
+    bundle["secret"].fail("must be 64 hexadecimal digits");
+  }
+  bundle.reject_unknown_keys();
+  return read;
+}
+
+std::string bundle_text(const NodeConfig& node, const Bundle& bundle) {
+  return fmt::format(
+      "# The secret of {}. Copy it to that node's machine, and to no other.\n"
+      "version = {}\ncircle = {}\nsecret = \"{:02x}\"\n",
+      node.name, kBundleVersion, static_cast<std::uint32_t>(bundle.circle), fmt::join(bundle.secret, ""));
+}
+
+/// The hubs' secret, from which every bundle derives.
+Bundle find_or_make_root(const Show& show) {
+  bool any = false;
+  if (fs::exists(show.secrets)) {
+    for (const auto& entry : fs::recursive_directory_iterator(show.secrets)) {
+      if (entry.path().extension() != ".bundle") continue;
+      if (const Bundle bundle = read_bundle(entry.path()); bundle.circle == kHubCircle) return bundle;
+      any = true;
+    }
+  }
+  if (any) {
+    throw InputError(fmt::format("{}: new bundles derive from a router's or a desk's, and there is none here",
+                                 show.secrets.string()));
+  }
+  Bundle root;
+  if (RAND_priv_bytes(root.secret.data(), static_cast<int>(root.secret.size())) != 1) {
+    throw std::runtime_error("the system gave no random bytes for a secret");
+  }
+  return root;
+}
+
+}  // namespace
+
+fs::path bundle_file(const Show& show, const NodeConfig& node) {
+  return show.secrets / (node.name + ".bundle");
+}
+
+Bundle load_bundle(const Show& show, const NodeConfig& node) {
+  const fs::path file = bundle_file(show, node);
+  if (!fs::exists(file)) {
+    throw InputError(fmt::format(
+        "{}: is missing; `framelock secrets SHOW` writes it, where a router's bundle is", file.string()));
+  }
+  const Bundle bundle = read_bundle(file);
+  if (bundle.circle != node.circle())
+    throw InputError(fmt::format("{}: was not made for {}", file.string(), node.name));
+  return bundle;
+}
+
+std::vector<fs::path> write_missing_bundles(const Show& show) {
+  std::vector<const NodeConfig*> missing;
+  for (const Id id : show.node_order) {
+    if (!fs::exists(bundle_file(show, show.nodes.at(id)))) missing.push_back(&show.nodes.at(id));
+  }
+  if (missing.empty()) return {};
+  // With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
+  std::ranges::stable_partition(missing, [](const NodeConfig* node) { return node->circle() == kHubCircle; });
+  const Bundle root = find_or_make_root(show);
+  std::vector<fs::path> written;
+  for (const NodeConfig* node : missing) {
+    written.push_back(bundle_file(show, *node));
+    write_private_file(written.back(), bundle_text(*node, root.for_circle(node->circle()).value()));
+  }
+  return written;
+}
+
+}  // namespace framelock

@@ -1,0 +1,40 @@
+#include "show/show_file.h"
+
+#include <fmt/format.h>
+
+#include "show/digest.h"
+#include "show/draft.h"
+
+namespace framelock {
+
+ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin) {
+  const Setting file = Setting::parse(text, origin);
+  Draft draft;
+  draft.show.name = file["name"].name();
+  draft.show.secrets = file["secrets"].path("secrets");
+  draft.show.rate = file["video"]["fps"].rate(Rate{});
+  read_venues(draft, file);
+  read_hubs(draft, file);
+  read_network(draft, file);
+  read_productions(draft, file);
+  read_endpoints(draft);
+  file.reject_unknown_keys();
+  draft.show.digest = digest_of(draft.show);
+  return std::make_shared<const Show>(std::move(draft.show));
+}
+
+ShowPtr load_show(const std::filesystem::path& file) { return parse_show(read_text_file(file), file); }
+
+const NodeConfig& find_node(const Show& show, std::string_view name, Role role) {
+  std::vector<std::string_view> others;
+  for (const Id id : show.node_order) {
+    const NodeConfig& node = show.nodes.at(id);
+    if (node.role != role) continue;
+    if (node.name == name) return node;
+    others.push_back(node.name);
+  }
+  throw InputError(fmt::format("the show has no {} \"{}\"; it has {}", role_name(role), name,
+                               others.empty() ? "none" : fmt::to_string(fmt::join(others, ", "))));
+}
+
+}  // namespace framelock

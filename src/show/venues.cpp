@@ -1,0 +1,69 @@
+#include <fmt/core.h>
+
+#include "show/draft.h"
+
+namespace framelock {
+namespace {
+
+/// What a camera takes from [video] and its venue, unless it says otherwise.
+struct CameraDefaults {
+  double mbps = 300;
+  SyntheticSource synthetic;
+};
+
+double read_mbps(const Setting& mbps, Rate rate, const CameraDefaults& defaults) {
+  const double value = mbps.number(0.01, 20'000, defaults.mbps);
+  const double largest_bytes = value * 1e6 / 8 / rate.per_second() * (1 + defaults.synthetic.size_spread);
+  if (largest_bytes > kMaxFrameBytes) {
+    mbps.fail(fmt::format("{} Mbit/s makes frames of {:.1f} MiB, and the limit is {} MiB", value,
+                          largest_bytes / (1 << 20), kMaxFrameBytes >> 20));
+  }
+  return value;
+}
+
+Camera read_camera(Draft& draft, const Member& member, Id venue, const CameraDefaults& defaults) {
+  return {.id = draft.claim(member.name, member.named_at),
+          .name = member.name,
+          .venue = venue,
+          .proxy = draft.claim(member.name + "/proxy", member.named_at),
+          .mbps = read_mbps(member.table["mbps"], draft.show.rate, defaults),
+          .source = defaults.synthetic};
+}
+
+void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
+  Show& show = draft.show;
+  const std::string name = table["name"].name();
+  const Id id = draft.claim(name, table["name"]);
+  Site& site = show.sites[id] = {.id = id, .name = name};
+  show.venue_order.push_back(id);
+  draft.add_node(id, name, Role::kVenue, id, table);
+
+  defaults.mbps = read_mbps(table["mbps"], show.rate, defaults);
+  for (const Member& member :
+       read_members(name, table["cameras"], table["camera"], "cam", kMaxVenueCameras)) {
+    Camera camera = read_camera(draft, member, id, defaults);
+    site.cameras.push_back(camera.id);
+    show.cameras.emplace(site.cameras.back(), std::move(camera));
+  }
+  if (std::ssize(show.cameras) > kMaxCameras) {
+    table["cameras"].fail(fmt::format("a show may have at most {} cameras", kMaxCameras));
+  }
+}
+
+}  // namespace
+
+void read_venues(Draft& draft, const Setting& file) {
+  const Setting video = file["video"];
+  CameraDefaults defaults;
+  defaults.synthetic.size_spread = video["size_spread"].number(0, 1, 0);
+  defaults.synthetic.seed = static_cast<std::uint64_t>(video["seed"].integer(0, INT64_MAX, 1));
+  defaults.mbps = read_mbps(video["mbps"], draft.show.rate, defaults);
+
+  const auto tables = file["venue"].list();
+  if (tables.empty()) file["venue"].fail("a show needs at least one [[venue]]");
+  if (tables.size() > kMaxVenues)
+    tables[kMaxVenues].fail(fmt::format("a show may have at most {} venues", kMaxVenues));
+  for (const Setting& table : tables) read_venue(draft, table, defaults);
+}
+
+}  // namespace framelock
