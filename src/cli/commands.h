@@ -13,5 +13,6 @@ namespace framelock {
 // Operating.
 
 // Rehearsing.
+void add_emulator(CLI::App& app);
 
 }  // namespace framelock

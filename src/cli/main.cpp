@@ -22,6 +22,7 @@ int run(int argc, char** argv) {
   // Operating.
 
   // Rehearsing.
+  add_emulator(app);
 
   app.require_subcommand(0, 1);
   try {

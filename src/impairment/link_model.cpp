@@ -73,7 +73,7 @@ void LinkModel::update_conditions(MonoTime now, MonoTime zero) {
   sum.bottlenecks.clear();
   for (Effect& effect : effects_) {
     const NetworkEvent& event = effect.event;
-    if (now < zero || !event.in_force(now - zero)) continue;
+    if (!in_force(event, now, zero)) continue;
     switch (event.kind) {
       case NetworkEvent::Kind::kJitter:
         sum.holds.push_back(event.extra);

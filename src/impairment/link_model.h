@@ -21,6 +21,8 @@ struct Fate {
   std::uint8_t corrupt_mask = 0;       ///< To be XORed into one byte of every copy. 0 leaves it intact.
   std::uint32_t corrupt_at = 0;        ///< That byte.
   std::array<MonoTime, 2> arrivals{};  ///< One for each copy.
+
+  static Fate untouched(MonoTime now) { return {.copies = 1, .arrivals = {now}}; }
 };
 
 /// A tail-drop queue in front of a line of fixed rate. Links on different threads may share one.

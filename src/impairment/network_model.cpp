@@ -31,14 +31,14 @@ void NetworkModel::add(const NetworkEvent& event) {
 Fate NetworkModel::carry(MonoTime now, Place from, Place to, Path path, std::size_t payload_bytes) {
   if (isolated(now, from.node, to.node)) return {Drop::kIsolated};
   if (LinkModel* model = link({from.site, to.site, path})) return model->carry(now, zero(), payload_bytes);
-  return {.copies = 1, .arrivals = {now}};
+  return Fate::untouched(now);
 }
 
 bool NetworkModel::isolated(MonoTime now, Id from_node, Id to_node) const {
-  if (now < zero() || from_node == to_node) return false;
+  if (from_node == to_node) return false;
   return std::any_of(isolations_.begin(), isolations_.end(), [&](const NetworkEvent& event) {
     const auto names = [&](Id node) { return std::count(event.nodes.begin(), event.nodes.end(), node) > 0; };
-    return event.in_force(now - zero()) && (names(from_node) || (!event.one_way && names(to_node)));
+    return in_force(event, now, zero()) && (names(from_node) || (!event.one_way && names(to_node)));
   });
 }
 

@@ -53,9 +53,13 @@ struct NetworkEvent {
 
   static constexpr Id kAnySite{};
 
-  bool in_force(Duration since_zero) const { return since_zero >= at && since_zero - at < lasts; }
   bool touches(const LinkName& link) const;
 };
+
+/// Whether anything with an `at` and a `lasts` is in force. Nothing is while `zero` is still kNever.
+bool in_force(const auto& event, MonoTime now, MonoTime zero) {
+  return now >= zero && now - zero >= event.at && now - zero - event.at < event.lasts;
+}
 
 struct NetworkPlan {
   std::uint64_t seed = 1;

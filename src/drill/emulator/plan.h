@@ -1,9 +1,6 @@
 // What a drill tells the link emulator, and what it hears back.
 #pragma once
 
-#include <string>
-#include <string_view>
-
 #include "impairment/link_model.h"
 #include "wire/address.h"
 
@@ -26,10 +23,26 @@ struct EmulatedNode {
   double inbound_mbps = 0;  ///< A guess at what reaches it through the emulator. It sizes threads and memory.
 };
 
+/// Someone on the way who sends nodes extra packets, made from a share of those that they really get.
+struct Meddling {
+  enum class Kind : std::uint8_t {
+    kReplay,  ///< An exact copy.
+    kForge,   ///< A copy with one byte changed, or cut short, or with random bytes from some place on.
+  };
+
+  Kind kind = Kind::kReplay;
+  Duration at{};
+  Duration lasts = Duration::max();
+  std::vector<Id> nodes;
+  double share = 0;
+  Duration extra{};  ///< How long after the original it arrives.
+};
+
 struct EmulatorPlan {
   NetworkPlan network;
-  std::vector<EmulatedNode> nodes;
-  bool gso = true;  ///< Off, each packet is sent on its own, so that no node gains from GRO.
+  std::vector<Meddling> meddlings;
+  std::vector<EmulatedNode> nodes;  ///< Several may have one id, as when a router moves or has a twin.
+  bool gso = true;                  ///< Off, each packet is sent on its own, so that no node gains from GRO.
 };
 
 /// Packets that were sent into a link from the events' zero on.
@@ -51,7 +64,8 @@ struct EmulatorReport {
   /// Lost by being too slow: out of memory, refused by the kernel, or dropped at a full front socket, where
   /// the kernel may count a whole batch as one.
   std::uint64_t emulator_dropped = 0;
-  std::uint64_t strays = 0;  ///< From an address that is no node's on that path.
+  std::uint64_t meddled = 0;  ///< Packets replayed or forged.
+  std::uint64_t strays = 0;   ///< From an address that is no node's on that path.
   /// How long after their time packets were delivered.
   Duration late_p50{};
   Duration late_p99{};
@@ -59,11 +73,5 @@ struct EmulatorReport {
   int threads = 0;
   bool real_time = false;  ///< Whether they had the right to real-time priority.
 };
-
-std::string to_json_text(const EmulatorPlan& plan);
-std::string to_json_text(const EmulatorReport& report);
-/// These throw on text that `to_json_text` did not write.
-EmulatorPlan parse_emulator_plan(std::string_view text);
-EmulatorReport parse_emulator_report(std::string_view text);
 
 }  // namespace framelock

@@ -1,8 +1,7 @@
 // The link emulator as a process of its own: `framelock emulator PLAN`.
 //
-// It prints "ready" once it forwards packets. A line on its input gives the events' zero, in ns of the
-// judge's time. At the end of its input it prints its report as one line, and exits, so it never outlives its
-// parent.
+// Once it forwards packets it connects to its parent's Unix socket, and obeys lines: "start NS" gives the
+// events' zero, and "report" asks for its counters.
 #pragma once
 
 #include <sys/types.h>
@@ -24,15 +23,17 @@ class EmulatorProcess {
   pid_t pid() const;
   /// Sets the events' zero, in the judge's time. It should be now, or a little ahead.
   void start(ShowTime zero);
-  /// Stops the emulator at once. Throws if it had died.
+  /// The counters so far. Throws if the emulator has died.
+  EmulatorReport report();
+  /// The same, and stops it.
   EmulatorReport finish();
 
  private:
-  struct Child;
-  std::unique_ptr<Child> child_;
+  struct Running;
+  std::unique_ptr<Running> running_;
 };
 
-/// The other side of the pipes.
+/// The other side: runs the emulator until the parent hangs up.
 void serve_emulator(const std::filesystem::path& plan_file);
 
 }  // namespace framelock

@@ -1,0 +1,28 @@
+// The link emulator. Nodes send to each other's fronts, and it delivers each packet as the links would have.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "drill/emulator/forwarder.h"
+
+namespace framelock {
+
+class Emulator {
+ public:
+  /// Returns once it is forwarding. Throws if a front cannot be opened.
+  explicit Emulator(EmulatorPlan plan);
+
+  /// Sets the events' zero, in `emulator_time`.
+  void start(MonoTime zero) { wiring_.network().start(zero); }
+  EmulatorReport report();
+
+ private:
+  EmulatorPlan plan_;
+  Wiring wiring_;
+  std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  std::vector<std::jthread> threads_;
+  bool real_time_ = true;
+};
+
+}  // namespace framelock

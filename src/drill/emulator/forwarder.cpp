@@ -1,0 +1,150 @@
+#include "drill/emulator/forwarder.h"
+
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <thread>
+
+namespace framelock {
+namespace {
+
+/// With a tick this near it sleeps without watching its fronts, which spares senders the cost of waking it.
+constexpr Duration kLongestNap = 2 * Timetable::kTick;
+constexpr Duration kLongestWait = 50ms;
+constexpr int kBatchesInTurn = 8;
+constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
+
+void tally(LinkCounters& counters, const Fate& fate, std::size_t payload_bytes) {
+  counters.bytes += payload_bytes + kIpUdpHeaderBytes;
+  counters.packets[static_cast<std::size_t>(fate.drop)] += 1;
+  counters.duplicated += fate.copies > 1 ? 1 : 0;
+  counters.corrupted += fate.corrupt_mask != 0 ? 1 : 0;
+}
+
+void forge(MutableBytes& bytes, Chance& chance) {
+  const std::size_t place = chance.below(bytes.size());
+  const auto change = [&](std::uint8_t& byte) { byte ^= static_cast<std::uint8_t>(1 + chance.below(255)); };
+  switch (chance.below(3)) {
+    case 0:
+      change(bytes[place]);
+      break;
+    case 1:
+      bytes = bytes.first(place);
+      break;
+    default:
+      std::for_each(bytes.begin() + static_cast<std::ptrdiff_t>(place), bytes.end(), change);
+  }
+}
+
+}  // namespace
+
+Forwarder::Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed)
+    : wiring_(wiring),
+      store_(share.held_bytes + 2 * PacketStore::kPageBytes, kMaxStoreBytes),
+      timetable_(wiring.plan().gso),
+      chance_(seed),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  for (const Front* front : share.fronts) {
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = const_cast<Front*>(front)}};
+    if (epoll_ctl(epoll_, EPOLL_CTL_ADD, front->descriptor(), &event) != 0) {
+      throw std::system_error(errno, std::generic_category(), "link emulator's epoll");
+    }
+  }
+}
+
+Forwarder::~Forwarder() { close(epoll_); }
+
+void Forwarder::run(const std::stop_token& stop) {
+  std::array<epoll_event, 64> ready{};
+  for (bool behind = false; !stop.stop_requested();) {
+    Duration wait = behind ? 0ns : std::min(timetable_.next_tick() - emulator_time(), kLongestWait);
+    if (wait <= kLongestNap) std::this_thread::sleep_for(std::exchange(wait, 0ns));
+    send_due();
+    const timespec timeout{.tv_nsec = wait.count()};
+    const int count = epoll_pwait2(epoll_, ready.data(), ready.size(), &timeout, nullptr);
+    behind = count == ready.size();
+    for (const epoll_event& event : std::span(ready).first(static_cast<std::size_t>(std::max(count, 0)))) {
+      behind |= read(*static_cast<const Front*>(event.data.ptr));
+      send_due();
+    }
+  }
+}
+
+void Forwarder::send_due() {
+  const MonoTime now = emulator_time();
+  while (timetable_.next_tick() <= now) timetable_.send_next_tick();
+  store_.expire(now);
+}
+
+bool Forwarder::read(const Front& to) {
+  for (int batch = 0; batch < kBatchesInTurn; ++batch) {
+    const MutableBytes room = store_.room(Front::kReceiveBytes);
+    const auto arrival = to.receive(room.empty() ? overflow_ : room);
+    if (!arrival) return false;
+    const Front* from = wiring_.sender(arrival->source, to);
+    if (from != nullptr && !room.empty()) {
+      carry(*from, to, *arrival);
+    } else {
+      const Parcel lost{.bytes = arrival->bytes, .packet_bytes = arrival->packet_bytes};
+      (from == nullptr ? strays_ : dropped_) += lost.packets();
+    }
+  }
+  return true;
+}
+
+void Forwarder::carry(const Front& from, const Front& to, const Front::Arrival& arrival) {
+  const MonoTime zero = wiring_.network().zero();
+  const std::vector<Meddling>& meddlings = wiring_.plan().meddlings;
+  const bool isolated = wiring_.network().isolated(arrival.at, from.node().id, to.node().id);
+  SharedLink* link = wiring_.link(from, to);
+  auto turn = link != nullptr ? std::unique_lock(link->turn) : std::unique_lock<std::mutex>();
+
+  MonoTime last_leaves = MonoTime::min();
+  MutableBytes rest = arrival.bytes;
+  passed_.clear();
+  do {
+    const MutableBytes packet = rest.first(std::min(arrival.packet_bytes, rest.size()));
+    rest = rest.subspan(packet.size());
+    const Fate fate = isolated          ? Fate{Drop::kIsolated}
+                      : link != nullptr ? link->model->carry(arrival.at, zero, packet.size())
+                                        : Fate::untouched(arrival.at);
+    if (link != nullptr && arrival.at >= zero) tally(link->counters, fate, packet.size());
+    if (fate.corrupt_mask != 0) packet[fate.corrupt_at] ^= fate.corrupt_mask;
+    for (const MonoTime due : std::span(fate.arrivals).first(fate.copies)) {
+      const Parcel parcel{&from, &to, packet, arrival.packet_bytes, due};
+      last_leaves = std::max(last_leaves, timetable_.add(parcel, link == nullptr));
+      if (!meddlings.empty()) passed_.push_back(parcel);
+    }
+  } while (!rest.empty());
+  if (last_leaves == MonoTime::min()) return;
+  store_.keep(arrival.bytes.size(), last_leaves);
+
+  for (const Meddling& meddling : meddlings) {
+    const auto& nodes = meddling.nodes;
+    if (!in_force(meddling, arrival.at, zero) || std::count(nodes.begin(), nodes.end(), to.node().id) == 0)
+      continue;
+    for (const Parcel& parcel : passed_) meddle(meddling, parcel);
+  }
+}
+
+void Forwarder::meddle(const Meddling& meddling, Parcel original) {
+  if (original.bytes.empty() || !chance_.happens(meddling.share)) return;
+  MutableBytes copy = store_.room(original.bytes.size());
+  if (copy.empty()) {
+    dropped_ += 1;
+    return;
+  }
+  std::copy(original.bytes.begin(), original.bytes.end(), copy.begin());
+  if (meddling.kind == Meddling::Kind::kForge) forge(copy, chance_);
+  const Parcel extra{original.from, original.to, copy, copy.size(), original.due + meddling.extra};
+  store_.keep(copy.size(), timetable_.add(extra, false));
+  meddled_ += 1;
+}
+
+void Forwarder::count(EmulatorReport& report) const {
+  report.emulator_dropped += dropped_ + timetable_.refused();
+  report.strays += strays_;
+  report.meddled += meddled_;
+}
+
+}  // namespace framelock

@@ -1,0 +1,92 @@
+#include "drill/emulator/front.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <system_error>
+
+namespace framelock {
+namespace {
+
+/// At 5 Gbit/s, this rides out a core that stops for 100 ms. The kernel takes only what is in use.
+constexpr int kReceiveBufferBytes = 64 << 20;
+
+sockaddr_in socket_address(const Address& address) {
+  sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
+  std::memcpy(&result.sin_addr, address.ip.data(), sizeof result.sin_addr);
+  return result;
+}
+
+template <class Value>
+Value content_of(const cmsghdr* header) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(header), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+MonoTime emulator_time() { return MonoTime(std::chrono::system_clock::now().time_since_epoch()); }
+
+std::uint64_t key_of(const sockaddr_in& address) {
+  return std::uint64_t{address.sin_addr.s_addr} << 16 | address.sin_port;
+}
+
+Front::Front(const EmulatedNode& node, Path path, int lane)
+    : node_(node),
+      path_(path),
+      lane_(lane),
+      real_(socket_address(node.paths[path].real.plus(lane))),
+      descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+  const auto set = [this](int level, int option, int value) {
+    setsockopt(descriptor_, level, option, &value, sizeof value);
+  };
+  set(SOL_UDP, UDP_GRO, 1);
+  set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // The first is capped by net.core.rmem_max. The second is not, and is for root alone.
+  set(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
+  set(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes);
+
+  const Address front = node.paths[path].front.plus(lane);
+  const sockaddr_in own = socket_address(front);
+  if (descriptor_ < 0 || bind(descriptor_, reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0) {
+    const int error = descriptor_ < 0 ? EMFILE : errno;
+    close(descriptor_);
+    throw std::system_error(error, std::generic_category(), "link emulator: " + front.to_string());
+  }
+}
+
+Front::~Front() { close(descriptor_); }
+
+std::optional<Front::Arrival> Front::receive(MutableBytes room) const {
+  sockaddr_in source{};
+  iovec into{room.data(), room.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{&source, sizeof source, &into, 1, control.data(), control.size()};
+  const ssize_t received = recvmsg(descriptor_, &message, 0);
+  if (received < 0) return std::nullopt;
+
+  const auto size = static_cast<std::size_t>(received);
+  Arrival arrival{.source = key_of(source), .bytes = room.first(size), .packet_bytes = size};
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level == SOL_UDP) {
+      arrival.packet_bytes = static_cast<std::size_t>(content_of<int>(header));
+    } else {
+      const auto stamp = content_of<timespec>(header);
+      arrival.at = MonoTime(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+    }
+  }
+  return arrival;
+}
+
+std::uint64_t Front::kernel_drops() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_DROPS];
+}
+
+}  // namespace framelock

@@ -1,0 +1,57 @@
+#include "drill/emulator/wiring.h"
+
+#include <sys/resource.h>
+
+#include <set>
+
+namespace framelock {
+
+Wiring::Wiring(const EmulatorPlan& plan) : plan_(plan), network_(plan.network) {
+  // A large show has thousands of fronts, and the usual soft limit is 1,024 files.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+
+  for (const EmulatedNode& node : plan.nodes) {
+    for (std::size_t path = 0; path < node.paths.size(); ++path) {
+      if (node.paths[path].front == node.paths[path].real) continue;
+      for (int lane = 0; lane <= node.workers; ++lane) {
+        const Front& front = fronts_.emplace_back(node, static_cast<Path>(path), lane);
+        by_real_address_[key_of(front.real())] = &front;
+      }
+    }
+  }
+  for (const LinkSettings& settings : plan.network.links) {
+    SharedLink& link = links_[settings.name];
+    link.model = network_.link(settings.name);
+    link.counters.name = settings.name;
+  }
+}
+
+const Front* Wiring::sender(std::uint64_t source, const Front& to) const {
+  const auto found = by_real_address_.find(source);
+  return found != by_real_address_.end() && found->second->path() == to.path() ? found->second : nullptr;
+}
+
+SharedLink* Wiring::link(const Front& from, const Front& to) {
+  const auto found = links_.find({from.node().site, to.node().site, to.path()});
+  return found == links_.end() ? nullptr : &found->second;
+}
+
+void Wiring::count(EmulatorReport& report) {
+  std::set<Id> hubs;
+  for (const EmulatedNode& node : plan_.nodes) {
+    if (node.at_hub) hubs.insert(node.site);
+  }
+  for (auto& [name, link] : links_) {
+    const std::lock_guard turn(link.turn);
+    if (link.counters.bytes == 0) continue;
+    report.links.push_back(link.counters);
+    if (!hubs.contains(name.to)) continue;
+    (hubs.contains(name.from) ? report.hub_bytes : report.wan_bytes) += link.counters.bytes;
+  }
+  for (const Front& front : fronts_) report.emulator_dropped += front.kernel_drops();
+}
+
+}  // namespace framelock
