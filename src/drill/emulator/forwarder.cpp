@@ -1,9 +1,9 @@
 #include "drill/emulator/forwarder.h"
 
 #include <sys/epoll.h>
-#include <unistd.h>
 
 #include <thread>
+#include <utility>
 
 namespace framelock {
 namespace {
@@ -43,16 +43,12 @@ Forwarder::Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed)
       store_(share.held_bytes + 2 * PacketStore::kPageBytes, kMaxStoreBytes),
       timetable_(wiring.plan().gso),
       chance_(seed),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {
   for (const Front* front : share.fronts) {
     epoll_event event{.events = EPOLLIN, .data = {.ptr = const_cast<Front*>(front)}};
-    if (epoll_ctl(epoll_, EPOLL_CTL_ADD, front->descriptor(), &event) != 0) {
-      throw std::system_error(errno, std::generic_category(), "link emulator's epoll");
-    }
+    checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, front->socket().fd(), &event), "epoll_ctl");
   }
 }
-
-Forwarder::~Forwarder() { close(epoll_); }
 
 void Forwarder::run(const std::stop_token& stop) {
   std::array<epoll_event, 64> ready{};
@@ -61,7 +57,7 @@ void Forwarder::run(const std::stop_token& stop) {
     if (wait <= kLongestNap) std::this_thread::sleep_for(std::exchange(wait, 0ns));
     send_due();
     const timespec timeout{.tv_nsec = wait.count()};
-    const int count = epoll_pwait2(epoll_, ready.data(), ready.size(), &timeout, nullptr);
+    const int count = epoll_pwait2(epoll_.get(), ready.data(), ready.size(), &timeout, nullptr);
     behind = count == ready.size();
     for (const epoll_event& event : std::span(ready).first(static_cast<std::size_t>(std::max(count, 0)))) {
       behind |= read(*static_cast<const Front*>(event.data.ptr));

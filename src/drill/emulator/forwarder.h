@@ -12,9 +12,6 @@ namespace framelock {
 class Forwarder {
  public:
   Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed);
-  Forwarder(const Forwarder&) = delete;
-  Forwarder& operator=(const Forwarder&) = delete;
-  ~Forwarder();
 
   void run(const std::stop_token& stop);
 
@@ -33,7 +30,7 @@ class Forwarder {
   PacketStore store_;
   Timetable timetable_;
   Chance chance_;
-  int epoll_;
+  Descriptor epoll_;
   std::vector<Parcel> passed_;  ///< Of the batch in hand, while someone meddles.
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;

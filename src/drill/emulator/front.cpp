@@ -1,12 +1,8 @@
 #include "drill/emulator/front.h"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
 #include <cstring>
-#include <system_error>
 
 namespace framelock {
 namespace {
@@ -40,33 +36,14 @@ Front::Front(const EmulatedNode& node, Path path, int lane)
       path_(path),
       lane_(lane),
       real_(socket_address(node.paths[path].real.plus(lane))),
-      descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
-  const auto set = [this](int level, int option, int value) {
-    setsockopt(descriptor_, level, option, &value, sizeof value);
-  };
-  set(SOL_UDP, UDP_GRO, 1);
-  set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  // The first is capped by net.core.rmem_max. The second is not, and is for root alone.
-  set(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
-  set(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes);
-
-  const Address front = node.paths[path].front.plus(lane);
-  const sockaddr_in own = socket_address(front);
-  if (descriptor_ < 0 || bind(descriptor_, reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0) {
-    const int error = descriptor_ < 0 ? EMFILE : errno;
-    close(descriptor_);
-    throw std::system_error(error, std::generic_category(), "link emulator: " + front.to_string());
-  }
-}
-
-Front::~Front() { close(descriptor_); }
+      socket_(node.paths[path].front.plus(lane), {.buffer_bytes = kReceiveBufferBytes}) {}
 
 std::optional<Front::Arrival> Front::receive(MutableBytes room) const {
   sockaddr_in source{};
   iovec into{room.data(), room.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
   msghdr message{&source, sizeof source, &into, 1, control.data(), control.size()};
-  const ssize_t received = recvmsg(descriptor_, &message, 0);
+  const ssize_t received = recvmsg(socket_.fd(), &message, 0);
   if (received < 0) return std::nullopt;
 
   const auto size = static_cast<std::size_t>(received);
@@ -80,13 +57,6 @@ std::optional<Front::Arrival> Front::receive(MutableBytes room) const {
     }
   }
   return arrival;
-}
-
-std::uint64_t Front::kernel_drops() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory[SK_MEMINFO_DROPS];
 }
 
 }  // namespace framelock

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "drill/emulator/plan.h"
+#include "io/udp.h"
 
 namespace framelock {
 
@@ -30,18 +31,14 @@ class Front {
   };
 
   Front(const EmulatedNode& node, Path path, int lane);
-  Front(const Front&) = delete;
-  Front& operator=(const Front&) = delete;
-  ~Front();
 
-  /// Takes one batch, if one is waiting.
+  /// Takes one batch, if one is waiting, straight into the memory where it will be held.
   std::optional<Arrival> receive(MutableBytes room) const;
-  std::uint64_t kernel_drops() const;
 
   const EmulatedNode& node() const { return node_; }
   Path path() const { return path_; }
   bool is_control() const { return lane_ == 0; }
-  int descriptor() const { return descriptor_; }
+  const UdpSocket& socket() const { return socket_; }
   const sockaddr_in& real() const { return real_; }
 
  private:
@@ -49,7 +46,7 @@ class Front {
   Path path_;
   int lane_;
   sockaddr_in real_;
-  int descriptor_;
+  UdpSocket socket_;
 };
 
 }  // namespace framelock

@@ -79,7 +79,7 @@ void Timetable::send(std::span<const Parcel> from_one_front) {
   }
   for (Message& message : messages_) headers_.push_back(header_of(message));
 
-  const int descriptor = from_one_front.front().from->descriptor();
+  const int descriptor = from_one_front.front().from->socket().fd();
   for (std::size_t next = 0; next < headers_.size();) {
     const int sent = sendmmsg(descriptor, &headers_[next], static_cast<unsigned>(headers_.size() - next), 0);
     if (sent <= 0) refused_ += messages_[next].packets;

@@ -51,7 +51,7 @@ void Wiring::count(EmulatorReport& report) {
     if (!hubs.contains(name.to)) continue;
     (hubs.contains(name.from) ? report.hub_bytes : report.wan_bytes) += link.counters.bytes;
   }
-  for (const Front& front : fronts_) report.emulator_dropped += front.kernel_drops();
+  for (const Front& front : fronts_) report.emulator_dropped += front.socket().kernel_drops();
 }
 
 }  // namespace framelock
