@@ -1,0 +1,316 @@
+// The real process, on real sockets. A busy machine can make a packet late, so only "never early" is timed.
+#include "drill/emulator/process.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <csignal>
+#include <numeric>
+#include <set>
+
+#include "drill/emulator/front.h"
+#include "io/udp.h"
+#include "time/rate.h"
+
+namespace framelock {
+namespace {
+
+using Kind = NetworkEvent::Kind;
+
+constexpr Id kVenueSite{1};
+constexpr Id kHubSite{2};
+constexpr Id kFarHubSite{3};
+enum Who : std::size_t { kVenue, kRouter, kNeighbour, kFarRouter };
+constexpr std::size_t kPacketBytes = 200;
+
+Address address_of(std::size_t who, Path path, bool front) {
+  const int pid = getpid();
+  return *Address::parse(fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 8 & 63), pid & 255, who + 1,
+                                     (front ? 21'000 : 22'000) + 10 * path));
+}
+
+/// A packet is its number, over and over.
+Buffer packet_of(std::uint32_t number, std::size_t size = kPacketBytes) {
+  Buffer bytes(size);
+  for (std::size_t at = 0; at < size; ++at) bytes[at] = static_cast<std::uint8_t>(number >> (at % 4 * 8));
+  return bytes;
+}
+
+struct Heard {
+  Buffer bytes;
+  Address from;
+  MonoTime at;
+  bool batched = false;
+
+  std::uint32_t number() const {
+    std::uint32_t value = 0;
+    std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof value), reinterpret_cast<std::uint8_t*>(&value));
+    return value;
+  }
+  bool intact() const { return bytes == packet_of(number()); }
+};
+
+/// A worker's port of one node.
+class End {
+ public:
+  explicit End(Who who, Path path = 1) : path_(path), socket_(address_of(who, path, false).plus(1)) {}
+
+  void send(Who to, Bytes bytes, std::size_t packet_bytes) {
+    ASSERT_TRUE(socket_.send({path_, address_of(to, path_, true).plus(1), bytes, packet_bytes}));
+  }
+
+  /// Sends numbered packets in batches of 20.
+  void send_numbers(Who to, std::uint32_t count) {
+    for (std::uint32_t first = 0; first < count; first += 20) {
+      Buffer batch;
+      for (std::uint32_t number = first; number < first + 20; ++number) {
+        const Buffer packet = packet_of(number);
+        batch.insert(batch.end(), packet.begin(), packet.end());
+        sent_at.push_back(emulator_time());
+      }
+      send(to, batch, kPacketBytes);
+    }
+  }
+
+  /// Waits long for `expected` packets, and then briefly for any that should not come.
+  std::vector<Heard> hear(std::size_t expected) {
+    std::vector<Heard> heard;
+    for (pollfd ready{socket_.fd(), POLLIN}; poll(&ready, 1, heard.size() < expected ? 10'000 : 100) > 0;) {
+      socket_.receive(space_, [&](const Batch& batch, Duration age) {
+        const MonoTime at = emulator_time() - age;
+        if (batch.bytes.empty()) heard.push_back({{}, batch.peer, at});
+        batch.for_each_packet([&](Bytes packet) {
+          heard.push_back(
+              {{packet.begin(), packet.end()}, batch.peer, at, packet.size() < batch.bytes.size()});
+        });
+      });
+    }
+    return heard;
+  }
+
+  std::vector<MonoTime> sent_at;
+
+ private:
+  Path path_;
+  UdpSocket socket_;
+  ReceiveSpace space_;
+};
+
+class EmulatorTest : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove(plan_file); }
+
+  void launch(LinkSettings settings, std::vector<NetworkEvent> events = {}) {
+    plan.network.events = std::move(events);
+    const std::array sites{kVenueSite, kHubSite, kHubSite, kFarHubSite};
+    for (std::size_t who = 0; who < sites.size(); ++who) {
+      EmulatedNode& node = plan.nodes.emplace_back(EmulatedNode{id(who), sites.at(who), who != kVenue});
+      for (const Path path : {kLan, Path{1}})
+        node.paths.push_back({address_of(who, path, true), address_of(who, path, false)});
+    }
+    for (const Id other : {kVenueSite, kFarHubSite}) {
+      for (const LinkName name : {LinkName{other, kHubSite}, LinkName{kHubSite, other}}) {
+        settings.name = name;
+        plan.network.links.push_back(settings);
+      }
+    }
+    emulator.emplace(FRAMELOCK_PROGRAM, plan, plan_file);
+  }
+
+  void start(LinkSettings settings, std::vector<NetworkEvent> events = {}) {
+    launch(settings, std::move(events));
+    set_zero();
+  }
+
+  void set_zero() {
+    emulator->start(ShowTime(emulator_time().time_since_epoch() + kTaiAheadOfUtc));
+    emulator->report();
+  }
+
+  /// The only used link's counters, once all that was sent has reached the emulator.
+  LinkCounters settled(std::uint64_t sent) {
+    for (const MonoTime deadline = emulator_time() + 10s; emulator_time() < deadline; poll(nullptr, 0, 5)) {
+      for (const LinkCounters& link : emulator->report().links) {
+        if (std::accumulate(link.packets.begin(), link.packets.end(), std::uint64_t{}) == sent) return link;
+      }
+    }
+    ADD_FAILURE() << "the counters never added up to " << sent;
+    return {};
+  }
+
+  static Id id(std::size_t who) { return static_cast<Id>(100 + who); }
+
+  EmulatorPlan plan;
+  std::filesystem::path plan_file = testing::TempDir() + fmt::format("emulator-{}.plan", getpid());
+  std::optional<EmulatorProcess> emulator;
+  End venue{kVenue};
+  End router{kRouter};
+};
+
+bool in_order(const std::vector<Heard>& heard) {
+  return std::is_sorted(heard.begin(), heard.end(),
+                        [](const Heard& a, const Heard& b) { return a.number() < b.number(); });
+}
+
+TEST_F(EmulatorTest, DeliversInOrderNeverEarlyAndCountsExactlyWhatItDid) {
+  start({.delay = 30ms, .jitter = 5ms, .loss = 0.1, .loss_burst = 4});
+  venue.send_numbers(kRouter, 1000);
+  const LinkCounters link = settled(1000);
+  const auto heard = router.hear(link.count(Drop::kNone));
+  EXPECT_EQ(heard.size(), link.count(Drop::kNone));
+  EXPECT_EQ(heard.size(), 1000 - link.count(Drop::kLoss));
+  EXPECT_NEAR(static_cast<double>(heard.size()), 900, 70);
+  EXPECT_TRUE(in_order(heard));
+  EXPECT_TRUE(std::any_of(heard.begin(), heard.end(), std::mem_fn(&Heard::batched)));
+  for (const Heard& packet : heard) {
+    ASSERT_TRUE(packet.intact());
+    ASSERT_GE(packet.at - venue.sent_at.at(packet.number()), 30ms);
+    ASSERT_EQ(packet.from, address_of(kVenue, 1, true).plus(1));
+  }
+  const EmulatorReport report = emulator->finish();
+  EXPECT_EQ(report.wan_bytes, 1000 * (kPacketBytes + 28));
+  EXPECT_EQ(report.hub_bytes + report.emulator_dropped + report.strays, 0);
+  EXPECT_GT(report.late_max, 0ns);
+}
+
+TEST_F(EmulatorTest, CountsBytesByDirectionFromTheZeroOn) {
+  launch({}, {{.kind = Kind::kCut, .site = kFarHubSite}});
+  End far(kFarRouter);
+  router.send_numbers(kFarRouter, 20);
+  EXPECT_EQ(far.hear(20).size(), 20);
+  set_zero();
+  router.send_numbers(kFarRouter, 40);
+  router.send_numbers(kVenue, 20);
+  EXPECT_EQ(venue.hear(20).size(), 20);
+  EXPECT_EQ(settled(40).count(Drop::kCut), 40);
+  EXPECT_TRUE(far.hear(0).empty());
+  const EmulatorReport report = emulator->finish();
+  EXPECT_EQ(report.hub_bytes, 40 * (kPacketBytes + 28));
+  EXPECT_EQ(report.wan_bytes, 0);
+}
+
+TEST_F(EmulatorTest, KeepsTheEdgesOfPacketsOfEverySize) {
+  start({.delay = 5ms, .mtu = 1400});
+  std::vector<Buffer> expected;
+  for (const std::size_t size : {100, 100, 40, 100, 0, 0, 1, 1372, 1373, 1372, 100}) {
+    const Buffer packet = packet_of(static_cast<std::uint32_t>(expected.size()), size);
+    venue.send(kRouter, packet, size);
+    if (size <= 1372) expected.push_back(packet);
+  }
+  for (int batch = 0; batch < 2; ++batch) {
+    venue.send(kRouter, packet_of(7, 240), 100);
+    expected.insert(expected.end(), {packet_of(7, 100), packet_of(7, 100), packet_of(7, 40)});
+  }
+  std::vector<Buffer> heard;
+  for (const Heard& packet : router.hear(expected.size())) heard.push_back(packet.bytes);
+  EXPECT_EQ(heard, expected);
+}
+
+TEST_F(EmulatorTest, ReordersAndDuplicatesPacketsInsideABatch) {
+  start({}, {{.kind = Kind::kJitter, .site = kHubSite, .extra = 100ms},
+             {.kind = Kind::kDuplicate, .site = kHubSite, .share = 0.2}});
+  venue.send_numbers(kRouter, 100);
+  const LinkCounters link = settled(100);
+  const auto heard = router.hear(100 + link.duplicated);
+  EXPECT_GT(link.duplicated, 0);
+  EXPECT_EQ(heard.size(), 100 + link.duplicated);
+  std::vector<Heard> first_batch;
+  std::copy_if(heard.begin(), heard.end(), std::back_inserter(first_batch),
+               [](const Heard& packet) { return packet.number() < 20; });
+  EXPECT_GE(first_batch.size(), 20);
+  EXPECT_FALSE(in_order(first_batch));
+}
+
+TEST_F(EmulatorTest, CorruptsExactlyThePacketsThatItCounts) {
+  start({}, {{.kind = Kind::kCorrupt, .site = kHubSite, .share = 0.2}});
+  venue.send_numbers(kRouter, 200);
+  const auto heard = router.hear(200);
+  const auto intact = std::count_if(heard.begin(), heard.end(), std::mem_fn(&Heard::intact));
+  EXPECT_EQ(200 - intact, settled(200).corrupted);
+  EXPECT_LT(intact, 200);
+}
+
+TEST_F(EmulatorTest, ALimitSpacesABatchOut) {
+  start({},
+        {{.kind = Kind::kLimit, .site = kVenueSite, .mbps = 1.824, .queue = 9500us}});  // A packet each ms.
+  venue.send_numbers(kRouter, 20);
+  const auto heard = router.hear(10);
+  ASSERT_EQ(heard.size(), 10);
+  for (const Heard& packet : heard) EXPECT_GE(packet.at - venue.sent_at[0], 1ms * (packet.number() + 1));
+  EXPECT_EQ(settled(20).count(Drop::kQueueFull), 10);
+}
+
+TEST_F(EmulatorTest, IsolatesANodeOnItsLanToo) {
+  launch({}, {{.kind = Kind::kIsolate, .nodes = {id(kRouter)}}});
+  End inside(kRouter, kLan);
+  End neighbour(kNeighbour, kLan);
+  inside.send_numbers(kNeighbour, 20);
+  EXPECT_EQ(neighbour.hear(20).size(), 20);
+  set_zero();
+  inside.send_numbers(kNeighbour, 20);
+  neighbour.send_numbers(kRouter, 20);
+  venue.send_numbers(kRouter, 20);
+  EXPECT_EQ(settled(20).count(Drop::kIsolated), 20);
+  EXPECT_EQ(neighbour.hear(0).size() + inside.hear(0).size() + router.hear(0).size(), 0);
+}
+
+TEST_F(EmulatorTest, SendsEachPacketAloneWithoutGso) {
+  plan.gso = false;
+  start({});
+  venue.send_numbers(kRouter, 100);
+  const auto heard = router.hear(100);
+  EXPECT_EQ(heard.size(), 100);
+  EXPECT_TRUE(std::none_of(heard.begin(), heard.end(), std::mem_fn(&Heard::batched)));
+}
+
+TEST_F(EmulatorTest, ReplaysAndForgesWithoutTouchingTheOriginals) {
+  plan.meddlings = {{.kind = Meddling::Kind::kReplay, .nodes = {id(kRouter)}, .share = 1, .extra = 50ms},
+                    {.kind = Meddling::Kind::kForge, .nodes = {id(kRouter)}, .share = 1}};
+  start({});
+  venue.send_numbers(kRouter, 60);
+  const auto heard = router.hear(180);
+  EXPECT_EQ(heard.size(), 180);
+  std::multiset<std::uint32_t> seen;
+  for (const Heard& packet : heard) {
+    if (!packet.intact()) continue;
+    if (seen.contains(packet.number())) {
+      EXPECT_GE(packet.at - venue.sent_at.at(packet.number()), 50ms);
+    }
+    seen.insert(packet.number());
+  }
+  EXPECT_EQ(seen.size(), 120);
+  EXPECT_EQ(emulator->finish().meddled, 120);
+}
+
+TEST_F(EmulatorTest, CountsStraysAndForwardsNone) {
+  start({});
+  UdpSocket(address_of(9, 1, false))
+      .send({1, address_of(kRouter, 1, true).plus(1), packet_of(99), kPacketBytes});
+  venue.send_numbers(kRouter, 20);
+  EXPECT_EQ(router.hear(20).size(), 20);
+  EXPECT_EQ(emulator->finish().strays, 1);
+}
+
+TEST_F(EmulatorTest, OwnsUpToWhatItDroppedWhileItWasStopped) {
+  start({.loss = 1});
+  kill(emulator->pid(), SIGSTOP);
+  constexpr std::uint64_t kSent = 3000;
+  const Buffer packet(60'000);
+  for (std::uint64_t sent = 0; sent < kSent; ++sent) venue.send(kRouter, packet, packet.size());
+  kill(emulator->pid(), SIGCONT);
+  const std::uint64_t dropped = emulator->report().emulator_dropped;
+  EXPECT_GT(dropped, 0);
+  EXPECT_EQ(settled(kSent - dropped).count(Drop::kTooLarge), kSent - dropped);
+}
+
+TEST_F(EmulatorTest, SaysSoIfItCannotStartOrHasDied) {
+  start({});
+  EXPECT_THROW(EmulatorProcess(FRAMELOCK_PROGRAM, plan, plan_file),
+               std::runtime_error);  // The fronts are taken.
+  kill(emulator->pid(), SIGKILL);
+  EXPECT_THROW(emulator->finish(), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace framelock
