@@ -1,0 +1,49 @@
+#include "schedule/archive.h"
+
+#include "wire/codec.h"
+
+namespace framelock::schedule {
+
+void Archive::reset() {
+  marks_.fill(kNoTick);
+  if (writing_) writing_->next = kNoTick;
+  need_snapshot();
+}
+
+void Archive::add(const SealedTick& sealed) {
+  if (needs_snapshot_) return;
+  log_bytes_ += unsaved_.emplace_back(encode(sealed)).size();
+  if (log_bytes_ > std::max(kLeastLogBytes, snapshot_bytes_)) need_snapshot();
+}
+
+void Archive::need_snapshot() {
+  needs_snapshot_ = true;
+  unsaved_.clear();
+  log_bytes_ = 0;
+}
+
+std::optional<Save> Archive::take_save(const Roster& roster, const Ledger* ledger) {
+  const bool ledger_changed = ledger != nullptr && (needs_snapshot_ || !unsaved_.empty());
+  if (writing_ || (roster == roster_on_disk_ && !ledger_changed)) return std::nullopt;
+  writing_ = {roster, ledger != nullptr ? ledger->next : kNoTick};
+  Save save{.roster = roster, .ticks = std::exchange(unsaved_, {})};
+  if (ledger != nullptr && std::exchange(needs_snapshot_, false)) {
+    snapshot_bytes_ = save.snapshot.emplace(encode(*ledger)).size();
+  }
+  return save;
+}
+
+void Archive::finish_save() {
+  if (!writing_) return;
+  roster_on_disk_ = writing_->roster;
+  mark(self_, writing_->next);
+  writing_.reset();
+}
+
+FrameNumber Archive::saved_twice() const {
+  PerSeat<FrameNumber> marks = marks_;
+  std::ranges::sort(marks);
+  return marks[1];
+}
+
+}  // namespace framelock::schedule

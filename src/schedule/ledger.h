@@ -1,0 +1,31 @@
+#pragma once
+
+#include "schedule/machine.h"
+#include "schedule/report.h"
+#include "schedule/store.h"
+
+namespace framelock::schedule {
+
+struct SealedTick {
+  FrameNumber tick = 0;
+  PerSeat<Buffer> batches;  ///< Each an encoded CommandBatch, or nothing for an empty slot.
+};
+
+/// The machine's state, and how far through which generation it has come.
+struct Ledger {
+  Generation generation{};
+  FrameNumber first = 0;  ///< The generation's first tick.
+  FrameNumber next = 0;   ///< The first unsealed tick.
+  ScheduleState state;
+
+  /// Empty unless `bytes` is a well-formed ledger.
+  static std::optional<Ledger> read(Bytes bytes);
+  /// What a disk holds. One that makes no sense counts as empty.
+  static Ledger restore(const Stored& stored);
+
+  /// The ticks between `next` and this one were empty.
+  void apply(const SealedTick& sealed);
+  void begin(const Generation& fresh, FrameNumber first_tick);
+};
+
+}  // namespace framelock::schedule

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "schedule/report.h"
+
+namespace framelock::schedule {
+
+/// What a seat has lately heard from one incarnation of a peer, and told it. This only guides timing.
+struct Peer {
+  Standing standing;  ///< From the last report to arrive.
+  MonoTime heard = MonoTime::min();
+  FrameNumber next = kNoTick;  ///< Its first unsealed tick in this router's generation.
+  Duration third_delay{};
+
+  Standing told;
+  MonoTime report_due = MonoTime::min();
+  MonoTime ledger_due = MonoTime::min();  ///< A ledger or a long log is not sent again before this.
+};
+
+}  // namespace framelock::schedule

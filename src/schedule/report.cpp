@@ -1,0 +1,21 @@
+#include "schedule/report.h"
+
+namespace framelock::schedule {
+
+bool Report::is_valid() const {
+  const auto in_range = [](FrameNumber tick) { return kNoTick <= tick && tick <= kLastTick; };
+  const auto ticks = {standing.next,  standing.first.value_or(0),   standing.floor, standing.high,
+                      standing.saved, standing.closing.value_or(0), ceiling,        first_slot};
+  if (!std::ranges::all_of(ticks, in_range)) return false;
+  for (const auto& lane : lanes) {
+    FrameNumber end = first_slot;
+    for (const StanceRun& run : lane) {
+      if (run.ticks < 1 || run.ticks > kLastTick - end || !run.stance.is_valid()) return false;
+      if (!run.batch.empty() && run.ticks != 1) return false;
+      end += run.ticks;
+    }
+  }
+  return true;
+}
+
+}  // namespace framelock::schedule

@@ -1,0 +1,137 @@
+#include "schedule/seat.h"
+
+namespace framelock::schedule {
+
+Seat::Seat(SeatSetup setup, const Stored& disk)
+    : setup_(std::move(setup)),
+      self_(setup_.seat),
+      membership_(self_, disk.roster, setup_.random),
+      archive_(self_, disk.roster),
+      ledger_(Ledger::restore(disk)),
+      slots_(self_, ledger_.next) {}
+
+void Seat::receive(MonoTime now, int from, const Report& report) {
+  if (report.from != from || report.to != self_ || from == self_ || !report.is_valid()) {
+    ++counters_.bad_reports;
+    return;
+  }
+  const Roster before = membership_.roster();
+  const bool current = membership_.admit(report);
+  for (const int peer : peers_of(self_)) {
+    if (membership_.roster()[peer] == before[peer]) continue;
+    peers_[peer] = {};
+    slots_.forget_peer(peer);
+  }
+  if (!current) return;
+  membership_.note(report);
+  peers_[from].standing = report.standing;
+  peers_[from].heard = now;
+  peers_[from].third_delay = std::chrono::microseconds(report.third_delay_us);
+  if (joined() && is_member(from)) learn(from, report);
+}
+
+void Seat::learn(int peer, const Report& report) {
+  ceiling_ = std::max(ceiling_, report.ceiling);
+  high_ = std::max(high_, report.ceiling);
+  peers_[peer].next = std::max(peers_[peer].next, report.standing.next);
+  if (!report.ledger.empty() && report.standing.next > ledger_.next) {
+    if (auto ahead = Ledger::read(report.ledger); ahead && ahead->next > ledger_.next) {
+      ledger_ = *std::move(ahead);
+      slots_.trim(ledger_.next, ledger_.next);
+      archive_.need_snapshot();
+      ++counters_.ledgers_loaded;
+    }
+  }
+  slots_.hear(peer, report);
+  seal();
+  // The peer's disk may be lost next. It counts only for ticks that this router could hand to its successor.
+  archive_.mark(peer, std::min(report.standing.saved, ledger_.next));
+}
+
+void Seat::seal() {
+  for (const SealedTick& sealed : slots_.seal(ledger_)) archive_.add(sealed);
+  const auto [one, other] = peers_of(self_);
+  slots_.trim(std::min(peers_[one].next, peers_[other].next), ledger_.next);
+}
+
+Effects Seat::poll(MonoTime now, const Conditions& conditions) {
+  Effects effects;
+  if (replaced()) return effects;
+  measure(conditions);
+  join_or_freeze(now, conditions);
+  closing_.reset();
+  if (joined() && archive_.saved_by_all()) effects.wake = vote(now, conditions);
+  effects.save = archive_.take_save(membership_.roster(), joined() ? &ledger_ : nullptr);
+  for (const int peer : peers_of(self_)) {
+    if (auto report = report_to(peer, now, conditions)) effects.reports.push_back(*std::move(report));
+    effects.wake = std::min(effects.wake, peers_[peer].report_due);
+  }
+  return effects;
+}
+
+void Seat::measure(const Conditions& conditions) {
+  const auto [one, other] = peers_of(self_);
+  hops_[one] = conditions.delays[other];
+  hops_[other] = conditions.delays[one];
+  hops_[self_] = std::max(peers_[one].third_delay, peers_[other].third_delay);
+  for (Duration& hop : hops_) hop = std::min(hop, kLongestHop);
+}
+
+void Seat::join_or_freeze(MonoTime now, const Conditions& conditions) {
+  if (joined() && membership_.must_freeze(standing())) {
+    membership_.freeze();
+    archive_.reset();
+    slots_ = Slots(self_, ledger_.next);
+    ++counters_.freezes;
+  }
+  if (joined()) return;
+  if (conditions.timebase.locked) membership_.offer_first(conditions.closed_by(now) + 1);
+  auto entry = membership_.enter(standing(), ledger_);
+  if (!entry) return;
+  ledger_ = std::move(entry->ledger);
+  slots_ = Slots(self_, ledger_.next);
+  floor_ = entry->floor;
+  high_ = entry->floor;
+  ceiling_ = kNoTick;
+  contest_ = {};
+  archive_.reset();
+  for (const int peer : peers_of(self_)) {
+    archive_.mark(peer, std::min(entry->saved[peer], ledger_.next));
+    peers_[peer].next = kNoTick;
+  }
+  ++counters_.joins;
+}
+
+FrameNumber Seat::durable() const {
+  return joined() ? std::max(archive_.saved_twice() - 1, kNoTick) : kNoTick;
+}
+
+Standing Seat::standing() const {
+  Standing standing{.firm = archive_.roster_on_disk() == membership_.roster(),
+                    .generation = ledger_.generation,
+                    .next = ledger_.next,
+                    .used = ledger_.state.commands > 0};
+  membership_.describe(standing);
+  if (!joined()) return standing;
+  standing.floor = floor_;
+  standing.high = high_;
+  standing.saved = archive_.saved();
+  standing.closing = closing_;
+  return standing;
+}
+
+bool Seat::is_member(int peer) const {
+  const Standing& theirs = peers_[peer].standing;
+  return !theirs.starting && theirs.generation == ledger_.generation;
+}
+
+bool Seat::is_heard(int peer, MonoTime now, const Conditions& conditions) const {
+  return peers_[peer].heard > now - 2 * conditions.rate.period() - kLeadMargin;
+}
+
+FrameNumber Seat::votes_from(int peer, MonoTime now, const Conditions& conditions) const {
+  const Standing& theirs = peers_[peer].standing;
+  return is_heard(peer, now, conditions) && is_member(peer) && theirs.closing ? theirs.floor + 1 : kForever;
+}
+
+}  // namespace framelock::schedule

@@ -1,0 +1,124 @@
+// One router's part in one production's schedule. docs/schedule.md explains the protocol.
+#pragma once
+
+#include "schedule/archive.h"
+#include "schedule/membership.h"
+#include "schedule/peer.h"
+#include "schedule/slots.h"
+#include "schedule/timing.h"
+
+namespace framelock::schedule {
+
+/// A slot takes no batch while this much is unsealed before it, since its frame would be long gone.
+inline constexpr Duration kMaxBacklog = 2s;
+
+struct SeatSetup {
+  Id production{};
+  int seat = 0;
+  Random random;
+  /// Asked, from within `poll`, for the batch with which to close this router's slot. It is not asked for a
+  /// slot that has no chance. The batch may still lose: then the tick is sealed without it.
+  std::function<CommandBatch(FrameNumber tick)> batch_for;
+};
+
+/// What the caller must do after a poll.
+struct Effects {
+  std::vector<Report> reports;  ///< To send, each to the router in seat `to`.
+  std::optional<Save> save;     ///< To store. There is no other until `Seat::saved` has been called.
+  MonoTime wake = kNever;
+};
+
+struct SeatCounters {
+  std::uint64_t bad_reports = 0;  ///< Out of range, or from a router that seats the three differently.
+  std::uint64_t joins = 0;
+  std::uint64_t freezes = 0;
+  std::uint64_t ledgers_loaded = 0;  ///< To catch up, when its peers no longer had the ticks.
+};
+
+class Seat {
+ public:
+  Seat(SeatSetup setup, const Stored& disk);
+
+  // Poll soon after each of these three.
+
+  /// `from` is the seat of the authenticated sender.
+  void receive(MonoTime now, int from, const Report& report);
+  /// The last poll's save is on disk.
+  void saved() { archive_.finish_save(); }
+  /// Lets a cold start go ahead from one disk. It does nothing unless `needs_order()`.
+  void give_order() { membership_.give_order(); }
+
+  Effects poll(MonoTime now, const Conditions& conditions);
+
+  /// In a generation. Otherwise `state()` is only an offer, and nothing may be aired or answered from it.
+  bool joined() const { return !membership_.starting() && !replaced(); }
+  /// Another process has taken this seat, and this one must exit.
+  bool replaced() const { return membership_.replaced(); }
+  /// Two disks are empty and the third holds commands. Nothing starts until an engineer says so.
+  bool needs_order() const { return membership_.needs_order(); }
+  /// Whether it had a vote on the last tick to close.
+  bool votes() const { return joined() && closing_ && franchise().contains(*closing_); }
+
+  const Ledger& ledger() const { return ledger_; }
+  /// After every tick up to `sealed()`.
+  const ScheduleState& state() const { return ledger_.state; }
+  FrameNumber sealed() const { return ledger_.next - 1; }
+  /// The frames that it may air. Empty unless `joined()`.
+  TickRange airable() const { return joined() ? TickRange{ledger_.first, sealed()} : TickRange{}; }
+  /// An answer may be released if its tick is no later than this. It is kNoTick unless `joined()`.
+  FrameNumber durable() const;
+
+  /// The lead that the three routers' measured delays call for, as of the last poll.
+  Duration wanted_lead() const { return lead_for(hops_); }
+  const SeatCounters& counters() const { return counters_; }
+
+ private:
+  Standing standing() const;
+  /// The ticks on which it may close, give up, promise and vote.
+  TickRange franchise() const { return {std::max(floor_ + 1, ledger_.next), ceiling_}; }
+  bool is_member(int peer) const;
+  bool is_heard(int peer, MonoTime now, const Conditions& conditions) const;
+  /// The first tick on which the peer can be expected to vote: kForever if it is silent or unfit.
+  FrameNumber votes_from(int peer, MonoTime now, const Conditions& conditions) const;
+
+  // seat.cpp
+  void join_or_freeze(MonoTime now, const Conditions& conditions);
+  void learn(int peer, const Report& report);
+  void seal();
+  void measure(const Conditions& conditions);
+
+  // seat_votes.cpp
+  MonoTime vote(MonoTime now, const Conditions& conditions);
+  void close(FrameNumber closing, const Conditions& conditions);
+  MonoTime give_up(int owner, MonoTime now, const Conditions& conditions);
+  MonoTime contest(MonoTime now, const Conditions& conditions);
+
+  // seat_reports.cpp
+  std::optional<Report> report_to(int peer, MonoTime now, const Conditions& conditions);
+  FrameNumber grant(int peer, const Conditions& conditions);
+
+  SeatSetup setup_;
+  int self_;
+  Membership membership_;
+  Archive archive_;
+  Ledger ledger_;
+  Slots slots_;
+  PerSeat<Peer> peers_;
+  Hops hops_{};
+  SeatCounters counters_;
+
+  // As in Standing, and only in a generation.
+  FrameNumber floor_ = kNoTick;
+  FrameNumber ceiling_ = kNoTick;
+  FrameNumber high_ = kNoTick;
+  std::optional<FrameNumber> closing_;
+
+  /// Classic ballots that have not sealed `tick` by `retry` are started afresh.
+  struct Contest {
+    FrameNumber tick = kNoTick;
+    MonoTime retry;
+    int tries = 0;
+  } contest_;
+};
+
+}  // namespace framelock::schedule

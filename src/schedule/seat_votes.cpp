@@ -1,0 +1,71 @@
+// When a seat closes, gives up and contests slots. A clock says when, and the franchise whether.
+#include "schedule/seat.h"
+#include "wire/codec.h"
+
+namespace framelock::schedule {
+namespace {
+
+constexpr int kMostDoublings = 4;
+
+}  // namespace
+
+MonoTime Seat::vote(MonoTime now, const Conditions& conditions) {
+  MonoTime wake = kNever;
+  // Following the others needs no clock, and may decide a slot that would otherwise be given up.
+  slots_.follow(franchise());
+  if (conditions.timebase.locked) {
+    const FrameNumber closing = conditions.closed_by(now);
+    closing_ = closing;
+    close(closing, conditions);
+    wake = conditions.closes(closing + 1);
+    for (const int owner : peers_of(self_)) wake = std::min(wake, give_up(owner, now, conditions));
+    slots_.follow(franchise());
+    seal();
+    wake = std::min(wake, contest(now, conditions));
+  }
+  seal();
+  return wake;
+}
+
+void Seat::close(FrameNumber closing, const Conditions& conditions) {
+  if (franchise().contains(closing) && slots_.is_open(closing) &&
+      closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
+    if (const CommandBatch batch = setup_.batch_for(closing); !batch.empty()) {
+      slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));
+    }
+  }
+  slots_.close(franchise().up_to(closing), nullptr);
+}
+
+MonoTime Seat::give_up(int owner, MonoTime now, const Conditions& conditions) {
+  // It takes both peers. Giving up alone would only refuse a late batch that could have been decided.
+  const TickRange useful = franchise().from(votes_from(third_of(self_, owner), now, conditions));
+  const Duration wait = hops_[third_of(self_, owner)] + kPatience;
+  const FrameNumber late = conditions.closed_by(now - wait);
+  // An owner that is known to have no vote is not waited for.
+  const FrameNumber absent = std::min(*closing_, votes_from(owner, now, conditions) - 1);
+  slots_.give_up(owner, useful.up_to(std::max(late, absent)));
+  return conditions.closes(std::max(late + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
+}
+
+MonoTime Seat::contest(MonoTime now, const Conditions& conditions) {
+  // A slot must be overdue by this router's own clock, so that a peer's fast clock cannot empty the future.
+  const Duration wait = decision_time(hops_) + 2 * kPatience;
+  const FrameNumber overdue = conditions.closed_by(now - wait);
+  const MonoTime wake =
+      conditions.closes(std::max(overdue + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
+  const TickRange ticks = franchise().up_to(overdue);
+  if (ticks.empty()) return wake;
+
+  if (contest_.tick != ledger_.next) contest_ = {.tick = ledger_.next};
+  const bool afresh = contest_.tries > 0 && now >= contest_.retry;
+  if (contest_.tries == 0 || afresh) {
+    // Each seat waits a different time, so that they do not outbid each other for ever.
+    contest_.retry = now + wait * (self_ + 2) * (1 << contest_.tries);
+    contest_.tries = std::min(contest_.tries + 1, kMostDoublings);
+  }
+  slots_.contest(ticks, afresh);
+  return std::min(wake, contest_.retry);
+}
+
+}  // namespace framelock::schedule

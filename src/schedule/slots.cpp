@@ -1,0 +1,135 @@
+#include "schedule/slots.h"
+
+namespace framelock::schedule {
+namespace {
+
+/// A decision that is only hearsay waits for the next tick's report, unless the peer shows that it lacks it.
+/// So a quiet production costs one report a tick to each peer.
+bool is_news(const PerSeat<Stance>& before, const PerSeat<Stance>& after, int self, int peer) {
+  if (after[peer].is_decided()) return false;
+  if (after[self].promised != before[self].promised || after[self].voted != before[self].voted) return true;
+  return after[self].is_decided() && !after[peer].is_blank() &&
+         (!before[self].is_decided() || after[peer] != before[peer]);
+}
+
+void append(std::vector<StanceRun>& lane, StanceRun run) {
+  if (!lane.empty() && lane.back().stance == run.stance && lane.back().batch.empty() && run.batch.empty()) {
+    lane.back().ticks += run.ticks;
+  } else {
+    lane.push_back(std::move(run));
+  }
+}
+
+}  // namespace
+
+Slots::Slots(int self, FrameNumber first) : self_(self), lanes_{Lane(first), Lane(first), Lane(first)} {}
+
+template <class Step>
+void Slots::change(int owner, TickRange ticks, Step&& step) {
+  lanes_[owner].change(ticks, [&](Slot& slot) {
+    const PerSeat<Stance> before = slot.stances;
+    step(slot);
+    for (const int peer : peers_of(self_)) news_[peer] |= is_news(before, slot.stances, self_, peer);
+  });
+}
+
+void Slots::hear(int peer, const Report& report) {
+  for (int owner = 0; owner < kSeats; ++owner) {
+    const Lane& lane = lanes_[owner];
+    FrameNumber first = report.first_slot;
+    for (const StanceRun& run : report.lanes[owner]) {
+      const TickRange ticks{first, first + run.ticks - 1};
+      first += run.ticks;
+      if (run.stance.is_blank()) continue;
+      if (lane.runs() >= kMaxLaneRuns && ticks.first >= lane.start_of_last(1)) break;
+      change(owner, ticks, [&](Slot& slot) {
+        if (run.stance.names_batch() && !slot.batch) {
+          if (run.batch.empty()) return;
+          slot.batch = std::make_shared<const Buffer>(run.batch);
+        }
+        slot.hear(peer, run.stance);
+        slot.learn(self_);
+      });
+    }
+  }
+}
+
+void Slots::tell(int peer, FrameNumber first, Report& report) {
+  news_[peer] = false;
+  report.first_slot = std::max(first, this->first());
+  for (int owner = 0; owner < kSeats; ++owner) {
+    std::size_t batch_bytes = 0;
+    lanes_[owner].for_each_from(report.first_slot, [&](TickRange ticks, const Slot& slot) {
+      const Stance& mine = slot.stances[self_];
+      const Stance& theirs = slot.stances[peer];
+      StanceRun run{ticks.last - ticks.first + 1, mine.is_decided() ? Stance{.decided = mine.decided} : mine};
+      if (run.stance.names_batch() && !theirs.names_batch() && !theirs.is_decided() &&
+          batch_bytes < kMaxReportedBatchBytes / kSeats) {
+        run.batch = *slot.batch;
+        batch_bytes += run.batch.size();
+      }
+      append(report.lanes[owner], std::move(run));
+    });
+  }
+}
+
+void Slots::forget_peer(int peer) {
+  for (Lane& lane : lanes_) {
+    lane.change({lane.first(), lane.start_of_last(1)}, [&](Slot& slot) { slot.stances[peer] = {}; });
+  }
+}
+
+bool Slots::is_open(FrameNumber tick) const { return lanes_[self_].at(tick) == Slot{}; }
+
+void Slots::close(TickRange ticks, const BatchBytes& batch) {
+  change(self_, ticks, [&](Slot& slot) { slot.close(self_, batch); });
+}
+
+void Slots::give_up(int owner, TickRange ticks) {
+  change(owner, ticks, [&](Slot& slot) { slot.give_up(self_); });
+}
+
+void Slots::follow(TickRange ticks) {
+  for (int owner = 0; owner < kSeats; ++owner) {
+    change(owner, ticks, [&](Slot& slot) { slot.follow(self_, owner); });
+  }
+}
+
+void Slots::contest(TickRange ticks, bool afresh) {
+  for (int owner = 0; owner < kSeats; ++owner) {
+    change(owner, ticks, [&](Slot& slot) {
+      slot.join_ballot(self_);
+      if (afresh || slot.stances[self_].promised <= kGiveUpBallot) slot.lead_ballot(self_);
+    });
+  }
+}
+
+std::vector<SealedTick> Slots::seal(Ledger& ledger) const {
+  std::vector<SealedTick> filled;
+  for (;;) {
+    SealedTick sealed{ledger.next};
+    FrameNumber last_alike = kForever;
+    bool empty = true;
+    for (int owner = 0; owner < kSeats; ++owner) {
+      const Slot& slot = lanes_[owner].at(ledger.next);
+      if (!slot.stances[self_].is_decided()) return filled;
+      last_alike = std::min(last_alike, lanes_[owner].last_like(ledger.next));
+      if (slot.stances[self_].decided != Value::kBatch) continue;
+      sealed.batches[owner] = *slot.batch;
+      empty = false;
+    }
+    if (empty) {
+      ledger.next = last_alike + 1;
+    } else {
+      ledger.apply(sealed);
+      filled.push_back(std::move(sealed));
+    }
+  }
+}
+
+void Slots::trim(FrameNumber wanted, FrameNumber next) {
+  for (const Lane& lane : lanes_) wanted = std::max(wanted, lane.start_of_last(kMaxSealedRuns));
+  for (Lane& lane : lanes_) lane.forget_before(std::min(wanted, next));
+}
+
+}  // namespace framelock::schedule

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "schedule/ledger.h"
+
+namespace framelock::schedule {
+
+/// No more batches go into a report that holds this many bytes of them.
+inline constexpr std::size_t kMaxReportedBatchBytes = 1 << 20;
+/// A lane keeps this many runs for a peer that is behind. One that is further behind gets the ledger.
+inline constexpr std::size_t kMaxSealedRuns = 256;
+/// A router that is behind stops taking in later slots when a lane has this many runs.
+inline constexpr std::size_t kMaxLaneRuns = 2048;
+
+/// One router's knowledge of the slots of one generation. It has no clock: the caller says which slots
+/// each step applies to, and must have the right to vote on them.
+class Slots {
+ public:
+  Slots(int self, FrameNumber first);
+
+  void hear(int peer, const Report& report);
+  /// Fills in the report's lanes, from `first` on.
+  void tell(int peer, FrameNumber first, Report& report);
+  /// Whether the peer is waiting for something that it has not been told.
+  bool has_news_for(int peer) const { return news_[peer]; }
+  /// The peer has restarted, and knows nothing of what it said or was told.
+  void forget_peer(int peer);
+
+  /// Whether a batch in this router's own slot could still be chosen.
+  bool is_open(FrameNumber tick) const;
+  void close(TickRange ticks, const BatchBytes& batch);
+  void give_up(int owner, TickRange ticks);
+  void follow(TickRange ticks);
+  /// Takes part in classic ballots, and starts them where there is none. `afresh` starts them everywhere.
+  void contest(TickRange ticks, bool afresh);
+
+  /// Moves the ledger past every tick whose three slots are decided. Returns those that held a batch.
+  std::vector<SealedTick> seal(Ledger& ledger) const;
+  /// The oldest tick that it can still tell.
+  FrameNumber first() const { return lanes_[0].first(); }
+  /// Lets go of sealed ticks: those before `wanted`, and more if there are too many.
+  void trim(FrameNumber wanted, FrameNumber next);
+
+ private:
+  template <class Step>
+  void change(int owner, TickRange ticks, Step&& step);
+
+  int self_;
+  PerSeat<Lane> lanes_;
+  PerSeat<bool> news_{};
+};
+
+}  // namespace framelock::schedule

@@ -1,0 +1,53 @@
+// What a seat keeps on disk. io/sqlite_store.h is the real disk, and a simulator needs only a `Stored`.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "node/status.h"
+#include "schedule/roster.h"
+#include "wire/bytes.h"
+#include "wire/id.h"
+
+namespace framelock::schedule {
+
+/// One step on disk, which happens whole or not at all.
+struct Save {
+  Roster roster{};
+  std::optional<Buffer> snapshot;  ///< An encoded Ledger. It replaces the last, and all ticks before these.
+  std::vector<Buffer> ticks;       ///< Encoded SealedTicks, to go after those already there.
+};
+
+/// All that the saves so far add up to. The default value is an empty disk.
+struct Stored {
+  Roster roster{};
+  Buffer snapshot;
+  std::vector<Buffer> ticks;
+
+  void add(const Save& save) {
+    roster = save.roster;
+    if (save.snapshot) {
+      snapshot = *save.snapshot;
+      ticks.clear();
+    }
+    ticks.insert(ticks.end(), save.ticks.begin(), save.ticks.end());
+  }
+
+  bool operator==(const Stored&) const = default;
+};
+
+/// One router's disk, for all its productions.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  /// For a new seat. Saves that an earlier seat in this production left waiting are abandoned.
+  virtual Stored load(Id production) = 0;
+  /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
+  /// A save that fails is tried again until it succeeds.
+  virtual void save(Id production, Save save, std::function<void()> done) = 0;
+  virtual void add_status(Status& status) const = 0;
+};
+
+}  // namespace framelock::schedule

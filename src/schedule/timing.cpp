@@ -1,0 +1,37 @@
+#include "schedule/timing.h"
+
+#include <algorithm>
+
+namespace framelock::schedule {
+
+Duration decision_time(const Hops& hops) {
+  Duration longest{};
+  for (int owner = 0; owner < kSeats; ++owner) {
+    const auto [one, other] = peers_of(owner);
+    const Duration from_owner = std::max(hops[one], hops[other]);
+    longest = std::max(longest, from_owner + std::max(2 * hops[owner], from_owner));
+  }
+  return longest;
+}
+
+Duration lead_for(const Hops& hops) { return std::max(kLeastLead, decision_time(hops) + kLeadMargin); }
+
+Duration usual_lead(const Show& show, const Production& production) {
+  const auto site = [&](int seat) { return show.nodes.at(production.routers[seat]).site; };
+  Hops hops{};
+  for (int seat = 0; seat < kSeats; ++seat) {
+    const auto [one, other] = peers_of(seat);
+    hops[seat] = std::max(show.usual_delay(site(one), site(other)), show.usual_delay(site(other), site(one)));
+  }
+  return lead_for(hops);
+}
+
+FrameNumber Conditions::closed_by(MonoTime time) const {
+  return production.first_due_from(rate, timebase.show(time) + lead + 1ns) - 1;
+}
+
+MonoTime Conditions::closes(FrameNumber tick) const {
+  return timebase.mono(production.due(rate, tick) - lead);
+}
+
+}  // namespace framelock::schedule

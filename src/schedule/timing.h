@@ -1,0 +1,43 @@
+// When slots close, and how long routers wait for each other. No promise about switches rests on any of it.
+#pragma once
+
+#include "schedule/roster.h"
+#include "show/show.h"
+#include "time/timebase.h"
+
+namespace framelock::schedule {
+
+/// How long a slot may be behind its expected arrival before a peer gives up on it.
+inline constexpr Duration kPatience = 6ms;
+/// The lead inside one hub. A tick is then sealed before its frame starts to leave, even with a router dead.
+inline constexpr Duration kLeastLead = 30ms;
+/// Patience, and the time to send the frame once its tick is sealed.
+inline constexpr Duration kLeadMargin = kPatience + 16ms;
+/// Measured delays are taken to be no longer than this.
+inline constexpr Duration kLongestHop = 1s;
+
+/// One-way delays between the three routers, jitter included, as if the best path were lost.
+/// Entry s is the hop that does not touch seat s.
+using Hops = PerSeat<Duration>;
+
+/// The longest that a live router can take to learn a slot once it has closed, whoever crashes and whenever.
+Duration decision_time(const Hops& hops);
+/// How long before its frame is due a slot should close.
+Duration lead_for(const Hops& hops);
+/// The lead that the show file's usual delays call for.
+Duration usual_lead(const Show& show, const Production& production);
+
+/// What a seat is told of the world at each poll.
+struct Conditions {
+  const Timebase& timebase;
+  Rate rate;
+  const Production& production;
+  Duration lead{};             ///< The one in force.
+  PerSeat<Duration> delays{};  ///< LinkHealth::delay to each other seat.
+
+  /// The last tick whose slots had closed by `time`. The clock must be locked.
+  FrameNumber closed_by(MonoTime time) const;
+  MonoTime closes(FrameNumber tick) const;
+};
+
+}  // namespace framelock::schedule
