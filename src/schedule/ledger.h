@@ -8,7 +8,7 @@ namespace framelock::schedule {
 
 struct SealedTick {
   FrameNumber tick = 0;
-  PerSeat<Buffer> batches;  ///< Each an encoded CommandBatch, or nothing for an empty slot.
+  PerSeat<Buffer> batches{};  ///< Each an encoded CommandBatch, or nothing for an empty slot.
 };
 
 /// The machine's state, and how far through which generation it has come.

@@ -52,7 +52,7 @@ struct Report {
   std::uint32_t third_delay_us = 0;  ///< The sender's measure of the hop that the recipient cannot see.
   Buffer ledger;                     ///< Encoded, for a recipient that is starting or far behind.
   FrameNumber first_slot = 0;        ///< Where each lane's runs begin.
-  PerSeat<std::vector<StanceRun>> lanes;
+  PerSeat<std::vector<StanceRun>> lanes{};
 
   /// Whether every number is in range.
   bool is_valid() const;

@@ -1,4 +1,4 @@
-// What a seat keeps on disk. io/sqlite_store.h is the real disk, and a simulator needs only a `Stored`.
+// What a seat keeps on disk. io/store.h is the real disk, and a simulator needs only a `Stored`.
 #pragma once
 
 #include <functional>
@@ -42,10 +42,9 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  /// For a new seat. Saves that an earlier seat in this production left waiting are abandoned.
   virtual Stored load(Id production) = 0;
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
-  /// A save that fails is tried again until it succeeds.
+  /// A save that fails is tried again until it succeeds, so `done` may outlive the seat that asked.
   virtual void save(Id production, Save save, std::function<void()> done) = 0;
   virtual void add_status(Status& status) const = 0;
 };

@@ -1,0 +1,122 @@
+#include "io/store.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+namespace framelock {
+namespace {
+
+constexpr Duration kRetryWait = 200ms;
+
+/// Two processes on one disk would each count it as theirs. The kernel drops the lock when its holder dies.
+Descriptor lock_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  Descriptor lock(checked(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), directory.string()));
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("{}: another router is using this store", directory.string()));
+  }
+  return lock;
+}
+
+}  // namespace
+
+SqliteStore::SqliteStore(const std::filesystem::path& directory, FaultLayer faults)
+    : path_(directory / "schedule.db"),
+      corrupt_path_(directory / "schedule.db.corrupt"),
+      faults_(std::move(faults)),
+      lock_(lock_directory(directory)) {
+  try {
+    open();
+  } catch (const CorruptStore& error) {
+    corruption_ = fmt::format(
+        "The store was corrupt ({}), so the router started from an empty one. The old "
+        "file is {}: delete it to clear this alarm.",
+        error.what(), corrupt_path_.string());
+    spdlog::error("{}", corruption_);
+    set_aside();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
+  }
+  writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void SqliteStore::open() { contents_ = file_.emplace(path_).read(); }
+
+void SqliteStore::set_aside() {
+  file_.reset();
+  std::filesystem::remove(path_.string() + "-wal");
+  std::filesystem::rename(path_, corrupt_path_);
+  open();
+}
+
+schedule::Stored SqliteStore::load(Id production) {
+  const std::scoped_lock lock(mutex_);
+  return contents_[production];
+}
+
+void SqliteStore::save(Id production, schedule::Save save, std::function<void()> done) {
+  const std::scoped_lock lock(mutex_);
+  waiting_.push_back({production, std::make_shared<const schedule::Save>(std::move(save)), std::move(done)});
+  changed_.notify_one();
+}
+
+void SqliteStore::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return !waiting_.empty(); }) && !stop.stop_requested()) {
+    const std::deque<Waiting> saves = waiting_;  // All that are waiting share one sync.
+    lock.unlock();
+    const MonoTime began = faults_.now();
+    const std::string failure = write(saves);
+    lock.lock();
+    if (std::exchange(failure_, failure) != failure && !failure.empty()) {
+      spdlog::error("{}: {}", path_.string(), failure);
+    }
+    if (!failure.empty()) {
+      ++failures_;
+      changed_.wait_for(lock, stop, kRetryWait, [] { return false; });
+      continue;
+    }
+    ++syncs_;
+    last_sync_ = faults_.now() - began;
+    for (const Waiting& saved : saves) {
+      waiting_.pop_front();
+      contents_[saved.production].add(*saved.save);
+    }
+    lock.unlock();
+    for (const Waiting& saved : saves) saved.done();
+    lock.lock();
+  }
+}
+
+std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
+  if (faults_.faults().disk_full) return "database or disk is full";
+  file_->begin();
+  for (const Waiting& waiting : saves) file_->add(waiting.production, *waiting.save);
+  faults_.delay_sync();
+  file_->commit();
+  return {};
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
+void SqliteStore::add_status(Status& status) const {
+  std::error_code ignored;
+  if (!corruption_.empty() && std::filesystem::exists(corrupt_path_, ignored)) {
+    status.alarm("store_corrupt", path_.string(), corruption_);
+  }
+  const std::scoped_lock lock(mutex_);
+  status.add("store_syncs_total", {}, static_cast<double>(syncs_));
+  status.add("store_failures_total", {}, static_cast<double>(failures_));
+  status.add("store_sync_seconds", {}, to_seconds(last_sync_));
+  if (!failure_.empty()) {
+    status.alarm(
+        "store_failing", path_.string(),
+        fmt::format("Saving fails ({}), and is being tried again. Until it works, answers rest on the "
+                    "other two disks, and no other router can rejoin.",
+                    failure_));
+  }
+}
+
+}  // namespace framelock

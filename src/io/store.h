@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "io/descriptor.h"
+#include "io/fault_layer.h"
+#include "io/store_file.h"
+
+namespace framelock {
+
+/// A router's real disk: one SQLite file in a directory that no other process may use, written by a thread of
+/// its own. Any thread may call it.
+class SqliteStore final : public schedule::Store {
+ public:
+  /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
+  /// file is set aside, and counts as an empty disk.
+  SqliteStore(const std::filesystem::path& directory, FaultLayer faults);
+
+  schedule::Stored load(Id production) override;
+  void save(Id production, schedule::Save save, std::function<void()> done) override;
+  void add_status(Status& status) const override;
+
+ private:
+  struct Waiting {
+    Id production{};
+    std::shared_ptr<const schedule::Save> save;
+    std::function<void()> done;
+  };
+
+  void open();
+  void set_aside();
+  void run(const std::stop_token& stop);
+  /// Returns why it failed, or nothing.
+  std::string write(const std::deque<Waiting>& saves);
+
+  std::filesystem::path path_;
+  std::filesystem::path corrupt_path_;
+  FaultLayer faults_;
+  Descriptor lock_;
+  std::optional<StoreFile> file_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::map<Id, schedule::Stored> contents_;  ///< As on disk, so that a load never waits for a sync.
+  std::deque<Waiting> waiting_;
+  std::string failure_;
+  std::uint64_t syncs_ = 0;
+  std::uint64_t failures_ = 0;
+  Duration last_sync_{};
+  std::string corruption_;  ///< What was wrong with the file that this process found.
+
+  std::jthread writer_;
+};
+
+}  // namespace framelock

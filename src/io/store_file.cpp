@@ -1,0 +1,148 @@
+#include "io/store_file.h"
+
+#include <fmt/core.h>
+#include <sqlite3.h>
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+// A production's records have positions from 0, with no gap: these two, then its ticks.
+constexpr std::int64_t kRosterPosition = 0;
+constexpr std::int64_t kSnapshotPosition = 1;
+
+int check(sqlite3* database, int result) {
+  if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
+  // The statements are fixed, so a plain error means that the schema is damaged.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR) {
+    throw CorruptStore(sqlite3_errmsg(database));
+  }
+  throw std::runtime_error(sqlite3_errmsg(database));
+}
+
+class Statement {
+ public:
+  Statement(sqlite3* database, const std::string& sql) : database_(database) {
+    check(database, sqlite3_prepare_v2(database, sql.c_str(), -1, &statement_, nullptr));
+  }
+  ~Statement() { sqlite3_finalize(statement_); }
+  Statement(const Statement&) = delete;
+  Statement& operator=(const Statement&) = delete;
+
+  void bind(Bytes bytes) {
+    check(database_, sqlite3_bind_blob64(statement_, 1, bytes.data(), bytes.size(), SQLITE_STATIC));
+  }
+  /// Whether there is a row to read.
+  bool step() { return check(database_, sqlite3_step(statement_)) == SQLITE_ROW; }
+  std::int64_t number(int column) { return sqlite3_column_int64(statement_, column); }
+  Buffer bytes(int column) {
+    const auto* start = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_, column));
+    return {start, start + sqlite3_column_bytes(statement_, column)};
+  }
+
+ private:
+  sqlite3* database_;
+  sqlite3_stmt* statement_ = nullptr;
+};
+
+std::int64_t number_from(sqlite3* database, const std::string& sql) {
+  Statement statement(database, sql);
+  return statement.step() ? statement.number(0) : 0;
+}
+
+std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
+
+/// SQLite checks its own structure, but not what is in it.
+std::int64_t checksum(Id production, std::int64_t position, Bytes bytes) {
+  const std::uint64_t seed = (std::uint64_t{key_of(production)} << 32) ^ static_cast<std::uint64_t>(position);
+  return static_cast<std::int64_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) >> 1);
+}
+
+}  // namespace
+
+StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sqlite3_close) {
+  sqlite3* opened = nullptr;
+  const int result = sqlite3_open(path.c_str(), &opened);
+  database_.reset(opened);
+  check(opened, result);
+  execute("PRAGMA locking_mode = EXCLUSIVE");
+  const std::int64_t version = number_from(opened, "PRAGMA user_version");
+  if (version != 0 && version != kStoreVersion) {
+    throw std::runtime_error(
+        fmt::format("it has format version {}, and this framelock reads only version {}. Run the framelock "
+                    "that wrote it, or remove it and let the router rejoin from its peers",
+                    version, kStoreVersion));
+  }
+  has_table_ = number_from(opened, "PRAGMA schema_version") != 0 || version != 0;
+}
+
+void StoreFile::execute(const std::string& sql) {
+  check(database_.get(), sqlite3_exec(database_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+std::map<Id, schedule::Stored> StoreFile::read() {
+  std::map<Id, schedule::Stored> productions;
+  if (!has_table_) return productions;
+  if (number_from(database_.get(),
+                  "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'") > 0) {
+    throw CorruptStore("its pages are damaged");
+  }
+  std::map<Id, std::int64_t> counts;
+  Statement rows(database_.get(), "SELECT production, position, checksum, bytes FROM records ORDER BY 1, 2");
+  while (rows.step()) {
+    const Id production{static_cast<std::uint32_t>(rows.number(0))};
+    const std::int64_t position = counts[production]++;
+    Buffer bytes = rows.bytes(3);
+    if (rows.number(1) != position || rows.number(2) != checksum(production, position, bytes)) {
+      throw CorruptStore("a record is missing, or fails its checksum");
+    }
+    schedule::Stored& stored = productions[production];
+    if (position == kRosterPosition) {
+      stored.roster = decode<schedule::Roster>(bytes).value_or(schedule::Roster{});
+    } else if (position == kSnapshotPosition) {
+      stored.snapshot = std::move(bytes);
+    } else {
+      stored.ticks.push_back(std::move(bytes));
+    }
+  }
+  return productions;
+}
+
+void StoreFile::begin() {
+  if (sqlite3_get_autocommit(database_.get()) == 0) execute("ROLLBACK");
+  execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304; BEGIN");
+  if (has_table_) return;
+  execute(fmt::format(
+      "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
+      "bytes BLOB, PRIMARY KEY (production, position)); PRAGMA user_version = {}",
+      kStoreVersion));
+}
+
+void StoreFile::add(Id production, const schedule::Save& save) {
+  put(production, kRosterPosition, encode(save.roster));
+  if (save.snapshot) {
+    execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}", key_of(production),
+                        kRosterPosition));
+    put(production, kSnapshotPosition, *save.snapshot);
+  }
+  std::int64_t position =
+      number_from(database_.get(),
+                  fmt::format("SELECT max(position) FROM records WHERE production = {}", key_of(production)));
+  for (const Buffer& tick : save.ticks) put(production, ++position, tick);
+}
+
+void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
+  Statement statement(database_.get(),
+                      fmt::format("REPLACE INTO records VALUES ({}, {}, {}, ?)", key_of(production), position,
+                                  checksum(production, position, bytes)));
+  statement.bind(bytes);
+  statement.step();
+}
+
+void StoreFile::commit() {
+  execute("COMMIT");
+  has_table_ = true;
+}
+
+}  // namespace framelock
