@@ -22,7 +22,7 @@ struct Standby {
 };
 
 struct OutputRundown {
-  /// In order. The first is in force at every frame that is not yet due, and the last ones may be bookings.
+  /// In order. The first is in force at Rundown::first, and the last ones may be bookings.
   std::vector<Cut> cuts;
   std::vector<Standby> standby;
 };
@@ -34,6 +34,8 @@ struct Rundown {
   FrameNumber sealed = -1;
   /// Shared between snapshots, and replaced only when something in it changes.
   std::shared_ptr<const std::map<Id, OutputRundown>> outputs;
+
+  bool operator==(const Rundown&) const = default;
 };
 
 /// What a slot's owner asks of the media side when it judges a switch.

@@ -63,9 +63,11 @@ struct AsRunQuery {
   std::uint32_t most = 0;
 };
 
+inline constexpr std::size_t kMaxAsRunPage = 1000;
+
 struct AsRunPage {
   AsRunQuery asked;
-  std::vector<AsRun> entries;  ///< Newest first. Empty at the start of the log.
+  std::vector<AsRun> entries;  ///< Newest first. Fewer than were asked for at the start of the log.
 };
 
 /// An engineer's order to start from the one disk that holds a schedule, though the other two are empty.

@@ -1,0 +1,113 @@
+#include "desk/desk.h"
+
+#include <algorithm>
+
+#include "desk/desk_commands.h"
+#include "desk/desk_queries.h"
+#include "desk/desk_views.h"
+
+namespace framelock {
+namespace {
+
+class IdleWorker final : public Actor {
+ public:
+  void receive(MonoTime /*now*/, const Batch& /*batch*/) override {}
+  MonoTime poll(MonoTime /*now*/) override { return kNever; }
+};
+
+}  // namespace
+
+struct Desk::Parts {
+  explicit Parts(Node& node) : commands(node), views(node), statuses(node), as_run(node) {}
+
+  /// False if it makes no sense.
+  bool take(MonoTime now, const Message& message) {
+    if (message.topic == Topic::kAnswer) {
+      const auto answers = decode<std::vector<Answer>>(message.body);
+      if (!answers) return false;
+      for (const Answer& answer : *answers) commands.on_answer(answer);
+    } else if (message.topic == Topic::kView) {
+      auto bulletin = decode<Bulletin>(message.body);
+      if (!bulletin) return false;
+      if (auto* pulse = std::get_if<Pulse>(&bulletin->what)) {
+        views.on_pulse(now, bulletin->production, std::move(*pulse));
+      } else {
+        as_run.on_page(now, message.from, std::get<AsRunPage>(std::move(bulletin->what)));
+      }
+    } else if (message.topic == Topic::kStatus) {
+      auto status = decode<Status>(message.body);
+      if (!status) return false;
+      statuses.on_status(message.from, std::move(*status));
+    }
+    return true;
+  }
+
+  DeskCommands commands;
+  DeskViews views;
+  StatusRound statuses;
+  AsRunFetches as_run;
+  IdleWorker worker;
+  std::uint64_t bad_messages = 0;
+};
+
+Desk::Desk(NodeSetup setup) : Node(std::move(setup)), parts_(std::make_unique<Parts>(*this)) {}
+Desk::~Desk() = default;
+
+Actor& Desk::worker(int /*index*/) { return parts_->worker; }
+
+void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
+  parts_->commands.submit(now, std::move(press), std::move(done));
+}
+
+void Desk::watch(MonoTime now, Id production) { parts_->views.watch(now, production); }
+
+void Desk::watch_all(MonoTime now, std::function<void(const Views&)> done) {
+  parts_->views.watch_all(now, std::move(done));
+}
+
+const Latest<Views>& Desk::shared_views() const { return parts_->views.shared(); }
+
+void Desk::on_views_changed(std::function<void()> changed) { parts_->views.on_changed(std::move(changed)); }
+
+void Desk::gather_status(MonoTime now, std::function<void(const Statuses&)> done) {
+  parts_->statuses.gather(now, std::move(done));
+}
+
+void Desk::fetch_as_run(MonoTime now, Id production, FrameNumber from, std::size_t most,
+                        std::function<void(std::optional<std::vector<AsRun>>)> done) {
+  parts_->as_run.fetch(now, production, from, most, std::move(done));
+}
+
+void Desk::order_start(MonoTime now, Id production) {
+  if (const Production* config = lookup(show().productions, production)) {
+    for (const Id router : config->routers)
+      send(now, router, Topic::kWatch, Inquiry{production, StartOrder{}});
+  }
+}
+
+void Desk::on_show(MonoTime now) {
+  for (const auto& [id, production] : show().productions) {
+    for (const Id router : production.routers) keep(now, router, Attention::kIdle);
+  }
+  parts_->views.on_show(now);
+}
+
+void Desk::on_message(MonoTime now, const Message& message) {
+  if (!parts_->take(now, message)) ++parts_->bad_messages;
+}
+
+MonoTime Desk::on_poll(MonoTime now) {
+  return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->statuses.poll(now),
+                   parts_->as_run.poll(now)});
+}
+
+void Desk::on_status(MonoTime /*now*/, Status& status) {
+  parts_->commands.add_status(status);
+  status.add("malformed_messages_total", {{"part", "desk"}}, static_cast<double>(parts_->bad_messages));
+  const auto views = shared_views().get();
+  for (const auto& [id, watched] : *views) {
+    status.add("view_live", {{"production", show().name_of(id)}}, watched.live ? 1 : 0);
+  }
+}
+
+}  // namespace framelock

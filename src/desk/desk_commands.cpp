@@ -1,0 +1,139 @@
+#include "desk/desk_commands.h"
+
+#include <algorithm>
+
+namespace framelock {
+namespace {
+
+constexpr Duration kFirstRetry = 100ms;
+constexpr Duration kLongestRetry = 500ms;
+constexpr Duration kLongestPatience = 24h;
+
+Duration quickest_path(const LinkHealth& link) {
+  Duration quickest = link.delay;
+  for (const PathHealth& path : link.paths) {
+    if (path.up) quickest = std::min(quickest, path.delay);
+  }
+  return quickest;
+}
+
+/// Replicas ask for a cold camera when they get the command, so `router` must allow for the last of them.
+/// Those in its own hub share its paths, and get it when it does.
+Duration spread(Node& node, MonoTime now, const Production& production, Id router) {
+  const Show& show = node.show();
+  Duration last{};
+  for (const Id output : production.outputs) {
+    for (const Id replica : show.outputs.at(output).replicas) {
+      if (show.nodes.at(replica).site == show.nodes.at(router).site) continue;
+      if (const LinkHealth& link = node.link(now, replica); link.up) last = std::max(last, link.delay);
+    }
+  }
+  return std::max(0ns, last - quickest_path(node.link(now, router)));
+}
+
+}  // namespace
+
+void DeskCommands::submit(MonoTime now, Press press, Done done) {
+  const Id production = press.production;
+  const bool fits = !find_mistake(node_.show(), production, press.action);
+  const auto answer_here = [&](const CommandKey& key, Result result, Reason reason) {
+    answered_here_.emplace_back(Answer{key, result, reason}, std::move(done));
+  };
+  // Another desk may already have had an answer to this command, so only what none could send is refused.
+  const CommandKey unsent{{press.sender, press.sequence.value_or(0)}};
+  if (!fits) return answer_here(unsent, Result::kRefused, Reason::kMalformed);
+  if (!node_.timebase().locked) return answer_here(unsent, Result::kUnknown, Reason::kNoClock);
+  if (in_flight_.size() >= kMaxCommandsInFlight)
+    return answer_here(unsent, Result::kUnknown, Reason::kDeskBusy);
+
+  Command command = make_command(now, std::move(press));
+  const CommandKey key = key_of(command);
+  if (!is_well_formed(command)) return answer_here(key, Result::kRefused, Reason::kMalformed);
+  InFlight flight{production, std::move(command), now + kAnswerTimeout, now, kFirstRetry, std::move(done)};
+  send(now, flight);
+  next_due_ = std::min(next_due_, flight.next_try);
+  in_flight_.emplace(key, std::move(flight));
+}
+
+Command DeskCommands::make_command(MonoTime now, Press press) {
+  const Rate rate = node_.show().rate;
+  const Production& production = node_.show().productions.at(press.production);
+  ShowTime pressed = node_.timebase().show(now);
+  if (!press.sequence) {
+    // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
+    last_sequence_ = std::max<std::uint64_t>(last_sequence_ + 1, pressed.time_since_epoch() / 1us);
+    press.sequence = last_sequence_;
+    press.sender += "@" + node_.self().name;
+  }
+  if (press.pressed_frame) {  // Held to the frames that have a capture time.
+    pressed =
+        rate.capture(std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(pressed + 24h)));
+  }
+  const FrameNumber leaving = production.first_due_from(rate, pressed);
+  if (auto* take = std::get_if<Take>(&press.action); take != nullptr && take->not_after == kForever) {
+    const Duration patience = std::clamp(press.patience, 0ns, kLongestPatience);
+    take->not_after = take->not_before > leaving
+                          ? std::min(kForever, take->not_before + rate.frame_at(ShowTime(patience)))
+                          : production.first_due_from(rate, pressed + patience + 1ns) - 1;
+  }
+  return {{std::move(press.sender), *press.sequence},
+          std::move(press.operator_name),
+          leaving,
+          std::move(press.action)};
+}
+
+void DeskCommands::send(MonoTime now, InFlight& flight) {
+  flight.next_try = std::min(now + flight.interval, flight.expires);
+  flight.interval = std::min(2 * flight.interval, kLongestRetry);
+  const Production* production = lookup(node_.show().productions, flight.production);
+  if (production == nullptr) return;
+  for (const Id router : production->routers) {
+    node_.send(now, router, Topic::kCommand,
+               Submission{production->id, flight.command, spread(node_, now, *production, router)});
+  }
+}
+
+void DeskCommands::on_answer(const Answer& answer) {
+  std::vector<Done> waiting;
+  const auto [first, end] = in_flight_.equal_range(answer.key);
+  for (auto flight = first; flight != end; ++flight) waiting.push_back(std::move(flight->second.done));
+  in_flight_.erase(first, end);
+  for (const Done& done : waiting) finish(answer, done);
+}
+
+MonoTime DeskCommands::poll(MonoTime now) {
+  if (now >= next_due_) {
+    next_due_ = kNever;
+    for (auto at = in_flight_.begin(); at != in_flight_.end();) {
+      auto& [key, flight] = *at;
+      if (now >= flight.expires) {
+        answered_here_.emplace_back(Answer{key, Result::kUnknown, Reason::kNoAnswer}, std::move(flight.done));
+        at = in_flight_.erase(at);
+        continue;
+      }
+      if (now >= flight.next_try) send(now, flight);
+      next_due_ = std::min(next_due_, flight.next_try);
+      ++at;
+    }
+    // One pass serves all that fall due close together, or a burst would be read once for each command.
+    next_due_ = std::max(next_due_, now + 10ms);
+  }
+  for (const auto& [answer, done] : std::exchange(answered_here_, {})) finish(answer, done);
+  return answered_here_.empty() ? next_due_ : now;
+}
+
+void DeskCommands::finish(const Answer& answer, const Done& done) {
+  ++answers_[answer.result];
+  done(answer);
+}
+
+void DeskCommands::add_status(Status& status) const {
+  status.add("commands_in_flight", {}, static_cast<double>(in_flight_.size()));
+  for (const Result result : {Result::kAck, Result::kRefused, Result::kUnknown}) {
+    const auto* count = lookup(answers_, result);
+    status.add("answers_total", {{"result", std::string(to_string(result))}},
+               count == nullptr ? 0 : static_cast<double>(*count));
+  }
+}
+
+}  // namespace framelock

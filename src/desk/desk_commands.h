@@ -1,0 +1,42 @@
+#pragma once
+
+#include "desk/desk.h"
+
+namespace framelock {
+
+/// Commands on their way to the routers. Each goes to all three until one of them answers.
+class DeskCommands {
+ public:
+  using Done = std::function<void(const Answer&)>;
+
+  explicit DeskCommands(Node& node) : node_(node) {}
+
+  void submit(MonoTime now, Press press, Done done);
+  void on_answer(const Answer& answer);
+  MonoTime poll(MonoTime now);
+  void add_status(Status& status) const;
+
+ private:
+  struct InFlight {
+    Id production{};
+    Command command;
+    MonoTime expires;
+    MonoTime next_try;
+    Duration interval{};
+    Done done;
+  };
+
+  Command make_command(MonoTime now, Press press);
+  void send(MonoTime now, InFlight& flight);
+  void finish(const Answer& answer, const Done& done);
+
+  Node& node_;
+  /// A client's retry may find its first try still here.
+  std::multimap<CommandKey, InFlight> in_flight_;
+  std::vector<std::pair<Answer, Done>> answered_here_;
+  MonoTime next_due_ = kNever;
+  std::uint64_t last_sequence_ = 0;
+  std::map<Result, std::uint64_t> answers_;
+};
+
+}  // namespace framelock

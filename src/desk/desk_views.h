@@ -1,0 +1,39 @@
+#pragma once
+
+#include "desk/desk.h"
+
+namespace framelock {
+
+/// The desk's copies of productions' views. It follows only those that someone needs, so that its traffic
+/// does not grow with the whole show.
+class DeskViews {
+ public:
+  explicit DeskViews(Node& node) : node_(node) {}
+
+  void on_show(MonoTime now);
+  void watch(MonoTime now, Id production);
+  void watch_all(MonoTime now, std::function<void(const Views&)> done);
+  void on_pulse(MonoTime now, Id production, Pulse pulse);
+  MonoTime poll(MonoTime now);
+
+  const Latest<Views>& shared() const { return shared_; }
+  void on_changed(std::function<void()> changed) { tell_ = std::move(changed); }
+
+ private:
+  struct Following {
+    MonoTime since;
+    MonoTime until;
+    MonoTime next_watch;
+    MonoTime live_until;
+  };
+
+  Node& node_;
+  std::map<Id, Following> following_;
+  Views views_;
+  bool changed_ = false;
+  Latest<Views> shared_;
+  std::function<void()> tell_ = [] {};
+  std::vector<std::function<void(const Views&)>> waiting_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,166 @@
+#include "router/production_commands.h"
+
+#include <algorithm>
+
+namespace framelock {
+namespace {
+
+/// Longer than a desk goes on trying.
+constexpr Duration kHoldFor = 10s;
+constexpr Duration kLongestSpread = 1s;
+
+bool has(const std::vector<Id>& ids, Id id) { return std::ranges::find(ids, id) != ids.end(); }
+
+const Camera* usable_camera(const Show& show, const Production& production, Id id) {
+  const Camera* camera = lookup(show.cameras, id);
+  return camera != nullptr && has(production.venues, camera->venue) ? camera : nullptr;
+}
+
+/// A camera from each venue, standing for whichever a cancelled booking would leave on air.
+Changes any_cameras(const Show& show, const Production& production) {
+  Changes cameras;
+  for (const Id venue : production.venues) {
+    const std::vector<Id>& there = show.sites.at(venue).cameras;
+    if (!there.empty()) cameras[venue] = {there.front()};
+  }
+  return cameras;
+}
+
+}  // namespace
+
+FrameNumber first_cold_frame(const Show& show, CameraOutlook& outlook, MonoTime now,
+                             const Production& production, const Changes& changes, ShowTime asked) {
+  FrameNumber cold = 0;
+  for (const auto& change : changes) {
+    for (const Id id : change.second) {
+      if (const Camera* camera = usable_camera(show, production, id)) {
+        cold = std::max(cold, outlook.first_cold_frame(now, production, *camera, asked));
+      }
+    }
+  }
+  return cold;
+}
+
+void PendingCommands::add(MonoTime now, const Production& production, Id desk, Submission submission) {
+  const CommandKey key = key_of(submission.command);
+  if (Pending* held = lookup(pending_, key)) {
+    held->desks.insert(desk);
+    return;
+  }
+  if (pending_.size() >= kMaxPendingCommands) {
+    ++turned_away_;
+    return;
+  }
+  Pending pending{
+      std::move(submission.command), {desk}, now, std::clamp(submission.spread, 0ns, kLongestSpread)};
+  // Each owner allows for the last replica to get the command. The frame in hand is for their estimates to
+  // differ.
+  pending.soonest_cold = first_cold_frame(node_.show(), outlook_, now, production,
+                                          changes_of(pending.command), node_.timebase().show(now)) -
+                         1;
+  pending_.emplace(key, std::move(pending));
+  arrivals_ = true;
+}
+
+void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
+                            CommandBatch& batch) {
+  std::size_t bytes = 0;
+  for (auto& [key, pending] : pending_) {
+    if (bytes >= kMaxSlotBytes) break;
+    if (pending.offered > seat_.sealed() || seat_.state().answers.contains(key)) continue;
+    // Such a command leaves no trace in the state, so `answer_for` needs to see that it has had its turn.
+    if (pending.offered != schedule::kNoTick && answer_for(key, pending)) continue;
+    pending.offered = tick;
+    batch.commands.push_back(judge(now, production, pending));
+    bytes += encode(batch.commands.back()).size();
+  }
+}
+
+Judged PendingCommands::judge(MonoTime now, const Production& production, const Pending& pending) const {
+  const Show& show = node_.show();
+  const Changes& changes = changes_of(pending.command);
+  Judged judged{pending.command};
+  if (std::holds_alternative<Cancel>(pending.command.action)) {
+    // Nothing is asked for until the tick is sealed.
+    judged.cold = first_cold_frame(show, outlook_, now, production, any_cameras(show, production),
+                                   node_.timebase().show(now + seat_.wanted_lead()));
+    return judged;
+  }
+  judged.cold = first_cold_frame(show, outlook_, now, production, changes,
+                                 node_.timebase().show(pending.arrived + pending.spread));
+  for (const auto& change : changes) {
+    for (const Id id : change.second) {
+      const Camera* camera = usable_camera(show, production, id);
+      if (camera == nullptr) {
+        judged.unknown_camera = true;
+        continue;
+      }
+      if (has(production.carried, id)) judged.carried.push_back(id);
+      if (outlook_.is_shed(*camera)) judged.shed.push_back(id);
+      judged.no_signal |= !outlook_.has_signal(now, *camera);
+    }
+  }
+  return judged;
+}
+
+std::optional<Answer> PendingCommands::answer_for(const CommandKey& key, const Pending& pending) const {
+  if (!seat_.joined()) return std::nullopt;
+  const ScheduleState& state = seat_.state();
+  if (const Remembered* first = lookup(state.answers, key)) {
+    return first->tick <= seat_.durable() ? std::optional(first->answer(key)) : std::nullopt;
+  }
+  // `unknown` promises nothing, so it waits for no disk.
+  if (pending.command.pressed < state.remembers) return Answer{key, Result::kUnknown, Reason::kForgotten};
+  if (pending.offered != schedule::kNoTick && pending.offered <= seat_.sealed() &&
+      pending.command.pressed > pending.offered + kMaxPressAheadFrames) {
+    return Answer{key, Result::kUnknown, Reason::kPressedInFuture};
+  }
+  return std::nullopt;
+}
+
+bool PendingCommands::settle(MonoTime now) {
+  const std::pair progress(seat_.sealed(), seat_.durable());
+  if (!arrivals_ && progress == settled_ && now < next_look_) return false;
+  settled_ = progress;
+  next_look_ = now + 100ms;
+  bool changed = std::exchange(arrivals_, false);
+
+  std::map<Id, std::vector<Answer>> answers;
+  for (auto at = pending_.begin(); at != pending_.end();) {
+    auto& [key, pending] = *at;
+    const auto answer = answer_for(key, pending);
+    const bool over = answer || now >= pending.arrived + kHoldFor;
+    const bool decided = over || seat_.state().answers.contains(key);
+    changed |= std::exchange(pending.decided, decided) != decided;
+    if (answer) {
+      for (const Id desk : pending.desks) answers[desk].push_back(*answer);
+    }
+    at = over ? pending_.erase(at) : std::next(at);
+  }
+  for (const auto& [desk, list] : answers) node_.send(now, desk, Topic::kAnswer, list);
+  return changed;
+}
+
+void PendingCommands::add_standby(std::map<Id, OutputRundown>& outputs) const {
+  for (const auto& [key, pending] : pending_) {
+    if (pending.decided) continue;
+    FrameNumber first = std::max(pending.soonest_cold, seat_.sealed() + 1);
+    if (const auto* take = std::get_if<Take>(&pending.command.action)) {
+      if (take->not_after <= seat_.sealed()) continue;
+      // Behind a long queue it needs nothing yet.
+      first = first_free_frame(seat_.state(), key.id, *take, std::max(first, take->not_before));
+    }
+    for (const auto& [id, cameras] : changes_of(pending.command)) {
+      OutputRundown* output = lookup(outputs, id);
+      if (output == nullptr) continue;
+      for (const Id camera : cameras) output->standby.push_back({camera, first, true});
+    }
+  }
+}
+
+void PendingCommands::add_status(Status& status, const Labels& labels) const {
+  status.add("commands_pending", labels, static_cast<double>(pending_.size()));
+  status.add("commands_turned_away_total", labels, static_cast<double>(turned_away_));
+}
+
+}  // namespace framelock

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <set>
+
+#include "node/node.h"
+#include "router/rundown.h"
+#include "schedule/seat.h"
+#include "schedule/view.h"
+
+namespace framelock {
+
+/// Past this many, a router takes no more until some are answered. The desk tries again.
+inline constexpr std::size_t kMaxPendingCommands = 8192;
+
+/// The commands that one router holds for one production, from their arrival until their answers are safe to
+/// give.
+class PendingCommands {
+ public:
+  PendingCommands(Node& node, CameraOutlook& outlook, const schedule::Seat& seat)
+      : node_(node), outlook_(outlook), seat_(seat) {}
+
+  void add(MonoTime now, const Production& production, Id desk, Submission submission);
+  /// Adds those that are neither in the state nor in one of this router's unsealed slots.
+  void offer(MonoTime now, const Production& production, FrameNumber tick, CommandBatch& batch);
+  /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.
+  bool settle(MonoTime now);
+  /// Lists the cameras of undecided commands, so that they are asked for while the slots are being decided.
+  void add_standby(std::map<Id, OutputRundown>& outputs) const;
+  void add_status(Status& status, const Labels& labels) const;
+
+ private:
+  struct Pending {
+    Command command;
+    std::set<Id> desks;
+    MonoTime arrived;
+    Duration spread{};
+    FrameNumber soonest_cold = 0;  ///< No owner will judge its cameras cold until an earlier frame.
+    FrameNumber offered = schedule::kNoTick;
+    bool decided = false;
+  };
+
+  Judged judge(MonoTime now, const Production& production, const Pending& pending) const;
+  std::optional<Answer> answer_for(const CommandKey& key, const Pending& pending) const;
+
+  Node& node_;
+  CameraOutlook& outlook_;
+  const schedule::Seat& seat_;
+  /// In this order, so that a batch has each sender's commands in sequence.
+  std::map<CommandKey, Pending> pending_;
+  bool arrivals_ = false;
+  std::pair<FrameNumber, FrameNumber> settled_;  ///< The sealed and durable ticks at the last look.
+  MonoTime next_look_;
+  std::uint64_t turned_away_ = 0;
+};
+
+/// The first frame from which a production's replicas would get all these cameras, if they asked at `asked`.
+FrameNumber first_cold_frame(const Show& show, CameraOutlook& outlook, MonoTime now,
+                             const Production& production, const Changes& changes, ShowTime asked);
+
+}  // namespace framelock

@@ -1,0 +1,167 @@
+#include "router/production_seat.h"
+
+#include <algorithm>
+
+namespace framelock {
+namespace {
+
+/// The lead rises as soon as the delays call for it, and falls only once they have stayed lower.
+constexpr Duration kLeadStep = 4ms;
+constexpr Duration kLeadSettles = 5s;
+/// Sealing that is further behind the air than this counts as stopped.
+constexpr Duration kStalledAfter = 200ms;
+
+}  // namespace
+
+ProductionSeat::ProductionSeat(Node& node, CameraOutlook& outlook, schedule::Store& store, Id production,
+                               int place)
+    : node_(node),
+      outlook_(outlook),
+      id_(production),
+      place_(place),
+      seat_({production, place, [&node] { return node.host().random(); },
+             [this](FrameNumber tick) { return batch_for(tick); }},
+            store.load(production)),
+      saver_(store, node.host().port(kControlLane)),
+      commands_(node, outlook, seat_),
+      watchers_(node, production),
+      log_(production, store, node.host().port(kControlLane)) {}
+
+void ProductionSeat::on_show() {
+  const Show& show = node_.show();
+  production_ = &show.productions.at(id_);
+  usual_lead_ = schedule::usual_lead(show, *production_);
+  outputs_.clear();
+  for (const Id output : production_->outputs) outputs_[output] = show.outputs.at(output).initial;
+}
+
+bool ProductionSeat::on_report(MonoTime now, Id from, const schedule::Report& report) {
+  for (const int peer : schedule::peers_of(place_)) {
+    if (production_->routers.at(peer) != from) continue;
+    seat_.receive(now, peer, report);
+    return true;
+  }
+  return false;
+}
+
+void ProductionSeat::on_submission(MonoTime now, Id desk, Submission submission) {
+  // Without show time it can neither judge a command nor close a slot.
+  if (node_.timebase().locked) commands_.add(now, *production_, desk, std::move(submission));
+}
+
+void ProductionSeat::on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry) {
+  if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
+    watchers_.on_watch(now, desk, *watch);
+  } else if (const auto* query = std::get_if<AsRunQuery>(&inquiry.what)) {
+    node_.send(now, desk, Topic::kView, Bulletin{id_, log_.page(*query)});
+  } else {
+    seat_.give_order();
+  }
+}
+
+MonoTime ProductionSeat::poll(MonoTime now) {
+  now_ = now;
+  schedule::Conditions conditions{node_.timebase(), node_.show().rate, *production_, lead()};
+  for (const int peer : schedule::peers_of(place_)) {
+    node_.keep(now, production_->routers.at(peer), Attention::kActive);
+    conditions.delays.at(peer) = node_.link(now, production_->routers.at(peer)).delay;
+  }
+  if (saver_.take_finished()) seat_.saved();
+  schedule::Effects effects = seat_.poll(now, conditions);
+  for (const auto& report : effects.reports) {
+    node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
+  }
+  if (effects.save) saver_.start(id_, std::move(*effects.save));
+
+  update_rundown(commands_.settle(now));
+  if (seat_.joined()) log_.follow(now, seat_.state(), seat_.sealed());
+  if (on_time(now)) watchers_.tell(now, seat_.state(), seat_.sealed());
+  return std::min(effects.wake, now + 100ms);
+}
+
+Duration ProductionSeat::lead() const { return seat_.state().lead > 0ns ? seat_.state().lead : usual_lead_; }
+
+bool ProductionSeat::on_time(MonoTime now) const {
+  return seat_.joined() && node_.timebase().locked && seat_.sealed() >= seat_.airable().first &&
+         production_->due(node_.show().rate, seat_.sealed()) + kStalledAfter >= node_.timebase().show(now);
+}
+
+CommandBatch ProductionSeat::batch_for(FrameNumber tick) {
+  CommandBatch batch;
+  if (settings_offered_ <= seat_.sealed()) {
+    batch.lead = better_lead();
+    if (needs_declaring(seat_.state(), place_, outputs_)) {
+      batch.declaration = {outputs_, first_cold_frame(node_.show(), outlook_, now_, *production_, outputs_,
+                                                      node_.timebase().show(now_ + lead()))};
+    }
+    if (!batch.empty()) settings_offered_ = tick;
+  }
+  commands_.offer(now_, *production_, tick, batch);
+  return batch;
+}
+
+std::optional<Duration> ProductionSeat::better_lead() {
+  const Duration wanted = std::min(seat_.wanted_lead(), kMaxLead);
+  const Duration in_force = seat_.state().lead;
+  if (wanted > in_force - kLeadStep) lead_needed_ = now_;
+  const bool change = wanted > in_force + kLeadStep || now_ >= lead_needed_ + kLeadSettles;
+  return change ? std::optional(wanted) : std::nullopt;
+}
+
+void ProductionSeat::update_rundown(bool standby_changed) {
+  const schedule::TickRange airable = seat_.airable();
+  rundown_.first = std::max(airable.first, airable.last - kHistoryFrames);
+  rundown_.sealed = airable.last;
+  if (!seat_.joined()) {
+    rundown_expires_ = 0;  // The state that it joins with may be another.
+    return;
+  }
+  const ScheduleState& state = seat_.state();
+  if (!standby_changed && state.changed == rundown_changed_ && airable.last < rundown_expires_) return;
+  rundown_changed_ = state.changed;
+  rundown_expires_ = kForever;
+
+  std::map<Id, OutputRundown> outputs;
+  for (const auto& [id, output] : state.outputs) {
+    OutputRundown& rundown = outputs[id];
+    for (auto cut = cut_in_force(output.cuts, rundown_.first); cut != output.cuts.end(); ++cut) {
+      rundown.cuts.push_back({cut->first, cut->second.cameras});
+    }
+    for (const Previewed& preview : output.previews) {
+      if (preview.until <= airable.last) continue;
+      rundown_expires_ = std::min(rundown_expires_, preview.until);
+      for (const Id camera : preview.cameras) rundown.standby.push_back({camera, preview.warm_from});
+    }
+  }
+  commands_.add_standby(outputs);
+  rundown_.outputs = std::make_shared<const std::map<Id, OutputRundown>>(std::move(outputs));
+}
+
+void ProductionSeat::add_status(MonoTime now, Status& status) const {
+  const std::string& name = production_->name;
+  const Labels labels{{"production", name}};
+  const schedule::SeatCounters& counters = seat_.counters();
+  status.add("schedule_on_time", labels, on_time(now) ? 1 : 0);
+  status.add("schedule_votes", labels, seat_.votes() ? 1 : 0);
+  status.add("schedule_lead_seconds", labels, to_seconds(lead()));
+  status.add("schedule_answers_kept", labels, static_cast<double>(seat_.state().answers.size()));
+  status.add("schedule_joins_total", labels, static_cast<double>(counters.joins));
+  status.add("schedule_freezes_total", labels, static_cast<double>(counters.freezes));
+  status.add("schedule_ledgers_loaded_total", labels, static_cast<double>(counters.ledgers_loaded));
+  status.add("schedule_bad_reports_total", labels, static_cast<double>(counters.bad_reports));
+  commands_.add_status(status, labels);
+  if (seat_.needs_order()) {
+    status.alarm(
+        "start_needs_order", name,
+        "Two routers have empty disks, so the third may lack acknowledged switches. Restore a disk, or "
+        "order a start from the one that is left.");
+  } else if (!seat_.joined()) {
+    status.alarm("schedule_not_joined", name,
+                 "This router is waiting for both of the production's other routers.");
+  } else if (!on_time(now)) {
+    status.alarm("schedule_stalled", name,
+                 "Ticks are not being sealed in time, so this router sends no pictures.");
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "router/production_commands.h"
+#include "router/production_log.h"
+#include "router/production_watchers.h"
+
+namespace framelock {
+
+/// Joins one production's Seat to the router's links, disk, clock and media.
+class ProductionSeat {
+ public:
+  ProductionSeat(Node& node, CameraOutlook& outlook, schedule::Store& store, Id production, int place);
+
+  /// This router's index among the production's three.
+  int place() const { return place_; }
+
+  void on_show();
+  /// False if the sender has no seat here.
+  bool on_report(MonoTime now, Id from, const schedule::Report& report);
+  void on_submission(MonoTime now, Id desk, Submission submission);
+  void on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry);
+  MonoTime poll(MonoTime now);
+  void add_status(MonoTime now, Status& status) const;
+
+  bool replaced() const { return seat_.replaced(); }
+  const Rundown& rundown() const { return rundown_; }
+
+ private:
+  Duration lead() const;
+  bool on_time(MonoTime now) const;
+  CommandBatch batch_for(FrameNumber tick);
+  std::optional<Duration> better_lead();
+  void update_rundown(bool standby_changed);
+
+  Node& node_;
+  CameraOutlook& outlook_;
+  Id id_;
+  int place_;
+  schedule::Seat seat_;
+  Saver saver_;
+  PendingCommands commands_;
+  Watchers watchers_;
+  AsRunLog log_;
+
+  // From the show file.
+  const Production* production_ = nullptr;
+  Changes outputs_;
+  Duration usual_lead_{};
+
+  MonoTime now_;  ///< Of the poll that is under way.
+  FrameNumber settings_offered_ =
+      schedule::kNoTick;  ///< The last tick in which it put a lead or a declaration.
+  MonoTime lead_needed_;  ///< When the lead in force was last not too long.
+
+  Rundown rundown_{.outputs = std::make_shared<const std::map<Id, OutputRundown>>()};
+  FrameNumber rundown_changed_ = 0;
+  FrameNumber rundown_expires_ = 0;
+};
+
+}  // namespace framelock

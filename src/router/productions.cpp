@@ -1,0 +1,94 @@
+#include "router/productions.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "router/production_seat.h"
+
+namespace framelock {
+namespace {
+
+/// The index of a router among a production's three, or 3.
+int place_of(const Production& production, Id router) {
+  return static_cast<int>(std::ranges::find(production.routers, router) - production.routers.begin());
+}
+
+/// Decodes a body and hands it to the seat of the production that it names. False if either fails.
+template <class Body, class Seats, class Take>
+bool pass_on(Seats& seats, const Message& message, const Take& take) {
+  auto body = decode<Body>(message.body);
+  auto* seat = body ? lookup(seats, body->production) : nullptr;
+  return seat != nullptr && take(**seat, std::move(*body));
+}
+
+}  // namespace
+
+Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& store)
+    : node_(node), outlook_(outlook), store_(store) {}
+
+Productions::~Productions() = default;
+
+void Productions::on_show(MonoTime /*now*/) {
+  const Id self = node_.self().id;
+  std::erase_if(seats_, [&](const auto& seat) {
+    const Production* production = lookup(node_.show().productions, seat.first);
+    return production == nullptr || place_of(*production, self) != seat.second->place();
+  });
+  rundowns_.clear();
+  for (const auto& [id, production] : node_.show().productions) {
+    const int place = place_of(production, self);
+    if (place == schedule::kSeats) continue;
+    auto& seat = seats_[id];
+    if (!seat) seat = std::make_unique<ProductionSeat>(node_, outlook_, store_, id, place);
+    seat->on_show();
+    rundowns_[id] = seat->rundown();
+  }
+  changed_ = true;
+}
+
+void Productions::on_message(MonoTime now, const Message& message) {
+  bool good = false;
+  if (message.topic == Topic::kSchedule) {
+    good =
+        pass_on<schedule::Report>(seats_, message, [&](ProductionSeat& seat, const schedule::Report& report) {
+          return seat.on_report(now, message.from, report);
+        });
+  } else if (message.topic == Topic::kCommand) {
+    good = pass_on<Submission>(seats_, message, [&](ProductionSeat& seat, Submission submission) {
+      if (!is_well_formed(submission.command)) return false;
+      seat.on_submission(now, message.from, std::move(submission));
+      return true;
+    });
+  } else {
+    good = pass_on<Inquiry>(seats_, message, [&](ProductionSeat& seat, const Inquiry& inquiry) {
+      seat.on_inquiry(now, message.from, inquiry);
+      return true;
+    });
+  }
+  if (!good) ++bad_messages_;
+}
+
+MonoTime Productions::on_poll(MonoTime now) {
+  MonoTime wake = kNever;
+  for (auto& [id, seat] : seats_) {
+    wake = std::min(wake, seat->poll(now));
+    if (seat->replaced()) {
+      throw Replaced(fmt::format("{}: another router with this name has taken its seat in {}",
+                                 node_.self().name, node_.show().name_of(id)));
+    }
+    if (Rundown& known = rundowns_.at(id); known != seat->rundown()) {
+      known = seat->rundown();
+      changed_ = true;
+    }
+  }
+  return wake;
+}
+
+void Productions::on_status(MonoTime now, Status& status) {
+  for (const auto& [id, seat] : seats_) seat->add_status(now, status);
+  store_.add_status(status);
+  status.add("malformed_messages_total", {{"part", "productions"}}, static_cast<double>(bad_messages_));
+}
+
+}  // namespace framelock
