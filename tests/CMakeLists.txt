@@ -2,6 +2,13 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+# A suite named Live* holds real processes or sockets to real deadlines, so CTest leaves it cores to spare.
+function(discover_tests target label)
+  set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 600)
+  gtest_discover_tests(${target} TEST_FILTER -Live* ${common})
+  gtest_discover_tests(${target} TEST_FILTER Live* ${common} PROCESSORS 6)
+endfunction()
+
 # Each folder is one test program, labelled with the folder's name, unless it has build rules of its own.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 foreach(folder IN LISTS folders)
@@ -15,6 +22,6 @@ foreach(folder IN LISTS folders)
       FRAMELOCK_PROGRAM="$<TARGET_FILE:framelock>")
     add_dependencies(${folder}_test framelock)
     target_link_libraries(${folder}_test PRIVATE core GTest::gmock_main rapidcheck)
-    gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
+    discover_tests(${folder}_test ${folder})
   endif()
 endforeach()

@@ -6,7 +6,13 @@
 
 namespace framelock {
 
+/// Status 1 is left for a command that ran and whose answer is no: a refused take, or a failed drill.
+inline constexpr int kCouldNotRun = 2;
+
 // Setting up.
+void add_init(CLI::App& app);
+void add_secrets(CLI::App& app);
+void add_up(CLI::App& app);
 
 // Running nodes.
 

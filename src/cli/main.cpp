@@ -7,15 +7,15 @@
 namespace framelock {
 namespace {
 
-/// Status 1 is left for a command that ran and whose answer is no: a refused take, or a failed drill.
-constexpr int kCouldNotRun = 2;
-
 int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("framelock"));
   CLI::App app{"A live production router for distant venues", "framelock"};
   app.set_version_flag("--version", "framelock " FRAMELOCK_VERSION);
 
   // Setting up.
+  add_init(app);
+  add_secrets(app);
+  add_up(app);
 
   // Running nodes.
 

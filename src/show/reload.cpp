@@ -32,20 +32,6 @@ void check_node(const NodeConfig& was, const NodeConfig& node) {
                       node.name, was.workers, node.workers, was.workers));
 }
 
-/// Sockets, listeners and the store are opened once, at the start.
-void check_self(const NodeConfig& was, const NodeConfig* node) {
-  require(node != nullptr, fmt::format("{} is no longer in the show; stop it instead", was.name));
-  const auto same = [&](bool holds, std::string_view what) {
-    require(holds, fmt::format("{} must be restarted, not reloaded, to change its {}", was.name, what));
-  };
-  same(std::ranges::equal(was.paths, node->paths, {}, &Endpoint::bind, &Endpoint::bind), "addresses");
-  same(std::ranges::equal(was.paths, node->paths, {}, &Endpoint::interface, &Endpoint::interface),
-       "interfaces");
-  same(was.store == node->store, "store");
-  same(was.metrics == node->metrics, "metrics address");
-  same(was.door.listen == node->door.listen, "listen address");
-}
-
 void check_production(const Show& running, const Production& was, const Production& production) {
   require(
       was.routers == production.routers,
@@ -80,7 +66,27 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self)
   for (const auto& [id, output] : next.outputs) {
     if (const auto* was = lookup(running.outputs, id)) check_output(*was, output);
   }
-  if (self != nullptr) check_self(*self, lookup(next.nodes, self->id));
+  if (self == nullptr) return;
+  if (const auto cause = restart_cause(*self, next)) throw InputError(*cause);
+}
+
+std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next) {
+  const NodeConfig* successor = lookup(next.nodes, node.id);
+  if (successor == nullptr) return fmt::format("{} is no longer in the show, and must be stopped", node.name);
+  // Sockets, listeners and the store are opened once, at the start.
+  const auto same_paths = [&](auto member) {
+    return std::ranges::equal(node.paths, successor->paths, {}, member, member);
+  };
+  const std::initializer_list<std::pair<bool, std::string_view>> kept{
+      {same_paths(&Endpoint::bind), "addresses"},
+      {same_paths(&Endpoint::interface), "interfaces"},
+      {node.store == successor->store, "store"},
+      {node.metrics == successor->metrics, "metrics address"},
+      {node.door.listen == successor->door.listen, "listen address"}};
+  for (const auto& [same, what] : kept) {
+    if (!same) return fmt::format("{} must be restarted to change its {}", node.name, what);
+  }
+  return std::nullopt;
 }
 
 }  // namespace framelock

@@ -1,0 +1,50 @@
+# Each target installs the Debian packages that it needs, and only if some are missing.
+
+# A compiler can take 1 GiB, so memory as well as cores limits how many run at once.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 2^20); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
+BUILD = cmake --build build -j $(JOBS)
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
+
+.PHONY: all demo test test-programs package lint asan tsan fuzz clean
+.NOTPARALLEL:
+
+all:
+	@packaging/install-packages build
+	@test -f build/build.ninja || cmake --preset release -DBUILD_TESTING=OFF --log-level=WARNING
+	$(BUILD) --target framelock
+
+demo: all
+	@rm -rf build/demo
+	build/framelock drill drills/demo.toml --out build/demo
+
+test-programs:
+	@packaging/install-packages build test
+	@cmake --preset release -DBUILD_TESTING=ON --log-level=WARNING
+	$(BUILD)
+
+test: test-programs
+	$(CTEST) --test-dir build
+
+package: all
+	@packaging/install-packages package
+	cpack --config build/CPackConfig.cmake -B build
+
+lint: test-programs
+	@packaging/install-packages lint
+	.ci/lint $(JOBS)
+
+# Tests named Live* hold real processes to real deadlines, which no instrumented build can meet.
+asan tsan:
+	@packaging/install-packages build test sanitize
+	@cmake --preset $@ --log-level=WARNING
+	cmake --build build/$@ -j $(JOBS)
+	$(CTEST) --test-dir build/$@ -E '^Live' --progress
+
+fuzz:
+	@packaging/install-packages build test sanitize
+	@cmake --preset fuzz --log-level=WARNING
+	cmake --build build/fuzz -j $(JOBS) --target fuzzers
+	$(CTEST) --test-dir build/fuzz/tests/fuzz
+
+clean:
+	rm -rf build

@@ -1,0 +1,79 @@
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "cli/commands.h"
+#include "desk/tokens.h"
+#include "show/secrets.h"
+#include "show/show_file.h"
+#include "show/starter.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct InitOptions {
+  fs::path folder = ".";
+  Starter starter;
+  std::string address = starter.address.to_string();
+};
+
+void init(InitOptions options) {
+  const auto address = Address::parse(options.address);
+  if (!address)
+    throw InputError(fmt::format("--address: \"{}\" is not an IP address and port", options.address));
+  options.starter.address = *address;
+  const fs::path file = (options.folder / "show.toml").lexically_normal();
+  const std::string text = starter_text(options.starter);
+  const ShowPtr show = parse_show(text, file);
+  for (const fs::path& path : {file, show->secrets}) {
+    if (fs::exists(path))
+      throw InputError(fmt::format("{}: is already there; name another folder", path.string()));
+  }
+
+  fs::create_directories(options.folder);
+  const auto bundles = write_missing_bundles(*show);
+  issue_local_token(show->secrets);
+  if (!(std::ofstream(file) << text << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), file.string());
+  }
+  fmt::print(
+      "Wrote {0}, and in {1} an engineer's token and the secret bundles of {2} nodes.\n"
+      "Put it on air with: framelock up {0}\n",
+      file.string(), show->secrets.string(), bundles.size());
+}
+
+void write_secrets(const fs::path& file) {
+  const auto written = write_missing_bundles(*load_show(file));
+  for (const fs::path& bundle : written) fmt::print("Wrote {}\n", bundle.string());
+  if (written.empty()) fmt::print("Every node has its bundle.\n");
+}
+
+}  // namespace
+
+void add_init(CLI::App& app) {
+  const auto options = std::make_shared<InitOptions>();
+  Starter& starter = options->starter;
+  auto* command = app.add_subcommand("init", "Write a commented show file and its secrets");
+  command->option_defaults()->always_capture_default();
+  command->add_option("FOLDER", options->folder, "Where to write show.toml and secrets/");
+  command->add_option("--hubs", starter.hubs, "With three, the show survives a lost hub")
+      ->check(CLI::Range(1, kMaxHubs));
+  command->add_option("--venues", starter.venues)->check(CLI::Range(1, kMaxVenues));
+  command->add_option("--cameras", starter.cameras, "At each venue")->check(CLI::Range(1, kMaxVenueCameras));
+  command->add_option("--outputs", starter.outputs)->check(CLI::Range(1, kMaxProductionOutputs));
+  command->add_option("--mbps", starter.mbps, "Each camera's rate");
+  command->add_option("--address", options->address, "The first node's; each next one is 100 ports higher");
+  command->callback([options] { init(*options); });
+}
+
+void add_secrets(CLI::App& app) {
+  const auto file = std::make_shared<fs::path>();
+  auto* command =
+      app.add_subcommand("secrets", "Write a secret bundle for each node of a show that has none");
+  command->add_option("SHOW", *file, "The show file")->required();
+  command->callback([file] { write_secrets(*file); });
+}
+
+}  // namespace framelock

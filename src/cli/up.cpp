@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "desk/tokens.h"
+#include "io/child.h"
+#include "show/private_file.h"
+#include "show/reload.h"
+#include "show/secrets.h"
+#include "show/show_file.h"
+
+namespace framelock {
+namespace {
+
+/// Every node of a show, as children of this process.
+class LocalShow {
+ public:
+  explicit LocalShow(std::filesystem::path file) : file_(std::move(file)), show_(load()) {}
+
+  ~LocalShow() {
+    for (auto& [id, child] : children_) child.signal(SIGTERM);
+    for (auto& [id, child] : children_) child.stop();
+  }
+
+  /// Starts each node that is not running. One that could not run would only fail again, so that ends it all.
+  void tend() {
+    for (const Id id : show_->node_order) {
+      const NodeConfig& node = show_->nodes.at(id);
+      if (Child* child = lookup(children_, id)) {
+        const auto status = child->status();
+        if (!status) continue;
+        if (*status == kCouldNotRun) throw InputError(node.name + " could not run, so the show is stopping");
+        spdlog::warn("{} ended with status {}; starting it again", node.name, *status);
+        children_.erase(id);
+      }
+      children_.try_emplace(
+          id, std::vector<std::string>{this_program_, std::string(role_name(node.role)), file_, node.name});
+    }
+  }
+
+  /// Reloads the nodes that can take the new file, and stops the others, for `tend` to start afresh.
+  void reload() {
+    ShowPtr next = load();
+    check_reload(*show_, *next);
+    for (const auto& [id, node] : show_->nodes) {
+      if (restart_cause(node, *next)) {
+        children_.at(id).stop();
+        children_.erase(id);
+      } else {
+        children_.at(id).signal(SIGHUP);
+      }
+    }
+    show_ = std::move(next);
+  }
+
+  void announce() const {
+    const std::filesystem::path token = local_token_file(show_->secrets);
+    std::string login;
+    if (exists(token)) std::istringstream(read_private_file(token)) >> login;
+    for (const Id id : show_->node_order) {
+      const NodeConfig& node = show_->nodes.at(id);
+      if (node.role != Role::kDesk) continue;
+      fmt::print("Console of {}: {}://{}/{}\n", node.name, node.door.certificate.empty() ? "http" : "https",
+                 node.door.listen.to_string(), login.empty() ? "" : "#token=" + login);
+    }
+    fmt::print("Started {} nodes. Ctrl-C stops them, and SIGHUP reloads {}.\n", children_.size(),
+               file_.string());
+    std::fflush(stdout);
+  }
+
+ private:
+  ShowPtr load() const {
+    ShowPtr show = load_show(file_);
+    for (const auto& [id, node] : show->nodes) load_bundle(*show, node);
+    return show;
+  }
+
+  std::filesystem::path this_program_ = this_program();
+  std::filesystem::path file_;
+  ShowPtr show_;
+  std::map<Id, Child> children_;
+};
+
+void up(const std::filesystem::path& file) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  LocalShow show(file);
+  show.tend();
+  show.announce();
+  constexpr timespec kBetweenChecks{.tv_sec = 1};
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM;
+       signal = sigtimedwait(&signals, nullptr, &kBetweenChecks)) {
+    try {
+      if (signal == SIGHUP) show.reload();
+    } catch (const InputError& error) {
+      spdlog::error("the new show file is refused, and the old one stays: {}", error.what());
+    }
+    show.tend();
+  }
+}
+
+}  // namespace
+
+void add_up(CLI::App& app) {
+  const auto file = std::make_shared<std::filesystem::path>();
+  auto* command = app.add_subcommand("up", "Start every node of a show on this machine, until Ctrl-C");
+  command->add_option("SHOW", *file, "The show file")->required();
+  command->callback([file] { up(*file); });
+}
+
+}  // namespace framelock

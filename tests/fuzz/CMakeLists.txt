@@ -1,0 +1,25 @@
+# Each NAME_fuzz.cpp is one libFuzzer program. It starts from corpus/NAME/ and uses NAME.dict, where they exist.
+set(FRAMELOCK_FUZZ_SECONDS 15 CACHE STRING "How long each fuzzer runs under CTest")
+file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
+add_custom_target(fuzzers)
+
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM target)
+  string(REGEX REPLACE "_fuzz$" "" name ${target})
+  if(FRAMELOCK_FUZZ)
+    add_executable(${target} ${source})
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+    file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/found/${name})
+    file(GLOB seeds ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+    file(GLOB dictionary ${name}.dict)
+    list(TRANSFORM dictionary PREPEND -dict=)
+    add_test(NAME fuzz.${name} COMMAND ${target} -max_total_time=${FRAMELOCK_FUZZ_SECONDS} -timeout=30
+             -verbosity=0 ${dictionary} found/${name} ${seeds})
+  else()
+    # Compiled but not linked, so that an ordinary build notices when one falls behind the code.
+    add_library(${target} OBJECT ${source})
+  endif()
+  target_include_directories(${target} PRIVATE ..)
+  target_link_libraries(${target} PRIVATE core)
+  add_dependencies(fuzzers ${target})
+endforeach()
