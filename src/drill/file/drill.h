@@ -1,6 +1,7 @@
 // A drill file, checked, with every default worked out. docs/drills.md describes each key.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ struct SiteSpec {
   int routers = 0;
   Duration clock_offset{};
   double clock_drift_ppm = 0;
+  bool host_clock = false;  ///< Its nodes are told to follow their host's clock.
+  int workers = 0;          ///< Of its gateway or of each router. Zero for the product's choice.
 };
 
 struct ProductionSpec {
@@ -44,6 +47,7 @@ struct NetworkSpec {
   double loss = 0.005;
   double loss_burst = 4;
   int mtu = 1500;
+  bool gso = true;
 };
 
 inline constexpr std::string_view kAnySite = "*";
@@ -77,7 +81,7 @@ struct OperatorsSpec {
   double salvo_share = 0.05;
 };
 
-enum class Action : std::uint8_t {
+enum class EventKind : std::uint8_t {
   // On the network.
   kJitter,
   kDelay,
@@ -92,19 +96,28 @@ enum class Action : std::uint8_t {
   kIsolate,
   kSlowDisk,
   kClockStep,
+  kFullDisk,
+  kTwin,
+  // On the show file.
+  kMove,
+  kAddCamera,
+  kRemoveCamera,
+  kAddOutput,
+  kRemoveOutput,
+  kSetDelay,
   // Others.
   kCameraOff,
   kBurst,
 };
 
-enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
+enum class Disk : std::uint8_t { kKept, kEmpty, kOld, kCorrupt };
 
 /// When the disk that a router gets back as "old" is copied.
 inline constexpr Duration kOldDiskAt = 5s;
 
-/// Each action uses only the fields that its keys fill.
+/// Each kind uses only the fields that its keys fill.
 struct Event {
-  Action action = Action::kCut;
+  EventKind kind = EventKind::kCut;
   Duration at{};
   std::optional<Duration> lasts;  ///< Not set if it is never undone.
   std::vector<std::string> excuses;
@@ -112,15 +125,17 @@ struct Event {
 
   Links links;
   bool one_way = false;
-  bool whole_site = false;           ///< It was given `site`, not `between`.
-  std::vector<std::string> nodes;    ///< Full names: a hub has become its routers.
-  std::vector<std::string> cameras;  ///< Full names.
+  std::vector<std::string> nodes;  ///< Full names: a hub has become its routers.
+  std::vector<std::string> cameras;
+  std::string output;
+  std::string production;
 
-  Duration amount{};  ///< `extra_ms`, `queue_ms` or `ms`.
+  Duration amount{};  ///< `extra_ms`, `queue_ms`, `delay_ms` or `ms`.
   double share = 0;   ///< `share` or `loss`.
-  std::optional<double> loss_burst;
+  double loss_burst = 1;
   double mbps = 0;
   Disk disk = Disk::kKept;
+  bool gently = false;  ///< A kill by SIGTERM, as for an upgrade.
   int switches = 0;
 };
 
@@ -145,6 +160,20 @@ struct Drill {
   OperatorsSpec operators;
   std::vector<Event> events;  ///< In order of `at`.
   Expect expect;
+
+  bool has_receiver(std::string_view hub) const;
+  /// The routers of a hub, a venue's gateway, or the one node of that full name. Empty for any other name.
+  std::vector<std::string> nodes_named(std::string_view name) const;
 };
+
+/// "london/r3" from "london", "r" and 3.
+std::string numbered(std::string_view owner, std::string_view stem, int number);
+
+/// The site or production of that name, or null.
+template <class Specs>
+auto* find_named(Specs& specs, std::string_view name) {
+  const auto found = std::ranges::find_if(specs, [&](const auto& spec) { return spec.name == name; });
+  return found == specs.end() ? nullptr : &*found;
+}
 
 }  // namespace framelock::drill

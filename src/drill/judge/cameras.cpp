@@ -104,7 +104,7 @@ class Follower {
     if (earlier == shown_.end() || last_seen_ + 1 == sighting.frame) return false;
     const auto killed = std::ranges::count_if(hearing_.production_of(output_).routers, [&](Id router) {
       return std::ranges::any_of(hearing_.terms.incidents, [&](const Incident& incident) {
-        return incident.action == Action::kKill &&
+        return incident.kind == EventKind::kKill &&
                incident.span.begin < hearing_.due(output_, sighting.frame) &&
                std::ranges::count(incident.subjects, router) > 0;
       });

@@ -48,12 +48,12 @@ bool is_excused(const Hearing& hearing, const Production& production, Id camera,
         hearing.names(incident, production.outputs.front(), std::span(&camera, 1))) {
       return true;
     }
-    if (incident.action == Action::kCameraOff && incident.span.overlaps(on_its_way) &&
+    if (incident.kind == EventKind::kCameraOff && incident.span.overlaps(on_its_way) &&
         std::ranges::count(incident.subjects, camera) > 0) {
       return true;
     }
-    const bool stops = incident.action == Action::kKill || incident.action == Action::kPause ||
-                       incident.action == Action::kIsolate;
+    const bool stops = incident.kind == EventKind::kKill || incident.kind == EventKind::kPause ||
+                       incident.kind == EventKind::kIsolate;
     if (stops && on_its_way.overlaps({incident.span.begin - 1s, incident.span.end + kHubRecovery})) {
       for (const Id node : incident.subjects) standing.erase(node);
     }

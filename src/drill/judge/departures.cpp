@@ -19,7 +19,7 @@ auto identity(const Row& row) { return std::pair(row.frame, row.picture); }
 std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
                                          const Row& copy) {
   for (const Incident& incident : terms.incidents) {
-    if (incident.action != Action::kKill || std::ranges::count(incident.subjects, key.from) == 0 ||
+    if (incident.kind != EventKind::kKill || std::ranges::count(incident.subjects, key.from) == 0 ||
         std::chrono::abs(copy.at - incident.span.begin) > kNearKill) {
       continue;
     }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "schedule/command.h"
 #include "show/show.h"
 
 namespace framelock::drill {
@@ -63,11 +64,6 @@ struct Held {
   int share = 0;  ///< In thousandths of what rebuilds the frame.
   bool whole = false;
 };
-
-enum class Result : std::uint8_t { kUnknown, kAck, kRefused };
-
-/// The cameras for each output, one for each layer.
-using Changes = std::map<Id, std::vector<Id>>;
 
 /// A take or a preview. One that was never answered is `kUnknown`, with no `answered`.
 struct Switch {

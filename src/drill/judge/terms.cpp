@@ -1,10 +1,12 @@
 #include "drill/judge/terms.h"
 
+#include "drill/plan/lineup.h"
+
 namespace framelock::drill {
 
 Incident Incident::of(const Event& event, ShowTime start) {
   const ShowTime begin = start + event.at;
-  Incident incident{.action = event.action,
+  Incident incident{.kind = event.kind == EventKind::kMove ? EventKind::kKill : event.kind,
                     .span = {begin, event.lasts ? begin + *event.lasts : kEndOfTime},
                     .recover = event.recover};
   for (const auto& name : event.nodes) incident.subjects.push_back(id_of(name));
@@ -16,6 +18,8 @@ Incident Incident::of(const Event& event, ShowTime start) {
 Terms Terms::of(const Drill& drill, Span judged) {
   Terms terms{.judged = judged, .expect = drill.expect, .patience = drill.operators.patience};
   for (const Event& event : drill.events) terms.incidents.push_back(Incident::of(event, judged.begin));
+  for (const auto& [id, life] : drill::lifetimes(drill))
+    terms.lifetimes[id] = {judged.begin + life.low, judged.begin + life.high};
   return terms;
 }
 

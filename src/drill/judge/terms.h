@@ -11,7 +11,7 @@ inline constexpr ShowTime kEndOfTime{Duration::max() / 2};
 
 /// An event as it happened.
 struct Incident {
-  Action action = Action::kCut;
+  EventKind kind = EventKind::kCut;
   Span span;
   std::vector<Id> subjects;  ///< Its nodes or cameras.
   std::vector<Id> excuses;   ///< Venues, cameras, productions or receivers.

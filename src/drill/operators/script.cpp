@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "drill/file/dice.h"
+#include "drill/plan/lineup.h"
 
 namespace framelock::drill {
 namespace {
@@ -26,7 +27,7 @@ class Ranking {
   std::optional<Id> draw(Dice& dice, const std::function<bool(Id)>& allowed) const {
     std::optional<Id> chosen;
     double total = 0;
-    const double mark = dice.unit();
+    const double mark = dice.share();
     for (std::size_t rank = 0; rank < ids_.size(); ++rank) total += allowed(ids_[rank]) ? weights_[rank] : 0;
     double left = mark * total;
     for (std::size_t rank = 0; rank < ids_.size() && left >= 0; ++rank) {
@@ -44,10 +45,10 @@ class Ranking {
 
 class Writer {
  public:
-  Writer(const Drill& drill, const Show& show, const std::map<Id, Range<Duration>>& tenures)
+  Writer(const Drill& drill, const Show& show)
       : drill_(drill),
         show_(show),
-        tenures_(tenures),
+        tenures_(tenures(drill)),
         dice_(drill.seed, "operators"),
         outputs_(show.outputs, drill.operators.zipf, dice_),
         cameras_(show.cameras, drill.operators.zipf, dice_) {}
@@ -59,9 +60,9 @@ class Writer {
     }
     if (script_.operators.empty()) return {};
     for (const auto& [at, in_burst] : draw_times()) add_switch(at, in_burst);
-    std::ranges::stable_sort(script_.presses, {}, &Press::at);
+    std::ranges::stable_sort(script_.cues, {}, &Cue::at);
     std::vector<std::uint64_t> pressed(script_.operators.size());
-    for (Press& press : script_.presses) press.sequence = ++pressed[press.by];
+    for (Cue& cue : script_.cues) cue.sequence = ++pressed[cue.by];
     return std::move(script_);
   }
 
@@ -71,7 +72,6 @@ class Writer {
     const auto steady = std::llround(drill_.operators.per_minute * to_seconds(drill_.duration) / 60);
     for (auto left = steady; left > 0; --left) times.emplace_back(dice_.within({0s, drill_.duration}), false);
     for (const Event& event : drill_.events) {
-      if (event.at >= drill_.duration) continue;
       for (int left = event.switches; left > 0; --left) {
         times.emplace_back(event.at + dice_.within({0s, event.lasts.value_or(0s)}), true);
       }
@@ -82,39 +82,38 @@ class Writer {
 
   void add_switch(Duration at, bool in_burst) {
     const OperatorsSpec& spec = drill_.operators;
-    Press press{.at = at, .by = dice_.below(script_.operators.size())};
-    const bool remote = dice_.chance(spec.remote_share);
-    bool previewed = dice_.chance(spec.preview_share) && !in_burst && at >= kPreviewBefore;
-    const std::size_t outputs = dice_.chance(spec.salvo_share) ? 2 + dice_.below(3) : 1;
-    if (dice_.chance(spec.exact_share)) press.exact_ahead = dice_.within(spec.exact_ahead);
+    Cue cue{.at = at, .by = dice_.below(script_.operators.size())};
+    const bool remote = dice_.happens(spec.remote_share);
+    bool previewed = dice_.happens(spec.preview_share) && !in_burst && at >= kPreviewBefore;
+    const std::size_t outputs = dice_.happens(spec.salvo_share) ? 2 + dice_.below(3) : 1;
+    if (dice_.happens(spec.exact_share)) cue.exact_ahead = dice_.within(spec.exact_ahead);
 
-    auto first = first_output(press, remote, previewed);
-    if (!first && previewed) first = first_output(press, remote, previewed = false);
+    auto first = first_output(cue, remote, previewed);
+    if (!first && previewed) first = first_output(cue, remote, previewed = false);
     if (!first) return;
     const Production& production = show_.productions.at(show_.outputs.at(*first).production);
-    press.production = production.id;
-    for (auto output = first; output && press.changes.size() < outputs;) {
-      press.changes[*output] = draw_cameras(production, show_.outputs.at(*output), at);
+    cue.production = production.id;
+    for (auto output = first; output && cue.changes.size() < outputs;) {
+      cue.changes[*output] = draw_cameras(production, show_.outputs.at(*output), at);
       output = outputs_.draw(dice_, [&](Id id) {
-        return show_.outputs.at(id).production == production.id && !press.changes.contains(id) &&
+        return show_.outputs.at(id).production == production.id && !cue.changes.contains(id) &&
                is_free(id, at, previewed);
       });
     }
-    press.warm = previewed || !production.carried.empty();
-    if (previewed) add_preview(press);
-    script_.presses.push_back(std::move(press));
+    cue.warm = previewed || !production.carried.empty();
+    if (previewed) add_preview(cue);
+    script_.cues.push_back(std::move(cue));
   }
 
   /// An operator whose hub has no output of the kind that was drawn takes one of the other kind.
-  std::optional<Id> first_output(const Press& press, bool remote, bool previewed) {
-    const Id hub = show_.nodes.at(script_.operators[press.by].desk).site;
+  std::optional<Id> first_output(const Cue& cue, bool remote, bool previewed) {
+    const Id hub = show_.nodes.at(script_.operators[cue.by].desk).site;
     const auto is_kind = [&](Id id) {
       return (show_.productions.at(show_.outputs.at(id).production).hub != hub) == remote;
     };
     const bool any =
         std::ranges::any_of(show_.outputs, [&](const auto& each) { return is_kind(each.first); });
-    return outputs_.draw(dice_,
-                         [&](Id id) { return is_kind(id) == any && is_free(id, press.at, previewed); });
+    return outputs_.draw(dice_, [&](Id id) { return is_kind(id) == any && is_free(id, cue.at, previewed); });
   }
 
   std::vector<Id> draw_cameras(const Production& production, const Output& output, Duration at) {
@@ -129,19 +128,19 @@ class Writer {
     return cameras;
   }
 
-  void add_preview(const Press& take) {
-    Press preview{.at = take.at - kPreviewBefore,
-                  .by = take.by,
-                  .preview = true,
-                  .production = take.production,
-                  .changes = take.changes};
-    script_.presses.push_back(preview);
+  void add_preview(const Cue& take) {
+    Cue preview{.at = take.at - kPreviewBefore,
+                .by = take.by,
+                .preview = true,
+                .production = take.production,
+                .changes = take.changes};
+    script_.cues.push_back(preview);
     preview.at = take.at + kPreviewAfter;
     for (auto& [output, cameras] : preview.changes) {
       cameras.clear();
       preview_free_at_[output] = preview.at + kPreviewAfter;
     }
-    script_.presses.push_back(std::move(preview));
+    script_.cues.push_back(std::move(preview));
   }
 
   bool exists(Id id, Duration at) const {
@@ -159,7 +158,7 @@ class Writer {
 
   const Drill& drill_;
   const Show& show_;
-  const std::map<Id, Range<Duration>>& tenures_;
+  std::map<Id, Range<Duration>> tenures_;
   Dice dice_;
   Ranking outputs_;
   Ranking cameras_;
@@ -169,21 +168,19 @@ class Writer {
 
 }  // namespace
 
-Switch Script::entry(const Show& show, const Press& press, ShowTime now) const {
-  Switch entry{.sender = operators[press.by].name,
-               .sequence = press.sequence,
+Switch Script::entry(const Show& show, const Cue& cue, ShowTime now) const {
+  Switch entry{.sender = operators[cue.by].name,
+               .sequence = cue.sequence,
                .pressed = now,
-               .changes = press.changes,
-               .warm = press.warm};
-  if (press.exact_ahead) {
-    entry.exact = show.productions.at(press.production).first_due_from(show.rate, now + *press.exact_ahead);
+               .changes = cue.changes,
+               .warm = cue.warm};
+  if (cue.exact_ahead) {
+    entry.exact = show.productions.at(cue.production).first_due_from(show.rate, now + *cue.exact_ahead);
   }
   return entry;
 }
 
-Script write_script(const Drill& drill, const Show& show, const std::map<Id, Range<Duration>>& tenures) {
-  return Writer(drill, show, tenures).write();
-}
+Script write_script(const Drill& drill, const Show& show) { return Writer(drill, show).write(); }
 
 FrameNumber last_acceptable(Rate rate, const Production& production, ShowTime pressed, Duration patience) {
   return production.first_due_from(rate, pressed + patience + 1ns) - 1;

@@ -11,10 +11,10 @@ struct Operator {
   Id desk{};
 };
 
-struct Press {
+struct Cue {
   Duration at{};               ///< From the drill's start.
   std::size_t by = 0;          ///< In the script's operators.
-  std::uint64_t sequence = 0;  ///< Counts that operator's presses, from 1.
+  std::uint64_t sequence = 0;  ///< Counts that operator's cues, from 1.
   bool preview = false;        ///< Otherwise it is a take. A preview of no camera clears it.
   Id production{};
   Changes changes;
@@ -24,14 +24,14 @@ struct Press {
 
 struct Script {
   std::vector<Operator> operators;
-  std::vector<Press> presses;  ///< In order of `at`.
+  std::vector<Cue> cues;  ///< In order of `at`.
 
   /// The record's entry for a press made at `now`, as yet unanswered. It has the exact frame, if any.
-  Switch entry(const Show& show, const Press& press, ShowTime now) const;
+  Switch entry(const Show& show, const Cue& cue, ShowTime now) const;
 };
 
-/// `tenures` has the part of the drill in which an output or camera can be chosen, if that is not all of it.
-Script write_script(const Drill& drill, const Show& show, const std::map<Id, Range<Duration>>& tenures = {});
+/// `show` has all that is ever in the show.
+Script write_script(const Drill& drill, const Show& show);
 
 /// The last frame that a switch which is not exact accepts.
 FrameNumber last_acceptable(Rate rate, const Production& production, ShowTime pressed, Duration patience);

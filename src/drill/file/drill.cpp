@@ -1,0 +1,29 @@
+#include "drill/file/drill.h"
+
+#include <fmt/core.h>
+
+namespace framelock::drill {
+
+std::string numbered(std::string_view owner, std::string_view stem, int number) {
+  return fmt::format("{}/{}{}", owner, stem, number);
+}
+
+bool Drill::has_receiver(std::string_view hub) const {
+  return std::ranges::any_of(
+      productions, [&](const ProductionSpec& spec) { return std::ranges::count(spec.deliver, hub) > 0; });
+}
+
+std::vector<std::string> Drill::nodes_named(std::string_view wanted) const {
+  if (find_named(venues, wanted) != nullptr) return {std::string(wanted)};
+  const SiteSpec* hub = find_named(hubs, wanted.substr(0, wanted.find('/')));
+  if (hub == nullptr) return {};
+  std::vector<std::string> nodes;
+  for (int number = 1; number <= hub->routers; ++number) nodes.push_back(numbered(hub->name, "r", number));
+  if (wanted == hub->name) return nodes;
+  nodes.push_back(hub->name + "/desk");
+  if (has_receiver(hub->name)) nodes.push_back(hub->name + "/receiver");
+  std::erase_if(nodes, [&](const std::string& node) { return node != wanted; });
+  return nodes;
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,217 @@
+#include "drill/file/drill_file.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "drill/file/readers.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr int kMaxCameras = 1000;
+constexpr int kMaxRouters = 200;
+constexpr int kMaxOutputs = 500;
+constexpr int kMaxOperators = 5000;
+constexpr std::size_t kMaxSites = 500;
+constexpr int kMinMtu = 576;
+constexpr int kMaxMtu = 9216;
+constexpr auto kMaxInteger = std::numeric_limits<std::int64_t>::max();
+
+/// A number, or the two ends of a range.
+Range<Duration> read_range(const Setting& setting, Duration least, Duration most,
+                           Range<Duration> fallback = {}) {
+  if (!setting) return fallback;
+  const auto ends = setting.list();
+  if (ends.empty() || ends.size() > 2) setting.fail("must be a number, or a range such as [20, 80]");
+  const Range<Duration> range{ends.front().milliseconds(least, most), ends.back().milliseconds(least, most)};
+  if (range.low > range.high) setting.fail("must give the lower end first");
+  return range;
+}
+
+SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
+  SiteSpec site{.name = table["name"].name(),
+                .clock_offset = table["clock_offset_ms"].milliseconds(-24h, 24h, 0ms),
+                .clock_drift_ppm = table["clock_drift_ppm"].number(-1e5, 1e5, 0),
+                .host_clock = table["clock"].choice<bool>({{"probes", false}, {"host", true}}, false),
+                .workers = table["workers"].count(1, kMaxWorkers, 0)};
+  if (find_named(drill.venues, site.name) != nullptr || find_named(drill.hubs, site.name) != nullptr) {
+    table["name"].fail(fmt::format("there is already a site called \"{}\"", site.name));
+  }
+  if (drill.venues.size() + drill.hubs.size() >= kMaxSites)
+    table.fail(fmt::format("is past the limit of {} sites", kMaxSites));
+  return site;
+}
+
+void read_sites(const Setting& file, Drill& drill) {
+  for (const Setting& table : file["venue"].list()) {
+    drill.venues.push_back(read_site_spec(table, drill));
+    drill.venues.back().cameras = table["cameras"].count(1, kMaxCameras, 24);
+  }
+  for (const Setting& table : file["hub"].list()) {
+    drill.hubs.push_back(read_site_spec(table, drill));
+    drill.hubs.back().routers = table["routers"].count(0, kMaxRouters, 3);
+  }
+}
+
+std::string read_name_of(const Setting& setting, const std::vector<SiteSpec>& sites, std::string_view kind) {
+  std::string name = setting.text();
+  if (find_named(sites, name) == nullptr)
+    setting.fail(fmt::format("there is no {} called \"{}\"", kind, name));
+  return name;
+}
+
+std::vector<std::string> read_names_of(const Setting& setting, const std::vector<SiteSpec>& sites,
+                                       std::string_view kind) {
+  std::vector<std::string> names;
+  for (const Setting& item : setting.list()) {
+    if (std::ranges::count(names, item.text()) == 0) names.push_back(read_name_of(item, sites, kind));
+  }
+  if (setting && names.empty()) setting.fail(fmt::format("must name a {} at least", kind));
+  return names;
+}
+
+void read_survive(const Setting& table, const Drill& drill, ProductionSpec& spec) {
+  const auto hubs = std::ranges::count_if(drill.hubs, [](const SiteSpec& hub) { return hub.routers > 0; });
+  const int at_home = find_named(drill.hubs, spec.hub)->routers;
+  spec.survive_hub = table["survive"].choice<bool>({{"hub", true}, {"router", false}}, hubs >= 3);
+  if (spec.survive_hub && (hubs < 3 || at_home == 0)) {
+    table["survive"].fail(
+        R"("hub" needs routers in the home hub and in two others; in one hub, say "router")");
+  }
+  if (!spec.survive_hub && at_home < 3) {
+    table["survive"].fail(fmt::format(R"("router" needs 3 routers in {}, which has {})", spec.hub, at_home));
+  }
+}
+
+ProductionSpec read_production(const Setting& table, const Drill& drill) {
+  ProductionSpec spec{.name = table["name"].name()};
+  if (find_named(drill.productions, spec.name) != nullptr) {
+    table["name"].fail(fmt::format("there is already a production called \"{}\"", spec.name));
+  }
+  spec.hub = table["hub"] ? read_name_of(table["hub"], drill.hubs, "hub") : drill.hubs.front().name;
+  spec.outputs = table["outputs"].count(1, kMaxOutputs, spec.outputs);
+  spec.layers = table["layers"].count(1, kMaxLayers, spec.layers);
+  spec.delay = table["delay_ms"].milliseconds(1ms, kMaxDelay, spec.delay);
+  read_survive(table, drill, spec);
+  spec.deliver = read_names_of(table["deliver"], drill.hubs, "hub");
+  if (spec.deliver.empty()) spec.deliver = {spec.hub};
+  spec.venues = read_names_of(table["venues"], drill.venues, "venue");
+  if (spec.venues.empty()) {
+    for (const SiteSpec& venue : drill.venues) spec.venues.push_back(venue.name);
+  }
+  spec.carry_all = table["carry"].choice<bool>({{"needed", false}, {"all", true}}, false);
+  return spec;
+}
+
+NetworkSpec read_network(const Setting& table) {
+  NetworkSpec spec;
+  spec.paths = table["paths"].count(1, 8, spec.paths);
+  if (table["protection"]) {
+    spec.protection = table["protection"].choice<std::optional<Protection>>(
+        {{"default", std::nullopt}, {"duplicate", Protection::kDuplicate}, {"coded", Protection::kCoded}});
+  }
+  spec.delay = read_range(table["delay_ms"], 0ms, kMaxLinkDelay, spec.delay);
+  spec.jitter = table["jitter_ms"].milliseconds(0ms, kMaxLinkDelay, spec.jitter);
+  spec.loss = table["loss"].number(0, 1, spec.loss);
+  spec.loss_burst = table["loss_burst"].number(1, kMaxLossBurst, spec.loss_burst);
+  spec.mtu = table["mtu"].count(kMinMtu, kMaxMtu, spec.mtu);
+  spec.gso = table["gso"].flag(spec.gso);
+  return spec;
+}
+
+LinkSpec read_link(const Setting& table, const Drill& drill) {
+  LinkSpec spec{.links = read_between(table, drill)};
+  if (const auto delay = table["delay_ms"]) spec.delay = read_range(delay, 0ms, kMaxLinkDelay);
+  if (const auto delay = table["return_delay_ms"]) spec.return_delay = read_range(delay, 0ms, kMaxLinkDelay);
+  if (const auto jitter = table["jitter_ms"]) spec.jitter = jitter.milliseconds(0ms, kMaxLinkDelay);
+  if (const auto loss = table["loss"]) spec.loss = loss.number(0, 1);
+  if (const auto burst = table["loss_burst"]) spec.loss_burst = burst.number(1, kMaxLossBurst);
+  if (const auto mtu = table["mtu"]) spec.mtu = mtu.count(kMinMtu, kMaxMtu);
+  return spec;
+}
+
+OperatorsSpec read_operators(const Setting& table, Duration duration) {
+  OperatorsSpec spec;
+  spec.count = table["count"].count(0, kMaxOperators, spec.count);
+  spec.per_minute = table["per_minute"].number(0, kMaxSwitches, spec.per_minute);
+  if (spec.per_minute * to_seconds(duration) / 60 > kMaxSwitches) {
+    table["per_minute"].fail(
+        fmt::format("makes more than the limit of {} switches in a drill", kMaxSwitches));
+  }
+  spec.zipf = table["zipf"].number(0, 10, spec.zipf);
+  spec.preview_share = table["preview_share"].number(0, 1, spec.preview_share);
+  spec.remote_share = table["remote_share"].number(0, 1, spec.remote_share);
+  spec.exact_share = table["exact_share"].number(0, 1, spec.exact_share);
+  spec.exact_ahead = read_range(table["exact_ahead_ms"], -24h, 24h, spec.exact_ahead);
+  spec.patience = table["patience_ms"].milliseconds(0ms, 24h, spec.patience);
+  spec.salvo_share = table["salvo_share"].number(0, 1, spec.salvo_share);
+  return spec;
+}
+
+Expect read_expect(const Setting& table) {
+  const Expect usual;
+  return {.max_repeats = table["max_repeats"].integer(0, kMaxInteger, usual.max_repeats),
+          .min_acked_share = table["min_acked_share"].number(0, 1, usual.min_acked_share),
+          .max_cut = table["max_cut_ms"].milliseconds(0ms, 1000 * kMaxDuration, usual.max_cut)};
+}
+
+void read_top(const Setting& file, const Overrides& overrides, Drill& drill) {
+  drill.name = file["name"].text(drill.name);
+  drill.seed = overrides.seed.value_or(file["seed"].integer(0, kMaxInteger, 1));
+  drill.duration = file["duration_s"].seconds(100ms, kMaxDuration, drill.duration);
+  if (overrides.duration_s) drill.duration = from_ms(1000 * *overrides.duration_s);
+  const Setting video = file["video"];
+  drill.rate = video["fps"].rate(drill.rate);
+  drill.mbps = overrides.mbps.value_or(video["mbps"].number(kMinMbps, kMaxMbps, drill.mbps));
+  drill.size_spread = video["size_spread"].number(0, 1, drill.size_spread);
+}
+
+}  // namespace
+
+std::string read_site(const Setting& setting, const Drill& drill) {
+  std::string name = setting.text();
+  if (name == kAnySite || find_named(drill.hubs, name) != nullptr) return name;
+  return read_name_of(setting, drill.venues, "venue or hub");
+}
+
+std::vector<int> read_paths(const Setting& table, const Drill& drill) {
+  const Setting setting = table["paths"];
+  std::vector<int> paths(setting ? 0 : drill.network.paths);
+  std::iota(paths.begin(), paths.end(), 1);
+  for (const Setting& item : setting.list()) paths.push_back(item.count(1, drill.network.paths));
+  if (paths.empty()) setting.fail("must name a path at least");
+  return paths;
+}
+
+Links read_between(const Setting& table, const Drill& drill) {
+  const Setting between = table["between"];
+  const auto ends = between.list();
+  if (ends.size() != 2) between.fail(R"(must name two sites, such as ["v1", "london"])");
+  Links links{read_site(ends[0], drill), read_site(ends[1], drill), read_paths(table, drill)};
+  if (links.first == links.second && links.first != kAnySite) between.fail("must name two different sites");
+  return links;
+}
+
+Drill parse_drill(std::string_view text, const std::filesystem::path& origin, const Overrides& overrides) {
+  const Setting file = Setting::parse(text, origin);
+  Drill drill{.name = origin.stem().string()};
+  read_top(file, overrides, drill);
+  read_sites(file, drill);
+  if (drill.venues.empty()) file["venue"].fail("is missing: a drill needs a [[venue]]");
+  if (drill.hubs.empty()) file["hub"].fail("is missing: a drill needs a [[hub]]");
+  for (const Setting& table : file["production"].list()) {
+    drill.productions.push_back(read_production(table, drill));
+    if (overrides.delay_ms) drill.productions.back().delay = from_ms(*overrides.delay_ms);
+  }
+  if (drill.productions.empty()) file["production"].fail("is missing: a drill needs a [[production]]");
+  drill.network = read_network(file["network"]);
+  for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
+  drill.operators = read_operators(file["operators"], drill.duration);
+  drill.events = read_events(file, drill);
+  drill.expect = read_expect(file["expect"]);
+  file.reject_unknown_keys();
+  return drill;
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,222 @@
+#include <fmt/core.h>
+
+#include <set>
+
+#include "drill/file/drill_file.h"
+#include "drill/file/event_names.h"
+#include "drill/file/readers.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr std::size_t kMaxEvents = 10'000;
+
+/// Reads events in order of time, since one may name what an earlier one added.
+class EventReader {
+ public:
+  explicit EventReader(const Drill& drill) : drill_(drill) {
+    for (const SiteSpec& venue : drill.venues) {
+      for (int count = 0; count < venue.cameras; ++count) add(venue.name, "cam");
+    }
+    for (const ProductionSpec& production : drill.productions) {
+      for (int count = 0; count < production.outputs; ++count) add(production.name, "out");
+    }
+  }
+
+  void read(const Setting& table, Duration at, std::vector<Event>& events) {
+    Event event{.kind = table["do"].choice<EventKind>(kEventNames), .at = at};
+    for (const Setting& item : table["excuses"].list()) event.excuses.push_back(read_excuse(item));
+    event.recover = table["recover_s"].seconds(0s, kMaxDuration, event.recover);
+    if (table["do"].text() == "restart") return read_restarts(table, event, events);
+
+    if (event.kind >= EventKind::kAddCamera && event.kind <= EventKind::kSetDelay) {
+      read_change(table, event);
+    } else {
+      if (const auto lasts = table["for_s"]) event.lasts = lasts.seconds(0s, 1000 * kMaxDuration);
+      event.kind <= EventKind::kLimit ? read_network_fault(table, event) : read_other(table, event);
+    }
+    events.push_back(std::move(event));
+  }
+
+ private:
+  void read_network_fault(const Setting& table, Event& event) const {
+    const Setting site = table["site"];
+    if (!site == !table["between"]) table.fail("must have either `site` or `between`");
+    event.links = site ? Links{.first = read_site(site, drill_), .paths = read_paths(table, drill_)}
+                       : read_between(table, drill_);
+    event.one_way = table["one_way"].flag(false);
+    switch (event.kind) {
+      case EventKind::kJitter:
+      case EventKind::kDelay:
+        event.amount = table["extra_ms"].milliseconds(0ms, kMaxLinkDelay);
+        break;
+      case EventKind::kLoss:
+        event.share = table["loss"].number(
+            0, 1, table["loss_burst"] ? std::optional(drill_.network.loss) : std::nullopt);
+        event.loss_burst = table["loss_burst"].number(1, kMaxLossBurst, drill_.network.loss_burst);
+        break;
+      case EventKind::kDuplicate:
+      case EventKind::kCorrupt:
+        event.share = table["share"].number(0, 1);
+        break;
+      case EventKind::kLimit:
+        event.mbps = table["mbps"].number(0.001, 1e7);
+        event.amount = table["queue_ms"].milliseconds(0ms, kMaxLinkDelay, 100ms);
+        event.one_way |= static_cast<bool>(site);
+        break;
+      default:
+        break;
+    }
+  }
+
+  void read_other(const Setting& table, Event& event) {
+    if (event.kind < EventKind::kCameraOff) event.nodes = read_nodes(table["node"]);
+    switch (event.kind) {
+      case EventKind::kKill:
+        event.disk = read_disk(table, Disk::kKept);
+        break;
+      case EventKind::kSlowDisk:
+        event.amount = table["extra_ms"].milliseconds(0ms, 1h);
+        break;
+      case EventKind::kClockStep:
+        event.amount = table["ms"].milliseconds(-24h, 24h);
+        break;
+      case EventKind::kTwin:
+      case EventKind::kMove:
+        if (event.nodes.size() != 1 || !is_router(event.nodes.front()))
+          table["node"].fail("must name one router");
+        event.disk = read_disk(table, Disk::kEmpty);
+        if (event.kind == EventKind::kMove) event.lasts = event.lasts.value_or(0s);
+        break;
+      case EventKind::kCameraOff:
+        for (const Setting& item : table["camera"].list()) event.cameras.push_back(read_part(item, "cam"));
+        if (event.cameras.empty()) table["camera"].fail(R"(must name a camera, such as "v1/cam1")");
+        break;
+      case EventKind::kBurst:
+        event.switches = table["switches"].count(0, kMaxSwitches - switches_);
+        switches_ += event.switches;
+        break;
+      default:
+        break;
+    }
+  }
+
+  void read_change(const Setting& table, Event& event) {
+    event.lasts = 0s;
+    if (event.kind == EventKind::kAddCamera) {
+      const Setting venue = table["venue"];
+      if (find_named(drill_.venues, venue.text()) == nullptr) venue.fail("must name a venue");
+      event.cameras = {add(venue.text(), "cam")};
+    } else if (event.kind == EventKind::kRemoveCamera) {
+      event.cameras = {remove(table["camera"], "cam")};
+    } else if (event.kind == EventKind::kRemoveOutput) {
+      event.output = remove(table["output"], "out");
+    } else {
+      const Setting production = table["production"];
+      event.production = production.text();
+      if (find_named(drill_.productions, event.production) == nullptr)
+        production.fail("must name a production");
+      if (event.kind == EventKind::kAddOutput) {
+        event.output = add(event.production, "out");
+        return;
+      }
+      if (!delayed_.insert(event.production).second)
+        production.fail("may have its delay set only once in a drill");
+      event.amount = table["delay_ms"].milliseconds(1ms, kMaxDelay);
+    }
+  }
+
+  void read_restarts(const Setting& table, Event event, std::vector<Event>& events) const {
+    const Duration every = table["every_s"].seconds(0s, kMaxDuration, 4s);
+    event.lasts = table["for_s"].seconds(0s, kMaxDuration, 0s);
+    event.gently = true;
+    for (const std::string& node : read_nodes(table["node"])) {
+      event.nodes = {node};
+      events.push_back(event);
+      event.at += every;
+    }
+  }
+
+  static Disk read_disk(const Setting& table, Disk fallback) {
+    return table["disk"].choice<Disk>(
+        {{"kept", Disk::kKept}, {"empty", Disk::kEmpty}, {"old", Disk::kOld}, {"corrupt", Disk::kCorrupt}},
+        fallback);
+  }
+
+  std::vector<std::string> read_nodes(const Setting& setting) const {
+    std::vector<std::string> nodes;
+    for (const Setting& item : setting.list()) {
+      const auto named = drill_.nodes_named(item.text());
+      if (named.empty())
+        item.fail(fmt::format("there is no node, venue or hub with routers called \"{}\"", item.text()));
+      std::ranges::copy_if(named, std::back_inserter(nodes),
+                           [&](const std::string& node) { return std::ranges::count(nodes, node) == 0; });
+    }
+    if (nodes.empty()) setting.fail(R"(must name a node, a venue or a hub, such as "london/r1")");
+    return nodes;
+  }
+
+  static bool is_router(const std::string& node) {
+    return node.find('/') != std::string::npos && !node.ends_with("/desk") && !node.ends_with("/receiver");
+  }
+
+  std::string read_excuse(const Setting& item) const {
+    std::string name = item.text();
+    const bool known = find_named(drill_.venues, name) != nullptr ||
+                       find_named(drill_.productions, name) != nullptr || is_part(name, "cam") ||
+                       (name.ends_with("/receiver") && !drill_.nodes_named(name).empty());
+    if (!known)
+      item.fail(fmt::format("there is no venue, camera, production or receiver called \"{}\"", name));
+    return name;
+  }
+
+  bool is_part(const std::string& name, std::string_view stem) const {
+    return parts_.contains(name) && name.substr(name.find('/') + 1).starts_with(stem);
+  }
+
+  std::string read_part(const Setting& item, std::string_view stem) const {
+    std::string name = item.text();
+    if (!is_part(name, stem)) {
+      item.fail(fmt::format("there is no {} called \"{}\" at that time", stem == "cam" ? "camera" : "output",
+                            name));
+    }
+    return name;
+  }
+
+  std::string add(const std::string& owner, std::string_view stem) {
+    return *parts_.insert(numbered(owner, stem, ++added_[owner + '/' + std::string(stem)])).first;
+  }
+
+  std::string remove(const Setting& item, std::string_view stem) {
+    std::string name = read_part(item, stem);
+    if (name.ends_with(numbered("", stem, 1)))
+      item.fail("must not be the first of its kind, which always stays");
+    parts_.erase(name);
+    return name;
+  }
+
+  const Drill& drill_;
+  std::set<std::string> parts_;  ///< The cameras and outputs that exist.
+  std::map<std::string, int> added_;
+  std::set<std::string> delayed_;
+  int switches_ = 0;
+};
+
+}  // namespace
+
+std::vector<Event> read_events(const Setting& file, const Drill& drill) {
+  std::multimap<Duration, Setting> tables;
+  for (const Setting& table : file["event"].list())
+    tables.emplace(table["at_s"].seconds(0s, kMaxDuration), table);
+  std::vector<Event> events = draw_faults(file["random_faults"], drill);
+  EventReader reader(drill);
+  for (const auto& [at, table] : tables) {
+    reader.read(table, at, events);
+    if (events.size() > kMaxEvents) table.fail(fmt::format("is past the limit of {} events", kMaxEvents));
+  }
+  std::erase_if(events, [&](const Event& event) { return event.at >= drill.duration; });
+  std::ranges::stable_sort(events, {}, &Event::at);
+  return events;
+}
+
+}  // namespace framelock::drill

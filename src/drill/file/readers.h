@@ -1,0 +1,23 @@
+// What the readers of a drill file's tables share.
+#pragma once
+
+#include "drill/file/drill.h"
+#include "show/setting.h"
+
+namespace framelock::drill {
+
+inline constexpr Duration kMaxLinkDelay = 60s;
+inline constexpr double kMaxLossBurst = 1e6;
+inline constexpr int kMaxSwitches = 1'000'000;
+
+/// A site's name, or "*".
+std::string read_site(const Setting& setting, const Drill& drill);
+/// The `between` and `paths` of a link or an event.
+Links read_between(const Setting& table, const Drill& drill);
+std::vector<int> read_paths(const Setting& table, const Drill& drill);
+
+/// The `[[event]]` tables, and those that `[random_faults]` draws, in order of time.
+std::vector<Event> read_events(const Setting& file, const Drill& drill);
+std::vector<Event> draw_faults(const Setting& table, const Drill& drill);
+
+}  // namespace framelock::drill

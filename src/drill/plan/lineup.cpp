@@ -1,0 +1,108 @@
+#include "drill/plan/lineup.h"
+
+#include "drill/file/drill_file.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Range<Duration> kAlways{-kMaxDuration, 2 * kMaxDuration};
+
+/// Each output starts on the cameras that the fewest others start on, taking the venues in turn.
+void allot_cameras(const Drill& drill, Lineup& lineup) {
+  const auto passing = lifetimes(drill);
+  const auto outputs = lineup.fullest(drill).outputs;
+  std::map<std::string, int> uses;
+  // Those with the fewest venues choose first, so that others do not take their only cameras.
+  auto productions = drill.productions;
+  std::ranges::stable_sort(productions, {}, [](const ProductionSpec& spec) { return spec.venues.size(); });
+  for (const ProductionSpec& production : productions) {
+    std::multimap<std::pair<int, int>, std::string> by_uses;
+    for (const std::string& venue : production.venues) {
+      for (int number = 1; number <= find_named(drill.venues, venue)->cameras; ++number) {
+        const std::string camera = numbered(venue, "cam", number);
+        if (!passing.contains(id_of(camera))) by_uses.emplace(std::pair(uses[camera], number), camera);
+      }
+    }
+    for (const std::string& output : outputs) {
+      if (!output.starts_with(production.name + '/')) continue;
+      for (int layer = 0; layer < production.layers; ++layer) {
+        auto least = by_uses.extract(by_uses.begin());
+        lineup.initial[output].push_back(least.mapped());
+        least.key().first = ++uses[least.mapped()];
+        by_uses.insert(std::move(least));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Lineup Lineup::of(const Drill& drill) {
+  Lineup lineup;
+  const auto place = [&](const std::string& node, int workers) {
+    lineup.machines.emplace(node, lineup.machines.size());
+    if (workers > 0) lineup.workers[node] = workers;
+  };
+  for (const SiteSpec& venue : drill.venues) {
+    place(venue.name, venue.workers);
+    for (int number = 1; number <= venue.cameras; ++number)
+      lineup.cameras.push_back(numbered(venue.name, "cam", number));
+  }
+  for (const SiteSpec& hub : drill.hubs) {
+    for (const std::string& router : drill.nodes_named(hub.name)) place(router, hub.workers);
+    place(hub.name + "/desk", 0);
+    if (drill.has_receiver(hub.name)) place(hub.name + "/receiver", 0);
+  }
+  for (const ProductionSpec& spec : drill.productions) {
+    for (int number = 1; number <= spec.outputs; ++number)
+      lineup.outputs.push_back(numbered(spec.name, "out", number));
+  }
+  allot_cameras(drill, lineup);
+  return lineup;
+}
+
+Lineup Lineup::fullest(const Drill& drill) const {
+  Lineup all = *this;
+  for (const Event& event : drill.events) {
+    if (event.kind == EventKind::kAddCamera || event.kind == EventKind::kAddOutput)
+      all.apply(drill, event, 0);
+  }
+  return all;
+}
+
+void Lineup::apply(const Drill& drill, const Event& event, FrameNumber soon) {
+  if (event.kind == EventKind::kAddCamera) cameras.push_back(event.cameras.front());
+  if (event.kind == EventKind::kRemoveCamera) std::erase(cameras, event.cameras.front());
+  if (event.kind == EventKind::kAddOutput) outputs.push_back(event.output);
+  if (event.kind == EventKind::kRemoveOutput) std::erase(outputs, event.output);
+  if (event.kind == EventKind::kSetDelay) delay_changes[event.production] = {soon, event.amount};
+  if (event.kind == EventKind::kMove) machines[event.nodes.front()] = spare_machine(drill, event);
+}
+
+int Lineup::spare_machine(const Drill& drill, const Event& event) const {
+  return static_cast<int>(std::ssize(machines) + std::count_if(drill.events.data(), &event, needs_machine));
+}
+
+std::map<Id, Range<Duration>> lifetimes(const Drill& drill) {
+  std::map<Id, Range<Duration>> lives;
+  for (const Event& event : drill.events) {
+    const bool adds = event.kind == EventKind::kAddCamera || event.kind == EventKind::kAddOutput;
+    if (!adds && event.kind != EventKind::kRemoveCamera && event.kind != EventKind::kRemoveOutput) continue;
+    const Id id = id_of(event.output.empty() ? event.cameras.front() : event.output);
+    auto& life = lives.emplace(id, kAlways).first->second;
+    if (adds) life.low = event.at + kTimeToAir;
+    if (!adds) life.high = event.at;
+  }
+  return lives;
+}
+
+std::map<Id, Range<Duration>> tenures(const Drill& drill) {
+  auto tenures = lifetimes(drill);
+  for (const Event& event : drill.events) {
+    if (event.kind == EventKind::kRemoveCamera) tenures.at(id_of(event.cameras.front())) = {};
+    if (event.kind == EventKind::kRemoveOutput) tenures.at(id_of(event.output)).high -= kTimeToAir;
+  }
+  return tenures;
+}
+
+}  // namespace framelock::drill

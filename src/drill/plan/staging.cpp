@@ -1,0 +1,180 @@
+#include "drill/plan/staging.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "drill/plan/network.h"
+#include "show/show_file.h"
+
+namespace framelock::drill {
+namespace {
+
+/// JSON's strings, and its lists of them, are TOML's too.
+std::string quote(const nlohmann::json& value) { return value.dump(); }
+
+std::vector<std::string> parts_of(const std::string& owner, const std::vector<std::string>& full_names) {
+  std::vector<std::string> parts;
+  for (const std::string& name : full_names) {
+    if (name.starts_with(owner + '/')) parts.push_back(name.substr(owner.size() + 1));
+  }
+  return parts;
+}
+
+std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
+  auto text = fmt::format(
+      "\n[[production]]\nname = {}\nhub = {}\nlayers = {}\ndelay_ms = {}\nsurvive = \"{}\"\ndeliver = {}\n"
+      "venues = {}\ncarry = \"{}\"\n",
+      quote(spec.name), quote(spec.hub), spec.layers, to_ms(spec.delay), spec.survive_hub ? "hub" : "router",
+      quote(spec.deliver), quote(spec.venues), spec.carry_all ? "all" : "needed");
+  if (const auto* change = lookup(lineup.delay_changes, spec.name)) {
+    text +=
+        fmt::format("delay_change = {{ frame = {}, delay_ms = {} }}\n", change->frame, to_ms(change->delay));
+  }
+  text += "output = [\n";
+  for (const std::string& output : parts_of(spec.name, lineup.outputs)) {
+    text += fmt::format("  {{ name = {}, initial = {} }},\n", quote(output),
+                        quote(lineup.initial.at(spec.name + '/' + output)));
+  }
+  return text + "]\n";
+}
+
+/// A guess at what comes to a node from other sites, at the worst protection.
+double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node) {
+  double streams = 0;
+  for (const auto& [id, output] : show.outputs) {
+    const auto layers = static_cast<double>(output.initial.size());
+    const bool makes = std::ranges::count(output.replicas, node.id) > 0;
+    const bool takes = std::ranges::count(output.deliveries, node.id, &Delivery::receiver) > 0;
+    const auto remote =
+        std::ranges::count_if(output.replicas, [&](Id id) { return show.nodes.at(id).site != node.site; });
+    streams += makes ? layers : takes ? layers * static_cast<double>(remote) : 0;
+  }
+  for (const auto& [id, production] : show.productions) {
+    const auto here =
+        std::ranges::count_if(production.routers, [&](Id id) { return show.nodes.at(id).site == node.site; });
+    if (std::ranges::count(production.routers, node.id) == 0) continue;
+    streams = std::max(streams, static_cast<double>(production.carried.size()) / static_cast<double>(here));
+  }
+  return streams * drill.mbps * (show.protection == Protection::kCoded ? 2 : show.paths);
+}
+
+}  // namespace
+
+Staging::Staging(const Drill& drill, Addresses addresses)
+    : drill_(drill), addresses_(addresses), network_(plan_network(drill)), opening_(Lineup::of(drill)) {
+  if (std::ssize(opening_.machines) + std::ranges::count_if(drill.events, needs_machine) >
+      Addresses::kMaxMachines) {
+    throw InputError(
+        fmt::format("the drill needs more than the limit of {} machines", Addresses::kMaxMachines));
+  }
+  // A node's workers cannot change on air, so each starts with as many as it will ever need.
+  const ShowPtr show = whole_show(opening_);
+  for (const auto& [id, node] : show->nodes) opening_.workers[node.name] = node.workers;
+}
+
+ShowPtr Staging::whole_show(const Lineup& last) const {
+  Lineup whole = opening_.fullest(drill_);
+  whole.delay_changes = last.delay_changes;
+  return parse_show(show_text(whole), "the drill's show");
+}
+
+std::string Staging::show_text(const Lineup& lineup) const {
+  auto text = fmt::format(
+      "# Written by `framelock drill`. Each `address` is on the link emulator, and each `bind` is real.\n"
+      "name = \"drill\"\n\n[video]\nfps = \"{}\"\nmbps = {}\nsize_spread = {}\nseed = {}\n\n[network]\npaths "
+      "= {}\n",
+      drill_.rate.to_string(), drill_.mbps, drill_.size_spread, drill_.seed, drill_.network.paths);
+  if (const auto protection = drill_.network.protection) {
+    text += fmt::format("protection = \"{}\"\n", protection == Protection::kCoded ? "coded" : "duplicate");
+  }
+  text += fmt::format("mtu = {}\n", std::ranges::min(network_.links, {}, &LinkSettings::mtu).mtu);
+  for (const SiteSpec& venue : drill_.venues) {
+    text += fmt::format("\n[[venue]]\nname = {}\ncameras = {}\n{}", quote(venue.name),
+                        quote(parts_of(venue.name, lineup.cameras)), node_text(lineup, venue, venue.name));
+  }
+  for (const SiteSpec& hub : drill_.hubs) {
+    text += fmt::format("\n[[hub]]\nname = {}\n", quote(hub.name));
+    for (const std::string& router : drill_.nodes_named(hub.name)) {
+      text += "\n[[hub.router]]\n" + node_text(lineup, hub, router);
+    }
+    if (drill_.has_receiver(hub.name))
+      text += "\n[[hub.receiver]]\n" + node_text(lineup, hub, hub.name + "/receiver");
+    const std::string desk = hub.name + "/desk";
+    text += fmt::format("\n[[hub.desk]]\nlisten = \"{}\"\n{}",
+                        addresses_.door(lineup.machines.at(desk)).to_string(), node_text(lineup, hub, desk));
+  }
+  for (const ProductionSpec& production : drill_.productions) text += production_text(production, lineup);
+  return text + links_text();
+}
+
+std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const std::string& node) const {
+  const int machine = lineup.machines.at(node);
+  const auto path_text = [&](int path) {
+    const auto [front, real] = endpoint(machine, id_of(site.name), static_cast<Path>(path));
+    return fmt::format(R"({{ address = "{}", bind = "{}" }})", front.to_string(), real.to_string());
+  };
+  std::string text = fmt::format("metrics = \"{}\"\n", addresses_.metrics(machine).to_string());
+  if (site.host_clock) text += "clock = \"host\"\n";
+  if (const int* workers = lookup(lineup.workers, node); workers != nullptr && !node.ends_with("/desk")) {
+    text += fmt::format("workers = {}\n", *workers);
+  }
+  if (node != site.name) text += fmt::format("lan = {}\n", path_text(0));
+  text += "path = [\n";
+  for (int path = 1; path <= drill_.network.paths; ++path) text += fmt::format("  {},\n", path_text(path));
+  return text + "]\n";
+}
+
+std::string Staging::links_text() const {
+  std::map<Id, std::string> names;
+  for (const auto* sites : {&drill_.venues, &drill_.hubs}) {
+    for (const SiteSpec& site : *sites) names[id_of(site.name)] = site.name;
+  }
+  std::string text;
+  for (auto link = network_.links.begin(); link != network_.links.end();) {
+    const std::vector between{names.at(link->name.from), names.at(link->name.to)};
+    std::vector<double> out;
+    std::vector<double> back;
+    for (int path = 0; path < drill_.network.paths; ++path) {
+      out.push_back(to_ms(link++->delay));
+      back.push_back(to_ms(link++->delay));
+    }
+    text += fmt::format("\n[[link]]\nbetween = {}\ndelay_ms = [{}]\n", quote(between), fmt::join(out, ", "));
+    if (back != out) text += fmt::format("return_delay_ms = [{}]\n", fmt::join(back, ", "));
+  }
+  return text;
+}
+
+/// A hub's own network goes through the emulator only if an event has to reach into it.
+EmulatedEndpoint Staging::endpoint(int machine, Id site, Path path) const {
+  const bool emulated = path != 0 || std::ranges::any_of(drill_.events, [&](const Event& event) {
+                          return event.kind == EventKind::kIsolate &&
+                                 std::ranges::any_of(event.nodes, [&](const std::string& node) {
+                                   const auto slash = node.find('/');
+                                   return slash != std::string::npos && id_of(node.substr(0, slash)) == site;
+                                 });
+                        });
+  return addresses_.endpoint(machine, path, emulated);
+}
+
+EmulatorPlan Staging::emulator_plan() const {
+  const ShowPtr show = whole_show(opening_);
+  EmulatorPlan plan{.network = network_, .gso = drill_.network.gso};
+  const auto add = [&](const std::string& name, int machine) {
+    const NodeConfig& node = show->nodes.at(id_of(name));
+    EmulatedNode emulated{node.id,      node.site, node.role != Role::kVenue,
+                          node.workers, {},        inbound_mbps(drill_, *show, node)};
+    for (Path path = 0; path <= show->paths; ++path)
+      emulated.paths.push_back(endpoint(machine, node.site, path));
+    plan.nodes.push_back(std::move(emulated));
+  };
+  for (const auto& [name, machine] : opening_.machines) add(name, machine);
+  for (const Event& event : drill_.events) {
+    if (needs_machine(event)) {
+      add(event.nodes.front(), opening_.spare_machine(drill_, event));
+    }
+  }
+  return plan;
+}
+
+}  // namespace framelock::drill
