@@ -57,6 +57,8 @@ class Node : public Actor {
   const NodeConfig& self() const;
   const Timebase& timebase() const;
   Status status(MonoTime now);
+  /// Adds to every status. It may also be called before the node's threads start.
+  void add_reporter(std::function<void(Status&)> reporter);
 
   /// Keeps the link idle for as long as the show stays the same, or active for the next second.
   void keep(MonoTime now, Id peer, Attention attention);

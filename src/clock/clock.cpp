@@ -1,0 +1,209 @@
+#include "clock/clock.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kQuickestProbing = 40ms;
+constexpr Duration kSettledProbing = 500ms;
+/// A source that has been silent for this long is not heeded.
+constexpr Duration kSourceLife = 2s;
+
+// How long a starting timekeeper listens for nodes on air, before it takes the time from host clocks.
+constexpr Duration kPatienceWithAll = 250ms;
+constexpr Duration kPatienceWithMost = 700ms;
+constexpr Duration kPatienceWithFew = 3s;
+
+constexpr double kSlewSeconds = 2;
+constexpr double kMaxSlew = 2000e-6;
+/// The whole show follows this, so it is gentle.
+constexpr double kMaxSlewToHosts = 100e-6;
+/// Beyond any working crystal.
+constexpr double kMaxSkew = 5000e-6;
+/// How fast the error is taken to grow with no reference, as in NTP (RFC 5905, PHI).
+constexpr double kCoastingDrift = 15e-6;
+constexpr Duration kWrongFor = 1s;
+
+Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
+
+/// Timekeepers give the time to all. A timekeeper may also take it from routers and desks that stayed on air.
+bool gives_time(const NodeConfig& from, const NodeConfig& to) {
+  return from.timekeeper || (to.timekeeper && from.circle() == kHubCircle);
+}
+
+}  // namespace
+
+void Clock::set_show(ShowPtr show) {
+  show_ = std::move(show);
+  other_timekeepers_.clear();
+  first_sources_.clear();
+  for (const auto& [id, node] : show_->nodes) {
+    if (id == self_ || !gives_time(node, self())) continue;
+    if (node.timekeeper) other_timekeepers_.push_back(id);
+    if (node.timekeeper || node.site == self().site) first_sources_.push_back(id);
+  }
+  std::erase_if(sources_, [&](const auto& source) { return !show_->nodes.contains(source.first); });
+}
+
+Duration Clock::probe_interval(MonoTime now) const {
+  if (!timebase_.locked) return kQuickestProbing;
+  return std::clamp((now - *changed_at_) / 40, kQuickestProbing, kSettledProbing);
+}
+
+std::optional<ClockReport> Clock::report(MonoTime now, ShowTime host, const NodeConfig& peer) const {
+  if (!gives_time(self(), peer)) return std::nullopt;
+  if (!timebase_.locked) return ClockReport{host};
+  return ClockReport{host, OnAir{timebase_.show(now), steady_skew_, timebase_.error, locked_since_}};
+}
+
+void Clock::hear(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
+                 const ClockReport& report) {
+  if (!gives_time(peer, self()) || (timebase_.locked && !peer.timekeeper)) return;
+  Source* source = lookup(sources_, peer.id);
+  if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
+    const Source fresh{session, PeerClock(exchange), report, exchange.peer_sent};
+    source = &sources_.insert_or_assign(peer.id, fresh).first->second;
+  }
+  source->clock.add(path, exchange);
+  if (exchange.peer_sent < source->reported) return;
+  source->report = report;
+  source->reported = exchange.peer_sent;
+  source->heard = exchange.received;
+}
+
+Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
+  const ShowTime own = timebase_.show(now);
+  Survey found{.own_host = {.offset = to_seconds(host - own)}};
+  if (self().timekeeper) found.hosts.push_back(found.own_host);
+  for (const auto& [id, source] : sources_) {
+    if (now - source.heard > kSourceLife) continue;
+    const auto& on_air = source.report.on_air;
+    const PeerClock& clock = source.clock;
+    if (!clock.ready()) {
+      found.more_to_come |= on_air.has_value();
+      continue;
+    }
+    const double elapsed = to_seconds(clock.peer_time(now) - source.reported);
+    const auto opinion_of = [&, peer = id](const OnAir& said) {
+      return Opinion{.offset = to_seconds(said.time - own) + elapsed * (1 + said.skew),
+                     .skew = clock.drift() + said.skew,
+                     .error = clock.error(now) + to_seconds(said.error),
+                     .bound = clock.bound() + clock.error(now) + to_seconds(said.error),
+                     .weight = clock.weight(now),
+                     .rank = {said.since, peer}};
+    };
+    const bool timekeeper = show_->nodes.at(id).timekeeper;
+    if (timekeeper) found.hosts.push_back(opinion_of({.time = source.report.host}));
+    if (on_air) (timekeeper ? found.timekeepers : found.others).push_back(opinion_of(*on_air));
+  }
+  return found;
+}
+
+std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& survey) const {
+  const auto& on_air = survey.timekeepers.empty() && self().timekeeper ? survey.others : survey.timekeepers;
+  if (!on_air.empty()) return Target{blend(largest_camp(on_air)), Reference::kTimekeepers};
+  if (!self().timekeeper || survey.more_to_come) return std::nullopt;
+
+  const std::size_t timekeepers = other_timekeepers_.size() + 1;
+  Duration patience = kPatienceWithFew;
+  if (2 * largest_camp(survey.hosts).size() > timekeepers) patience = kPatienceWithMost;
+  if (survey.hosts.size() == timekeepers) patience = kPatienceWithAll;
+  if (now - *changed_at_ < patience) return std::nullopt;
+  // Of two middles, all pick the earlier.
+  return Target{median(survey.hosts, std::ranges::min(survey.hosts, {}, &Opinion::offset)),
+                Reference::kHosts};
+}
+
+/// Timekeepers follow only their seniors, since lopsided paths would push a ring of followers ever faster.
+/// The most senior steers by the hosts, and one that is not heard counts as content with the present time.
+std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
+  const Opinion present{.skew = steady_skew_, .rank = {locked_since_, self_}};
+  std::vector<Opinion> camp = survey.timekeepers;
+  if (self().timekeeper) camp.push_back(present);
+  camp = largest_camp(camp);
+  if (std::ranges::count(camp, present.rank, &Opinion::rank) > 0) {
+    std::erase_if(camp, [&](const Opinion& other) { return other.rank >= present.rank; });
+  }
+  if (!camp.empty()) return Target{blend(camp), Reference::kTimekeepers};
+  if (!self().timekeeper) return std::nullopt;
+
+  std::vector<Opinion> hosts = survey.hosts;
+  hosts.resize(other_timekeepers_.size() + 1, present);
+  return Target{median(hosts, present), Reference::kHosts};
+}
+
+std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& survey,
+                                                  std::optional<Target> probed) {
+  state_.host_error.reset();
+  if (probed) state_.host_error = from_seconds(survey.own_host.offset - probed->time.offset);
+  if (self().clock != ClockSource::kHost) return probed;
+
+  Target own{survey.own_host, Reference::kOwnHost};
+  if (probed) {
+    own.time.bound = probed->time.bound;
+    const bool proved_wrong = std::abs(own.time.offset - probed->time.offset) > probed->time.bound;
+    return proved_wrong ? probed : own;
+  }
+  // With nothing to check it against, the host is believed at the start but not when it steps.
+  const bool believed = timebase_.locked ? agree(own.time, {}) : now - *changed_at_ >= kPatienceWithFew;
+  return believed ? std::optional(own) : std::nullopt;
+}
+
+MonoTime Clock::update(MonoTime now, ShowTime host) {
+  if (!changed_at_) changed_at_ = now;
+  if (!timebase_.locked) timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
+
+  const Survey found = survey(now, host);
+  const auto target =
+      heed_own_host(now, found, timebase_.locked ? next_target(found) : first_target(now, found));
+  state_.reference = target ? target->reference : Reference::kNothing;
+  state_.sources = found.timekeepers.size();
+  if (target) {
+    state_.followed_at = now;
+    state_.bound = from_seconds(target->time.bound);
+    steady_skew_ = std::clamp(target->time.skew, -kMaxSkew, kMaxSkew);
+    timebase_.locked ? steer(now, *target) : lock(now, *target);
+  } else if (timebase_.locked) {
+    timebase_.error += from_seconds(to_seconds(now - timebase_.mono_origin) * kCoastingDrift);
+    bend(now, steady_skew_);
+  }
+  state_.host_offset = host - timebase_.show(now);
+  return now + (timebase_.locked ? 100ms : 20ms);
+}
+
+void Clock::lock(MonoTime now, const Target& target) {
+  timebase_.locked = true;
+  ++timebase_.lock;
+  timebase_.show_origin += from_seconds(target.time.offset);
+  timebase_.skew = steady_skew_;
+  timebase_.error = from_seconds(target.time.error);
+  locked_since_ = timebase_.show_origin;
+  changed_at_ = now;
+  wrong_since_.reset();
+}
+
+void Clock::steer(MonoTime now, const Target& target) {
+  const double offset = target.time.offset;
+  const bool leading = target.reference == Reference::kHosts;
+  const double most = leading ? kMaxSlewToHosts : kMaxSlew;
+  bend(now, steady_skew_ + std::clamp(offset / kSlewSeconds, -most, most));
+  state_.correction = from_seconds(offset);
+  // The leader's time is show time by definition, however far the hosts have stepped from it.
+  timebase_.error = from_seconds(target.time.error + (leading ? 0 : std::abs(offset)));
+
+  if (leading || agree(target.time, {})) {
+    wrong_since_.reset();
+  } else if (!wrong_since_) {
+    wrong_since_ = now;
+  } else if (now - *wrong_since_ >= kWrongFor) {
+    timebase_.locked = false;
+    changed_at_ = now;
+  }
+}
+
+void Clock::bend(MonoTime now, double skew) {
+  timebase_.show_origin = timebase_.show(now);
+  timebase_.mono_origin = now;
+  timebase_.skew = skew;
+}
+
+}  // namespace framelock

@@ -1,0 +1,96 @@
+// Show time at one node: whom it listens to, when it locks, and how it steers.
+#pragma once
+
+#include <map>
+
+#include "clock/opinion.h"
+#include "clock/peer_clock.h"
+#include "show/show.h"
+#include "time/timebase.h"
+
+namespace framelock {
+
+/// What a node's show time is following.
+enum class Reference : std::uint8_t {
+  kNothing,      ///< It has not locked, or is coasting.
+  kTimekeepers,  ///< For a timekeeper, those that locked before it did.
+  kHosts,        ///< The median of the timekeepers' host clocks.
+  kOwnHost,
+};
+
+struct ClockState {
+  Reference reference = Reference::kNothing;
+  MonoTime followed_at;                ///< When it last had a reference.
+  Duration host_offset{};              ///< How far the host clock is ahead of show time.
+  std::optional<Duration> host_error;  ///< How far the host clock is ahead of what the probes say.
+  Duration correction{};               ///< What is still to be slewed out.
+  Duration bound{};                    ///< On the error, however lopsided the paths are.
+  std::size_t sources = 0;             ///< Timekeepers on air that it hears.
+};
+
+class Clock {
+ public:
+  explicit Clock(Id self) : self_(self) {}
+
+  void set_show(ShowPtr show);
+
+  /// The peers to probe, and how often.
+  const std::vector<Id>& sources() const { return timebase_.locked ? other_timekeepers_ : first_sources_; }
+  Duration probe_interval(MonoTime now) const;
+
+  /// Empty unless `peer` may take time from this node.
+  std::optional<ClockReport> report(MonoTime now, ShowTime host, const NodeConfig& peer) const;
+  /// `session` tells one run of the peer's program from another.
+  void hear(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
+            const ClockReport& report);
+
+  /// Locks, steers or lets go. Returns when to be called again.
+  MonoTime update(MonoTime now, ShowTime host);
+
+  const Timebase& timebase() const { return timebase_; }
+  const ClockState& state() const { return state_; }
+
+ private:
+  struct Source {
+    Session session = 0;
+    PeerClock clock;
+    ClockReport report;
+    MonoTime reported;  ///< On the peer's clock.
+    MonoTime heard;
+  };
+  struct Survey {
+    std::vector<Opinion> timekeepers;  ///< Those on air.
+    std::vector<Opinion> others;       ///< Other nodes on air, heeded only by a timekeeper that is starting.
+    std::vector<Opinion> hosts;        ///< The timekeepers' host clocks, this node's included.
+    Opinion own_host;
+    bool more_to_come = false;  ///< A node on air has been heard, but not yet measured.
+  };
+  struct Target {
+    Opinion time;
+    Reference reference = Reference::kNothing;
+  };
+
+  const NodeConfig& self() const { return show_->nodes.at(self_); }
+  Survey survey(MonoTime now, ShowTime host) const;
+  std::optional<Target> first_target(MonoTime now, const Survey& survey) const;
+  std::optional<Target> next_target(const Survey& survey) const;
+  std::optional<Target> heed_own_host(MonoTime now, const Survey& survey, std::optional<Target> probed);
+  void lock(MonoTime now, const Target& target);
+  void steer(MonoTime now, const Target& target);
+  void bend(MonoTime now, double skew);
+
+  Id self_;
+  ShowPtr show_;
+  std::vector<Id> other_timekeepers_;
+  std::vector<Id> first_sources_;
+  std::map<Id, Source> sources_;
+
+  Timebase timebase_;
+  ClockState state_;
+  double steady_skew_ = 0;
+  ShowTime locked_since_;
+  std::optional<MonoTime> changed_at_;  ///< When it started, locked or let go.
+  std::optional<MonoTime> wrong_since_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,34 @@
+// What the probes of a link bring to the clock.
+#pragma once
+
+#include <optional>
+
+#include "time/time.h"
+
+namespace framelock {
+
+/// A probe each way on one path. The peer's two times are on its own monotonic clock, which nothing steers.
+struct Exchange {
+  MonoTime sent;
+  MonoTime peer_received;
+  MonoTime peer_sent;
+  MonoTime received;
+
+  Duration round_trip() const { return (received - sent) - (peer_sent - peer_received); }
+};
+
+/// A locked node's show time.
+struct OnAir {
+  ShowTime time;
+  double skew = 0;  ///< Against its monotonic clock, leaving out any correction that is under way.
+  Duration error{};
+  ShowTime since;  ///< When it locked.
+};
+
+/// A node's clocks at the moment when it sent a probe.
+struct ClockReport {
+  ShowTime host;
+  std::optional<OnAir> on_air;
+};
+
+}  // namespace framelock

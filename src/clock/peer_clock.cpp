@@ -1,0 +1,76 @@
+#include "clock/peer_clock.h"
+
+namespace framelock {
+namespace {
+
+// A run of probes is read once it has enough of them, and has lasted a share of the clock's age. Long runs
+// find the floor of the jitter better, and short ones lock sooner.
+constexpr std::size_t kRunProbes = 8;
+constexpr std::size_t kMaxRunProbes = 64;
+constexpr double kRunShareOfAge = 0.25;
+
+constexpr double kImpossibleDelay = -20e-3;
+/// Paths that differ by less than this, noise apart, are averaged. Of others, the median is believed.
+constexpr double kAgreement = 0.3e-3;
+
+}  // namespace
+
+PeerClock::PeerClock(const Exchange& first)
+    : origin_(first.received), first_offset_(first.peer_sent - first.received + first.round_trip() / 2) {}
+
+MonoTime PeerClock::peer_time(MonoTime now) const {
+  return now + first_offset_ + from_ms(filter_.offset_at(age(now)) * 1e3);
+}
+
+double PeerClock::out_delay(const Exchange& exchange) const {
+  return to_seconds(exchange.peer_received - peer_time(exchange.sent));
+}
+
+double PeerClock::back_delay(const Exchange& exchange) const {
+  return to_seconds(peer_time(exchange.received) - exchange.peer_sent);
+}
+
+bool PeerClock::contradicted_by(const Exchange& exchange) const {
+  return ready() && std::min(out_delay(exchange), back_delay(exchange)) < kImpossibleDelay;
+}
+
+void PeerClock::add(Path path, const Exchange& exchange) {
+  const double now = age(exchange.received);
+  if (run_probes_++ == 0) run_start_ = now;
+  run_middle_ += (now - run_middle_) / run_probes_;
+
+  PathReader& reader = paths_.at(path);
+  reader.add(out_delay(exchange), back_delay(exchange));
+  const bool long_enough = now - run_start_ >= std::min(now * kRunShareOfAge, 2.0);
+  if (reader.probes() >= (long_enough ? kRunProbes : kMaxRunProbes)) read_paths(now);
+}
+
+void PeerClock::read_paths(double now) {
+  run_probes_ = 0;
+  std::vector<PathReading> readings;
+  std::optional<double> quickest;
+  for (PathReader& path : paths_) {
+    if (const auto reading = path.read(now, std::sqrt(filter_.variance_at(run_middle_)))) {
+      readings.push_back(*reading);
+    }
+    if (const auto round_trip = path.round_trip())
+      quickest = std::min(*round_trip, quickest.value_or(*round_trip));
+  }
+  if (quickest) bound_ = *quickest / 2;
+  if (readings.empty()) return;
+
+  const PathReading median = weighted_median(readings);
+  double weight = 0;
+  double offset = 0;
+  double variance = 0;
+  for (const PathReading& reading : readings) {
+    if (std::abs(reading.offset - median.offset) > kAgreement + 3 * (reading.noise + median.noise)) continue;
+    weight += reading.weight;
+    offset += reading.weight * reading.offset;
+    variance += squared(reading.weight * reading.noise);
+  }
+  filter_.measure(run_middle_, filter_.offset_at(run_middle_) + offset / weight, variance / squared(weight));
+  doubt_ = std::lerp(doubt_.value_or(1 / weight), 1 / weight, 0.25);
+}
+
+}  // namespace framelock

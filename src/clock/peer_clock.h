@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <cmath>
+
+#include "clock/drift_filter.h"
+#include "clock/exchange.h"
+#include "clock/path_reader.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+/// One peer's monotonic clock, as the probes on all paths show it. Neither end's steering comes into it, so
+/// it is good from before the peer locks, and no feedback can build up between nodes.
+class PeerClock {
+ public:
+  explicit PeerClock(const Exchange& first);
+
+  /// Whether a probe arrived well before it was sent, as happens after either machine has been suspended.
+  bool contradicted_by(const Exchange& exchange) const;
+  void add(Path path, const Exchange& exchange);
+
+  bool ready() const { return doubt_.has_value(); }
+  MonoTime peer_time(MonoTime now) const;
+  /// The peer's clock runs at 1 + drift times this node's.
+  double drift() const { return filter_.drift(); }
+  /// In seconds, if the paths are symmetric.
+  double error(MonoTime now) const { return 2 * std::sqrt(filter_.variance_at(age(now))); }
+  /// The inverse of the variance, counting what lopsided paths might hide.
+  double weight(MonoTime now) const { return 1 / (*doubt_ + filter_.variance_at(age(now))); }
+  /// In seconds, however lopsided the paths are.
+  double bound() const { return bound_; }
+
+ private:
+  double age(MonoTime now) const { return to_seconds(now - origin_); }
+  double out_delay(const Exchange& exchange) const;
+  double back_delay(const Exchange& exchange) const;
+  void read_paths(double now);
+
+  MonoTime origin_;
+  Duration first_offset_;  ///< Kept out of the filter, whose doubles would lose the nanoseconds.
+  DriftFilter filter_;
+  std::array<PathReader, kMaxPaths + 1> paths_;
+  int run_probes_ = 0;
+  double run_start_ = 0;
+  double run_middle_ = 0;
+  std::optional<double> doubt_;
+  double bound_ = 0;
+};
+
+}  // namespace framelock

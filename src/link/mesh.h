@@ -1,0 +1,90 @@
+// One node's links to all the others.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "link/peer.h"
+
+namespace framelock {
+
+class Mesh {
+ public:
+  /// The node above the mesh. It may call the mesh from `deliver`.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void deliver(MonoTime now, const Message& message) = 0;
+    virtual std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) = 0;
+    virtual void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
+                            const ClockReport& report) = 0;
+  };
+
+  Mesh(Id self, Session session, const Bundle& bundle, Port& port, Owner& owner);
+
+  /// Ends all idle keeping. Links that the peer keeps, or that are kept again at once, carry on unbroken.
+  void set_show(ShowPtr show);
+
+  /// `arrived` may be earlier than `now`, which never goes back.
+  void receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet);
+  void poll(MonoTime now);
+  MonoTime poll_at() const { return poll_at_; }
+
+  void keep_idle(MonoTime now, Id id);
+  void keep_active(MonoTime now, Id id);
+  /// Probes these peers at this pace, in place of those of the last call.
+  void keep_for_clock(MonoTime now, const std::vector<Id>& ids, Duration pace);
+
+  void send(MonoTime now, Id to, Topic topic, Bytes body);
+  const LinkHealth& health(MonoTime now, Id id);
+
+  const std::map<Id, Peer>& peers() const { return peers_; }
+  const LinkCounters& counters() const { return counters_; }
+
+ private:
+  struct Arrival {
+    MonoTime now;
+    MonoTime at;
+    Path path = kLan;
+    Address from;
+  };
+
+  /// Null unless this node may talk to it.
+  Peer* find(Id id);
+  void describe(Peer& peer, const NodeConfig* config);
+  template <class Change>
+  void want(MonoTime now, Peer& peer, Change change);
+  void poll_soon(MonoTime now, Peer& peer);
+
+  // mesh_receive.cpp
+  bool fresh(MonoTime now, const Stamp& echo) const;
+  void challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp);
+  void accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents);
+  void accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe);
+
+  // mesh_send.cpp
+  Buffer seal(Peer& peer, const Contents& contents);
+  void transmit(Path path, const Address& to, Bytes packet);
+  /// Each of these does what is due, and returns when more will be.
+  MonoTime send_hellos(MonoTime now, Peer& peer);
+  MonoTime send_probes(MonoTime now, Peer& peer, PeerRun& run);
+  MonoTime send_backlog(MonoTime now, Peer& peer);
+  /// Sends the next few fragments, and returns whether they were the last.
+  bool send_fragments(MonoTime now, Peer& peer, Outgoing& message);
+
+  Id self_;
+  Session session_;
+  Bundle bundle_;
+  Port& port_;
+  Owner& owner_;
+  ShowPtr show_;
+
+  std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
+  std::vector<Id> clock_peers_;
+  MonoTime poll_at_ = kNever;
+  std::uint64_t messages_ = 0;
+  std::minstd_rand dice_;
+  LinkCounters counters_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,119 @@
+// What a node does with a control packet. Nothing changes until the packet has proved authentic, new and
+// fresh.
+#include "link/mesh.h"
+#include "link/trust.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kChallengeGap = 10ms;
+
+/// A probe or a filler speaks of the path that it was sent on, so it must not be believed on another.
+bool on_its_path(const Contents& contents, Path path) {
+  const auto* probe = std::get_if<Probe>(&contents.body);
+  const auto* filler = std::get_if<Filler>(&contents.body);
+  return (probe == nullptr || probe->path == path) && (filler == nullptr || filler->path == path);
+}
+
+}  // namespace
+
+void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet) {
+  const auto header = read_header(packet);
+  Peer* peer = header ? find(header->sender) : nullptr;
+  if (peer == nullptr || path < peer->paths.front() || path > peer->paths.back()) {
+    ++counters_.junk;
+    return;
+  }
+  if (packet[0] != kWireVersion) {
+    ++counters_.wrong_version;
+    peer->version = packet[0];
+    peer->wrong_version_at = now;
+    return;
+  }
+  PeerRun* run = peer->find_run(header->session);
+  if (run != nullptr && run->window.seen(header->counter)) {
+    ++counters_.copies;
+    return;
+  }
+  const Cipher cipher =
+      run != nullptr ? run->cipher : *bundle_.cipher(peer->circle, header->sender, self_, header->session);
+  const auto plain = open_packet(cipher, *header, packet);
+  if (!plain) {
+    ++counters_.forged;
+    peer->forged_at = now;
+    return;
+  }
+  auto contents = read_contents(*plain);
+  if (!contents || !on_its_path(*contents, path)) {
+    ++counters_.malformed;
+    return;
+  }
+
+  const Arrival arrival{now, arrived, path, from};
+  const Stamp stamp{header->session, contents->sent};
+  if (!fresh(now, contents->echo) || (run == nullptr && contents->echo.time < peer->fresh_from)) {
+    if (!std::holds_alternative<Hello>(contents->body)) ++counters_.stale;
+    if (!std::holds_alternative<Challenge>(contents->body)) challenge(arrival, *peer, stamp);
+    return;
+  }
+  if (run == nullptr) {
+    run = &peer->add_run(now, stamp, cipher);
+    poll_soon(now, *peer);
+  }
+  run->window.mark(header->counter);
+  accept(arrival, *peer, *run, std::move(*contents));
+}
+
+bool Mesh::fresh(MonoTime now, const Stamp& echo) const {
+  return echo.session == session_ && echo.time <= now && now - echo.time < kFreshFor;
+}
+
+/// The address is not learnt, since the packet may be a replay.
+void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
+  Stamp& last = peer.challenged.at(arrival.path);
+  if (last.session == stamp.session && arrival.now - last.time < kChallengeGap) return;
+  last = {stamp.session, arrival.now};
+  transmit(arrival.path, arrival.from, seal(peer, {arrival.now, stamp, Challenge{}}));
+}
+
+void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents) {
+  ++counters_.packets_accepted;
+  run.heard_at = arrival.now;
+  run.stamp.time = std::max(run.stamp.time, contents.sent);
+  PeerRun::Way& way = run.ways[arrival.path];
+  if (!way.address.is_set()) {
+    way.address = arrival.from;
+    poll_soon(arrival.now, peer);
+  }
+
+  if (const auto* probe = std::get_if<Probe>(&contents.body)) {
+    accept_probe(arrival, peer, run, contents.sent, *probe);
+  } else if (std::holds_alternative<Filler>(contents.body)) {
+    way.watch.hear_filler();
+  } else if (auto* fragment = std::get_if<Fragment>(&contents.body)) {
+    const Topic topic = fragment->topic;
+    if (!may_send(peer.config->role, topic)) {
+      ++counters_.forbidden;
+    } else if (auto body = run.reassembly.add(arrival.now, std::move(*fragment), counters_)) {
+      owner_.deliver(arrival.now, {peer.config->id, topic, std::move(*body)});
+    }
+  }
+}
+
+void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe) {
+  std::optional<Exchange> exchange;
+  if (probe.echo) exchange = {probe.echo->sent, probe.echo->received, sent, arrival.at};
+  PeerRun::Way& way = run.ways[arrival.path];
+  if (way.watch.hear(arrival.at, sent, probe, exchange)) {
+    way.address = arrival.from;
+    run.show_digest = probe.show_digest;
+  }
+  // The probe may have asked for an answer sooner than planned.
+  const auto due = way.watch.due(arrival.now, peer.wanted(arrival.now));
+  if (due && *due + kActivePace / 4 < peer.poll_at) poll_soon(arrival.now, peer);
+  if (exchange && probe.clock && &run == peer.main_run(arrival.now)) {
+    owner_.hear_clock(*peer.config, run.stamp.session, arrival.path, *exchange, *probe.clock);
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,126 @@
+// The control packets that a node sends.
+#include "link/mesh.h"
+
+namespace framelock {
+namespace {
+
+/// Any path carries this much (RFC 9000, section 14), so messages still pass where pictures do not.
+constexpr std::size_t kSafePacketBytes = 1200;
+/// Long messages go in bursts that fit a stock socket buffer, and never hold up short ones.
+constexpr int kBurstFragments = 16;
+constexpr Duration kBurstGap = 1ms;
+constexpr std::size_t kMaxBacklogBytes = 2 * kMaxMessageBytes;
+
+}  // namespace
+
+Buffer Mesh::seal(Peer& peer, const Contents& contents) {
+  return seal_packet(*peer.cipher, {self_, session_, ++peer.counter}, contents);
+}
+
+void Mesh::transmit(Path path, const Address& to, Bytes packet) {
+  if (!to.is_set()) return;
+  ++counters_.packets_sent;
+  counters_.bytes_sent += packet.size();
+  port_.send({path, to, packet, packet.size()});
+}
+
+/// Calls the listed address wherever probes are not already going to it, or getting through elsewhere.
+MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
+  const Pace pace = peer.wanted(now);
+  if (!pace) return kNever;
+  if (now < peer.hello_at) return peer.hello_at;
+  const PeerRun* run = peer.main_run(now);
+  for (const Path path : peer.paths) {
+    const Address listed = peer.listed_address(path);
+    if (run == nullptr || (!run->ways[path].watch.hearing(now) && peer.address(*run, path) != listed)) {
+      transmit(path, listed, seal(peer, {now, {}, Hello{}}));
+    }
+  }
+  // Nodes that start together find each other quickly.
+  peer.hello_at = now + std::clamp((now - peer.wanted_since) / 2, kActivePace, std::min<Duration>(*pace, 1s));
+  if (run != nullptr) peer.hello_at = now + 1s;
+  return peer.hello_at;
+}
+
+MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
+  const Pace wanted = peer.wanted(now);
+  MonoTime next = kNever;
+  for (const Path path : peer.paths) {
+    PathWatch& watch = run.ways[path].watch;
+    const Address to = peer.address(run, path);
+    if (!to.is_set()) continue;
+    if (watch.due(now, wanted).value_or(kNever) <= now) {
+      Probe probe = watch.next_probe(now, wanted, static_cast<double>(dice_()) / std::minstd_rand::max());
+      probe.path = path;
+      probe.show_digest = show_->digest;
+      probe.clock = owner_.clock_report(now, *peer.config);
+      if (probe.follows_filler) {
+        Contents filler{now, run.stamp, Filler{path}};
+        pad_filler(filler, show_->packet_bytes());
+        transmit(path, to, seal(peer, filler));
+      }
+      transmit(path, to, seal(peer, {now, run.stamp, probe}));
+    }
+    next = std::min(next, watch.due(now, wanted).value_or(kNever));
+  }
+  return next;
+}
+
+void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body) {
+  Peer* peer = find(to);
+  if (peer == nullptr || peer->runs.empty()) {
+    ++counters_.unreachable;
+    return;
+  }
+  if (body.size() > kMaxMessageBytes) {
+    ++counters_.oversized;
+    return;
+  }
+  Outgoing message{topic, ++messages_, {body.begin(), body.end()}};
+  if (body.size() <= kBurstFragments * (kSafePacketBytes - kFragmentOverheadBytes)) {
+    while (!send_fragments(now, *peer, message)) {
+    }
+    return;
+  }
+  std::size_t waiting_bytes = body.size();
+  for (const Outgoing& waiting : peer->backlog) waiting_bytes += waiting.body.size();
+  if (waiting_bytes > kMaxBacklogBytes) {
+    ++counters_.backlogged;
+    return;
+  }
+  peer->backlog.push_back(std::move(message));
+  poll_soon(now, *peer);
+}
+
+MonoTime Mesh::send_backlog(MonoTime now, Peer& peer) {
+  if (!peer.backlog.empty() && now >= peer.backlog_at) {
+    if (send_fragments(now, peer, peer.backlog.front())) peer.backlog.pop_front();
+    peer.backlog_at = now + kBurstGap;
+  }
+  return peer.backlog.empty() ? kNever : peer.backlog_at;
+}
+
+bool Mesh::send_fragments(MonoTime now, Peer& peer, Outgoing& message) {
+  const std::size_t most = std::min(kSafePacketBytes, show_->packet_bytes()) - kFragmentOverheadBytes;
+  for (int sent = 0; sent < kBurstFragments; ++sent) {
+    const Bytes rest = Bytes(message.body).subspan(message.sent_bytes);
+    const Bytes piece = rest.first(std::min(most, rest.size()));
+    Contents contents{.sent = now,
+                      .body = Fragment{message.topic,
+                                       message.number,
+                                       static_cast<std::uint32_t>(message.body.size()),
+                                       static_cast<std::uint32_t>(message.sent_bytes),
+                                       {piece.begin(), piece.end()}}};
+    for (const PeerRun& run : peer.runs) {
+      if (!peer.live(now, run)) continue;
+      contents.echo = run.stamp;
+      const Buffer packet = seal(peer, contents);
+      for (const Path path : peer.paths) transmit(path, peer.address(run, path), packet);
+    }
+    message.sent_bytes += piece.size();
+    if (piece.size() == rest.size()) return true;
+  }
+  return false;
+}
+
+}  // namespace framelock

@@ -1,0 +1,85 @@
+#include "link/packet.h"
+
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+constexpr std::size_t kSenderAt = 1;
+constexpr std::size_t kSessionAt = 5;
+constexpr std::size_t kCounterAt = 13;
+
+/// Sums of a few such times cannot overflow.
+bool sane(MonoTime time) {
+  constexpr Duration kLimit{std::int64_t{1} << 59};
+  return time > MonoTime(-kLimit) && time < MonoTime(kLimit);
+}
+bool sane(ShowTime time) { return time > ShowTime(-24h) && time < ShowTime(Duration(std::int64_t{1} << 62)); }
+
+bool sane(const ClockReport& report) {
+  const auto& on_air = report.on_air;
+  return sane(report.host) && (!on_air || (sane(on_air->time) && std::abs(on_air->skew) < 0.01 &&
+                                           on_air->error >= 0s && on_air->error < 1'000'000h));
+}
+
+bool sane(const Probe& probe) {
+  return (!probe.echo || (sane(probe.echo->sent) && sane(probe.echo->received))) &&
+         (!probe.clock || sane(*probe.clock));
+}
+
+bool sane(const Fragment& fragment) {
+  return fragment.message_bytes <= kMaxMessageBytes &&
+         fragment.offset + fragment.bytes.size() <= fragment.message_bytes;
+}
+
+}  // namespace
+
+std::optional<PacketHeader> read_header(Bytes packet) {
+  if (packet.size() < kPacketHeaderBytes + kTagBytes) return std::nullopt;
+  return PacketHeader{Id{boost::endian::load_little_u32(&packet[kSenderAt])},
+                      boost::endian::load_little_u64(&packet[kSessionAt]),
+                      boost::endian::load_little_u64(&packet[kCounterAt])};
+}
+
+Buffer seal_packet(const Cipher& cipher, const PacketHeader& header, const Contents& contents) {
+  Buffer plain;
+  plain.reserve(256);
+  codec::write(plain, contents);
+  Buffer packet(kPacketHeaderBytes + plain.size() + kTagBytes);
+  packet[0] = kWireVersion;
+  boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
+  boost::endian::store_little_u64(&packet[kSessionAt], header.session);
+  boost::endian::store_little_u64(&packet[kCounterAt], header.counter);
+  cipher.seal(header.counter, Bytes(packet).first(kPacketHeaderBytes), plain, &packet[kPacketHeaderBytes]);
+  return packet;
+}
+
+std::optional<Buffer> open_packet(const Cipher& cipher, const PacketHeader& header, Bytes packet) {
+  Buffer plain(packet.size() - kPacketHeaderBytes - kTagBytes);
+  if (!cipher.open(header.counter, packet.first(kPacketHeaderBytes), packet.subspan(kPacketHeaderBytes),
+                   plain.data())) {
+    return std::nullopt;
+  }
+  return plain;
+}
+
+std::optional<Contents> read_contents(Bytes plain) {
+  auto contents = decode<Contents>(plain);
+  if (!contents || !sane(contents->sent) || !sane(contents->echo.time)) return std::nullopt;
+  const auto* probe = std::get_if<Probe>(&contents->body);
+  const auto* fragment = std::get_if<Fragment>(&contents->body);
+  if ((probe != nullptr && !sane(*probe)) || (fragment != nullptr && !sane(*fragment))) return std::nullopt;
+  return contents;
+}
+
+void pad_filler(Contents& contents, std::size_t packet_bytes) {
+  Buffer& padding = std::get<Filler>(contents.body).padding;
+  padding.resize(packet_bytes);
+  const std::size_t excess = kPacketHeaderBytes + encode(contents).size() + kTagBytes - packet_bytes;
+  padding.resize(packet_bytes - excess);
+}
+
+}  // namespace framelock

@@ -1,0 +1,88 @@
+// A control packet: a clear header, then its contents, sealed.
+#pragma once
+
+#include <variant>
+
+#include "clock/exchange.h"
+#include "link/message.h"
+#include "wire/keys.h"
+#include "wire/port.h"
+
+namespace framelock {
+
+/// Follows the version byte, little-endian. Every version of the wire must begin with the version and the
+/// sender, so that an alarm can name a node that speaks another.
+struct PacketHeader {
+  Id sender{};
+  Session session = 0;
+  std::uint64_t counter = 0;
+};
+inline constexpr std::size_t kPacketHeaderBytes = 21;
+
+/// One moment in one run of one node. To echo it proves that a packet was made after that moment.
+struct Stamp {
+  Session session = 0;
+  MonoTime time;
+};
+
+/// Asks for a Challenge, when there is no stamp to echo.
+struct Hello {};
+/// Answers a packet that is not fresh, by echoing that packet's stamp.
+struct Challenge {};
+
+/// The last probe that came the other way on this path.
+struct ProbeEcho {
+  MonoTime sent;
+  MonoTime received;
+};
+
+/// Each end sends these at its own pace on each path, and each answers the other's last, as in BFD.
+struct Probe {
+  Path path = kLan;
+  std::uint64_t sequence = 0;
+  std::uint16_t pace_ms = 0;      ///< How often they come, at the least.
+  std::uint16_t asked_ms = 0;     ///< How often the sender wants them. 0 if it does not.
+  std::optional<ProbeEcho> echo;  ///< Empty unless the sender is hearing this path.
+  std::uint16_t loss = 0;         ///< Of probes to the sender, in 65,535ths.
+  bool follows_filler = false;
+  std::uint8_t fillers_missed = 0;  ///< In a row, on their way to the sender.
+  std::uint64_t show_digest = 0;
+  std::optional<ClockReport> clock;
+};
+
+/// A packet of the largest size, sent just before a probe. If only the probe comes, the path is too narrow.
+struct Filler {
+  Path path = kLan;
+  Buffer padding;
+};
+
+struct Fragment {
+  Topic topic{};
+  std::uint64_t message = 0;
+  std::uint32_t message_bytes = 0;
+  std::uint32_t offset = 0;
+  Buffer bytes;
+};
+
+struct Contents {
+  MonoTime sent;
+  Stamp echo;
+  std::variant<Hello, Challenge, Probe, Filler, Fragment> body;
+};
+
+/// The most that a packet adds to the bytes of a fragment.
+inline constexpr std::size_t kFragmentOverheadBytes = 96;
+
+/// Reads the header, whatever the version. Empty if the packet is too short to be one.
+std::optional<PacketHeader> read_header(Bytes packet);
+
+Buffer seal_packet(const Cipher& cipher, const PacketHeader& header, const Contents& contents);
+/// Returns the encoded contents, or nothing if the packet is not authentic.
+std::optional<Buffer> open_packet(const Cipher& cipher, const PacketHeader& header, Bytes packet);
+/// Empty unless the contents are well formed, and every value is safe to do arithmetic on.
+std::optional<Contents> read_contents(Bytes plain);
+
+/// Pads the filler that `contents` holds, so that its packet has this size.
+void pad_filler(Contents& contents, std::size_t packet_bytes);
+
+}  // namespace framelock

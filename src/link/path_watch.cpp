@@ -1,0 +1,131 @@
+#include "link/path_watch.h"
+
+#include <cmath>
+#include <limits>
+
+namespace framelock {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// A slow link that has missed a probe is tried at this pace, so that a short run of loss is not taken for
+/// a cut.
+constexpr Duration kDoubtfulPace = 200ms;
+constexpr Duration kDoubtLasts = 4s;
+constexpr Duration kMostJitterAllowedFor = 200ms;
+
+constexpr Duration kFillerPace = 1s;
+constexpr int kProbesPerFiller = 4;
+constexpr std::uint8_t kFillersMissedIfNarrow = 5;
+
+constexpr double kLossGain = 1.0 / 128;
+/// A longer gap was an outage, which says nothing of the loss now.
+constexpr std::uint64_t kLongestRunOfLoss = 8;
+constexpr double kLossScale = std::numeric_limits<std::uint16_t>::max();
+
+/// Three probes have been missed.
+Duration silence_at(Duration pace) { return pace * 13 / 4; }
+
+Duration pace_from(std::uint16_t ms) {
+  return std::clamp<Duration>(milliseconds(ms), kActivePace, kSlowestPace);
+}
+std::uint16_t ms_of(Pace pace) { return static_cast<std::uint16_t>(pace.value_or(0ms) / 1ms); }
+Pace quicker(Pace one, Pace other) { return one && other ? std::min(one, other) : one ? one : other; }
+
+}  // namespace
+
+bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
+                     const std::optional<Exchange>& exchange) {
+  const bool newest = probe.sequence > highest_;
+  count(probe.sequence);
+  if (exchange) measure(exchange->round_trip());
+  if (!newest) return false;
+
+  owed_ |= !hearing(now);
+  last_heard_ = {sent, now};
+  const Duration pace = pace_from(probe.pace_ms);
+  doubt_at_ = now + pace * 3 / 2;
+  deadline_ = now + silence_at(pace) + std::min(jitter_, kMostJitterAllowedFor);
+  asked_ = probe.asked_ms == 0 ? Pace() : pace_from(probe.asked_ms);
+  asked_until_ = now + silence_at(asked_.value_or(0s)) + 1s;
+
+  heard_by_peer_ = exchange.has_value();
+  if (heard_by_peer_) reached_at_ = now;
+  loss_out_ = probe.loss / kLossScale;
+  fillers_missed_out_ = probe.fillers_missed;
+  // The filler, if it came, has just set this to 0. So 1 means that none was missed.
+  if (probe.follows_filler && fillers_missed_in_ <= kFillersMissedIfNarrow) ++fillers_missed_in_;
+  return true;
+}
+
+void PathWatch::count(std::uint64_t sequence) {
+  ++received_;
+  if (sequence <= highest_) {  // It was passed, and had been taken for lost.
+    loss_in_ = std::max(loss_in_ - kLossGain, 0.0);
+    return;
+  }
+  const std::uint64_t missed = sequence - highest_ - 1;
+  if (missed > 0 && missed <= kLongestRunOfLoss) {
+    loss_in_ = 1 - (1 - loss_in_) * std::pow(1 - kLossGain, missed);
+  }
+  loss_in_ *= 1 - kLossGain;
+  highest_ = sequence;
+}
+
+void PathWatch::measure(Duration round_trip) {
+  round_trips_.at(round_trips_seen_++ % kRoundTrips) = std::max(round_trip, Duration{});
+  auto copy = round_trips_;
+  const auto recent = std::span(copy).first(std::min(round_trips_seen_, kRoundTrips));
+  const auto slow = recent.begin() + static_cast<std::ptrdiff_t>(recent.size() * 9 / 10);
+  std::ranges::nth_element(recent, slow);
+  const Duration quickest = std::ranges::min(recent);
+  delay_ = quickest / 2;
+  jitter_ = *slow - quickest;  // Not halved, since all of it may be on one way.
+}
+
+bool PathWatch::in_doubt(MonoTime now) const { return now >= doubt_at_ && now < doubt_at_ + kDoubtLasts; }
+
+Pace PathWatch::pace(MonoTime now, Pace wanted) const {
+  return now < asked_until_ ? quicker(wanted, asked_) : wanted;
+}
+
+std::optional<MonoTime> PathWatch::due(MonoTime now, Pace wanted) const {
+  const Pace usual = pace(now, wanted);
+  if (!usual) return std::nullopt;
+  if (owed_) return now;
+  // The gaps vary, or probes would keep meeting the same part of each frame's burst.
+  const auto after = [&](Duration gap) { return sent_at_ + from_ms(to_ms(gap) * (0.7 + 0.45 * dice_)); };
+  if (now >= doubt_at_ + kDoubtLasts) return after(*usual);
+  return std::min(after(*usual), std::max(after(kDoubtfulPace), doubt_at_));
+}
+
+Probe PathWatch::next_probe(MonoTime now, Pace wanted, double dice) {
+  const Duration usual = pace(now, wanted).value_or(kSlowestPace);
+  owed_ = false;
+  sent_at_ = now;
+  dice_ = dice;
+  const bool suspect = fillers_missed_out_ > 0 && fillers_missed_out_ < kFillersMissedIfNarrow;
+  const bool filler = suspect || now >= filler_due_;
+  if (filler) filler_due_ = now + std::max(kFillerPace, usual * kProbesPerFiller);
+  return {.sequence = ++sequence_,
+          .pace_ms = ms_of(usual),
+          .asked_ms = ms_of(in_doubt(now) ? quicker(wanted, kDoubtfulPace) : wanted),
+          .echo = hearing(now) ? last_heard_ : std::nullopt,
+          .loss = static_cast<std::uint16_t>(loss_in_ * kLossScale),
+          .follows_filler = filler,
+          .fillers_missed = static_cast<std::uint8_t>(std::max(fillers_missed_in_ - 1, 0))};
+}
+
+void PathWatch::hurry(MonoTime now) {
+  deadline_ = std::min(deadline_, now + 2 * delay_ + jitter_ + kActivePace + silence_at(kActivePace));
+}
+
+bool PathWatch::narrow() const {
+  return fillers_missed_in_ > kFillersMissedIfNarrow || fillers_missed_out_ >= kFillersMissedIfNarrow;
+}
+
+PathHealth PathWatch::health(MonoTime now) const {
+  return {.up = reachable(now) && !narrow(), .delay = delay_, .jitter = jitter_, .loss = loss_out_};
+}
+
+}  // namespace framelock

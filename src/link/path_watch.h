@@ -1,0 +1,84 @@
+// The probes on one path to one run of a peer: when to send them, and what they show.
+#pragma once
+
+#include "link/health.h"
+#include "link/packet.h"
+
+namespace framelock {
+
+/// How often an active link is probed on each path.
+inline constexpr Duration kActivePace = 40ms;
+inline constexpr Duration kSlowestPace = 4s;
+
+/// How often a node wants a link probed. Empty if it does not keep the link.
+using Pace = std::optional<Duration>;
+
+class PathWatch {
+ public:
+  explicit PathWatch(MonoTime now) : started_(now), doubt_at_(now), deadline_(now) {}
+
+  /// Returns whether this is the newest probe yet. `exchange` is set if the probe answers one of ours.
+  bool hear(MonoTime now, MonoTime sent, const Probe& probe, const std::optional<Exchange>& exchange);
+  void hear_filler() { fillers_missed_in_ = 0; }
+
+  /// `wanted` is this node's own wish, and the peer's is added to it. Empty if no probe will be due.
+  std::optional<MonoTime> due(MonoTime now, Pace wanted) const;
+  /// Call only when one is due. `dice` is from 0 to 1. A filler must go first if the probe says so.
+  Probe next_probe(MonoTime now, Pace wanted, double dice);
+  /// The link has just become active, so the peer must be heard again soon.
+  void hurry(MonoTime now);
+
+  bool hearing(MonoTime now) const { return now < deadline_; }
+  /// Small packets pass both ways.
+  bool reachable(MonoTime now) const { return hearing(now) && heard_by_peer_; }
+  bool narrow() const;
+  /// When it was last known to be reachable, or else when the watch began.
+  MonoTime reached_at() const { return reached_at_.value_or(started_); }
+  Pace pace(MonoTime now, Pace wanted) const;
+  bool measured() const { return round_trips_seen_ > 0; }
+  /// All but the address.
+  PathHealth health(MonoTime now) const;
+
+  double loss_in() const { return loss_in_; }
+  std::uint64_t probes_received() const { return received_; }
+  std::uint64_t probes_lost() const { return highest_ - std::min(highest_, received_); }
+
+ private:
+  static constexpr std::size_t kRoundTrips = 32;
+
+  void count(std::uint64_t sequence);
+  void measure(Duration round_trip);
+  bool in_doubt(MonoTime now) const;
+
+  MonoTime started_;
+
+  // From the peer.
+  std::optional<ProbeEcho> last_heard_;
+  MonoTime doubt_at_;
+  MonoTime deadline_;
+  Pace asked_;
+  MonoTime asked_until_;
+  std::uint64_t highest_ = 0;
+  std::uint64_t received_ = 0;
+  double loss_in_ = 0;
+  std::uint8_t fillers_missed_in_ = 0;
+
+  // To the peer.
+  std::uint64_t sequence_ = 0;
+  MonoTime sent_at_;
+  double dice_ = 0;
+  bool owed_ = true;  ///< The peer is waiting to learn that it is heard.
+  MonoTime filler_due_ = MonoTime::min();
+  bool heard_by_peer_ = false;
+  double loss_out_ = 0;
+  std::uint8_t fillers_missed_out_ = 0;
+
+  // Both ways.
+  std::optional<MonoTime> reached_at_;
+  std::array<Duration, kRoundTrips> round_trips_{};
+  std::size_t round_trips_seen_ = 0;
+  Duration delay_{};
+  Duration jitter_{};
+};
+
+}  // namespace framelock

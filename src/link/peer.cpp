@@ -1,0 +1,78 @@
+#include "link/peer.h"
+
+namespace framelock {
+
+bool PeerRun::hearing(MonoTime now) const {
+  return now - heard_at < 3 * kActivePace ||
+         std::ranges::any_of(ways, [&](const Way& way) { return way.watch.hearing(now); });
+}
+
+Pace Peer::wanted(MonoTime now) const {
+  if (now < active_until) return kActivePace;
+  if (clock_pace) return clock_pace;
+  return kept_idle ? Pace(idle_pace()) : std::nullopt;
+}
+
+Address Peer::listed_address(Path path) const {
+  return path < config->paths.size() ? config->paths[path].address : Address{};
+}
+
+Address Peer::address(const PeerRun& run, Path path) const {
+  const Address& seen = run.ways[path].address;
+  return seen.is_set() ? seen : listed_address(path);
+}
+
+PeerRun* Peer::find_run(Session session) {
+  const auto found = std::ranges::find(runs, session, [](const PeerRun& run) { return run.stamp.session; });
+  return found == runs.end() ? nullptr : &*found;
+}
+
+PeerRun& Peer::add_run(MonoTime now, Stamp stamp, const Cipher& opener) {
+  if (runs.size() == kMaxRuns) {
+    const auto quietest = std::ranges::min_element(runs, {}, &PeerRun::heard_at);
+    fresh_from = std::max(fresh_from, quietest->heard_at + 1ns);
+    runs.erase(quietest);
+  }
+  return runs.emplace_back(
+      PeerRun{stamp, opener, now, now, {paths.back() + std::size_t{1}, {PathWatch(now)}}});
+}
+
+void Peer::forget_silent_runs(MonoTime now) {
+  // All that such a run has sent is stale by now, so its replay window is not needed.
+  std::erase_if(runs, [&](const PeerRun& run) { return now - run.heard_at > kFreshFor; });
+}
+
+const PeerRun* Peer::main_run(MonoTime now) const {
+  if (runs.size() <= 1) return runs.empty() ? nullptr : &runs.front();
+  return &*std::ranges::max_element(runs, {}, [&](const PeerRun& run) {
+    const bool listed = std::ranges::any_of(paths, [&](Path path) {
+      return run.ways[path].address.is_set() && run.ways[path].address == listed_address(path);
+    });
+    return std::tuple(run.hearing(now) ? now : run.heard_at, listed, &run);
+  });
+}
+
+LinkHealth Peer::measure(MonoTime now) const {
+  LinkHealth link{.delay = usual_delay};
+  const PeerRun* run = main_run(now);
+  std::array<Duration, 2> quickest{Duration::max(), Duration::max()};
+  for (const Path path : paths) {
+    PathHealth& found = link.paths.at(path);
+    if (run == nullptr) {
+      found = {.delay = usual_delay, .address = listed_address(path)};
+      continue;
+    }
+    const PathWatch& watch = run->ways[path].watch;
+    found = watch.health(now);
+    found.address = address(*run, path);
+    if (!watch.measured()) found.delay = usual_delay;
+    if (!watch.reachable(now)) continue;
+    link.up = true;
+    quickest[1] = std::min(quickest[1], found.delay + found.jitter);
+    std::ranges::sort(quickest);
+  }
+  if (link.up) link.delay = quickest[quickest[1] == Duration::max() ? 0 : 1];
+  return link;
+}
+
+}  // namespace framelock

@@ -1,0 +1,93 @@
+// All that a node knows of one other.
+#pragma once
+
+#include <deque>
+
+#include "link/path_watch.h"
+#include "link/reassembly.h"
+#include "link/replay_window.h"
+#include "show/show.h"
+
+namespace framelock {
+
+/// A packet is fresh if it echoes a stamp that is younger than this.
+inline constexpr Duration kFreshFor = 10s;
+
+/// One run of the peer's program. There are two just after a restart, or when two machines claim one name.
+struct PeerRun {
+  struct Way {
+    PathWatch watch;
+    Address address;  ///< Where its packets come from. Not set until one has.
+  };
+
+  Stamp stamp;  ///< The newest of its own.
+  Cipher cipher;
+  MonoTime started;
+  MonoTime heard_at;
+  std::vector<Way> ways;  ///< Indexed by Path.
+  ReplayWindow window;
+  Reassembly reassembly;
+  std::optional<std::uint64_t> show_digest;
+
+  bool hearing(MonoTime now) const;
+};
+
+/// A message that is too long to send at once.
+struct Outgoing {
+  Topic topic{};
+  std::uint64_t number = 0;
+  Buffer body;
+  std::size_t sent_bytes = 0;
+};
+
+struct Peer {
+  static constexpr std::size_t kMaxRuns = 4;
+
+  const NodeConfig* config = nullptr;  ///< Null once it has left the show.
+  Circle circle{};
+  std::vector<Path> paths;
+  Duration usual_delay{};
+
+  std::optional<Cipher> cipher;  ///< For packets to it.
+  std::uint64_t counter = 0;     ///< Never reset, since the key lasts as long as the process.
+  std::vector<PeerRun> runs;     ///< Oldest first.
+  /// A run that was pushed out may have used any earlier stamp, and its replay window is gone.
+  MonoTime fresh_from = MonoTime::min();
+
+  bool kept_idle = false;
+  MonoTime active_until = MonoTime::min();
+  Pace clock_pace;
+  MonoTime wanted_since;
+
+  MonoTime poll_at = kNever;
+  MonoTime hello_at = MonoTime::min();
+  std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
+  std::deque<Outgoing> backlog;
+  MonoTime backlog_at;
+
+  // Signs of a node that is set up wrongly. Anyone could fake them, so they only raise alarms.
+  MonoTime forged_at = MonoTime::min();
+  MonoTime wrong_version_at = MonoTime::min();
+  std::uint8_t version = kWireVersion;
+
+  LinkHealth health;
+
+  /// An idle link has two probes a second, whatever its number of paths.
+  Duration idle_pace() const { return 500ms * static_cast<int>(paths.size()); }
+  Pace wanted(MonoTime now) const;
+  /// As the show file says. Not set for a node that dials out.
+  Address listed_address(Path path) const;
+  Address address(const PeerRun& run, Path path) const;
+
+  PeerRun* find_run(Session session);
+  PeerRun& add_run(MonoTime now, Stamp stamp, const Cipher& opener);
+  void forget_silent_runs(MonoTime now);
+  /// The run that stands for the peer: one that is heard, then one at the listed address, then the newest.
+  const PeerRun* main_run(MonoTime now) const;
+  /// Whether to send to this run.
+  bool live(MonoTime now, const PeerRun& run) const { return run.hearing(now) || &run == main_run(now); }
+
+  LinkHealth measure(MonoTime now) const;
+};
+
+}  // namespace framelock

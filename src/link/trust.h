@@ -1,0 +1,40 @@
+// Who may say what to whom.
+#pragma once
+
+#include "link/message.h"
+#include "show/show.h"
+
+namespace framelock {
+
+/// The circle whose secret guards a link: that of its less trusted end. Empty if neither end is a router or a
+/// desk, since such nodes have nothing to say to each other.
+inline std::optional<Circle> circle_between(const NodeConfig& one, const NodeConfig& other) {
+  if (one.circle() == kHubCircle) return other.circle();
+  if (other.circle() == kHubCircle) return one.circle();
+  return std::nullopt;
+}
+
+constexpr bool may_send(Role role, Topic topic) {
+  switch (topic) {
+    case Topic::kStatus:
+      return true;
+    case Topic::kStatusRequest:
+    case Topic::kCommand:
+    case Topic::kWatch:
+      return role == Role::kDesk;
+    case Topic::kSchedule:
+    case Topic::kAnswer:
+    case Topic::kView:
+    case Topic::kResend:
+      return role == Role::kRouter;
+    case Topic::kWants:
+      return role == Role::kRouter || role == Role::kDesk;
+    case Topic::kSupply:
+      return role == Role::kVenue;
+    case Topic::kReceipt:
+      return role != Role::kVenue;
+  }
+  return false;
+}
+
+}  // namespace framelock

@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+
+#include "node/own_status.h"
+
+namespace framelock {
+namespace {
+
+/// A run of lost probes, or a restart, is over sooner than this.
+constexpr Duration kAlarmAfter = 1s;
+constexpr Duration kSignLasts = 5s;
+
+void add_counters(const LinkCounters& counters, Status& status) {
+  const auto add = [&](const char* name, Labels labels, std::uint64_t count) {
+    status.add(name, std::move(labels), static_cast<double>(count));
+  };
+  add("control_packets_sent_total", {}, counters.packets_sent);
+  add("control_sent_bytes_total", {}, counters.bytes_sent);
+  add("control_packets_accepted_total", {}, counters.packets_accepted);
+  for (const auto& [reason, count] : {std::pair{"copy", counters.copies},
+                                      {"junk", counters.junk},
+                                      {"version", counters.wrong_version},
+                                      {"forged", counters.forged},
+                                      {"stale", counters.stale},
+                                      {"malformed", counters.malformed},
+                                      {"forbidden", counters.forbidden}}) {
+    add("control_packets_dropped_total", {{"reason", reason}}, count);
+  }
+  for (const auto& [reason, count] : {std::pair{"unreachable", counters.unreachable},
+                                      {"oversized", counters.oversized},
+                                      {"backlogged", counters.backlogged},
+                                      {"incomplete", counters.incomplete}}) {
+    add("control_messages_dropped_total", {{"reason", reason}}, count);
+  }
+}
+
+void add_path(MonoTime now, const Show& show, const Peer& peer, const PeerRun& run, Path path, bool link_up,
+              Status& status) {
+  const std::string& name = peer.config->name;
+  const PathWatch& watch = run.ways[path].watch;
+  if (watch.narrow() && watch.reachable(now)) {
+    status.alarm(
+        "path_mtu", name,
+        fmt::format("Path {} to {} passes small packets, but drops those of {} bytes that the show's "
+                    "MTU of {} allows.",
+                    path, name, show.packet_bytes(), show.mtu));
+  } else if (link_up && !watch.reachable(now) && now - watch.reached_at() > kAlarmAfter) {
+    status.alarm("path_down", name,
+                 watch.hearing(now)
+                     ? fmt::format("Path {} to {} is down: it is heard, but does not hear.", path, name)
+                     : fmt::format("Path {} to {} is down.", path, name));
+  }
+  // Figures for every idle path would grow with the whole show, and be too rough to act on.
+  if (watch.pace(now, peer.wanted(now)).value_or(kSlowestPace) > 500ms) return;
+  const PathHealth health = watch.health(now);
+  const Labels labels{{"peer", name}, {"path", std::to_string(path)}};
+  status.add("path_up", labels, health.up ? 1 : 0);
+  status.add("path_delay_seconds", labels, to_seconds(health.delay));
+  status.add("path_jitter_seconds", labels, to_seconds(health.jitter));
+  status.add("path_loss_ratio", labels, health.loss);
+  status.add("path_probes_received_total", labels, static_cast<double>(watch.probes_received()));
+  status.add("path_probes_lost_total", labels, static_cast<double>(watch.probes_lost()));
+}
+
+void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool link_up, Status& status) {
+  const std::string& name = peer.config->name;
+  if (!link_up && peer.wrong_version_at > now - kSignLasts) {
+    status.alarm("wire_version", name,
+                 fmt::format("{} speaks version {} of the wire, and this node only version {}.", name,
+                             peer.version, kWireVersion));
+  }
+  if (!link_up && peer.forged_at > now - kSignLasts) {
+    status.alarm(
+        "wrong_secret", name,
+        fmt::format("Packets in the name of {} fail authentication. Its secret may be another show's.",
+                    name));
+  }
+  const PeerRun* run = peer.main_run(now);
+  if (link_up && run->show_digest != show.digest) {
+    status.alarm("show_differs", name, fmt::format("{} is running a different show file.", name));
+  }
+  // After a restart, the old run was last heard before the new one was first heard.
+  if (peer.runs.size() > 1 && std::ranges::count_if(peer.runs, [&](const PeerRun& each) {
+                                return each.hearing(now) &&
+                                       each.heard_at > peer.runs.back().started + kAlarmAfter;
+                              }) > 1) {
+    status.alarm("name_in_use", name, fmt::format("Two processes are running as {}.", name));
+  }
+}
+
+}  // namespace
+
+void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& status) {
+  add_counters(mesh.counters(), status);
+  for (const auto& [id, peer] : mesh.peers()) {
+    if (peer.config == nullptr) continue;
+    const std::string& name = peer.config->name;
+    const LinkHealth link = peer.measure(now);
+    add_faults_of_setup(now, show, peer, link.up, status);
+    if (!link.up && !peer.wanted(now)) continue;
+
+    status.add("link_up", {{"peer", name}}, link.up ? 1 : 0);
+    status.add("link_delay_seconds", {{"peer", name}}, to_seconds(link.delay));
+    MonoTime reached_at = peer.wanted_since;
+    if (const PeerRun* run = peer.main_run(now)) {
+      for (const Path path : peer.paths) {
+        add_path(now, show, peer, *run, path, link.up, status);
+        reached_at = std::max(reached_at, run->ways[path].watch.reached_at());
+      }
+    }
+    if (!link.up && now - reached_at > kAlarmAfter) {
+      status.alarm("peer_down", name, fmt::format("{} does not answer on any path.", name));
+    }
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,127 @@
+#include "node/node.h"
+
+#include "node/own_status.h"
+
+namespace framelock {
+
+struct Node::Parts final : Mesh::Owner {
+  Parts(Node& whole, NodeSetup made_with)
+      : node(whole),
+        setup(std::move(made_with)),
+        mesh(setup.self, setup.host.random(), setup.bundle, setup.host.port(kControlLane), *this),
+        clock(setup.self) {
+    use(setup.show);
+  }
+
+  void use(const ShowPtr& show) {
+    mesh.set_show(show);
+    clock.set_show(show);
+    setup.show = show;
+  }
+
+  /// A packet may have arrived before the last poll, but the role's time never goes back.
+  MonoTime advance(MonoTime time) {
+    const bool first = !latest;
+    latest = std::max(time, latest.value_or(time));
+    if (first) node.on_show(*latest);
+    return *latest;
+  }
+
+  void deliver(MonoTime now, const Message& message) override {
+    if (message.topic == Topic::kStatusRequest) {
+      node.send(now, message.from, Topic::kStatus, node.status(now));
+    } else {
+      node.on_message(now, message);
+    }
+  }
+
+  std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) override {
+    return clock.report(now, setup.host.wall(now), peer);
+  }
+
+  void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
+                  const ClockReport& report) override {
+    clock.hear(peer, session, path, exchange, report);
+  }
+
+  void update_clock(MonoTime now) {
+    if (now < clock_at) return;
+    clock_at = clock.update(now, setup.host.wall(now));
+    timebase.publish(clock.timebase());
+    mesh.keep_for_clock(now, clock.sources(), clock.probe_interval(now));
+  }
+
+  Node& node;
+  NodeSetup setup;
+  Mesh mesh;
+  Clock clock;
+  MonoTime clock_at = MonoTime::min();
+  std::optional<MonoTime> latest;
+  Latest<Timebase> timebase;
+  Mailbox<std::function<void(MonoTime)>> jobs;
+  std::vector<std::function<void(Status&)>> reporters;
+};
+
+Node::Node(NodeSetup setup) : parts_(std::make_unique<Parts>(*this, std::move(setup))) {}
+
+Node::~Node() = default;
+
+void Node::receive(MonoTime now, const Batch& batch) {
+  const MonoTime latest = parts_->advance(now);
+  batch.for_each_packet(
+      [&](Bytes packet) { parts_->mesh.receive(latest, now, batch.path, batch.peer, packet); });
+}
+
+MonoTime Node::poll(MonoTime now) {
+  now = parts_->advance(now);
+  parts_->update_clock(now);
+  parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
+  for (const auto& job : parts_->jobs.take()) job(now);
+  const MonoTime role_at = on_poll(now);
+  return std::min({role_at, parts_->clock_at, parts_->mesh.poll_at()});
+}
+
+void Node::post(std::function<void(MonoTime now)> job) {
+  parts_->jobs.post(std::move(job));
+  host().port(kControlLane).wake();
+}
+
+void Node::reload(ShowPtr show) {
+  post([this, show = std::move(show)](MonoTime now) {
+    parts_->use(show);
+    on_show(now);
+  });
+}
+
+const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
+Host& Node::host() const { return parts_->setup.host; }
+const Bundle& Node::bundle() const { return parts_->setup.bundle; }
+const Show& Node::show() const { return *parts_->setup.show; }
+const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
+const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
+const Timebase& Node::timebase() const { return parts_->clock.timebase(); }
+
+Status Node::status(MonoTime now) {
+  Status status;
+  add_clock_status(now, show(), self(), parts_->clock, status);
+  add_link_status(now, show(), parts_->mesh, status);
+  on_status(now, status);
+  for (const auto& reporter : parts_->reporters) reporter(status);
+  return status;
+}
+
+void Node::add_reporter(std::function<void(Status&)> reporter) {
+  parts_->reporters.push_back(std::move(reporter));
+}
+
+void Node::keep(MonoTime now, Id peer, Attention attention) {
+  attention == Attention::kIdle ? parts_->mesh.keep_idle(now, peer) : parts_->mesh.keep_active(now, peer);
+}
+
+const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health(now, peer); }
+
+void Node::send_bytes(MonoTime now, Id to, Topic topic, Bytes body) {
+  parts_->mesh.send(now, to, topic, body);
+}
+
+}  // namespace framelock
