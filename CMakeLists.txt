@@ -35,3 +35,8 @@ include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()
+
+option(FRAMELOCK_BENCH "Build the benchmarks, which need librist and libsrt" OFF)
+if(FRAMELOCK_BENCH)
+  add_subdirectory(bench)
+endif()
