@@ -17,6 +17,7 @@ struct Request {
   Headers headers;
   std::string body;
 
+  std::string path() const { return target.substr(0, target.find('?')); }
   /// Empty if there is no such header.
   std::string header(const std::string& name) const {
     const auto found = headers.find(name);

@@ -222,11 +222,16 @@ void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler) 
   });
 }
 
+std::string json_text(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Response json_response(unsigned status, const nlohmann::json& body) {
+  return {status, {{"content-type", "application/json"}}, json_text(body)};
+}
+
 Response error_response(unsigned status, const std::string& text) {
-  const nlohmann::json body{{"error", text}};
-  return {status,
-          {{"content-type", "application/json"}},
-          body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+  return json_response(status, {{"error", text}});
 }
 
 }  // namespace framelock::http

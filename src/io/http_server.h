@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <variant>
 
 #include "io/http.h"
@@ -44,6 +45,9 @@ class Handler {
 /// Serves until the thread stops. Throws if it cannot listen, or cannot use the certificate.
 void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler);
 
+/// Bytes that are not UTF-8 are replaced, since an error may quote anything that a client sent.
+std::string json_text(const nlohmann::json& value);
+Response json_response(unsigned status, const nlohmann::json& body);
 /// {"error": text}
 Response error_response(unsigned status, const std::string& text);
 

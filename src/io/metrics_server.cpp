@@ -1,0 +1,103 @@
+#include "io/metrics_server.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace framelock {
+namespace {
+
+/// However many ask, the control thread makes at most one status in this time.
+constexpr Duration kAskPeriod = 100ms;
+constexpr int kPeriodsUntilStuck = 20;
+/// Few, since a router's store needs descriptors too.
+constexpr std::size_t kMaxConnections = 64;
+
+std::string escaped(std::string_view label) {
+  std::string text;
+  for (const char letter : label) {
+    if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
+    text += letter == '\n' ? 'n' : letter;
+  }
+  return text;
+}
+
+http::Response health(const Status& status) {
+  auto alarms = nlohmann::json::array();
+  for (const Alarm& alarm : status.alarms) {
+    alarms.push_back({{"kind", alarm.kind}, {"subject", alarm.subject}, {"text", alarm.text}});
+  }
+  return http::json_response(alarms.empty() ? 200 : 503, {{"healthy", alarms.empty()}, {"alarms", alarms}});
+}
+
+}  // namespace
+
+std::string to_prometheus(const Status& status) {
+  // The format wants each family together, and no series twice.
+  std::map<std::string, std::map<Labels, double>> families;
+  for (const Metric& metric : status.metrics) families[metric.name][metric.labels] = metric.value;
+  families["alarms"][{}] = static_cast<double>(status.alarms.size());
+  for (const Alarm& alarm : status.alarms) {
+    families["alarm"][{{"kind", alarm.kind}, {"subject", alarm.subject}}] = 1;
+  }
+
+  std::string text;
+  for (const auto& [name, series] : families) {
+    std::string words = name;
+    std::ranges::replace(words, '_', ' ');
+    text += fmt::format("# HELP framelock_{0} {1}\n# TYPE framelock_{0} {2}\n", name, words,
+                        name.ends_with("_total") ? "counter" : "gauge");
+    for (const auto& [labels, value] : series) {
+      std::vector<std::string> pairs;
+      for (const auto& [key, label] : labels) pairs.push_back(fmt::format("{}=\"{}\"", key, escaped(label)));
+      text += fmt::format("framelock_{}{{{}}} {}\n", name, fmt::join(pairs, ","), value);
+    }
+  }
+  return text;
+}
+
+MetricsServer::MetricsServer(Node& node, const Address& address) : node_(node) {
+  http::serve(thread_, {.listen = address, .max_connections = kMaxConnections}, *this);
+  thread_.every(kAskPeriod, [this] { ask_node(); });
+  thread_.start();
+}
+
+void MetricsServer::handle(const http::Request& request, http::Reply reply) {
+  const std::string path = request.path();
+  if (path == "/metrics" || path == "/health") {
+    waiting_.emplace_back(path, std::move(reply));
+  } else {
+    reply(http::error_response(404, "a node serves /metrics and /health"));
+  }
+}
+
+void MetricsServer::ask_node() {
+  if (waiting_.empty()) return;
+  if (periods_unanswered_++ == 0) {
+    node_.post([this](MonoTime now) {
+      thread_.post([this, status = node_.status(now)]() mutable {
+        periods_unanswered_ = 0;
+        status.add("metrics_refusals_total", {}, static_cast<double>(refusals_));
+        answer_all(status);
+      });
+    });
+  } else if (periods_unanswered_ > kPeriodsUntilStuck) {
+    answer_all(std::nullopt);
+  }
+}
+
+void MetricsServer::answer_all(const std::optional<Status>& status) {
+  for (const auto& [path, reply] : std::exchange(waiting_, {})) {
+    if (!status) {
+      reply(http::error_response(503, "the node's control thread does not answer"));
+    } else if (path == "/health") {
+      reply(health(*status));
+    } else {
+      reply(http::Response{
+          200, {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}}, to_prometheus(*status)});
+    }
+  }
+}
+
+}  // namespace framelock
