@@ -17,6 +17,9 @@ void add_up(CLI::App& app);
 // Running nodes.
 
 // Operating.
+void add_take(CLI::App& app);
+void add_status(CLI::App& app);
+void add_token(CLI::App& app);
 
 // Rehearsing.
 void add_emulator(CLI::App& app);

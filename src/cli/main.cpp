@@ -20,6 +20,9 @@ int run(int argc, char** argv) {
   // Running nodes.
 
   // Operating.
+  add_take(app);
+  add_status(app);
+  add_token(app);
 
   // Rehearsing.
   add_emulator(app);

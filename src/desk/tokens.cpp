@@ -5,69 +5,45 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
-#include <fstream>
-#include <memory>
 #include <nlohmann/json.hpp>
+
+#include "io/descriptor.h"
+#include "show/input_error.h"
+#include "show/private_file.h"
 
 namespace framelock {
 namespace {
 
 namespace fs = std::filesystem;
-using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 constexpr std::size_t kMaxOperatorNameBytes = 64;
-
-void require(bool succeeded, const fs::path& path) {
-  if (!succeeded) throw std::system_error(errno, std::generic_category(), path.string());
-}
-
-File open_file(const fs::path& path, const char* mode) {
-  File file(std::fopen(path.c_str(), mode), std::fclose);
-  require(file != nullptr, path);
-  return file;
-}
-
-/// A desk reads the file at any moment, so it is replaced whole. It keeps the folder's owner, so that a
-/// change made as root leaves it readable by the desk.
-void replace_file(const fs::path& path, const std::string& text) {
-  const fs::path draft = path.string() + ".new";
-  const File file = open_file(draft, "we");
-  const int descriptor = fileno(file.get());
-  struct stat folder {};
-  require(stat(path.parent_path().c_str(), &folder) == 0 && fchmod(descriptor, S_IRUSR | S_IWUSR) == 0 &&
-              fchown(descriptor, folder.st_uid, static_cast<gid_t>(-1)) == 0 &&
-              std::fputs(text.c_str(), file.get()) >= 0 && std::fflush(file.get()) == 0 &&
-              fsync(descriptor) == 0,
-          draft);
-  fs::rename(draft, path);
-}
 
 /// The lock keeps a withdrawal from being undone by an edit that began before it.
 template <class Edit>
 void edit_grants(const fs::path& secrets, const Edit& edit) {
-  const File folder = open_file(secrets, "re");
-  require(flock(fileno(folder.get()), LOCK_EX) == 0, secrets);
+  const Descriptor folder(checked(open(secrets.c_str(), O_RDONLY | O_CLOEXEC), secrets));
+  checked(flock(folder.get(), LOCK_EX), secrets);
   Grants grants = read_grants(secrets);
   edit(grants);
   auto list = nlohmann::json::array();
   for (const auto& [hash, grant] : grants) {
-    list.push_back({{"operator", grant.name}, {"productions", grant.productions}, {"sha256", hash}});
+    list.push_back({{"operator", grant.name},
+                    {"productions", grant.productions},
+                    {"supervisor", grant.supervisor},
+                    {"sha256", hash}});
   }
-  replace_file(token_file(secrets), list.dump(2) + "\n");
+  write_private_file(token_file(secrets), list.dump(2) + "\n");
 }
 
 /// A slash parts the operator from the rest of a sender's name, so no operator's name has one.
 void check_name(const std::string& name) {
-  const auto is_bad = [](unsigned char letter) { return letter < ' ' || letter == 0x7f || letter == '/'; };
-  if (name.empty() || name.size() > kMaxOperatorNameBytes || std::ranges::any_of(name, is_bad)) {
-    throw std::runtime_error(fmt::format(
-        "an operator's name has 1 to {} bytes, and no slash or control character", kMaxOperatorNameBytes));
+  if (name.empty() || name.size() > kMaxOperatorNameBytes || name.find('/') != std::string::npos ||
+      has_control_character(name)) {
+    throw InputError(fmt::format("an operator's name has 1 to {} bytes, and no slash or control character",
+                                 kMaxOperatorNameBytes));
   }
 }
 
@@ -83,6 +59,14 @@ bool Grant::may_cut(const std::string& production) const {
   return std::ranges::any_of(productions, [&](const auto& own) { return own == "*" || own == production; });
 }
 
+bool has_control_character(std::string_view text) {
+  unsigned char before = 0;
+  return std::ranges::any_of(text, [&](unsigned char byte) {
+    const bool is_c1 = std::exchange(before, byte) == 0xc2 && byte < 0xa0;  // U+0080 to U+009F.
+    return byte < ' ' || byte == 0x7f || is_c1;
+  });
+}
+
 std::string hash_token(std::string_view token) {
   // A token has 192 random bits, so it needs no salt and no slow hash.
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
@@ -96,7 +80,7 @@ fs::path local_token_file(const fs::path& secrets) { return secrets / "engineer.
 Grants parse_grants(std::string_view text) {
   Grants grants;
   for (const auto& entry : nlohmann::json::parse(text).get<nlohmann::json::array_t>()) {
-    Grant grant{entry.at("operator"), entry.at("productions")};
+    Grant grant{entry.at("operator"), entry.at("productions"), entry.at("supervisor")};
     check_name(grant.name);
     grants.emplace(entry.at("sha256"), std::move(grant));
   }
@@ -106,12 +90,11 @@ Grants parse_grants(std::string_view text) {
 Grants read_grants(const fs::path& secrets) {
   const fs::path path = token_file(secrets);
   if (!fs::exists(path)) return {};
-  std::ifstream file(path);
-  require(file.good(), path);
+  const std::string text = read_private_file(path);
   try {
-    return parse_grants(std::string(std::istreambuf_iterator<char>(file), {}));
+    return parse_grants(text);
   } catch (const std::exception& error) {
-    throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
 }
 
@@ -121,7 +104,7 @@ std::vector<std::string> issue_tokens(const fs::path& secrets, const std::vector
     for (const Grant& grant : grants) {
       check_name(grant.name);
       if (std::ranges::any_of(held, [&](const auto& entry) { return entry.second.name == grant.name; })) {
-        throw std::runtime_error(fmt::format("{} has a token already: withdraw it first", grant.name));
+        throw InputError(fmt::format("{} has a token already: withdraw it first", grant.name));
       }
       held.emplace(hash_token(tokens.emplace_back(draw_token())), grant);
     }
@@ -130,15 +113,15 @@ std::vector<std::string> issue_tokens(const fs::path& secrets, const std::vector
 }
 
 std::string issue_local_token(const fs::path& secrets) {
-  std::string token = issue_tokens(secrets, {{"engineer", {"*"}}}).front();
-  replace_file(local_token_file(secrets), token + "\n");
+  std::string token = issue_tokens(secrets, {{"engineer", {"*"}, true}}).front();
+  write_private_file(local_token_file(secrets), token + "\n");
   return token;
 }
 
 void withdraw_token(const fs::path& secrets, const std::string& name) {
   edit_grants(secrets, [&](Grants& held) {
     if (std::erase_if(held, [&](const auto& entry) { return entry.second.name == name; }) == 0) {
-      throw std::runtime_error(fmt::format("{} has no token in {}", name, token_file(secrets).string()));
+      throw InputError(fmt::format("{} has no token in {}", name, token_file(secrets).string()));
     }
   });
 }

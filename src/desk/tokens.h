@@ -12,6 +12,7 @@ namespace framelock {
 struct Grant {
   std::string name;                      ///< The operator's.
   std::vector<std::string> productions;  ///< That they may cut: "*" for all, and none if they only watch.
+  bool supervisor = false;               ///< May break others' locks, and order a start.
 
   bool may_cut(const std::string& production) const;
   bool operator==(const Grant&) const = default;
@@ -19,6 +20,9 @@ struct Grant {
 
 /// By the hash of the token.
 using Grants = std::map<std::string, Grant>;
+
+/// Names are refused if they have one, so that they cannot forge a line of a log or drive a terminal.
+bool has_control_character(std::string_view text);
 
 std::string hash_token(std::string_view token);
 std::filesystem::path token_file(const std::filesystem::path& secrets);
@@ -32,7 +36,8 @@ Grants parse_grants(std::string_view text);
 Grants read_grants(const std::filesystem::path& secrets);
 /// Returns a new token for each grant. An operator has one token at most.
 std::vector<std::string> issue_tokens(const std::filesystem::path& secrets, const std::vector<Grant>& grants);
-/// Issues a token for every production to "engineer", and leaves it where the command line finds it.
+/// Issues a supervisor's token for every production to "engineer", and leaves it where the command line finds
+/// it.
 std::string issue_local_token(const std::filesystem::path& secrets);
 void withdraw_token(const std::filesystem::path& secrets, const std::string& name);
 

@@ -6,22 +6,21 @@
 #include <vector>
 
 #include "wire/address.h"
+#include "wire/id.h"
 
 namespace framelock {
 
 /// SW-P-08 has no login, so it is served only to the addresses in `accept`.
 struct PanelConfig {
   Address listen;
-  std::vector<std::string> accept;       ///< IP addresses, as Address::ip_string() spells them.
-  std::vector<std::string> productions;  ///< That panels may cut. Empty for all.
-
-  bool operator==(const PanelConfig&) const = default;
+  std::vector<std::string> accept;  ///< IP addresses, as Address::ip_string() spells them.
+  std::vector<Id> productions;      ///< That panels may cut.
 };
 
-/// A TSL UMD v5 listener, whose display n is the show's camera n.
+/// A TSL UMD v5 listener.
 struct TallyConfig {
   Address to;
-  std::vector<std::string> productions;  ///< Whose outputs light the lamps. Empty for all.
+  std::vector<Id> productions;  ///< Whose outputs light the lamps.
 };
 
 struct DoorConfig {
@@ -30,6 +29,12 @@ struct DoorConfig {
   std::filesystem::path private_key;
   PanelConfig panels;
   std::vector<TallyConfig> tally;
+  /// In the order in which panels and tally lamps number them. Empty at a desk that has neither.
+  std::vector<Id> cameras;
+  std::vector<Id> outputs;
 };
+
+/// Whether a host's name or IP address can only mean this machine.
+bool names_loopback(const std::string& host);
 
 }  // namespace framelock

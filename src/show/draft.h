@@ -51,6 +51,7 @@ void read_venues(Draft& draft, const Setting& file);
 void read_hubs(Draft& draft, const Setting& file);
 void read_network(Draft& draft, const Setting& file);
 void read_productions(Draft& draft, const Setting& file);
+void read_doors(Draft& draft);
 /// Comes last, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);
 

@@ -7,8 +7,6 @@
 namespace framelock {
 namespace {
 
-constexpr Address kFirstDoor{.ip = {127, 0, 0, 1}, .port = 8080};
-
 NodeConfig& add_hub_node(Draft& draft, const Site& hub, Role role, const Setting& table, std::size_t number) {
   const std::string fallback = role == Role::kRouter ? fmt::format("r{}", number)
                                : number == 1         ? std::string(role_name(role))
@@ -34,12 +32,7 @@ void read_hub(Draft& draft, const Setting& table, const std::filesystem::path& s
     hub.receivers.push_back(add_hub_node(draft, hub, Role::kReceiver, receiver, hub.receivers.size() + 1).id);
   }
   for (const Setting& desk : table["desk"].list()) {
-    // Each desk has a port of its own by default, so that a whole show can run on one machine.
-    const auto earlier =
-        std::ranges::count(show.nodes, Role::kDesk, [](const auto& n) { return n.second.role; });
-    NodeConfig& node = add_hub_node(draft, hub, Role::kDesk, desk, hub.desks.size() + 1);
-    node.door.listen = desk["listen"].address(kFirstDoor.plus(static_cast<int>(earlier)));
-    hub.desks.push_back(node.id);
+    hub.desks.push_back(add_hub_node(draft, hub, Role::kDesk, desk, hub.desks.size() + 1).id);
   }
   if (table["routers"]) table["routers"].fail("give each router a [[hub.router]] table, with its address");
 }

@@ -82,7 +82,10 @@ std::optional<std::string> restart_cause(const NodeConfig& node, const Show& nex
       {same_paths(&Endpoint::interface), "interfaces"},
       {node.store == successor->store, "store"},
       {node.metrics == successor->metrics, "metrics address"},
-      {node.door.listen == successor->door.listen, "listen address"}};
+      {node.door.listen == successor->door.listen, "listen address"},
+      {node.door.certificate == successor->door.certificate, "certificate"},
+      {node.door.private_key == successor->door.private_key, "private key"},
+      {node.door.panels.listen == successor->door.panels.listen, "SW-P-08 address"}};
   for (const auto& [same, what] : kept) {
     if (!same) return fmt::format("{} must be restarted to change its {}", node.name, what);
   }

@@ -149,7 +149,7 @@ struct Show {
   std::map<Id, Output> outputs;
   std::map<Id, Production> productions;
   /// As the file lists them.
-  std::vector<Id> venue_order, hub_order, node_order, production_order;
+  std::vector<Id> venue_order, camera_order, hub_order, node_order, production_order;
   /// What the engineer expects, one way, for each path (indexed by Path) from the first site to the second.
   std::map<std::pair<Id, Id>, std::vector<Duration>> usual_delays;
   /// Of all that nodes must agree on.

@@ -43,6 +43,7 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
        read_members(name, table["cameras"], table["camera"], "cam", kMaxVenueCameras)) {
     Camera camera = read_camera(draft, member, id, defaults);
     site.cameras.push_back(camera.id);
+    show.camera_order.push_back(camera.id);
     show.cameras.emplace(site.cameras.back(), std::move(camera));
   }
   if (std::ssize(show.cameras) > kMaxCameras) {

@@ -1,0 +1,82 @@
+#include "cli/desk_client.h"
+
+#include <fmt/core.h>
+
+#include "desk/desk.h"
+#include "desk/tokens.h"
+#include "show/address_kind.h"
+#include "show/setting.h"
+#include "show/show_file.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kTimeout = kAnswerTimeout + 7s;
+
+/// The one that is named, or else the first in the file.
+const NodeConfig& choose_desk(const Show& show, const std::string& name) {
+  if (!name.empty()) return find_node(show, name, Role::kDesk);
+  for (const Id id : show.node_order) {
+    if (show.nodes.at(id).role == Role::kDesk) return show.nodes.at(id);
+  }
+  throw InputError("the show has no desk");
+}
+
+http::Remote remote_of(const DoorConfig& door) {
+  std::error_code unreadable;
+  return {is_wildcard(door.listen) ? "localhost" : door.listen.ip_string(), door.listen.port,
+          !door.certificate.empty(),
+          std::filesystem::exists(door.certificate, unreadable) ? door.certificate : ""};
+}
+
+std::string read_token(const std::filesystem::path& file) {
+  return CLI::detail::trim_copy(read_text_file(file));
+}
+
+}  // namespace
+
+void add_show_option(CLI::App& command, std::string& show_file) {
+  show_file = "show.toml";
+  command.add_option("-s,--show", show_file, "The show file")
+      ->envname("FRAMELOCK_SHOW")
+      ->capture_default_str();
+}
+
+DeskClient::DeskClient(CLI::App& command) {
+  add_show_option(command, show_file_);
+  command.add_option("--desk", desk_, "A desk's name in the show, or its URL")->envname("FRAMELOCK_DESK");
+  command.add_option(
+      "--token-file", token_file_,
+      "Your token (default: $FRAMELOCK_TOKEN, or the one that `init` left in the secrets folder)");
+  command.add_option("--ca-file", authority_, "A certificate to trust, beside the system's");
+}
+
+nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json& body) const {
+  return nlohmann::json::parse(
+      call({"POST", target, {{"content-type", "application/json"}}, body.dump()}).body);
+}
+
+http::Response DeskClient::call(http::Request request) const {
+  const char* from_environment =
+      std::getenv("FRAMELOCK_TOKEN");  // NOLINT(concurrency-mt-unsafe): one thread.
+  std::string token = from_environment == nullptr ? "" : from_environment;
+  if (!token_file_.empty()) token = read_token(token_file_);
+
+  const bool is_url = desk_.find("://") != std::string::npos;
+  const ShowPtr show = is_url && !token.empty() ? nullptr : load_show(show_file_);
+  if (token.empty()) token = read_token(local_token_file(show->secrets));
+  http::Remote remote = is_url ? http::Remote::parse(desk_) : remote_of(choose_desk(*show, desk_).door);
+  if (!authority_.empty()) remote.authority = authority_;
+  if (!remote.tls && !names_loopback(remote.host)) {
+    throw InputError(fmt::format("{}: a token leaves this machine only over https", desk_));
+  }
+
+  request.headers["authorization"] = "Bearer " + token;
+  http::Response response = http::fetch(remote, request, kTimeout);
+  if (response.status / 100 == 2) return response;
+  const auto body = nlohmann::json::parse(response.body, nullptr, false);
+  if (body.contains("error")) throw InputError(body["error"].get<std::string>());
+  throw InputError(fmt::format("{}:{} answers {}: is it a desk?", remote.host, remote.port, response.status));
+}
+
+}  // namespace framelock

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "io/http_client.h"
+
+namespace framelock {
+
+/// How a command finds a desk and its user's token: from its flags, the environment, or the show file.
+class DeskClient {
+ public:
+  explicit DeskClient(CLI::App& command);
+
+  /// These throw the desk's own error, unless the status is 2xx.
+  http::Response get(const std::string& target) const { return call({.target = target}); }
+  nlohmann::json post(const std::string& target, const nlohmann::json& body) const;
+
+ private:
+  http::Response call(http::Request request) const;
+
+  std::string show_file_;
+  std::string desk_;
+  std::string token_file_;
+  std::string authority_;
+};
+
+/// Adds --show, which the environment or the working folder may stand in for.
+void add_show_option(CLI::App& command, std::string& show_file);
+
+}  // namespace framelock

@@ -1,0 +1,137 @@
+// The commands that only look: status and as-run.
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/desk_client.h"
+#include "desk/requests.h"
+
+namespace framelock {
+namespace {
+
+using nlohmann::json;
+using Row = std::vector<std::string>;
+
+/// The first row is the heading, and a table with no other is left out.
+void print_table(const std::vector<Row>& rows) {
+  if (rows.size() < 2) return;
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], row[at].size());
+  }
+  fmt::print("\n");
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t at = 0; at < row.size(); ++at) line += fmt::format("{:<{}}  ", row[at], widths[at]);
+    fmt::print("{}\n", CLI::detail::rtrim(line));
+  }
+}
+
+std::string text(const json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_array()) return value.empty() ? "-" : fmt::to_string(fmt::join(value.get<Row>(), "+"));
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+void print_outputs(const json& status) {
+  std::vector<Row> outputs{{"OUTPUT", "STATE", "PROGRAM", "PREVIEW", "LOCKED BY"}};
+  std::vector<Row> bookings{{"BOOKED", "CAMERAS", "FRAME", "TIMECODE", "SENDER", "SEQUENCE"}};
+  for (const json& output : status["outputs"]) {
+    outputs.push_back({text(output["name"]), output["live"] ? "live" : "NOT LIVE", text(output["program"]),
+                       text(output["preview"]), text(output["locked_by"])});
+    for (const json& booking : output["bookings"]) {
+      Row& row = bookings.emplace_back(Row{text(output["name"])});
+      for (const char* key : {"cameras", "frame", "timecode", "sender", "sequence"})
+        row.push_back(text(booking[key]));
+    }
+  }
+  print_table(outputs);
+  print_table(bookings);
+}
+
+void print_clocks(const json& status) {
+  std::vector<Row> rows{{"NODE", "ROLE", "STATE", "CLOCK"}};
+  for (const json& node : status["nodes"]) {
+    const json& clock = node["clock"];
+    rows.push_back({text(node["name"]), text(node["role"]), node["up"] ? "up" : "SILENT",
+                    clock["locked"] ? fmt::format("locked, within {:.3f} ms", clock.value("error_ms", 0.0))
+                                    : text(node["up"] ? json("NOT LOCKED") : json())});
+  }
+  print_table(rows);
+}
+
+/// A row for each pair of nodes, with a column for each path. Each site's own network is path 0.
+void print_paths(const json& status, bool all) {
+  std::map<std::pair<std::string, std::string>, std::map<int, std::string>> links;
+  std::set<std::pair<std::string, std::string>> seen_sites;
+  for (const json& path : status["paths"]) {
+    if (path["path"] == 0 && path["up"] && !all) continue;
+    links[{path["node"], path["peer"]}][path["path"]] =
+        path["up"] ? fmt::format("{:.1f}+{:.1f} ms {:.1f}%", path.value("delay_ms", 0.0),
+                                 path.value("jitter_ms", 0.0), 100 * path.value("loss", 0.0))
+                   : "DOWN";
+  }
+  std::vector<Row> rows{{"FROM", "TO", "EACH PATH: DELAY+JITTER, LOSS"}};
+  for (const auto& [ends, paths] : links) {
+    const auto site = [](const std::string& node) { return node.substr(0, node.find('/')); };
+    const bool is_first =
+        seen_sites.insert(std::minmax<std::string>({site(ends.first), site(ends.second)})).second;
+    std::string cells;
+    for (const auto& [number, cell] : paths) {
+      cells += fmt::format("{}: {:<21}", number == 0 ? "LAN" : std::to_string(number), cell);
+    }
+    if (all || is_first || cells.find("DOWN") != std::string::npos)
+      rows.push_back({ends.first, ends.second, cells});
+  }
+  print_table(rows);
+}
+
+void print_status(const json& status, bool all_paths) {
+  if (status["frame"].is_null()) {
+    fmt::print("The desk's clock has not locked.\n");
+  } else {
+    fmt::print("frame {} at {}\n", text(status["frame"]), text(status["timecode"]));
+  }
+  print_outputs(status);
+  print_clocks(status);
+  print_paths(status, all_paths);
+  std::vector<Row> alarms{{"ALARM", "NODE", "SUBJECT", "CAUSE"}};
+  for (const json& alarm : status["alarms"]) {
+    alarms.push_back({text(alarm["kind"]), text(alarm["node"]), text(alarm["subject"]), text(alarm["text"])});
+  }
+  print_table(alarms);
+  if (status["alarms"].empty()) fmt::print("\nNo alarms.\n");
+}
+
+std::string percent_encoded(const std::string& name) {
+  return fmt::format("%{:02x}", fmt::join(std::vector<std::uint8_t>(name.begin(), name.end()), "%"));
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  CLI::App* status = app.add_subcommand("status", "Show outputs, clocks, paths and alarms");
+  const CLI::Option* as_json =
+      status->add_flag("--json")->description("Print all that the desk reports, as it is");
+  const CLI::Option* all =
+      status->add_flag("--all-paths")->description("List every pair of nodes, not one for each two sites");
+  status->callback([=, desk = std::make_shared<DeskClient>(*status)] {
+    const std::string body = desk->get("/v1/status").body;
+    if (*as_json) return fmt::print("{}\n", body);
+    print_status(json::parse(body), static_cast<bool>(*all));
+  });
+
+  CLI::App* as_run = app.add_subcommand("as-run", "Print, as CSV, who cut what on which frame");
+  const std::array options{
+      as_run->add_option("--production", "Only this one"), as_run->add_option("--from", "The first frame"),
+      as_run->add_option("--limit", "Only the newest so many cuts")->default_val(kMaxAsRunCuts)};
+  as_run->callback([options, desk = std::make_shared<DeskClient>(*as_run)] {
+    std::string target = "/v1/as-run.csv?";
+    for (const CLI::Option* option : options) {
+      const auto value = option->as<std::string>();
+      if (!value.empty()) target += fmt::format("{}={}&", option->get_single_name(), percent_encoded(value));
+    }
+    fmt::print("{}", desk->get(target).body);
+  });
+}
+
+}  // namespace framelock

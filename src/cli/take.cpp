@@ -1,0 +1,119 @@
+// The commands that change a schedule: take, preview, cancel, lock, unlock and start.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/desk_client.h"
+#include "show/input_error.h"
+
+namespace framelock {
+namespace {
+
+using nlohmann::json;
+
+/// "world/out1 v1/cam1+v1/cam2 world/out2 v1/cam3". No name has a '+', and "none" has no '/'.
+json read_changes(const std::vector<std::string>& words) {
+  if (words.size() % 2 != 0) throw InputError(fmt::format("{}: a camera must follow it", words.back()));
+  json changes = json::object();
+  for (std::size_t at = 0; at < words.size(); at += 2) {
+    if (changes.contains(words[at])) throw InputError(fmt::format("{}: it is named twice", words[at]));
+    changes[words[at]] =
+        words[at + 1] == "none" ? json::array() : json(CLI::detail::split(words[at + 1], '+'));
+  }
+  return changes;
+}
+
+/// A command whose flags fill in a request, and which prints the answer.
+struct Request {
+  Request(CLI::App& app, const std::string& name, const std::string& description)
+      : command(*app.add_subcommand(name, description)), desk(command) {
+    command.add_flag("--json", as_json, "Print the desk's answer as it is");
+  }
+
+  template <class T>
+  CLI::Option* add_field(const std::string& option, const std::string& pointer,
+                         const std::string& description) {
+    return command.add_option_function<T>(
+        option, [this, pointer](const T& value) { body[json::json_pointer(pointer)] = value; }, description);
+  }
+
+  void add_changes(const std::string& description) {
+    command
+        .add_option_function<std::vector<std::string>>(
+            "changes", [this](const auto& words) { body["changes"] = read_changes(words); }, description)
+        ->type_name("OUTPUT CAMERA")
+        ->required();
+  }
+
+  void send(const std::string& target, const std::string& done) const {
+    const json answer = desk.post(target, body);
+    const std::string result = answer.value("result", "ack");
+    if (as_json) {
+      fmt::print("{}\n", answer.dump());
+    } else if (result != "ack") {
+      fmt::print("{}: {}\n", result, answer.value("reason", ""));
+    } else if (answer.value("frame", json()).is_null()) {
+      fmt::print("{}\n", done);
+    } else {
+      fmt::print("{} frame {} at {}\n", done, answer["frame"].dump(), answer.value("timecode", ""));
+      if (body.contains("frame")) {
+        fmt::print("booking {} {}\n", answer.value("sender", ""), answer["sequence"].dump());
+      }
+    }
+    for (const json& warning : answer.value("warnings", json::array())) {
+      fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+    }
+    if (result != "ack") throw CLI::RuntimeError(1);
+  }
+
+  CLI::App& command;
+  DeskClient desk;
+  json body = json::object();
+  bool as_json = false;
+};
+
+Request& add_request(CLI::App& app, const std::string& name, const std::string& description,
+                     const std::string& target, const std::string& done) {
+  const auto request = std::make_shared<Request>(app, name, description);
+  request->command.callback([=] { request->send(target, done); });
+  return *request;
+}
+
+void add_lock(CLI::App& app, const std::string& name, const std::string& description) {
+  Request& lock = add_request(app, name, description, "/v1/locks", name + "ed");
+  lock.body["locked"] = name == "lock";
+  lock.add_field<std::string>("output", "/output", "Such as world/out1")->required();
+  lock.command.add_flag_callback(
+      "--force", [&lock] { lock.body["force"] = true; },
+      "Even if another operator holds it (supervisors only)");
+}
+
+}  // namespace
+
+void add_take(CLI::App& app) {
+  Request& take = add_request(app, "take", "Cut outputs to cameras, all on one frame", "/v1/takes", "cut on");
+  take.add_changes("An output and its camera (CAMERA+CAMERA for layers); more pairs make a salvo");
+  take.add_field<std::int64_t>("--frame", "/frame", "This frame and no other; far ahead, it is a booking");
+  take.add_field<std::int64_t>("--not-before", "/not_before", "The first frame that will do");
+  take.add_field<std::int64_t>("--not-after", "/not_after", "The last frame that will do");
+  take.add_field<std::int64_t>("--patience-ms", "/patience_ms",
+                               "Refuse rather than cut later than this (1000)");
+
+  add_request(app, "preview", "Keep cameras warm, ready for a take", "/v1/previews", "on preview")
+      .add_changes("An output and its camera, or `none` to clear its preview");
+
+  Request& cancel = add_request(app, "cancel", "Cancel a booking", "/v1/cancels", "cancelled");
+  cancel.add_field<std::string>("production", "/production", "Such as world")->required();
+  cancel.add_field<std::string>("sender", "/booking/sender", "As `take --frame` and `status` print it")
+      ->required();
+  cancel.add_field<std::int64_t>("sequence", "/booking/sequence", "The number after the sender")->required();
+
+  add_lock(app, "lock", "Keep other operators off an output");
+  add_lock(app, "unlock", "Open an output to other operators again");
+
+  add_request(app, "start", "Start a production from its one remaining disk, at the alarm start_needs_order",
+              "/v1/starts", "ordered: `framelock status` shows when it is live")
+      .add_field<std::string>("production", "/production", "Such as world")
+      ->required();
+}
+
+}  // namespace framelock

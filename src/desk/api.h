@@ -1,0 +1,47 @@
+#pragma once
+
+#include "desk/streams.h"
+
+namespace framelock {
+
+/// The routes of docs/api.md.
+class Api final : public http::Handler {
+ public:
+  Api(Doorway& way, Streams& streams);
+
+  void handle(const http::Request& request, http::Reply reply) override;
+  void count_refusal(std::string_view cause) override { way_.count_refusal(cause); }
+
+ private:
+  struct Call {
+    const http::Request& request;
+    std::string token_hash;
+    const Grant& grant;
+    const http::Reply& reply;
+  };
+  struct Route {
+    std::string_view method;
+    std::string_view path;
+    double cost;  ///< Of the operator's allowance.
+    void (Api::*serve)(const Call&);
+  };
+
+  void route(const http::Request& request, const http::Reply& reply);
+  void post_command(const Call& call);
+  void post_start(const Call& call);
+  void get_show(const Call& call);
+  void get_outputs(const Call& call);
+  void get_status(const Call& call);
+  void get_as_run(const Call& call);
+  void open_socket(const Call& call);
+  /// Makes a large response on the clerk's thread, so that no take waits for it.
+  void render(std::function<http::Response()> make, http::Reply reply);
+
+  Doorway& way_;
+  Streams& streams_;
+  std::vector<http::Reply> awaiting_status_;
+  std::size_t as_runs_under_way_ = 0;
+  ServiceThread clerk_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "desk/guard.h"
+#include "desk/intercom.h"
+#include "io/http_server.h"
+
+namespace framelock {
+
+/// The door's counters and alarms, which its thread writes and the control thread reports.
+class DoorStatus {
+ public:
+  void count(const char* metric, const char* label, std::string_view value);
+  void set(const char* metric, double value);
+  /// An empty text ends the alarm.
+  void alarm(const char* kind, const std::string& subject, const std::string& text);
+  void report(Status& status) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::pair<std::string, Labels>, double> metrics_;
+  std::map<std::pair<std::string, std::string>, std::string> alarms_;
+};
+
+/// What the parts of the door share. They all run on its thread.
+struct Doorway {
+  Doorway(Desk& desk, FaultLayer clock);
+
+  /// Submits a command, and gives its answer as the API spells it.
+  void command(const Grant& grant, std::string_view type, const Json& body, std::function<void(Json)> done);
+  void count_refusal(std::string_view cause) { status->count("desk_refusals_total", "cause", cause); }
+  /// A reload never removes the node that takes it.
+  const NodeConfig& self() const { return intercom.show()->nodes.at(self_id); }
+
+  Id self_id;
+  ServiceThread thread;
+  Intercom intercom;
+  Guard guard;
+  std::shared_ptr<DoorStatus> status = std::make_shared<DoorStatus>();
+};
+
+}  // namespace framelock

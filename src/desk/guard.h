@@ -1,0 +1,34 @@
+#pragma once
+
+#include "desk/requests.h"
+#include "io/http.h"
+
+namespace framelock {
+
+/// Each operator's allowance of requests. A command costs one.
+inline constexpr double kRequestBurst = 5000;
+inline constexpr double kRequestsPerSecond = 1000;
+
+/// Decides who gets in, and how often. Each refusal throws an ApiError.
+class Guard {
+ public:
+  explicit Guard(bool tls) : tls_(tls) {}
+
+  void set_grants(Grants grants);
+
+  /// Turns away what a browser sends on behalf of another web site.
+  void check_site(const http::Request& request) const;
+  /// Returns the hash of the request's token.
+  static std::string token_hash(const http::Request& request);
+  /// Null if there is no such token, or no longer.
+  const Grant* grant(const std::string& hash) const { return lookup(grants_, hash); }
+  /// Takes `cost` from the allowance of the token's operator.
+  const Grant& admit(MonoTime now, const std::string& hash, double cost);
+
+ private:
+  bool tls_;
+  Grants grants_;
+  std::map<std::string, MonoTime> paid_until_;  ///< By hash: when the allowance will be whole again.
+};
+
+}  // namespace framelock

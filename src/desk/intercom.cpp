@@ -1,0 +1,94 @@
+#include "desk/intercom.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kReloadCheckPeriod = 50ms;
+constexpr Duration kFollowAgainAfter = 10s;
+
+}  // namespace
+
+std::optional<FrameNumber> Snapshot::frame() const {
+  if (!time) return std::nullopt;
+  return show->rate.frame_at(*time);
+}
+
+FrameNumber Snapshot::aired(const Production& production) const {
+  return time ? production.first_due_from(show->rate, *time) - 1 : 0;
+}
+
+bool Snapshot::is_live(Id production) const {
+  const Watched* watched = lookup(*views, production);
+  return time && watched != nullptr && watched->live;
+}
+
+const OutputView* Snapshot::view(const Output& output) const {
+  const Watched* watched = lookup(*views, output.production);
+  const OutputView* found = watched == nullptr ? nullptr : lookup(watched->view->outputs, output.id);
+  return found == nullptr || found->cuts.empty() ? nullptr : found;
+}
+
+const std::pair<const FrameNumber, Switch>* Snapshot::program(const Output& output) const {
+  const OutputView* known = view(output);
+  return known == nullptr ? nullptr : &known->cut_at(aired(show->productions.at(output.production)));
+}
+
+Intercom::Intercom(Desk& desk, FaultLayer clock, ServiceThread& thread)
+    : desk_(desk), clock_(std::move(clock)), thread_(thread), show_(desk.shared_show()) {
+  thread_.every(kReloadCheckPeriod, [this] {
+    desk_.post([this, held = show_](MonoTime /*now*/) {
+      if (desk_.shared_show() != held) thread_.post([this, show = desk_.shared_show()] { show_ = show; });
+    });
+  });
+}
+
+Snapshot Intercom::snapshot() const {
+  const auto timebase = desk_.shared_timebase().get();
+  Snapshot snapshot{show_, desk_.shared_views().get()};
+  if (timebase->locked) snapshot.time = timebase->show(clock_.now());
+  return snapshot;
+}
+
+void Intercom::submit(Press press, std::function<void(const Answer&)> done) {
+  desk_.post([this, press = std::move(press), done = std::move(done)](MonoTime now) mutable {
+    desk_.submit(now, std::move(press), [this, done = std::move(done)](const Answer& answer) {
+      thread_.post([done, answer] { done(answer); });
+    });
+  });
+}
+
+void Intercom::order_start(Id production) {
+  desk_.post([this, production](MonoTime now) { desk_.order_start(now, production); });
+}
+
+void Intercom::follow(Id production) {
+  MonoTime& until = followed_until_[production];
+  if (clock_.now() < until) return;
+  until = clock_.now() + kFollowAgainAfter;
+  desk_.post([this, production](MonoTime now) { desk_.watch(now, production); });
+}
+
+void Intercom::follow_all(std::function<void()> done) {
+  desk_.post([this, done = std::move(done)](MonoTime now) {
+    desk_.watch_all(now, [this, done](const Views& /*views*/) { thread_.post(done); });
+  });
+}
+
+void Intercom::gather_status(std::function<void(const std::shared_ptr<const Statuses>&)> done) {
+  desk_.post([this, done = std::move(done)](MonoTime now) {
+    desk_.gather_status(now, [this, done](const Statuses& statuses) {
+      thread_.post([done, copy = std::make_shared<const Statuses>(statuses)] { done(copy); });
+    });
+  });
+}
+
+void Intercom::fetch_as_run(Id production, FrameNumber from, std::size_t most,
+                            std::function<void(std::optional<std::vector<AsRun>>)> done) {
+  desk_.post([=, this, done = std::move(done)](MonoTime now) {
+    desk_.fetch_as_run(now, production, from, most, [this, done](std::optional<std::vector<AsRun>> log) {
+      thread_.post([done, log = std::move(log)]() mutable { done(std::move(log)); });
+    });
+  });
+}
+
+}  // namespace framelock

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+
+#include "desk/doorway.h"
+
+namespace framelock {
+
+inline constexpr std::size_t kMaxSockets = 4096;
+inline constexpr std::size_t kMaxSocketsPerToken = 256;
+
+/// What a socket is told, beyond the answers to its own commands.
+struct Following {
+  bool events = false;
+  std::vector<Id> only;  ///< Productions. Empty for all, those that a reload adds included.
+
+  bool includes(Id production) const {
+    return events && (only.empty() || std::ranges::find(only, production) != only.end());
+  }
+};
+
+/// The desk's WebSockets: commands in, and answers and changes out.
+class Streams {
+ public:
+  explicit Streams(Doorway& way);
+
+  http::Upgrade upgrade(const http::Request& request, std::string token_hash, Following following);
+  void close_withdrawn();
+
+ private:
+  struct Client {
+    std::shared_ptr<http::Socket> socket;
+    std::string token_hash;
+    Following following;
+  };
+  /// What every client that follows a production has been told of it.
+  struct Told {
+    Json production;
+    std::shared_ptr<const View> view;
+    std::map<Id, std::pair<FrameNumber, Buffer>> outputs;  ///< The frame of the cut on air, and the view.
+  };
+
+  void greet(const Client& client);
+  void on_message(const Client& client, const std::string& text);
+  void announce();
+  void announce(const Snapshot& snapshot, const Production& production);
+
+  Doorway& way_;
+  std::list<Client> clients_;
+  ShowPtr show_;
+  std::map<Id, Told> told_;
+  MonoTime next_clock_;
+};
+
+}  // namespace framelock
