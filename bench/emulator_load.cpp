@@ -23,7 +23,7 @@ struct Options {
   int hubs = 1;
   int routers = 3;
   int workers = 4;
-  int threads = 6;
+  int threads = 12;
   double seconds = 5;
   bool reorder = false;
   bool no_gso = false;
@@ -121,14 +121,15 @@ EmulatorPlan plan_of(const Options& options) {
 
 void connect(const EmulatorPlan& plan, std::deque<UdpSocket>& sockets, std::deque<Generator>& generators) {
   std::size_t flows = 0;
+  std::size_t lanes = 0;
   for (const EmulatedNode& node : plan.nodes) {
     for (int lane = 0; lane <= node.workers; ++lane) {
+      lanes += lane > 0 ? 1 : 0;
       for (Path path = 1; path <= kPaths; ++path) {
         const UdpSocket& socket =
             sockets.emplace_back(node.paths[path].real.plus(lane), UdpOptions{.buffer_bytes = 64 << 20});
-        // Each round of the generators starts one further on, so that none gets one path alone.
-        const std::size_t turn = sockets.size() + sockets.size() / generators.size();
-        generators[turn % generators.size()].listen(socket, path, lane > 0 ? 0 : node.at_hub ? 1 : 2);
+        // As in a node, one thread reads all the paths of a lane.
+        generators[lanes % generators.size()].listen(socket, path, lane > 0 ? 0 : node.at_hub ? 1 : 2);
         for (const EmulatedNode& other : plan.nodes) {
           if (other.at_hub == node.at_hub || (lane > 0 && node.at_hub)) continue;
           Generator& sender = generators[flows++ % generators.size()];

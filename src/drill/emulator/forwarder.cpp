@@ -8,8 +8,7 @@
 namespace framelock {
 namespace {
 
-/// With a tick this near it sleeps without watching its fronts, which spares senders the cost of waking it.
-constexpr Duration kLongestNap = 2 * Timetable::kTick;
+constexpr Duration kLongestNap = 1ms;
 constexpr Duration kLongestWait = 50ms;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
@@ -43,6 +42,7 @@ Forwarder::Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed)
       store_(share.held_bytes + 2 * PacketStore::kPageBytes, kMaxStoreBytes),
       timetable_(wiring.plan().gso),
       chance_(seed),
+      nap_(share.shortest_delay >= 2 * kLongestNap ? kLongestNap : Timetable::kTick),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {
   for (const Front* front : share.fronts) {
     epoll_event event{.events = EPOLLIN, .data = {.ptr = const_cast<Front*>(front)}};
@@ -54,7 +54,11 @@ void Forwarder::run(const std::stop_token& stop) {
   std::array<epoll_event, 64> ready{};
   for (bool behind = false; !stop.stop_requested();) {
     Duration wait = behind ? 0ns : std::min(timetable_.next_tick() - emulator_time(), kLongestWait);
-    if (wait <= kLongestNap) std::this_thread::sleep_for(std::exchange(wait, 0ns));
+    // Packets bear the kernel's stamp, so they can wait to be read. Sleeping without watching the fronts
+    // spares their senders the cost of waking this thread.
+    if (wait <= nap_ || (nap_ == kLongestNap && timetable_.next_tick() != kNever)) {
+      std::this_thread::sleep_for(std::min(std::exchange(wait, 0ns), nap_));
+    }
     send_due();
     const timespec timeout{.tv_nsec = wait.count()};
     const int count = epoll_pwait2(epoll_.get(), ready.data(), ready.size(), &timeout, nullptr);

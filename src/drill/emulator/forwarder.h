@@ -30,6 +30,7 @@ class Forwarder {
   PacketStore store_;
   Timetable timetable_;
   Chance chance_;
+  Duration nap_;  ///< The longest that it leaves its fronts unread.
   Descriptor epoll_;
   std::vector<Parcel> passed_;  ///< Of the batch in hand, while someone meddles.
   std::atomic<std::uint64_t> dropped_ = 0;

@@ -37,7 +37,7 @@ class Front {
 
   const EmulatedNode& node() const { return node_; }
   Path path() const { return path_; }
-  bool is_control() const { return lane_ == 0; }
+  int lane() const { return lane_; }
   const UdpSocket& socket() const { return socket_; }
   const sockaddr_in& real() const { return real_; }
 

@@ -2,24 +2,30 @@
 
 #include <cmath>
 
+#include "node/host.h"
+
 namespace framelock {
 namespace {
 
 /// What a thread is given, which is about two thirds of what it can do (journal/emulator.md).
-constexpr double kBatchedMbps = 18'000;
-constexpr double kSinglyMbps = 3'000;
-constexpr std::size_t kControlFronts = 200;
+constexpr double kBatchedMbps = 10'500;
+constexpr double kScatteredMbps = 2'200;
+constexpr double kSinglyMbps = 1'600;
+constexpr std::size_t kControlFronts = 100;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
 /// What a plan's links into one site do to a path.
 struct Inflow {
   int links = 0;
   int scattered_links = 0;  ///< Those whose batches an event breaks up.
+  Duration shortest_delay{};
   Duration longest_hold{};
 };
 
-std::map<std::pair<Id, Path>, Inflow> inflows_of(const NetworkPlan& network) {
-  std::map<std::pair<Id, Path>, Inflow> inflows;
+using Inflows = std::map<std::pair<Id, Path>, Inflow>;
+
+Inflows inflows_of(const NetworkPlan& network) {
+  Inflows inflows;
   for (const LinkSettings& link : network.links) {
     Duration longest_event{};
     bool scattered = false;
@@ -30,70 +36,77 @@ std::map<std::pair<Id, Path>, Inflow> inflows_of(const NetworkPlan& network) {
       scattered |= event.kind == NetworkEvent::Kind::kJitter;
     }
     Inflow& inflow = inflows[{link.name.to, link.name.path}];
+    inflow.shortest_delay = inflow.links == 0 ? link.delay : std::min(inflow.shortest_delay, link.delay);
+    inflow.longest_hold = std::max(inflow.longest_hold, link.delay + link.jitter + longest_event);
     inflow.links += 1;
     inflow.scattered_links += scattered ? 1 : 0;
-    inflow.longest_hold = std::max(inflow.longest_hold, link.delay + link.jitter + longest_event);
   }
   return inflows;
 }
 
+/// Some fronts, and what is expected at them.
 struct Load {
-  const Front* front = nullptr;
+  std::vector<const Front*> fronts;
   double mbps = 0;
   double threads = 0;
-  Duration hold{};
+  Duration shortest_delay = Duration::max();
+  Duration longest_hold{};
+
+  void add(const Load& other) {
+    fronts.insert(fronts.end(), other.fronts.begin(), other.fronts.end());
+    mbps += other.mbps;
+    threads += other.threads;
+    shortest_delay = std::min(shortest_delay, other.shortest_delay);
+    longest_hold = std::max(longest_hold, other.longest_hold);
+  }
 };
 
-/// Gives each load to the thread that has least so far.
-void deal(std::vector<Load> loads, int most_threads, std::vector<Share>& shares) {
-  // Dealing path by path gives every thread some of each, so that a cut path unbalances nothing.
-  std::stable_sort(loads.begin(), loads.end(), [](const Load& left, const Load& right) {
-    return std::pair(right.threads, left.front->path()) < std::pair(left.threads, right.front->path());
-  });
+Load load_of(const Front& front, const Inflow& inflow, bool gso) {
+  Load load{{&front}, 0, 1.0 / kControlFronts, inflow.shortest_delay, inflow.longest_hold};
+  if (front.lane() == kControlLane) return load;
+  const EmulatedNode& node = front.node();
+  const auto paths = std::count_if(node.paths.begin() + 1, node.paths.end(),
+                                   [](const EmulatedEndpoint& end) { return end.front != end.real; });
+  load.mbps = std::max(node.inbound_mbps, 1.0) / std::max(static_cast<double>(paths * node.workers), 1.0);
+  const double scattered = inflow.scattered_links / std::max<double>(inflow.links, 1);
+  load.threads =
+      load.mbps * (gso ? scattered / kScatteredMbps + (1 - scattered) / kBatchedMbps : 1 / kSinglyMbps);
+  return load;
+}
+
+/// Lays the loads end to end and cuts them into equal shares. The paths of a node's thread thus mostly stay
+/// together: waking a thread costs as much as copying a batch, and it is then woken once a tick.
+void deal(const std::vector<Load>& loads, int most_threads, std::vector<Share>& shares) {
   double needed = 0;
   for (const Load& load : loads) needed += load.threads;
-  const auto count =
-      std::min({static_cast<std::size_t>(needed) + 1, static_cast<std::size_t>(most_threads), loads.size()});
-  std::vector<Load> totals(count);
-  std::vector<Share> dealt(count);
+  std::vector<Load> dealt(static_cast<std::size_t>(std::min<double>(std::ceil(needed), most_threads)));
+  double before = 0;
   for (const Load& load : loads) {
-    const auto least =
-        std::min_element(totals.begin(), totals.end(),
-                         [](const Load& left, const Load& right) { return left.threads < right.threads; });
-    *least = {nullptr, least->mbps + load.mbps, least->threads + load.threads,
-              std::max(least->hold, load.hold)};
-    Share& share = dealt[static_cast<std::size_t>(least - totals.begin())];
-    share.fronts.push_back(load.front);
-    // One slow packet keeps its whole page, and a third more is for bursts and failed paths.
-    const double bytes = least->mbps * 1e6 / 8 * to_seconds(least->hold) * 4 / 3;
-    share.held_bytes = std::min(static_cast<std::size_t>(bytes), kMaxTouchedBytes);
+    const double middle = (before + load.threads / 2) / needed;
+    dealt.at(static_cast<std::size_t>(middle * static_cast<double>(dealt.size()))).add(load);
+    before += load.threads;
   }
-  shares.insert(shares.end(), dealt.begin(), dealt.end());
+  for (const Load& load : dealt) {
+    // One slow packet keeps its whole page, and a third more is for bursts and failed paths.
+    const auto bytes = static_cast<std::size_t>(load.mbps * 1e6 / 8 * to_seconds(load.longest_hold) * 4 / 3);
+    if (!load.fronts.empty())
+      shares.push_back({load.fronts, std::min(bytes, kMaxTouchedBytes), load.shortest_delay});
+  }
 }
 
 }  // namespace
 
 std::vector<Share> share_out(const Wiring& wiring, int cores) {
-  auto inflows = inflows_of(wiring.plan().network);
+  Inflows inflows = inflows_of(wiring.plan().network);
   std::vector<Load> control;
   std::vector<Load> media;
   for (const Front& front : wiring.fronts()) {
-    const EmulatedNode& node = front.node();
-    const Inflow& inflow = inflows[{node.site, front.path()}];
-    if (front.is_control()) {
-      control.push_back({&front, 0, 1.0 / kControlFronts, inflow.longest_hold});
-      continue;
-    }
-    const auto paths = std::count_if(node.paths.begin(), node.paths.end(),
-                                     [](const EmulatedEndpoint& end) { return end.front != end.real; });
-    const double mbps = std::max(node.inbound_mbps, 1.0) / static_cast<double>(paths * node.workers);
-    const double singly = wiring.plan().gso ? inflow.scattered_links / std::max<double>(inflow.links, 1) : 1;
-    const double threads = mbps * (singly / kSinglyMbps + (1 - singly) / kBatchedMbps);
-    media.push_back({&front, mbps, threads, inflow.longest_hold});
+    (front.lane() == kControlLane ? control : media)
+        .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan().gso));
   }
   std::vector<Share> shares;
-  deal(std::move(control), std::max(cores / 4, 1), shares);
-  deal(std::move(media), std::max(cores / 2, 1), shares);
+  deal(control, std::max(cores / 4, 1), shares);
+  deal(media, std::max(cores / 2, 1), shares);
   return shares;
 }
 

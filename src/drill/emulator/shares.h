@@ -8,6 +8,7 @@ namespace framelock {
 struct Share {
   std::vector<const Front*> fronts;
   std::size_t held_bytes = 0;  ///< Expected to be on their way at once, at worst.
+  Duration shortest_delay = Duration::max();
 };
 
 /// Control ports get threads of their own, so that a clock's probe never waits behind the emulator's media.

@@ -35,7 +35,7 @@ struct Lateness {
 class Timetable {
  public:
   /// Packets leave on the first tick that is not before their time.
-  static constexpr Duration kTick = 125us;
+  static constexpr Duration kTick = 200us;
 
   explicit Timetable(bool gso) : gso_(gso) {}
 

@@ -14,9 +14,9 @@ Wiring::Wiring(const EmulatorPlan& plan) : plan_(plan), network_(plan.network) {
   setrlimit(RLIMIT_NOFILE, &files);
 
   for (const EmulatedNode& node : plan.nodes) {
-    for (std::size_t path = 0; path < node.paths.size(); ++path) {
-      if (node.paths[path].front == node.paths[path].real) continue;
-      for (int lane = 0; lane <= node.workers; ++lane) {
+    for (int lane = 0; lane <= node.workers; ++lane) {
+      for (std::size_t path = 0; path < node.paths.size(); ++path) {
+        if (node.paths[path].front == node.paths[path].real) continue;
         const Front& front = fronts_.emplace_back(node, static_cast<Path>(path), lane);
         by_real_address_[key_of(front.real())] = &front;
       }
