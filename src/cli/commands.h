@@ -15,6 +15,7 @@ void add_secrets(CLI::App& app);
 void add_up(CLI::App& app);
 
 // Running nodes.
+void add_nodes(CLI::App& app);
 
 // Operating.
 void add_take(CLI::App& app);

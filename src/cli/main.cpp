@@ -18,6 +18,7 @@ int run(int argc, char** argv) {
   add_up(app);
 
   // Running nodes.
+  add_nodes(app);
 
   // Operating.
   add_take(app);

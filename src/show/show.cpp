@@ -19,7 +19,7 @@ Duration Production::delay_at(Rate rate, FrameNumber frame) const {
 }
 
 FrameNumber Production::first_due_from(Rate rate, ShowTime time) const {
-  FrameNumber frame = rate.frame_from(time - std::max(delay, delay_change ? delay_change->delay : delay));
+  FrameNumber frame = rate.frame_from(time - longest_delay());
   while (due(rate, frame) < time) ++frame;
   return frame;
 }

@@ -1,0 +1,141 @@
+// The commands that run one node: venue, router, receiver and desk.
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "desk/door.h"
+#include "io/metrics_server.h"
+#include "io/process_host.h"
+#include "io/store.h"
+#include "receiver/receiver.h"
+#include "router/router.h"
+#include "show/reload.h"
+#include "show/secrets.h"
+#include "show/show_file.h"
+#include "venue/venue.h"
+
+namespace framelock {
+namespace {
+
+struct NodeOptions {
+  std::filesystem::path show_file;
+  std::string name;
+  std::filesystem::path record_file;
+  std::filesystem::path faults_file;
+};
+
+class NodeProcess {
+ public:
+  NodeProcess(NodeOptions options, Role role)
+      : options_(std::move(options)),
+        show_(load_show(options_.show_file)),
+        config_(find_node(*show_, options_.name, role)),
+        bundle_(load_bundle(*show_, config_)),
+        faults_(options_.faults_file.empty() ? FaultLayer() : FaultLayer(options_.faults_file)),
+        host_(config_, faults_, options_.record_file) {
+    // Before any thread starts, so that all inherit it.
+    sigemptyset(&signals_);
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, signal);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  NodeSetup setup() { return {show_, config_.id, bundle_, host_}; }
+  const NodeConfig& config() const { return config_; }
+  const FaultLayer& faults() const { return faults_; }
+
+  /// Returns when the process is told to stop, and throws if the node does.
+  void run(Node& node) {
+    std::optional<MetricsServer> metrics;
+    if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
+    node.add_reporter([this](Status& status) { report(status); });
+    host_.start(node, [this](std::exception_ptr failure) {
+      failures_.post(std::move(failure));
+      kill(getpid(), SIGTERM);
+    });
+    spdlog::info("{} has started", config_.name);
+    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) reload(node);
+    host_.stop();
+    for (const auto& failure : failures_.take()) std::rethrow_exception(failure);
+  }
+
+ private:
+  void reload(Node& node) {
+    try {
+      ShowPtr next = load_show(options_.show_file);
+      check_reload(*show_, *next, &config_);
+      show_ = std::move(next);
+      node.reload(show_);
+      refusal_.publish({});
+      spdlog::info("the new show file is in use");
+    } catch (const InputError& error) {
+      refusal_.publish(fmt::format("The new show file is refused, and the old one stays: {}", error.what()));
+      spdlog::error("{}", *refusal_.get());
+    }
+  }
+
+  void report(Status& status) {
+    host_.report(status);
+    if (const auto refusal = refusal_.get(); !refusal->empty())
+      status.alarm("show_refused", config_.name, *refusal);
+  }
+
+  NodeOptions options_;
+  ShowPtr show_;
+  NodeConfig config_;
+  Bundle bundle_;
+  FaultLayer faults_;
+  ProcessHost host_;
+  sigset_t signals_{};
+  Mailbox<std::exception_ptr> failures_;
+  Latest<std::string> refusal_;
+};
+
+void run_venue(NodeProcess& process) {
+  Venue venue(process.setup());
+  process.run(venue);
+}
+
+void run_router(NodeProcess& process) {
+  // The store's thread calls back into the router, so it must end first.
+  std::optional<Router> router;
+  SqliteStore store(process.config().store, process.faults());
+  process.run(router.emplace(process.setup(), store));
+}
+
+void run_receiver(NodeProcess& process) {
+  Receiver receiver(process.setup());
+  process.run(receiver);
+}
+
+void run_desk(NodeProcess& process) {
+  Desk desk(process.setup());
+  const Door door(desk, process.faults());
+  process.run(desk);
+}
+
+void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(NodeProcess&)) {
+  const auto options = std::make_shared<NodeOptions>();
+  auto* command = app.add_subcommand(std::string(role_name(role)), purpose);
+  command->add_option("SHOW", options->show_file, "The show file")->required();
+  command->add_option("NAME", options->name, "This node's name in it")->required();
+  command->add_option("--record", options->record_file, "Add what a drill's judge needs to this file");
+  command->add_option("--faults", options->faults_file,
+                      "Let a drill break the clock and disk through this file");
+  command->callback([=] {
+    spdlog::set_default_logger(spdlog::default_logger()->clone(options->name));
+    NodeProcess process(*options, role);
+    run(process);
+  });
+}
+
+}  // namespace
+
+void add_nodes(CLI::App& app) {
+  add_node(app, Role::kVenue, "Run a venue's gateway, which sends its cameras", run_venue);
+  add_node(app, Role::kRouter, "Run a router, which holds schedules and makes outputs", run_router);
+  add_node(app, Role::kReceiver, "Run a receiver, which hands outputs on to playout", run_receiver);
+  add_node(app, Role::kDesk, "Run a desk, which serves operators", run_desk);
+}
+
+}  // namespace framelock

@@ -1,0 +1,152 @@
+#include "io/process_host.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+#include <sys/resource.h>
+
+namespace framelock {
+namespace {
+
+/// A busy worker's socket fills this in about 60 ms, which is the longest that a shared machine stops a core.
+constexpr int kMediaBufferBytes = 32 << 20;
+constexpr int kControlBufferBytes = 4 << 20;
+constexpr int kLeastBufferBytes = 4 << 20;
+
+std::string buffer_advice(int granted_bytes) {
+  return fmt::format(
+      "The kernel grants {} bytes for a socket, so packets may be lost in bursts. "
+      "Raise net.core.rmem_max and net.core.wmem_max to {}.",
+      granted_bytes, kMediaBufferBytes);
+}
+
+/// Control goes ahead of media, and media ahead of other programs, as far as the process has the right.
+void raise_priority(int lane) {
+  const sched_param lowest_real_time{1};
+  if (lane == kControlLane) sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
+  setpriority(PRIO_PROCESS, gettid(), -10);
+}
+
+}  // namespace
+
+class ProcessHost::LanePort final : public Port {
+ public:
+  LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
+      : lane_(lane), clock_(clock), loop_(clock) {
+    for (const Endpoint& endpoint : config.paths) {
+      auto& socket = sockets_.emplace_back();
+      if (!endpoint.bind.is_set()) continue;
+      socket.emplace(
+          endpoint.bind.plus(lane),
+          UdpOptions{endpoint.interface, lane == kControlLane ? kControlBufferBytes : kMediaBufferBytes});
+    }
+  }
+
+  void send(const Batch& batch) override {
+    if (batch.path >= sockets_.size() || !sockets_[batch.path] || !sockets_[batch.path]->send(batch))
+      ++send_failures_;
+  }
+  void wake() override { loop_.wake(); }
+
+  void start(Actor& actor, std::function<void(std::exception_ptr)> on_failure) {
+    on_failure_ = std::move(on_failure);
+    for (std::size_t path = 0; path < sockets_.size(); ++path) {
+      if (sockets_[path])
+        loop_.watch(sockets_[path]->fd(), [this, &actor, path] { drain(actor, static_cast<Path>(path)); });
+    }
+    loop_.start(lane_ == kControlLane ? "control" : fmt::format("worker {}", lane_),
+                [this, &actor, first = true](MonoTime now) mutable {
+                  if (std::exchange(first, false)) raise_priority(lane_);
+                  MonoTime wake = kNever;
+                  guarded([&] { wake = actor.poll(now); });
+                  return wake;
+                });
+  }
+  void stop() { loop_.stop(); }
+
+  int buffer_bytes() const { return sockets_.back()->buffer_bytes(); }
+
+  void report(Status& status) {
+    const Labels thread{{"thread", std::to_string(lane_)}};
+    double drops = 0;
+    for (const auto& socket : sockets_) drops += socket ? socket->kernel_drops() : 0;
+    status.add("kernel_drops_total", thread, drops);
+    status.add("send_failures_total", thread, static_cast<double>(send_failures_));
+    status.add("thread_worst_lag_seconds", thread, to_seconds(loop_.take_worst_lag()));
+  }
+
+ private:
+  void drain(Actor& actor, Path path) {
+    sockets_[path]->receive(space_, [&](Batch batch, Duration age) {
+      batch.path = path;
+      guarded([&] { actor.receive(clock_.now() - age, batch); });
+    });
+  }
+
+  template <class Work>
+  void guarded(const Work& work) {
+    if (!on_failure_) return;
+    try {
+      work();
+    } catch (...) {
+      std::exchange(on_failure_, nullptr)(std::current_exception());
+    }
+  }
+
+  int lane_;
+  FaultLayer clock_;
+  std::vector<std::optional<UdpSocket>> sockets_;  ///< By Path.
+  ReceiveSpace space_;
+  std::atomic<std::uint64_t> send_failures_ = 0;
+  std::function<void(std::exception_ptr)> on_failure_;
+  Loop loop_;
+};
+
+ProcessHost::ProcessHost(const NodeConfig& config, FaultLayer faults,
+                         const std::filesystem::path& record_file)
+    : name_(config.name), faults_(std::move(faults)) {
+  if (!record_file.empty()) {
+    record_ = Descriptor(
+        checked(open(record_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), record_file));
+  }
+  for (int lane = 0; lane <= config.workers; ++lane)
+    lanes_.push_back(std::make_unique<LanePort>(config, lane, faults_));
+  if (const int granted = lanes_.back()->buffer_bytes(); granted < kLeastBufferBytes) {
+    short_buffer_bytes_ = granted;
+    spdlog::warn(buffer_advice(granted));
+  }
+}
+
+ProcessHost::~ProcessHost() = default;
+
+void ProcessHost::start(Node& node, const std::function<void(std::exception_ptr)>& on_failure) {
+  lanes_[kControlLane]->start(node, on_failure);
+  for (std::size_t lane = 1; lane < lanes_.size(); ++lane)
+    lanes_[lane]->start(node.worker(static_cast<int>(lane) - 1), on_failure);
+}
+
+void ProcessHost::stop() {
+  for (const auto& lane : lanes_) lane->stop();
+}
+
+void ProcessHost::report(Status& status) {
+  for (const auto& lane : lanes_) lane->report(status);
+  if (short_buffer_bytes_ > 0) status.alarm("socket_buffers", name_, buffer_advice(short_buffer_bytes_));
+}
+
+Port& ProcessHost::port(int lane) { return *lanes_.at(lane); }
+
+std::uint64_t ProcessHost::random() {
+  std::uint64_t value = 0;
+  checked(getrandom(&value, sizeof value, 0), "getrandom");
+  return value;
+}
+
+void ProcessHost::record(std::string_view line) {
+  // A record with lines missing fails its drill. The show itself carries on.
+  if (record_) std::ignore = write(record_.get(), line.data(), line.size());
+}
+
+}  // namespace framelock

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "media/wants.h"
+#include "node/node.h"
+
+namespace framelock {
+
+/// Tells venues what one node wants of them, and remembers what they say back. For the control thread.
+class Asker {
+ public:
+  explicit Asker(Node& node) : node_(node) {}
+
+  /// Replaces all that this node wants. Each venue is told at once if its part has changed.
+  void ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue);
+  MonoTime poll(MonoTime now);
+
+  void on_supply(MonoTime now, const Message& message);
+  /// What the venue has lately said.
+  const Supply& supply(Id venue) const;
+
+ private:
+  struct Asked {
+    std::vector<Want> wants;
+    MonoTime changed;
+    MonoTime next;
+  };
+  struct Heard {
+    Supply supply;
+    MonoTime lapses;
+  };
+  void tell(MonoTime now, Id venue, Asked& asked);
+
+  Node& node_;
+  std::uint64_t sequence_ = 0;
+  std::map<Id, Asked> asked_;
+  std::map<Id, Heard> heard_;
+};
+
+/// Sorts them, and joins the ranges that touch and are otherwise alike.
+void tidy(std::vector<Want>& wants);
+
+}  // namespace framelock

@@ -1,0 +1,58 @@
+// Merges packets from any number of paths and senders into frames. The first copy of each packet wins.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "media/assembly.h"
+#include "media/counters.h"
+#include "media/opener.h"
+
+namespace framelock {
+
+/// One frame's place in its stream's ring.
+struct FrameSlot {
+  FrameNumber frame = -1;
+  bool closed = false;  ///< Its memory has gone back to the pool, and nothing reopens it.
+  std::optional<Assembly> assembly;
+  MonoTime last_arrival;
+
+  PicturePtr picture() const { return assembly ? assembly->picture() : nullptr; }
+};
+
+/// The frames for which packets are taken.
+struct FrameWindow {
+  FrameNumber first = 0;
+  FrameNumber last = -1;
+
+  /// Frames from `oldest` ago until a little ahead, which allows for a sender's clock.
+  static FrameWindow around(Rate rate, ShowTime now, Duration oldest) {
+    return {rate.frame_from(now - oldest), rate.frame_at(now + 100ms)};
+  }
+  bool contains(FrameNumber frame) const { return frame >= first && frame <= last; }
+};
+
+class Merger {
+ public:
+  Merger(std::shared_ptr<SymbolPool> pool, Opener& opener, Counters& counters)
+      : pool_(std::move(pool)), opener_(opener), counters_(counters) {}
+
+  /// Takes a symbol whose sender may send its stream. Returns its slot if it was authentic and new.
+  FrameSlot* take(MonoTime now, const Packet& packet, FrameWindow window);
+
+  FrameSlot* find(Id stream, FrameNumber frame);
+  /// Closes each open slot for which `is_done` says so, and forgets streams with nothing in `window`.
+  void sweep(FrameWindow window, const std::function<bool(Id stream, FrameSlot& slot)>& is_done);
+
+ private:
+  using Ring = std::vector<FrameSlot>;
+  FrameSlot* refuse(Count why);
+  FrameSlot& claim(Id stream, FrameNumber frame, FrameWindow window);
+
+  std::shared_ptr<SymbolPool> pool_;
+  Opener& opener_;
+  Counters& counters_;
+  std::map<Id, Ring> rings_;
+};
+
+}  // namespace framelock

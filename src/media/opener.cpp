@@ -1,0 +1,45 @@
+#include "media/opener.h"
+
+#include <cstring>
+
+namespace framelock {
+namespace {
+
+bool open_with(const Cipher& cipher, const Packet& packet, std::uint8_t* plain) {
+  return cipher.open(packet.header.counter, packet.bytes.first(sizeof(PacketHeader)),
+                     packet.bytes.subspan(sizeof(PacketHeader)), plain);
+}
+
+}  // namespace
+
+std::optional<Packet> Packet::parse(Bytes bytes) {
+  if (bytes.size() < kPacketOverhead || bytes[0] != kWireVersion) return std::nullopt;
+  Packet packet{.bytes = bytes};
+  std::memcpy(&packet.header, bytes.data(), sizeof packet.header);
+  return packet;
+}
+
+Opener::Key* Opener::find(const PacketHeader& header) {
+  auto* keys = lookup(keys_, header.sender);
+  if (keys == nullptr) return nullptr;
+  const Circle circle = circle_of(header.kind, header.sender);
+  const auto found = std::find_if(keys->rbegin(), keys->rend(), [&](const Key& key) {
+    return key.session == header.session && key.circle == circle;
+  });
+  return found == keys->rend() ? nullptr : &*found;
+}
+
+bool Opener::open(const Packet& packet, std::uint8_t* plain) {
+  const PacketHeader& header = packet.header;
+  if (const Key* key = find(header)) return open_with(key->cipher, packet, plain);
+
+  const Circle circle = circle_of(header.kind, header.sender);
+  const auto cipher = bundle_.cipher(circle, header.sender, Id{}, header.session);
+  if (!cipher || !open_with(*cipher, packet, plain)) return false;
+  auto& keys = keys_[header.sender];
+  if (keys.size() == kSessionsPerSender) keys.erase(keys.begin());
+  keys.push_back({header.session, circle, *cipher});
+  return true;
+}
+
+}  // namespace framelock

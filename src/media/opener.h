@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "media/packet.h"
+
+namespace framelock {
+
+/// A packet whose header has been read, and is not yet to be believed.
+struct Packet {
+  PacketHeader header;
+  Bytes bytes;
+
+  static std::optional<Packet> parse(Bytes bytes);
+  std::size_t payload_bytes() const { return bytes.size() - kPacketOverhead; }
+};
+
+/// Authenticates and decrypts packets for one thread. It remembers only keys that have opened a packet.
+class Opener {
+ public:
+  explicit Opener(const Bundle& bundle) : bundle_(bundle) {}
+
+  /// Writes the payload to `plain`, where it is junk unless this returns true.
+  [[nodiscard]] bool open(const Packet& packet, std::uint8_t* plain);
+
+ private:
+  /// Room for each of a sender's workers, in two circles, before and after a restart.
+  static constexpr std::size_t kSessionsPerSender = 4 * std::size_t{kMaxWorkers};
+
+  struct Key {
+    Session session;
+    Circle circle;
+    Cipher cipher;
+  };
+  Key* find(const PacketHeader& header);
+
+  Bundle bundle_;
+  std::map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
+};
+
+}  // namespace framelock

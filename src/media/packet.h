@@ -1,0 +1,59 @@
+// A media packet: this header in the clear, one encrypted symbol, and a tag over both.
+#pragma once
+
+#include <bit>
+
+#include "show/show.h"
+
+namespace framelock {
+
+enum class PacketKind : std::uint8_t {
+  kSource,  ///< A symbol of a camera or proxy, from its venue.
+  kOutput,  ///< A symbol of an output, from a replica.
+  kRepeat,  ///< A replica has no picture for this frame.
+};
+
+static_assert(std::endian::native == std::endian::little);
+
+struct PacketHeader {
+  std::uint8_t wire_version = kWireVersion;
+  PacketKind kind{};
+  std::uint16_t frame_high = 0;
+  std::uint32_t frame_low = 0;
+  Session session = 0;
+  std::uint64_t counter = 0;  ///< The nonce.
+  Id sender{};
+  Id stream{};
+  std::uint32_t index = 0;  ///< The symbol's place in the frame (media/shape.h).
+  std::uint32_t frame_bytes = 0;
+  std::uint32_t version = 0;  ///< Picture::version.
+  std::uint32_t sent_us = 0;  ///< The low bits of show time.
+
+  FrameNumber frame() const { return FrameNumber{frame_high} << 32 | frame_low; }
+
+  static PacketHeader of(PacketKind kind, Id stream, FrameNumber frame) {
+    return {.kind = kind,
+            .frame_high = static_cast<std::uint16_t>(frame >> 32),
+            .frame_low = static_cast<std::uint32_t>(frame),
+            .stream = stream};
+  }
+};
+
+inline constexpr std::size_t kPacketOverhead = sizeof(PacketHeader) + kTagBytes;
+static_assert(kPacketOverhead == 64);
+
+/// An output holds several cameras' frames and a list of them.
+inline constexpr std::size_t kMaxStreamFrameBytes = (kMaxLayers + 1) * kMaxFrameBytes;
+
+inline std::size_t symbol_bytes(const Show& show) { return show.packet_bytes() - kPacketOverhead; }
+
+inline std::uint32_t stamp_us(ShowTime time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+}
+
+/// Whose secret protects a packet: the least trusted of those who must read it.
+inline Circle circle_of(PacketKind kind, Id sender) {
+  return kind == PacketKind::kSource ? sender : kReceiverCircle;
+}
+
+}  // namespace framelock

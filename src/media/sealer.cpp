@@ -1,0 +1,31 @@
+#include "media/sealer.h"
+
+#include <cstring>
+
+namespace framelock {
+
+void Sealer::begin(const PacketHeader& header, ShowTime now) {
+  const Circle circle = circle_of(header.kind, self_);
+  cipher_ = lookup(ciphers_, circle);
+  if (cipher_ == nullptr) {
+    cipher_ = &ciphers_.emplace(circle, bundle_.cipher(circle, self_, Id{}, session_).value()).first->second;
+  }
+  header_ = header;
+  header_.sender = self_;
+  header_.session = session_;
+  header_.sent_us = stamp_us(now);
+  used_ = 0;
+}
+
+void Sealer::add(std::uint32_t index, Bytes payload) {
+  packet_bytes_ = payload.size() + kPacketOverhead;
+  bytes_.resize(std::max(bytes_.size(), used_ + packet_bytes_));
+  header_.index = index;
+  header_.counter = ++counter_;
+  std::uint8_t* packet = &bytes_[used_];
+  std::memcpy(packet, &header_, sizeof header_);
+  cipher_->seal(counter_, {packet, sizeof header_}, payload, packet + sizeof header_);
+  used_ += packet_bytes_;
+}
+
+}  // namespace framelock

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "media/packet.h"
+
+namespace framelock {
+
+/// Builds batches of packets for one thread, under a session of its own.
+class Sealer {
+ public:
+  Sealer(const Bundle& bundle, Id self, Session session) : bundle_(bundle), self_(self), session_(session) {}
+
+  /// Starts a batch whose packets have this header, but for their index.
+  void begin(const PacketHeader& header, ShowTime now);
+  /// All of a batch's payloads are one size.
+  void add(std::uint32_t index, Bytes payload);
+  /// It may be sent to any number of places, until the next `begin`.
+  Batch batch(Path path, const Address& to) const {
+    return {path, to, Bytes(bytes_).first(used_), packet_bytes_};
+  }
+
+  static std::size_t batch_packets(std::size_t payload_bytes) {
+    return std::min(kMaxBatchPackets, kMaxBatchBytes / (payload_bytes + kPacketOverhead));
+  }
+
+ private:
+  Bundle bundle_;
+  Id self_;
+  Session session_;
+  std::uint64_t counter_ = 0;
+  std::map<Circle, Cipher> ciphers_;
+
+  PacketHeader header_;
+  const Cipher* cipher_ = nullptr;
+  Buffer bytes_;
+  std::size_t used_ = 0;
+  std::size_t packet_bytes_ = 0;
+};
+
+}  // namespace framelock

@@ -1,0 +1,103 @@
+#include "media/sender.h"
+
+#include <tuple>
+
+namespace framelock {
+namespace {
+
+/// Batches may leave this far ahead of their pace, so that the thread wakes about once a millisecond.
+constexpr Duration kRunAhead = 1ms;
+
+}  // namespace
+
+std::vector<Parcel> make_parcels(const std::vector<Leg>& legs, const Shape& shape) {
+  Rows left = 0;
+  for (const Leg& leg : legs) left |= leg.rows;
+  std::vector<Parcel> parcels;
+  while (left != 0) {
+    const Rows first = left & -left;
+    Rows alike = left;
+    Parcel& parcel = parcels.emplace_back();
+    for (const Leg& leg : legs) {
+      const bool takes = (leg.rows & first) != 0;
+      alike &= takes ? leg.rows : ~leg.rows;
+      if (takes) parcel.lanes.push_back(leg.lane);
+    }
+    parcel.indexes = shape.indexes(alike);
+    left &= ~alike;
+  }
+  return parcels;
+}
+
+void Sender::add(Shipment shipment) {
+  std::erase_if(shipment.parcels,
+                [](const Parcel& parcel) { return parcel.indexes.empty() || parcel.lanes.empty(); });
+  if (shipment.parcels.empty()) return;
+  Job job{std::move(shipment)};
+  for (const Parcel& parcel : job.shipment.parcels)
+    job.packets_left += parcel.indexes.size() * parcel.lanes.size();
+  const auto urgency = [](const Job& of) { return std::tuple(of.shipment.priority, of.shipment.deadline); };
+  jobs_.insert(std::ranges::find_if(jobs_, [&](const Job& other) { return urgency(other) > urgency(job); }),
+               std::move(job));
+}
+
+MonoTime Sender::wake(MonoTime now) const {
+  if (jobs_.empty()) return kNever;
+  return next_batch_ <= now + kRunAhead ? now : next_batch_;
+}
+
+Sender::Step Sender::step(MonoTime now, const Timebase& timebase) {
+  Job& job = jobs_.front();
+  Step step{job.shipment.stream, job.shipment.frame, now < job.shipment.deadline};
+  if (step.sent) {
+    const std::size_t packets = send_batch(job, timebase.show(now));
+    next_batch_ = std::max(next_batch_, now);
+    next_batch_ += time_for(packets, next_batch_);
+    job.packets_left -= packets;
+    counters_.add(Count::kPacketsSent, packets);
+  } else {
+    counters_.add(Count::kFramesTooLate);
+  }
+  step.ended = !step.sent || job.packets_left == 0;
+  if (step.ended) jobs_.pop_front();
+  return step;
+}
+
+std::size_t Sender::send_batch(Job& job, ShowTime now) {
+  const Shipment& shipment = job.shipment;
+  const Picture& picture = *shipment.picture;
+  const Parcel& parcel = shipment.parcels[job.parcel];
+  const std::size_t left = parcel.indexes.size() - job.offset;
+  const std::size_t most = Sealer::batch_packets(picture.symbol_bytes);
+  const std::size_t count = left / ((left + most - 1) / most);  // Even batches, with no runt at the end.
+
+  PacketHeader header = PacketHeader::of(shipment.kind, shipment.stream, shipment.frame);
+  header.frame_bytes = static_cast<std::uint32_t>(picture.bytes);
+  header.version = picture.version;
+  sealer_.begin(header, now);
+  for (const std::uint32_t index : std::span(parcel.indexes).subspan(job.offset, count)) {
+    sealer_.add(index, {picture.symbols[index], picture.symbol_bytes});
+  }
+  for (const Lane& lane : parcel.lanes) port_.send(sealer_.batch(lane.path, lane.address));
+
+  job.offset += count;
+  if (job.offset == parcel.indexes.size()) {
+    ++job.parcel;
+    job.offset = 0;
+  }
+  return count * parcel.lanes.size();
+}
+
+/// At the slowest pace at which every job finishes in time.
+Duration Sender::time_for(std::size_t packets, MonoTime from) const {
+  Duration span = Duration::max();
+  std::size_t ahead = 0;
+  for (const Job& job : jobs_) {
+    ahead += job.packets_left;
+    span = std::min(span, (job.shipment.finish_by - from) * static_cast<Duration::rep>(packets) /
+                              static_cast<Duration::rep>(ahead));
+  }
+  return std::max(span, 0ns);
+}
+
+}  // namespace framelock

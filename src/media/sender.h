@@ -1,0 +1,71 @@
+// Sends frames: the most urgent first, at an even pace, and never after their time.
+#pragma once
+
+#include <list>
+
+#include "media/counters.h"
+#include "media/picture.h"
+#include "media/route.h"
+#include "media/sealer.h"
+#include "media/wants.h"
+#include "time/timebase.h"
+
+namespace framelock {
+
+/// Symbols that go down the same lanes. Each is sealed once, however many lanes there are.
+struct Parcel {
+  std::vector<std::uint32_t> indexes;
+  std::vector<Lane> lanes;
+};
+
+/// Groups a frame's rows by where they go.
+std::vector<Parcel> make_parcels(const std::vector<Leg>& legs, const Shape& shape);
+
+struct Shipment {
+  PacketKind kind{};
+  Id stream{};
+  FrameNumber frame = 0;
+  PicturePtr picture;
+  std::vector<Parcel> parcels;
+  Priority priority = Priority::kOnAir;
+  MonoTime finish_by;  ///< Sets the pace.
+  MonoTime deadline;   ///< Nothing leaves after this.
+};
+
+class Sender {
+ public:
+  Sender(Port& port, Sealer& sealer, Counters& counters)
+      : port_(port), sealer_(sealer), counters_(counters) {}
+
+  void add(Shipment shipment);
+
+  /// What one step did.
+  struct Step {
+    Id stream{};
+    FrameNumber frame = 0;
+    bool sent = false;
+    bool ended = false;
+  };
+  /// Sends at most one batch, so that the time is read again before the next. Call it when `wake()` has come.
+  Step step(MonoTime now, const Timebase& timebase);
+  /// When there is next something to do.
+  MonoTime wake(MonoTime now) const;
+
+ private:
+  struct Job {
+    Shipment shipment;
+    std::size_t packets_left = 0;  ///< Counting each lane's.
+    std::size_t parcel = 0;
+    std::size_t offset = 0;
+  };
+  std::size_t send_batch(Job& job, ShowTime now);
+  Duration time_for(std::size_t packets, MonoTime from) const;
+
+  Port& port_;
+  Sealer& sealer_;
+  Counters& counters_;
+  std::list<Job> jobs_;
+  MonoTime next_batch_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,55 @@
+// How a frame's symbols are laid out. They fill a table row by row, and each column is a block:
+//
+//            block 0  1  2  3
+//   data row 0     0  1  2  3
+//   data row 1     4  5  6  7
+//   data row 2     8  9  -  -      (the table is padded with zeros, which are never sent)
+//
+// Packets leave a row at a time, so a run of lost packets takes one symbol from each of several blocks.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace framelock {
+
+/// A set of rows, one bit for each.
+using Rows = std::uint64_t;
+
+constexpr Rows first_rows(std::uint32_t count) { return count >= 64 ? ~Rows{0} : (Rows{1} << count) - 1; }
+constexpr std::uint32_t count_rows(Rows rows) { return static_cast<std::uint32_t>(std::popcount(rows)); }
+
+template <class Visit>
+void for_each_row(Rows rows, Visit&& visit) {
+  for (; rows != 0; rows &= rows - 1) visit(static_cast<std::uint32_t>(std::countr_zero(rows)));
+}
+
+struct Shape {
+  static constexpr std::uint32_t kMaxDataRows = 12;
+
+  std::uint32_t symbols;
+  std::uint32_t blocks;
+  std::uint32_t data_rows;
+
+  Shape(std::size_t frame_bytes, std::size_t symbol_bytes)
+      : symbols(static_cast<std::uint32_t>((frame_bytes + symbol_bytes - 1) / symbol_bytes)),
+        blocks((symbols + kMaxDataRows - 1) / kMaxDataRows),
+        data_rows((symbols + blocks - 1) / blocks) {}
+
+  std::uint32_t index(std::uint32_t row, std::uint32_t block) const { return row * blocks + block; }
+  bool is_padding(std::uint32_t index) const { return index >= symbols && index < data_rows * blocks; }
+  bool is_valid(std::uint32_t index) const { return index < symbols; }
+
+  /// The symbols of these rows, in order.
+  std::vector<std::uint32_t> indexes(Rows rows) const {
+    std::vector<std::uint32_t> all;
+    all.reserve(std::size_t{count_rows(rows)} * blocks);
+    for_each_row(rows, [&](std::uint32_t row) {
+      for (auto at = index(row, 0); at < index(row + 1, 0) && !is_padding(at); ++at) all.push_back(at);
+    });
+    return all;
+  }
+};
+
+}  // namespace framelock

@@ -1,0 +1,49 @@
+// What routers and desks ask of a venue, and what it says back.
+#pragma once
+
+#include <vector>
+
+#include "time/rate.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+/// The first is sent first, and shed last.
+enum class Priority : std::uint8_t { kOnAir, kPreview, kProxy, kCarried };
+
+struct Want {
+  Id stream{};
+  FrameNumber first = 0;
+  FrameNumber last = kForever;
+  Priority priority = Priority::kOnAir;
+  Duration delay{};  ///< A frame is of no use later than this after its capture.
+
+  bool covers(FrameNumber frame) const { return frame >= first && frame <= last; }
+  bool operator==(const Want&) const = default;
+};
+
+/// Topic::kWants: all that one node wants of one venue. It is repeated, and lapses when it is not.
+struct Wants {
+  std::uint64_t sequence = 0;  ///< Puts one node's messages in order. It starts again when the node does.
+  std::vector<Want> wants;
+};
+
+/// A venue spreads a frame's packets over this long. The rest of the period lets queues drain.
+inline Duration send_span(Rate rate) { return rate.period() * 3 / 4; }
+
+inline constexpr Duration kWantsRepeat = 100ms;
+inline constexpr Duration kWantsLapse = 1s;
+
+/// Topic::kSupply: the cameras of which a venue cannot give what may be expected. It is sent at each change,
+/// and repeated while there are any.
+struct Supply {
+  std::vector<Id> no_signal;
+  std::vector<Id> shed;
+
+  bool operator==(const Supply&) const = default;
+};
+
+inline constexpr Duration kSupplyRepeat = 500ms;
+inline constexpr Duration kSupplyLapse = 3 * kSupplyRepeat;
+
+}  // namespace framelock

@@ -1,0 +1,90 @@
+#include "receiver/receiver.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kTallyInterval = 200ms;
+constexpr Duration kAlarmHold = 5s;
+
+struct Wording {
+  const char* label;
+  const char* cause;
+};
+constexpr std::array<Wording, 5> kWordings{{
+    {"picture", ""},
+    {"marked", "Frames were repeated: a camera's frames did not reach the replicas in time."},
+    {"incomplete",
+     "Frames were repeated: too many packets were lost between the replicas and this receiver."},
+    {"silent", "Frames were repeated: nothing came from either replica."},
+    {"skipped", "Frames were skipped: this receiver's process was held up."},
+}};
+
+const Delivery* delivery_to(const Output& output, Id receiver) {
+  const auto found = std::ranges::find(output.deliveries, receiver, &Delivery::receiver);
+  return found == output.deliveries.end() ? nullptr : &*found;
+}
+
+double expected_bytes(const NodeSetup& setup) {
+  const Show& show = *setup.show;
+  double bytes = 0;
+  for (const auto& [id, output] : show.outputs) {
+    const Delivery* delivery = delivery_to(output, setup.self);
+    if (delivery == nullptr) continue;
+    for (const Id camera : output.initial) {
+      bytes += bytes_in(show.cameras.at(camera).mbps, delivery->window + 4 * show.rate.period());
+    }
+  }
+  return bytes * (setup.host.recording() ? 3 : 1.5);
+}
+
+}  // namespace
+
+Receiver::Receiver(NodeSetup setup) : Node(setup), crew_(*this, expected_bytes(setup), shared_) {
+  shared_.show.publish(shared_show());
+}
+
+void Receiver::on_show(MonoTime now) {
+  auto old = std::exchange(tallies_, {});
+  for (const auto& [id, output] : show().outputs) {
+    if (delivery_to(output, self().id) == nullptr) continue;
+    tallies_[id] = old[id];
+    for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
+  }
+  shared_.show.publish(shared_show());
+  crew_.wake();
+}
+
+void Receiver::on_message(MonoTime /*now*/, const Message& /*message*/) {}
+
+MonoTime Receiver::on_poll(MonoTime now) {
+  for (const Handed& handed : shared_.handed.take()) {
+    Tally* tally = lookup(tallies_, handed.output);
+    if (tally == nullptr) continue;
+    tally->frames.at(static_cast<std::size_t>(handed.how)) += handed.frames;
+    if (handed.how == Handing::kPicture) continue;
+    tally->last_trouble = handed.how;
+    tally->trouble_until = now + kAlarmHold;
+  }
+  return now + kTallyInterval;
+}
+
+void Receiver::on_status(MonoTime now, Status& status) {
+  crew_.report(status);
+  for (const auto& [id, tally] : tallies_) {
+    const Output& output = show().outputs.at(id);
+    for (std::size_t how = 0; how < kWordings.size(); ++how) {
+      status.add("output_frames_total", {{"output", output.name}, {"kind", kWordings[how].label}},
+                 static_cast<double>(tally.frames[how]));
+    }
+    const Duration delay = show()
+                               .productions.at(output.production)
+                               .delay_at(show().rate, show().rate.frame_at(timebase().show(now)));
+    status.add("output_playout_seconds", {{"output", output.name}},
+               to_seconds(delay + delivery_to(output, self().id)->window));
+    if (now < tally.trouble_until) {
+      status.alarm("repeats", output.name, kWordings.at(static_cast<std::size_t>(tally.last_trouble)).cause);
+    }
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,107 @@
+#include "receiver/receiver_worker.h"
+
+namespace framelock {
+
+ReceiverWorker::ReceiverWorker(Node& node, int index, const std::shared_ptr<SymbolPool>& pool,
+                               ReceiverShared& shared)
+    : MediaWorker(node, index), shared_(shared), merger_(pool, opener_, counters_) {
+  if (host_.recording()) witness_.emplace(host_, pool, opener_);
+}
+
+void ReceiverWorker::refresh(MonoTime now) {
+  if (ShowPtr show = *shared_.show.get(); show != show_) {
+    auto old = std::exchange(feeds_, {});
+    for (const auto& [id, output] : show->outputs) {
+      const auto delivery = std::ranges::find(output.deliveries, self_, &Delivery::receiver);
+      if (delivery == output.deliveries.end() || show->nodes.at(self_).worker_for(id) != index_) continue;
+      Feed& feed = feeds_[id] = std::move(old[id]);
+      feed.output = &output;
+      feed.production = &show->productions.at(output.production);
+      feed.window = delivery->window;
+      longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + feed.window);
+    }
+    show_ = std::move(show);
+    next_due_ = {};
+  }
+  window_ = FrameWindow::around(show_->rate, timebase_.show(now), longest_wait_ + 100ms);
+}
+
+void ReceiverWorker::on_relock() {
+  // After a small step back it waits, to keep its frames in order. A long wait would be worse than a jump.
+  constexpr Duration kLongestWait = 2s;
+  for (auto& [id, feed] : feeds_) {
+    if (hand_on_time(feed) > timebase_.show_origin + kLongestWait) feed.next = 0;
+  }
+  next_due_ = {};
+}
+
+void ReceiverWorker::on_packet(MonoTime now, Path /*path*/, const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  Feed* feed = lookup(feeds_, header.stream);
+  if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0) {
+    counters_.add(Count::kForged);
+  } else if (header.kind == PacketKind::kOutput) {
+    if (header.frame() >= feed->next) {
+      merger_.take(now, packet, window_);
+    } else {
+      counters_.add(Count::kUntimely);
+    }
+    if (witness_) witness_->take(now, *show_, packet, window_);
+  } else if (header.kind != PacketKind::kRepeat || packet.payload_bytes() != 0) {
+    counters_.add(Count::kMalformed);
+  } else if (std::uint8_t nothing = 0; !opener_.open(packet, &nothing)) {
+    counters_.add(Count::kForged);
+  } else if (window_.contains(header.frame())) {
+    feed->marked = std::max(feed->marked, header.frame());
+    if (witness_) witness_->take_marker(*show_, header);
+  }
+}
+
+ShowTime ReceiverWorker::hand_on_time(const Feed& feed) const {
+  return feed.production->due(show_->rate, feed.next) + feed.window;
+}
+
+MonoTime ReceiverWorker::on_poll(MonoTime now) {
+  const ShowTime time = timebase_.show(now);
+  if (time < next_due_) return timebase_.mono(next_due_);
+  next_due_ = time + 1s;
+  for (auto& [id, feed] : feeds_) {
+    if (hand_on_time(feed) <= time) hand_on(time, feed);
+    next_due_ = std::min(next_due_, hand_on_time(feed));
+  }
+  merger_.sweep(window_, [&](Id output, const FrameSlot& slot) {
+    const Feed* feed = lookup(feeds_, output);
+    return feed == nullptr || slot.frame < feed->next;
+  });
+  if (witness_) witness_->flush(now, *show_, window_);
+  return timebase_.mono(next_due_);
+}
+
+void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
+  const Id output = feed.output->id;
+  const Rate rate = show_->rate;
+  if (now - hand_on_time(feed) > rate.period() / 2) {
+    const FrameNumber present = feed.production->first_due_from(rate, now - feed.window);
+    if (feed.next != 0)
+      shared_.handed.post({output, Handing::kSkipped, static_cast<std::uint32_t>(present - feed.next)});
+    feed.next = present;
+    return;
+  }
+
+  FrameSlot* slot = merger_.find(output, feed.next);
+  const PicturePtr picture = slot != nullptr ? slot->picture() : nullptr;
+  auto layers = picture ? split_layers(picture) : std::vector<PicturePtr>{};
+  const bool repeat = layers.empty();
+  if (!repeat) feed.last_layers = std::move(layers);
+
+  const Playout playout{output, feed.next, repeat, feed.last_layers};
+  if (shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
+  if (witness_) witness_->note_handed_on(playout);
+  shared_.handed.post({output, !repeat                    ? Handing::kPicture
+                               : slot != nullptr          ? Handing::kIncomplete
+                               : feed.marked >= feed.next ? Handing::kMarked
+                                                          : Handing::kSilent});
+  ++feed.next;
+}
+
+}  // namespace framelock

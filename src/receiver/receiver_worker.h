@@ -1,0 +1,63 @@
+#pragma once
+
+#include "media/merger.h"
+#include "media/worker.h"
+#include "receiver/outlet.h"
+#include "receiver/witness.h"
+
+namespace framelock {
+
+enum class Handing : std::uint8_t {
+  kPicture,
+  kMarked,      ///< A repeat, because the replicas had no picture.
+  kIncomplete,  ///< A repeat, because too much of the picture was lost on the way.
+  kSilent,      ///< A repeat, because nothing came from either replica.
+  kSkipped,     ///< Nothing, because this process was held up.
+};
+
+struct Handed {
+  Id output{};
+  Handing how{};
+  std::uint32_t frames = 1;
+};
+
+struct ReceiverShared {
+  Latest<ShowPtr> show;
+  Outlet* outlet = nullptr;
+  Mailbox<Handed> handed;
+};
+
+/// Merges the replicas of some of a receiver's outputs, and hands on one frame of each in every period.
+class ReceiverWorker final : public MediaWorker {
+ public:
+  ReceiverWorker(Node& node, int index, const std::shared_ptr<SymbolPool>& pool, ReceiverShared& shared);
+
+ private:
+  struct Feed {
+    const Output* output = nullptr;
+    const Production* production = nullptr;
+    Duration window{};
+    FrameNumber next = 0;
+    FrameNumber marked = 0;  ///< The newest frame for which a repeat marker has come.
+    std::vector<PicturePtr> last_layers;
+  };
+
+  void refresh(MonoTime now) override;
+  void on_relock() override;
+  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  MonoTime on_poll(MonoTime now) override;
+
+  ShowTime hand_on_time(const Feed& feed) const;
+  void hand_on(ShowTime now, Feed& feed);
+
+  ReceiverShared& shared_;
+  ShowPtr show_;
+  std::map<Id, Feed> feeds_;
+  Duration longest_wait_{};  ///< From capture to handing on.
+  FrameWindow window_;
+  Merger merger_;
+  std::optional<Witness> witness_;
+  ShowTime next_due_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,48 @@
+#include "receiver/witness.h"
+
+#include "media/synthetic.h"
+#include "node/record.h"
+
+namespace framelock {
+
+void Witness::take(MonoTime now, const Show& show, const Packet& packet, FrameWindow window) {
+  const PacketHeader& header = packet.header;
+  Merger& merger = copies_.try_emplace(header.sender, pool_, opener_, uncounted_).first->second;
+  const FrameSlot* slot = merger.take(now, packet, window);
+  if (slot == nullptr || !slot->picture()) return;
+  record(show, header.sender, {header.stream, header.frame(), false, split_layers(slot->picture())},
+         host_.true_time());
+}
+
+void Witness::take_marker(const Show& show, const PacketHeader& header) {
+  FrameNumber& last = last_marker_[{header.sender, header.stream}];
+  if (header.frame() <= last) return;
+  last = header.frame();
+  record(show, header.sender, {header.stream, last, true}, host_.true_time());
+}
+
+void Witness::note_handed_on(const Playout& playout) { handed_on_.emplace_back(playout, host_.true_time()); }
+
+void Witness::flush(MonoTime /*now*/, const Show& show, FrameWindow window) {
+  for (const auto& [playout, at] : handed_on_) record(show, Id{}, playout, at);
+  handed_on_.clear();
+  for (auto& [replica, merger] : copies_) {
+    merger.sweep(window, [](Id, const FrameSlot& slot) { return slot.picture() != nullptr; });
+  }
+}
+
+void Witness::record(const Show& show, Id from, const Playout& playout, ShowTime at) {
+  Evidence evidence{.intact = !playout.layers.empty()};
+  for (std::size_t layer = 0; layer < playout.layers.size() && !playout.repeat; ++layer) {
+    const auto [label, intact] = read_synthetic(*playout.layers[layer]);
+    const std::string joint = layer == 0 ? "" : "+";
+    evidence.cameras += joint + show.name_of(label.camera);
+    evidence.numbers += joint + std::to_string(label.frame);
+    evidence.captured_ns += joint + std::to_string(label.captured.time_since_epoch().count());
+    evidence.intact = evidence.intact && intact;
+  }
+  host_.record(frame_line(from == Id{} ? "" : show.name_of(from), show.name_of(playout.output), playout.frame,
+                          playout.repeat ? nullptr : &evidence, at));
+}
+
+}  // namespace framelock

@@ -1,0 +1,35 @@
+// Writes a receiver's part of a drill's record. It puts each replica's copy together apart from the other's,
+// and reads what a picture shows out of the picture itself.
+#pragma once
+
+#include "media/merger.h"
+#include "node/host.h"
+#include "receiver/outlet.h"
+
+namespace framelock {
+
+class Witness {
+ public:
+  Witness(Host& host, std::shared_ptr<SymbolPool> pool, Opener& opener)
+      : host_(host), pool_(std::move(pool)), opener_(opener) {}
+
+  void take(MonoTime now, const Show& show, const Packet& packet, FrameWindow window);
+  /// `header` is authentic.
+  void take_marker(const Show& show, const PacketHeader& header);
+  /// Notes the time now, and leaves the checking to `flush`, so that it holds up no other output.
+  void note_handed_on(const Playout& playout);
+  void flush(MonoTime now, const Show& show, FrameWindow window);
+
+ private:
+  void record(const Show& show, Id from, const Playout& playout, ShowTime at);
+
+  Host& host_;
+  std::shared_ptr<SymbolPool> pool_;
+  Opener& opener_;
+  Counters uncounted_;
+  std::map<Id, Merger> copies_;                           ///< By replica.
+  std::map<std::pair<Id, Id>, FrameNumber> last_marker_;  ///< By replica and output.
+  std::vector<std::pair<Playout, ShowTime>> handed_on_;
+};
+
+}  // namespace framelock

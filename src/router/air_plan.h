@@ -1,0 +1,74 @@
+// What a router's threads tell each other.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "media/gaps.h"
+#include "media/picture.h"
+#include "media/route.h"
+#include "media/wants.h"
+#include "node/channel.h"
+#include "router/rundown.h"
+
+namespace framelock {
+
+/// Frames of a camera that this router must have whole.
+struct Need {
+  Want frames;
+  Duration ripe{};        ///< How long after its capture all of a frame should have reached the hub.
+  Duration round_trip{};  ///< To its venue.
+};
+
+/// From the control thread to the workers.
+struct AirPlan {
+  ShowPtr show;
+  Duration hold{};                          ///< The longest delay for which this router may hold a frame.
+  std::map<Id, Rundown> rundowns;           ///< By production.
+  std::map<Id, std::vector<Route>> routes;  ///< For each output made here, one for each receiver.
+  std::vector<Need> needs;
+};
+
+enum class Airing : std::uint8_t {
+  kPicture,
+  kRepeat,
+  kUnsealed,  ///< Nothing was sent, because the schedule was not known.
+  kLate,      ///< Nothing was sent, or not all, because the time had passed.
+};
+
+struct Aired {
+  Id output{};
+  Airing how{};
+  Id missing_camera{};
+};
+
+/// Whole frames, from the worker that merged them to the workers that air them.
+class Shelf {
+ public:
+  void put(Id camera, FrameNumber frame, PicturePtr picture) {
+    const std::scoped_lock lock(mutex_);
+    pictures_[{camera, frame}] = std::move(picture);
+  }
+  PicturePtr get(Id camera, FrameNumber frame) const {
+    const std::scoped_lock lock(mutex_);
+    const PicturePtr* picture = lookup(pictures_, std::pair(camera, frame));
+    return picture != nullptr ? *picture : nullptr;
+  }
+  void remove(Id camera, FrameNumber frame) {
+    const std::scoped_lock lock(mutex_);
+    pictures_.erase({camera, frame});
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::pair<Id, FrameNumber>, PicturePtr> pictures_;
+};
+
+struct RouterShared {
+  Latest<AirPlan> plan;
+  Shelf shelf;
+  Mailbox<Gaps> resends;  ///< For the control thread to send to venues.
+  Mailbox<Aired> aired;
+};
+
+}  // namespace framelock

@@ -1,0 +1,106 @@
+#include "router/airer.h"
+
+#include <xxhash.h>
+
+#include "node/record.h"
+#include "router/needs.h"
+
+namespace framelock {
+namespace {
+
+/// Before a frame is due: no batch starts after the guard, and no picture after the last call.
+constexpr Duration kGuard = 500us;
+constexpr Duration kLastCall = 1500us;
+/// How often a missing layer or an unsealed tick is looked for again.
+constexpr Duration kRetry = 500us;
+
+}  // namespace
+
+void Airer::assign(const std::vector<Id>& outputs) {
+  std::erase_if(channels_, [&](const auto& entry) { return std::ranges::count(outputs, entry.first) == 0; });
+  for (const Id output : outputs) channels_.try_emplace(output);
+  next_try_ = {};
+}
+
+void Airer::restart() {
+  for (auto& [id, channel] : channels_) channel = {};
+  next_try_ = {};
+}
+
+MonoTime Airer::poll(MonoTime now, const Timebase& timebase, const AirPlan& plan) {
+  if (timebase.show(now) >= next_try_) {
+    next_try_ = timebase.show(now) + 1s;
+    for (auto& [id, channel] : channels_)
+      next_try_ = std::min(next_try_, air(now, timebase, plan, id, channel));
+  } else if (sender_.wake(now) <= now) {
+    send_batch(now, timebase, *plan.show);
+  }
+  return std::min(sender_.wake(now), timebase.mono(next_try_));
+}
+
+ShowTime Airer::air(MonoTime now, const Timebase& timebase, const AirPlan& plan, Id id, Channel& channel) {
+  const Show& show = *plan.show;
+  const Production& production = show.productions.at(show.outputs.at(id).production);
+  const ShowTime time = timebase.show(now);
+  const auto start_of = [&](FrameNumber frame) {
+    return production.due(show.rate, frame) - show.rate.period();
+  };
+  if (production.due(show.rate, channel.next) - kGuard <= time) {
+    if (channel.next != 0) shared_.aired.post({id, Airing::kLate});
+    channel.next = production.first_due_from(show.rate, time + kLastCall);
+  }
+  const FrameNumber frame = channel.next;
+  const ShowTime due = production.due(show.rate, frame);
+  if (time < start_of(frame)) return start_of(frame);
+
+  const Rundown* rundown = lookup(plan.rundowns, production.id);
+  const bool sealed = rundown != nullptr && frame >= rundown->first && frame <= rundown->sealed;
+  const OutputRundown* cuts = sealed ? lookup(*rundown->outputs, id) : nullptr;
+  const Cut* cut = cuts != nullptr ? cut_at(*cuts, frame) : nullptr;
+  Aired aired{id, cut != nullptr ? Airing::kPicture : Airing::kUnsealed};
+  std::vector<PicturePtr> layers;
+  for (const Id camera : cut != nullptr ? cut->cameras : std::vector<Id>{}) {
+    if (!layers.emplace_back(shared_.shelf.get(camera, frame))) aired = {id, Airing::kRepeat, camera};
+  }
+  if (aired.how != Airing::kPicture && time < due - kLastCall)
+    return std::min(time + kRetry, due - kLastCall);
+
+  if (aired.how == Airing::kPicture) {
+    const PicturePtr picture =
+        join_layers(layers, XXH32(cut->cameras.data(), cut->cameras.size() * sizeof(Id), 0));
+    const Shape shape(picture->bytes, picture->symbol_bytes);
+    std::vector<Leg> legs;
+    for (const Route& route : plan.routes.at(id))
+      std::ranges::copy(allot_rows(route, shape), std::back_inserter(legs));
+    // The second half of the period is kept in hand, for a thread that is held up.
+    sender_.add({PacketKind::kOutput, id, frame, picture, make_parcels(legs, shape), Priority::kOnAir,
+                 timebase.mono(due - show.rate.period() * 3 / 5), timebase.mono(due - kGuard)});
+  } else if (aired.how == Airing::kRepeat) {
+    send_marker(time, plan, id, frame);
+  }
+  shared_.aired.post(aired);
+  return start_of(++channel.next);
+}
+
+void Airer::send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumber frame) {
+  sealer_.begin(PacketHeader::of(PacketKind::kRepeat, output, frame), now);
+  sealer_.add(0, {});
+  for (const Route& route : plan.routes.at(output)) {
+    for (const Lane& lane : route.lanes) port_.send(sealer_.batch(lane.path, lane.address));
+  }
+  if (host_.recording()) host_.record(sent_line(plan.show->name_of(output), frame, false, host_.true_time()));
+}
+
+void Airer::send_batch(MonoTime now, const Timebase& timebase, const Show& show) {
+  const Sender::Step step = sender_.step(now, timebase);
+  Channel* channel = lookup(channels_, step.stream);
+  if (channel == nullptr) return;
+  if (!step.sent) shared_.aired.post({step.stream, Airing::kLate});
+  if (step.sent && host_.recording()) channel->last_packet = host_.true_time();
+  if (step.ended && channel->last_packet) {
+    host_.record(sent_line(show.name_of(step.stream), step.frame, true, *channel->last_packet));
+    channel->last_packet.reset();
+  }
+}
+
+}  // namespace framelock

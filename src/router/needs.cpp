@@ -1,0 +1,40 @@
+#include "router/needs.h"
+
+#include <algorithm>
+
+namespace framelock {
+
+std::vector<Want> frames_on_air(const OutputRundown& output, Duration delay, FrameNumber oldest,
+                                FrameNumber horizon) {
+  std::vector<Want> wants;
+  for (auto cut = output.cuts.begin(); cut != output.cuts.end() && cut->frame <= horizon; ++cut) {
+    const FrameNumber last = cut + 1 == output.cuts.end() ? kForever : cut[1].frame - 1;
+    if (last < oldest) continue;
+    for (const Id camera : cut->cameras) wants.push_back({camera, cut->frame, last, Priority::kOnAir, delay});
+  }
+  return wants;
+}
+
+std::vector<Want> frames_kept_warm(const Production& production, const Rundown& rundown, FrameNumber oldest,
+                                   FrameNumber horizon) {
+  const Duration delay = production.longest_delay();
+  std::vector<Want> wants;
+  for (const auto& [id, output] : *rundown.outputs) {
+    std::ranges::copy(frames_on_air(output, delay, oldest, horizon), std::back_inserter(wants));
+    for (const Standby& standby : output.standby) {
+      if (standby.first > horizon) continue;
+      wants.push_back({standby.camera, standby.first, kForever,
+                       standby.imminent ? Priority::kOnAir : Priority::kPreview, delay});
+    }
+  }
+  for (const Id camera : production.carried)
+    wants.push_back({camera, 0, kForever, Priority::kCarried, delay});
+  return wants;
+}
+
+const Cut* cut_at(const OutputRundown& output, FrameNumber frame) {
+  const auto after = std::ranges::upper_bound(output.cuts, frame, {}, &Cut::frame);
+  return after == output.cuts.begin() ? nullptr : &*std::prev(after);
+}
+
+}  // namespace framelock

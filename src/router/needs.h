@@ -1,0 +1,20 @@
+// Which frames of which cameras a production's rundown calls for.
+#pragma once
+
+#include "media/wants.h"
+#include "router/rundown.h"
+
+namespace framelock {
+
+/// The frames that one output shows, as far as they lie between `oldest` and `horizon`.
+std::vector<Want> frames_on_air(const OutputRundown& output, Duration delay, FrameNumber oldest,
+                                FrameNumber horizon);
+
+/// All that must be on its way to a replica for every camera that the schedule counts as warm.
+std::vector<Want> frames_kept_warm(const Production& production, const Rundown& rundown, FrameNumber oldest,
+                                   FrameNumber horizon);
+
+/// Null if the output has no cameras at that frame.
+const Cut* cut_at(const OutputRundown& output, FrameNumber frame);
+
+}  // namespace framelock

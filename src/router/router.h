@@ -1,0 +1,41 @@
+// Holds productions' schedules, and makes their outputs from the cameras that those name.
+#pragma once
+
+#include "media/asker.h"
+#include "router/air_log.h"
+#include "router/productions.h"
+#include "router/router_worker.h"
+
+namespace framelock {
+
+class Router final : public Node, private CameraOutlook {
+ public:
+  Router(NodeSetup setup, schedule::Store& store);
+
+  Actor& worker(int index) override { return *crew_.workers.at(index); }
+
+ private:
+  void on_show(MonoTime now) override;
+  void on_message(MonoTime now, const Message& message) override;
+  MonoTime on_poll(MonoTime now) override;
+  void on_status(MonoTime now, Status& status) override;
+
+  FrameNumber first_cold_frame(MonoTime now, const Production& production, const Camera& camera,
+                               ShowTime asked) override;
+  bool is_shed(const Camera& camera) const override;
+  bool has_signal(MonoTime now, const Camera& camera) const override;
+
+  void make_plan(MonoTime now);
+  void plan_output(MonoTime now, const Output& output, const Rundown& rundown, AirPlan& plan);
+  Need need_for(MonoTime now, const Camera& camera, const Want& want);
+
+  RouterShared shared_;
+  Crew<RouterWorker> crew_;
+  Asker asker_{*this};
+  AirLog log_;
+  Productions productions_;
+  Duration hold_{};
+  MonoTime next_plan_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,105 @@
+#include "venue/venue.h"
+
+#include <set>
+
+namespace framelock {
+namespace {
+
+/// Routes follow the links' health this closely.
+constexpr Duration kPlanInterval = 20ms;
+constexpr Duration kSignalLapse = 300ms;
+
+bool uses(const Production& production, Id venue) { return std::ranges::count(production.venues, venue) > 0; }
+
+Duration history_for(const Show& show, Id venue) {
+  Duration longest = 100ms;
+  for (const auto& [id, production] : show.productions) {
+    if (uses(production, venue)) longest = std::max(longest, production.longest_delay());
+  }
+  return longest;
+}
+
+double expected_bytes(const Show& show, Id venue) {
+  double mbps = 0;
+  for (const Id camera : show.sites.at(venue).cameras) mbps += show.cameras.at(camera).mbps;
+  return 1.2 * bytes_in(mbps, history_for(show, venue) + 3 * show.rate.period());
+}
+
+}  // namespace
+
+Venue::Venue(NodeSetup setup)
+    : Node(std::move(setup)), crew_(*this, expected_bytes(show(), self().id), plan_, signals_) {
+  publish_plan({});
+}
+
+void Venue::deliver(Id stream, FrameNumber frame, Bytes bytes) {
+  crew_.for_stream(stream).deliver(stream, frame, bytes);
+}
+
+void Venue::on_show(MonoTime now) {
+  std::set<Id> routers;
+  for (const auto& [id, production] : show().productions) {
+    if (!uses(production, self().id)) continue;
+    for (const Id router : production.routers) {
+      const auto& neighbours = show().sites.at(show().nodes.at(router).site).routers;
+      routers.insert(neighbours.begin(), neighbours.end());
+    }
+  }
+  routers_.assign(routers.begin(), routers.end());
+  // The venue opens these links, since it may be behind NAT.
+  for (const Id router : routers_) keep(now, router, Attention::kIdle);
+  for (const auto& [id, node] : show().nodes) {
+    if (node.role == Role::kDesk) keep(now, id, Attention::kIdle);
+  }
+  wants_changed_ = true;
+}
+
+void Venue::on_message(MonoTime now, const Message& message) {
+  if (message.topic == Topic::kWants) {
+    auto wants = decode<Wants>(message.body);
+    if (wants && book_.take(now, message.from, std::move(*wants))) wants_changed_ = true;
+  } else if (message.topic == Topic::kResend) {
+    auto gaps = decode<Gaps>(message.body);
+    if (auto order = gaps ? book_.resend_order(now, message.from, *gaps) : std::nullopt) {
+      crew_.for_stream(order->want.stream).resend({std::move(*gaps), std::move(*order)});
+    }
+  }
+}
+
+MonoTime Venue::on_poll(MonoTime now) {
+  if (!wants_changed_ && now < next_plan_) return next_plan_;
+  publish_plan(book_.orders(now));
+  if (std::exchange(wants_changed_, false)) crew_.wake();
+  announce_supply(now);
+  next_plan_ = now + (book_.empty() ? 5 : 1) * kPlanInterval;
+  return next_plan_;
+}
+
+void Venue::publish_plan(std::map<Id, std::vector<Order>> orders) {
+  const auto last = plan_.get();
+  const Duration history = last->show == shared_show() ? last->history : history_for(show(), self().id);
+  plan_.publish({shared_show(), history, std::move(orders)});
+}
+
+void Venue::announce_supply(MonoTime now) {
+  for (const Id stream : signals_.take()) last_signal_[stream] = now;
+  Supply supply;
+  for (const Id camera : show().sites.at(self().id).cameras) {
+    if (now - last_signal_.try_emplace(camera, now).first->second > kSignalLapse)
+      supply.no_signal.push_back(camera);
+  }
+  if (supply == supply_ && (supply == Supply{} || now < next_supply_)) return;
+  supply_ = std::move(supply);
+  next_supply_ = now + kSupplyRepeat;
+  for (const Id router : routers_) send(now, router, Topic::kSupply, supply_);
+}
+
+void Venue::on_status(MonoTime /*now*/, Status& status) {
+  crew_.report(status);
+  status.add("streams_sent", {}, static_cast<double>(plan_.get()->orders.size()));
+  for (const Id camera : supply_.no_signal) {
+    status.alarm("no_signal", show().name_of(camera), "No frames are coming from this camera.");
+  }
+}
+
+}  // namespace framelock

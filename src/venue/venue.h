@@ -1,0 +1,41 @@
+// A venue's gateway: takes in cameras, and sends each frame to whoever asks for it.
+#pragma once
+
+#include "venue/intake.h"
+#include "venue/order_book.h"
+#include "venue/venue_worker.h"
+
+namespace framelock {
+
+class Venue final : public Node, public Intake {
+ public:
+  explicit Venue(NodeSetup setup);
+
+  Actor& worker(int index) override { return *crew_.workers.at(index); }
+
+  void deliver(Id stream, FrameNumber frame, Bytes bytes) override;
+  bool is_wanted(Id stream) const override { return plan_.get()->orders.contains(stream); }
+
+ private:
+  void on_show(MonoTime now) override;
+  void on_message(MonoTime now, const Message& message) override;
+  MonoTime on_poll(MonoTime now) override;
+  void on_status(MonoTime now, Status& status) override;
+
+  void publish_plan(std::map<Id, std::vector<Order>> orders);
+  void announce_supply(MonoTime now);
+
+  Latest<VenuePlan> plan_;
+  Mailbox<Id> signals_;
+  Crew<VenueWorker> crew_;
+  OrderBook book_{*this};
+
+  std::vector<Id> routers_;  ///< Those of every hub that may use this venue.
+  std::map<Id, MonoTime> last_signal_;
+  bool wants_changed_ = false;
+  MonoTime next_plan_;
+  Supply supply_;
+  MonoTime next_supply_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,162 @@
+#include "venue/venue_worker.h"
+
+#include "media/synthetic.h"
+
+namespace framelock {
+namespace {
+
+/// Resends may add this share to what is sent anyway, so that they cannot swell a link that is failing.
+constexpr double kResendShare = 0.1;
+constexpr double kMostResendCreditPackets = 8000;
+
+}  // namespace
+
+VenueWorker::VenueWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool,
+                         const Latest<VenuePlan>& plan, Mailbox<Id>& signals)
+    : MediaWorker(node, index),
+      pool_(std::move(pool)),
+      shared_plan_(plan),
+      signals_(signals),
+      version_(static_cast<std::uint32_t>(host_.random())),
+      sender_(port_, sealer_, counters_) {}
+
+void VenueWorker::deliver(Id stream, FrameNumber frame, Bytes bytes) {
+  delivered_.post(
+      {stream, frame, bytes.size() <= kMaxFrameBytes ? make_picture(pool_, version_, {{bytes}}) : nullptr});
+  wake();
+}
+
+void VenueWorker::resend(Resend request) {
+  resends_.post(std::move(request));
+  wake();
+}
+
+void VenueWorker::refresh(MonoTime now) {
+  auto plan = shared_plan_.get();
+  if (plan == plan_) return;
+  plan_ = std::move(plan);
+  for (const auto& entry : plan_->orders) {
+    if (auto* frames = lookup(history_, entry.first)) {
+      for (Captured& captured : *frames) fill_orders(now, captured);
+    }
+  }
+}
+
+void VenueWorker::on_relock() {
+  ++version_;
+  history_.clear();
+  next_capture_ = 0;
+}
+
+void VenueWorker::on_packet(MonoTime /*now*/, Path /*path*/, const Packet& /*packet*/) {
+  counters_.add(Count::kMalformed);  // Nobody has reason to send here.
+}
+
+MonoTime VenueWorker::on_poll(MonoTime now) {
+  const Rate rate = plan_->show->rate;
+  if (timebase_.show(now) >= rate.capture(next_capture_)) {
+    capture_synthetic(now);
+    const FrameNumber oldest = rate.frame_from(timebase_.show(now) - plan_->history);
+    for (auto& [stream, frames] : history_) {
+      while (!frames.empty() && frames.front().frame < oldest) frames.pop_front();
+    }
+    return now;
+  }
+  for (Captured& captured : delivered_.take()) keep(now, std::move(captured));
+  for (const Resend& request : resends_.take()) serve(now, request);
+  if (sender_.wake(now) <= now) sender_.step(now, timebase_);
+  return std::min(sender_.wake(now), timebase_.mono(rate.capture(next_capture_)));
+}
+
+/// A camera does not wait for its gateway, so a thread that was held up takes in the frames that it missed.
+void VenueWorker::capture_synthetic(MonoTime now) {
+  const Show& show = *plan_->show;
+  const ShowTime time = timebase_.show(now);
+  const Duration clock_error = time - host_.true_time();
+  const FrameNumber newest = show.rate.frame_at(time);
+  const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
+  for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
+    for (const Id id : show.sites.at(self_).cameras) {
+      const Camera& camera = show.cameras.at(id);
+      const auto* source = std::get_if<SyntheticSource>(&camera.source);
+      if (source == nullptr || show.nodes.at(self_).worker_for(id) != index_ || host_.camera_off(id))
+        continue;
+      const SyntheticLabel label{
+          frame, show.rate.capture(frame) - clock_error, id,
+          static_cast<std::uint32_t>(synthetic_bytes(camera, *source, show.rate, frame))};
+      keep(now, {id, frame, make_synthetic(pool_, version_, label)});
+    }
+  }
+  next_capture_ = newest + 1;
+}
+
+void VenueWorker::keep(MonoTime now, Captured captured) {
+  auto& frames = history_[captured.stream];
+  const bool far_ahead = captured.frame > plan_->show->rate.frame_at(timebase_.show(now) + 1s);
+  if (!captured.picture || far_ahead || (!frames.empty() && captured.frame <= frames.back().frame)) {
+    counters_.add(Count::kFramesRefused);
+    return;
+  }
+  signals_.post(captured.stream);
+  fill_orders(now, frames.emplace_back(std::move(captured)));
+}
+
+MonoTime VenueWorker::deadline(const Order& order, FrameNumber frame) const {
+  return timebase_.mono(plan_->show->rate.capture(frame) + order.want.delay - order.route.quickest);
+}
+
+Shipment VenueWorker::shipment(MonoTime now, const Captured& captured) const {
+  return {.kind = PacketKind::kSource,
+          .stream = captured.stream,
+          .frame = captured.frame,
+          .picture = captured.picture,
+          .finish_by = now + send_span(plan_->show->rate)};
+}
+
+void VenueWorker::fill_orders(MonoTime now, Captured& captured) {
+  const auto* orders = lookup(plan_->orders, captured.stream);
+  if (orders == nullptr) return;
+  const Shape shape(captured.picture->bytes, captured.picture->symbol_bytes);
+  Shipment load = shipment(now, captured);
+  std::vector<Leg> legs;
+  for (const Order& order : *orders) {
+    if (!order.want.covers(captured.frame) || order.route.lanes.empty() ||
+        std::ranges::count(captured.destinations, order.destination) > 0 ||
+        deadline(order, captured.frame) <= now) {
+      continue;
+    }
+    if (legs.empty()) load.priority = order.want.priority;
+    load.deadline = std::max(load.deadline, deadline(order, captured.frame));
+    std::ranges::copy(allot_rows(order.route, shape), std::back_inserter(legs));
+    captured.destinations.push_back(order.destination);
+    resend_credit_packets_ =
+        std::min(resend_credit_packets_ + kResendShare * shape.symbols, kMostResendCreditPackets);
+  }
+  load.parcels = make_parcels(legs, shape);
+  sender_.add(std::move(load));
+}
+
+void VenueWorker::serve(MonoTime now, const Resend& request) {
+  const auto& [gaps, order] = request;
+  const auto* frames = lookup(history_, gaps.stream);
+  if (frames == nullptr) return;
+  const auto captured = std::ranges::find(*frames, gaps.frame, &Captured::frame);
+  if (captured == frames->end() || deadline(order, gaps.frame) <= now) return;
+
+  const Shape shape(captured->picture->bytes, captured->picture->symbol_bytes);
+  Parcel parcel{gaps.fill(shape, captured->picture->version,
+                          [&](std::uint32_t) { return first_rows(shape.data_rows); }),
+                order.route.lanes};
+  const std::size_t packets = parcel.indexes.size() * parcel.lanes.size();
+  if (static_cast<double>(packets) > resend_credit_packets_) return;
+  resend_credit_packets_ -= static_cast<double>(packets);
+  counters_.add(Count::kPacketsResent, packets);
+
+  Shipment load = shipment(now, *captured);
+  load.priority = order.want.priority;
+  load.deadline = deadline(order, gaps.frame);
+  load.parcels = {std::move(parcel)};
+  sender_.add(std::move(load));
+}
+
+}  // namespace framelock

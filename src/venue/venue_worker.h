@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "media/sender.h"
+#include "media/worker.h"
+#include "venue/order.h"
+
+namespace framelock {
+
+/// Keeps the recent frames of some of a venue's streams, and sends each to wherever it is ordered.
+class VenueWorker final : public MediaWorker {
+ public:
+  VenueWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool, const Latest<VenuePlan>& plan,
+              Mailbox<Id>& signals);
+
+  // Any thread may call these.
+
+  void deliver(Id stream, FrameNumber frame, Bytes bytes);
+  void resend(Resend request);
+
+ private:
+  struct Captured {
+    Id stream{};
+    FrameNumber frame = 0;
+    PicturePtr picture;
+    std::vector<Id> destinations;  ///< Where it has been sent.
+  };
+
+  void refresh(MonoTime now) override;
+  void on_relock() override;
+  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  MonoTime on_poll(MonoTime now) override;
+
+  void capture_synthetic(MonoTime now);
+  void keep(MonoTime now, Captured captured);
+  void fill_orders(MonoTime now, Captured& captured);
+  void serve(MonoTime now, const Resend& request);
+  MonoTime deadline(const Order& order, FrameNumber frame) const;
+  Shipment shipment(MonoTime now, const Captured& captured) const;
+
+  std::shared_ptr<SymbolPool> pool_;
+  const Latest<VenuePlan>& shared_plan_;
+  Mailbox<Id>& signals_;
+  std::atomic<std::uint32_t> version_;
+  Mailbox<Captured> delivered_;
+  Mailbox<Resend> resends_;
+
+  std::shared_ptr<const VenuePlan> plan_;
+  Sender sender_;
+  std::map<Id, std::deque<Captured>> history_;
+  FrameNumber next_capture_ = 0;
+  double resend_credit_packets_ = 0;
+};
+
+}  // namespace framelock
