@@ -57,8 +57,9 @@ class Seat {
   /// Two disks are empty and the third holds commands. Nothing starts until an engineer says so.
   bool needs_order() const { return membership_.needs_order(); }
   /// Whether it had a vote on the last tick to close.
-  bool votes() const { return joined() && closing_ && franchise().contains(*closing_); }
+  bool votes() const { return joined() && closing_ && floor_ < *closing_ && *closing_ <= ceiling_; }
 
+  const Roster& roster() const { return membership_.roster(); }
   const Ledger& ledger() const { return ledger_; }
   /// After every tick up to `sealed()`.
   const ScheduleState& state() const { return ledger_.state; }
