@@ -31,6 +31,7 @@ Mistake check_cameras(const Show& show, const Production& production, const Outp
       return fmt::format("{}: {} is at a venue that {} does not use", output.name, camera->name,
                          production.name);
     }
+    if (auto conflict = format_conflict(output, *camera)) return conflict;
   }
   return std::nullopt;
 }

@@ -15,9 +15,12 @@ std::uint64_t digest_of(const Show& show) {
     add(node.name, role_name(node.role), node.workers, node.timekeeper);
     for (const Endpoint& endpoint : node.paths) add(endpoint.address.to_string());
   }
-  for (const auto& [id, camera] : show.cameras) add(camera.name, camera.mbps);
+  const auto text_of = [](const std::optional<VideoFormat>& format) {
+    return format ? format->to_string() : "";
+  };
+  for (const auto& [id, camera] : show.cameras) add(camera.name, camera.mbps, text_of(format_of(camera)));
   for (const auto& [id, output] : show.outputs) {
-    add(output.name, output.initial, output.replicas);
+    add(output.name, output.initial, output.replicas, text_of(output.format));
     for (const Delivery& delivery : output.deliveries) add(delivery.receiver, delivery.window.count());
   }
   for (const auto& [id, production] : show.productions) {

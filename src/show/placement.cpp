@@ -72,8 +72,12 @@ void choose_initial_cameras(Show& show) {
   }
   for (const Id id : show.production_order) {
     const Production& production = show.productions.at(id);
-    const std::vector<Id> cameras = cameras_across_venues(show, production);
+    const std::vector<Id> usable = cameras_across_venues(show, production);
     for (const Id output : production.outputs) {
+      std::vector<Id> cameras = usable;
+      std::erase_if(cameras, [&, &config = show.outputs.at(output)](Id camera) {
+        return format_conflict(config, show.cameras.at(camera)).has_value();
+      });
       for (Id& camera : show.outputs.at(output).initial) {
         if (camera != Id{}) continue;
         const auto unused = std::ranges::find_if(cameras, [&](Id other) { return !uses.contains(other); });

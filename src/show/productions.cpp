@@ -168,6 +168,15 @@ Output read_output(Draft& draft, const Member& member, const Setting& shared, co
         {.receiver = receiver,
          .window = read_window(show, shared["window_ms"], output, show.nodes.at(receiver).site)});
   }
+  read_rtp_outputs(draft, table, shared, output);
+  const auto suits = [&](const auto& camera) {
+    return std::ranges::count(production.venues, camera.second.venue) > 0 &&
+           !format_conflict(output, camera.second);
+  };
+  if (output.format && std::ranges::none_of(show.cameras, suits)) {
+    table["format"].fail(fmt::format("{} is {}, and no camera of {} is", output.name,
+                                     output.format->to_string(), production.name));
+  }
   return output;
 }
 

@@ -12,6 +12,11 @@
 
 namespace framelock {
 
+class Setting;
+struct Camera;
+struct Draft;
+struct Output;
+
 /// Where a frame's instant of capture comes from.
 enum class Timing : std::uint8_t {
   kSt2110,   ///< The RTP timestamp, which is TAI at 90 kHz.
@@ -21,8 +26,9 @@ enum class Timing : std::uint8_t {
 
 /// One RTP stream that a venue takes in.
 struct RtpInput {
-  Address listen;         ///< One of the venue's addresses, or a multicast group.
-  std::string interface;  ///< On which a group is joined. Empty leaves it to the routing table.
+  Address listen;                 ///< One of the venue's addresses, or a multicast group.
+  std::string interface;          ///< On which a group is joined. Empty leaves it to the routing table.
+  std::optional<Address> sender;  ///< The only host that is listened to. Its port means nothing.
   VideoFormat format;
   Timing timing = Timing::kSt2110;
   int ntp_extension = 1;  ///< The id that the sender gives to ntp-64.
@@ -48,5 +54,15 @@ struct RtpOutput {
 
   bool operator==(const RtpOutput&) const = default;
 };
+
+/// For a [[venue.camera]] that has `rtp`.
+RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& venue);
+/// Fills in the format of an output that has its layers and deliveries, and each delivery's RTP.
+void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& production, Output& output);
+
+/// Empty for a synthetic camera.
+std::optional<VideoFormat> format_of(const Camera& camera);
+/// Why the output cannot show the camera. One that has no format can show any.
+std::optional<std::string> format_conflict(const Output& output, const Camera& camera);
 
 }  // namespace framelock

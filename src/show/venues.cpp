@@ -21,13 +21,22 @@ double read_mbps(const Setting& mbps, Rate rate, const CameraDefaults& defaults)
   return value;
 }
 
-Camera read_camera(Draft& draft, const Member& member, Id venue, const CameraDefaults& defaults) {
+Camera read_camera(Draft& draft, const Member& member, const Setting& venue_table, Id venue,
+                   CameraDefaults defaults) {
+  decltype(Camera::source) source = defaults.synthetic;
+  if (member.table["rtp"]) {
+    const VideoFormat format =
+        source.emplace<RtpSource>(read_rtp_source(draft, member.table, venue_table)).picture.format;
+    defaults.synthetic = {};
+    if (format.encoding == Encoding::kRaw)
+      defaults.mbps = format.raw_bytes() * 8e-6 * draft.show.rate.per_second();
+  }
   return {.id = draft.claim(member.name, member.named_at),
           .name = member.name,
           .venue = venue,
           .proxy = draft.claim(member.name + "/proxy", member.named_at),
           .mbps = read_mbps(member.table["mbps"], draft.show.rate, defaults),
-          .source = defaults.synthetic};
+          .source = source};
 }
 
 void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
@@ -41,7 +50,7 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
   defaults.mbps = read_mbps(table["mbps"], show.rate, defaults);
   for (const Member& member :
        read_members(name, table["cameras"], table["camera"], "cam", kMaxVenueCameras)) {
-    Camera camera = read_camera(draft, member, id, defaults);
+    Camera camera = read_camera(draft, member, table, id, defaults);
     site.cameras.push_back(camera.id);
     show.camera_order.push_back(camera.id);
     show.cameras.emplace(site.cameras.back(), std::move(camera));

@@ -34,6 +34,9 @@ struct VideoFormat {
   static VideoFormat parse(std::string_view text);
   std::string to_string() const;
 
+  /// Which decides between BT.709 and BT.601.
+  bool is_high_definition() const { return height >= 720; }
+
   // For raw video.
   PixelGroup pixel_group() const;
   std::size_t line_bytes() const;

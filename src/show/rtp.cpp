@@ -1,0 +1,124 @@
+#include "show/rtp.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "show/draft.h"
+
+namespace framelock {
+namespace {
+
+/// Enough to put right a camera that takes UTC for TAI.
+constexpr Duration kMaxOffset = 60s;
+
+/// The table's own setting, or else the one that it shares.
+Setting own_or_shared(const Setting& table, const Setting& shared, std::string_view key) {
+  const Setting inherited = shared[key];
+  return table[key] || !inherited ? table[key] : inherited;
+}
+
+VideoFormat read_format(const Setting& setting) {
+  try {
+    return VideoFormat::parse(setting.text());
+  } catch (const std::invalid_argument& error) {
+    setting.fail(error.what());
+  }
+}
+
+VideoFormat read_program_format(const Setting& setting) {
+  const VideoFormat format = read_format(setting);
+  if (format.encoding == Encoding::kH264) {
+    setting.fail("H.264 is long-GOP, and cannot be cut on any frame: it can serve only as a camera's proxy");
+  }
+  return format;
+}
+
+/// Fails if the node uses the address for another stream.
+Address read_own_address(Draft& draft, const Setting& setting, std::string_view node) {
+  const Address address = setting.address();
+  draft.claim(fmt::format("{} at {}", address.to_string(), node), setting);
+  return address;
+}
+
+RtpInput read_input(Draft& draft, const Setting& table, const Setting& venue, RtpInput input) {
+  input.listen = read_own_address(draft, table["rtp"], venue["name"].text());
+  input.interface = table["interface"].text(input.interface);
+  input.timing = table["timing"].choice<Timing>(
+      {{"st2110", Timing::kSt2110}, {"ntp-64", Timing::kNtp64}, {"arrival", Timing::kArrival}}, input.timing);
+  input.ntp_extension = table["ntp_extension"].count(1, 255, input.ntp_extension);
+  if (input.timing == Timing::kArrival) {
+    // There is no default, since nothing else says how late a free-running stream is.
+    input.offset = table["offset_ms"].milliseconds(0s, kMaxDelay / 2);
+  } else {
+    input.offset = table["offset_ms"].milliseconds(-kMaxOffset, kMaxOffset, input.offset);
+  }
+  if (const Setting sender = table["sender"]) {
+    input.sender = Address::parse(input.listen.v6 ? "[" + sender.text() + "]:1" : sender.text() + ":1");
+    if (!input.sender) sender.fail("must be an IP address of the same kind as rtp's, with no port");
+  }
+  return input;
+}
+
+}  // namespace
+
+RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& venue) {
+  RtpSource source;
+  source.picture = read_input(draft, camera, venue,
+                              {.format = read_program_format(own_or_shared(camera, venue, "format"))});
+  if (const Setting proxy = camera["proxy"]) {
+    RtpInput inherited = source.picture;
+    inherited.format = read_format(proxy["format"]);
+    if (inherited.format.encoding == Encoding::kJpegXs)
+      proxy["format"].fail("a proxy stream must be jpeg, h264 or raw");
+    source.proxy = read_input(draft, proxy, venue, inherited);
+  }
+  return source;
+}
+
+void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& production, Output& output) {
+  const Setting format = own_or_shared(table, production, "format");
+  if (format || table["rtp"]) output.format = read_program_format(format);
+  for (const Id camera : output.initial) {
+    if (camera == Id{}) continue;
+    if (const auto conflict = format_conflict(output, draft.show.cameras.at(camera)))
+      table["initial"].fail(*conflict);
+  }
+
+  for (const Setting& entry : table["rtp"].list()) {
+    const bool implied = !entry["receiver"] && output.deliveries.size() == 1;
+    const NodeConfig& receiver = implied ? draft.show.nodes.at(output.deliveries[0].receiver)
+                                         : named(draft.show.nodes, entry["receiver"], "receiver");
+    const auto delivery = std::ranges::find(output.deliveries, receiver.id, &Delivery::receiver);
+    if (delivery == output.deliveries.end())
+      entry["receiver"].fail(fmt::format("{} is not delivered to it", output.name));
+    if (delivery->rtp) entry["receiver"].fail(fmt::format("it already has an entry for {}", output.name));
+
+    RtpOutput& rtp = delivery->rtp.emplace();
+    for (const Setting& to : entry["to"].list()) {
+      rtp.layers.push_back(read_own_address(draft, to, receiver.name));
+      if (rtp.layers.back().v6 != rtp.layers.front().v6) to.fail("must be all IPv4 or all IPv6");
+    }
+    if (rtp.layers.size() != output.initial.size()) {
+      entry["to"].fail(fmt::format("must give an address for each layer, and {} has {}", output.name,
+                                   output.initial.size()));
+    }
+    rtp.interface = entry["interface"].text("");
+    rtp.ttl = entry["ttl"].count(0, 255, rtp.ttl);
+    rtp.sdp = entry["sdp"].path(fmt::format("sdp/{}/{}.sdp", receiver.name, output.name));
+  }
+}
+
+std::optional<VideoFormat> format_of(const Camera& camera) {
+  const auto* const source = std::get_if<RtpSource>(&camera.source);
+  return source != nullptr ? std::optional(source->picture.format) : std::nullopt;
+}
+
+std::optional<std::string> format_conflict(const Output& output, const Camera& camera) {
+  const auto format = format_of(camera);
+  if (!output.format || format == output.format) return std::nullopt;
+  return fmt::format("{} is {}, but {} is {}", output.name, output.format->to_string(), camera.name,
+                     format ? format->to_string() : "a test signal");
+}
+
+}  // namespace framelock
