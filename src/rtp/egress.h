@@ -1,0 +1,23 @@
+// A receiver's RTP out: sockets and threads around an Output for each output.
+#pragma once
+
+#include "receiver/outlet.h"
+#include "rtp/crew.h"
+
+namespace framelock::rtp {
+
+/// It has a thread for each of the receiver's workers.
+class Egress : public Crew, public Outlet {
+ public:
+  explicit Egress(const Setup& setup);
+
+  void hand_on(const Playout& playout) override;
+
+ private:
+  class Sender;
+
+  NodeConfig receiver_;
+  std::vector<Sender*> senders_;
+};
+
+}  // namespace framelock::rtp

@@ -1,0 +1,142 @@
+#include "rtp/ingest.h"
+
+#include <fmt/core.h>
+
+#include "rtp/sockets.h"
+
+namespace framelock::rtp {
+namespace {
+
+/// A paced camera would otherwise wake its thread for every packet.
+constexpr Duration kReadInterval = 1ms;
+/// For each socket in turn, so that a flood at one cannot starve the others.
+constexpr int kMaxReads = 16;
+
+class Reader final : public Hand {
+ public:
+  Reader(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, Ingest::ProxyTap tap,
+         int index)
+      : Hand(setup), intake_(intake), timebase_(timebase), tap_(std::move(tap)), index_(index) {}
+
+ private:
+  using Key = std::pair<Id, Input::Use>;
+
+  struct Stream {
+    std::optional<Input> input;
+    std::optional<UdpSocket> socket;
+    std::string socket_error;
+    std::uint32_t kernel_drops = 0;
+    MonoTime overflow_until;
+    std::uint64_t strangers = 0;
+  };
+
+  void on_show() override {
+    std::map<Key, RtpInput> wanted;
+    for (const Id id : show().sites.at(self()).cameras) {
+      const auto* const source = std::get_if<RtpSource>(&show().cameras.at(id).source);
+      if (source == nullptr || show().nodes.at(self()).worker_for(id) != index_) continue;
+      wanted[{id, Input::Use::kPicture}] = source->picture;
+      if (source->proxy) wanted[{id, Input::Use::kProxy}] = *source->proxy;
+    }
+    // A stream whose setting has changed in nothing but its offset carries on.
+    for (auto& [key, stream] : streams_) {
+      if (const RtpInput* const setting = lookup(wanted, key)) stream.input->set_offset(setting->offset);
+    }
+    std::erase_if(streams_, [&](const auto& entry) {
+      const RtpInput* const setting = lookup(wanted, entry.first);
+      return setting == nullptr || *setting != entry.second.input->setting();
+    });
+    for (const auto& [key, setting] : wanted) {
+      if (streams_.contains(key)) continue;
+      streams_[key].input.emplace(show().cameras.at(key.first).name, key.second, setting, show().rate,
+                                  [this, key = key](const Picture& picture) { deliver(key, picture); });
+      open(streams_[key]);
+    }
+  }
+
+  void open(Stream& stream) {
+    try {
+      stream.socket = open_input(stream.input->setting());
+      loop().watch(stream.socket->fd(), [this, &stream] { read(stream); });
+    } catch (const std::system_error& error) {
+      stream.socket_error = error.what();
+    }
+  }
+
+  void read(Stream& stream) {
+    const Timebase timebase = *timebase_.get();
+    const auto& sender = stream.input->setting().sender;
+    const auto take = [&](const Batch& batch, Duration age) {
+      if (sender && batch.peer.ip != sender->ip) {
+        ++stream.strangers;
+        return;
+      }
+      const MonoTime arrival = clock().now() - age;
+      batch.for_each_packet([&](Bytes packet) { stream.input->receive(arrival, timebase, packet); });
+    };
+    int reads = 0;
+    while (reads < kMaxReads && stream.socket->receive(space_, take) == ReceiveSpace::kBatches) ++reads;
+    has_read_ = true;
+    is_behind_ = is_behind_ || reads == kMaxReads;
+  }
+
+  void deliver(Key key, const Picture& picture) {
+    const Camera& camera = show().cameras.at(key.first);
+    if (key.second == Input::Use::kPicture) intake_.deliver(camera.id, picture.frame, picture.bytes);
+    if (key.second == Input::Use::kProxy || !std::get<RtpSource>(camera.source).proxy) tap_(camera, picture);
+  }
+
+  MonoTime on_poll(MonoTime now) override {
+    const bool is_behind = std::exchange(is_behind_, false);
+    if (std::exchange(has_read_, false) && !is_behind) {
+      std::this_thread::sleep_for(round_began_ + kReadInterval - now);
+      round_began_ = clock().now();
+    }
+    return kNever;
+  }
+
+  void on_status(MonoTime now, Status& status) override {
+    for (auto& [key, stream] : streams_) {
+      const std::string& camera = show().cameras.at(key.first).name;
+      if (!stream.socket) open(stream);
+      if (!stream.socket) {
+        status.alarm("rtp_socket", camera, fmt::format("{}: {}", camera, stream.socket_error));
+        continue;
+      }
+      stream.input->report(now, status);
+      const std::uint32_t drops = stream.socket->kernel_drops();
+      status.add("rtp_in_kernel_drops_total", stream.input->labels(), drops);
+      status.add("rtp_in_stranger_datagrams_total", stream.input->labels(),
+                 static_cast<double>(stream.strangers));
+      if (std::exchange(stream.kernel_drops, drops) != drops) stream.overflow_until = now + Input::kAlarmHold;
+      if (now >= stream.overflow_until) continue;
+      const bool is_capped = stream.socket->buffer_bytes() < UdpOptions().buffer_bytes;
+      status.alarm(
+          "rtp_overflow", camera,
+          fmt::format("the kernel is dropping {}'s packets, since their buffer of {} bytes is full: {}",
+                      camera, stream.socket->buffer_bytes(),
+                      is_capped ? fmt::format("raise net.core.rmem_max to {}", UdpOptions().buffer_bytes)
+                                : "give the venue more cores or workers"));
+    }
+  }
+
+  Intake& intake_;
+  const Latest<Timebase>& timebase_;
+  Ingest::ProxyTap tap_;
+  int index_;
+  std::map<Key, Stream> streams_;
+  ReceiveSpace space_;
+  bool has_read_ = false;
+  bool is_behind_ = false;
+  MonoTime round_began_;
+};
+
+}  // namespace
+
+Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap) {
+  for (int index = 0; index < setup.show->nodes.at(setup.self).workers; ++index) {
+    hire<Reader>("rtp in", setup, intake, timebase, tap, index);
+  }
+}
+
+}  // namespace framelock::rtp

@@ -1,0 +1,118 @@
+// JPEG (RFC 2435).
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "rtp/jpeg_header.h"
+#include "rtp/payload.h"
+
+namespace framelock::rtp {
+namespace {
+
+// The main header (section 3.1): a byte for fields, the offset (3 bytes), type, Q, width and height. Then
+// come a restart header, if the type says so, and in a frame's first packet the tables, if Q says so.
+constexpr std::size_t kMainBytes = 8;
+constexpr std::size_t kOffsetAt = 1;
+constexpr std::size_t kTypeAt = 4;
+constexpr std::size_t kQualityAt = 5;
+constexpr std::size_t kWidthAt = 6;
+constexpr std::size_t kHeightAt = 7;
+constexpr std::size_t kRestartBytes = 4;
+constexpr std::size_t kTablesHeadBytes = 4;
+constexpr std::uint8_t kType420 = 1;
+constexpr std::uint8_t kHasRestarts = 64;
+constexpr std::uint8_t kFirstInBandQuality = 128;
+constexpr std::uint8_t kChangingTables = 255;
+constexpr std::uint32_t kWholeFrameRestartCount = 0xffff;
+constexpr int kBlockPixels = 8;
+constexpr std::array<std::uint8_t, 2> kEndOfImage{0xff, 0xd9};
+
+/// Width and height in blocks. Both are 0 for a picture too large to say, whose size is in its SDP.
+std::pair<int, int> blocks_of(const VideoFormat& format) {
+  const int across = (format.width + kBlockPixels - 1) / kBlockPixels;
+  const int down = (format.height + kBlockPixels - 1) / kBlockPixels;
+  return std::max(across, down) > 255 ? std::pair(0, 0) : std::pair(across, down);
+}
+
+bool starts_frame(Bytes payload) {
+  return payload.size() > kMainBytes + kRestartBytes && payload[0] <= 3 && load<3>(payload, kOffsetAt) == 0 &&
+         (payload[kTypeAt] & ~(kHasRestarts | kType420)) == 0 && payload[kQualityAt] != 0;
+}
+
+/// Takes the tables off the front of the first packet's data.
+std::optional<QuantizationTables> take_tables(int quality, Bytes& data) {
+  if (quality < kFirstInBandQuality) return standard_quantization(quality);
+  if (data.size() < kTablesHeadBytes || data[1] != 0) return std::nullopt;
+  const std::size_t length = load<2>(data, 2);
+  QuantizationTables tables{};
+  if (length == 0 || length % (tables.size() / 2) != 0 || kTablesHeadBytes + length > data.size()) {
+    return std::nullopt;
+  }
+  // ffmpeg sends one table to serve for both.
+  for (std::size_t at = 0; at < tables.size(); ++at) tables[at] = data[kTablesHeadBytes + at % length];
+  data = data.subspan(kTablesHeadBytes + length);
+  return tables;
+}
+
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
+  const Bytes first = payloads[0];
+  if (first[0] != 0) return "sends interlaced video, and only progressive is carried";
+  if (std::pair<int, int>(first[kWidthAt], first[kHeightAt]) != blocks_of(format)) {
+    return fmt::format("sends jpeg {}x{}, but is set to {}", first[kWidthAt] * kBlockPixels,
+                       first[kHeightAt] * kBlockPixels, format.to_string());
+  }
+  const bool restarts = (first[kTypeAt] & kHasRestarts) != 0;
+  const std::size_t header_bytes = kMainBytes + (restarts ? kRestartBytes : 0);
+  Bytes data = first.subspan(header_bytes);
+  const auto tables = take_tables(first[kQualityAt], data);
+  if (!tables) return "does not send 8-bit quantization tables with every frame";
+
+  JpegHeader{format.width, format.height, (first[kTypeAt] & kType420) != 0,
+             static_cast<std::uint16_t>(restarts ? load<2>(first, kMainBytes) : 0), *tables}
+      .write(picture);
+  append(picture, data);
+  for (const Bytes payload : payloads.subspan(1)) {
+    if (payload.size() < header_bytes || JpegHeader::size() + load<3>(payload, kOffsetAt) != picture.size()) {
+      return "sends packets whose offsets do not follow RFC 2435";
+    }
+    append(picture, payload.subspan(header_bytes));
+  }
+  if (!std::equal(kEndOfImage.rbegin(), kEndOfImage.rend(), picture.rbegin())) append(picture, kEndOfImage);
+  return std::nullopt;
+}
+
+bool fits(const VideoFormat& format, Bytes picture) {
+  const auto header = JpegHeader::read(picture);
+  return header && header->width == format.width && header->height == format.height;
+}
+
+void pack(const VideoFormat& format, Bytes picture, Packets& packets) {
+  const JpegHeader jpeg = JpegHeader::read(picture).value();
+  const bool restarts = jpeg.restart_interval != 0;
+  const std::size_t header_bytes = kMainBytes + (restarts ? kRestartBytes : 0);
+  Buffer header(header_bytes + kTablesHeadBytes);
+  header[kTypeAt] = (jpeg.halves_chroma_rows ? kType420 : 0) | (restarts ? kHasRestarts : 0);
+  header[kQualityAt] = kChangingTables;
+  std::tie(header[kWidthAt], header[kHeightAt]) = blocks_of(format);
+  if (restarts)
+    store<4>(header, kMainBytes, std::uint32_t{jpeg.restart_interval} << 16 | kWholeFrameRestartCount);
+  store<4>(header, header_bytes, jpeg.tables.size());
+  append(header, jpeg.tables);
+
+  const Bytes scan = picture.subspan(JpegHeader::size());
+  for (std::size_t offset = 0; offset < scan.size(); header.resize(header_bytes)) {
+    const std::size_t length = std::min(scan.size() - offset, packets.payload_bytes() - header.size());
+    store<3>(header, kOffsetAt, offset);
+    packets.add(header, scan.subspan(offset, length));
+    offset += length;
+  }
+}
+
+void restamp(MutableBytes /*payload*/, FrameNumber /*frame*/, std::uint32_t /*sequence*/) {}
+
+}  // namespace
+
+const PayloadFormat kJpegPayload{starts_frame, unpack, fits, pack, restamp};
+
+}  // namespace framelock::rtp

@@ -1,0 +1,105 @@
+// JPEG XS (RFC 9134, ST 2110-22). Either packetization mode comes in, and codestream mode goes out.
+#include <fmt/core.h>
+
+#include "rtp/payload.h"
+
+namespace framelock::rtp {
+namespace {
+
+// The payload header (section 4.3): T, K, L, I (2 bits), F counter (5), SEP counter (11), P counter (11).
+constexpr std::size_t kHeaderBytes = 4;
+constexpr std::uint32_t kSequential = 1U << 31;
+constexpr std::uint32_t kSliceMode = 1U << 30;
+constexpr std::uint32_t kLast = 1U << 29;
+constexpr std::uint32_t kInterlace = 3U << 27;
+constexpr int kFrameShift = 22;
+constexpr std::uint32_t kFrameCounter = 31U << kFrameShift;
+constexpr std::uint32_t kPacketCounters = (1U << kFrameShift) - 1;
+constexpr std::uint32_t kHeaderSegment = 0x7ffU << 11;
+
+// The codestream's markers (ISO/IEC 21122-1, annex A).
+constexpr std::uint32_t kStartOfCodestream = 0xff10;
+constexpr std::uint32_t kPictureHeader = 0xff12;
+constexpr std::uint32_t kComponentTable = 0xff13;
+constexpr std::uint32_t kVideoSupportBox = 0x6a707673;  // "jpvs"
+
+/// The format that a picture's own header gives, if it has one with three components.
+std::optional<VideoFormat> read_format(Bytes picture) {
+  std::size_t at = 0;
+  while (at + 8 <= picture.size() && load<2>(picture, at) != kStartOfCodestream) {
+    const std::size_t box_bytes = load<4>(picture, at);
+    if (box_bytes < 8) return std::nullopt;
+    at += box_bytes;
+  }
+  VideoFormat format{Encoding::kJpegXs};
+  for (at += 2; at + 4 <= picture.size() && picture[at] == 0xff;) {
+    const std::uint32_t marker = load<2>(picture, at);
+    const std::size_t length = load<2>(picture, at + 2);
+    if (at + 2 + length > picture.size()) break;
+    if (marker == kPictureHeader && length >= 14) {
+      format.width = static_cast<int>(load<2>(picture, at + 12));
+      format.height = static_cast<int>(load<2>(picture, at + 14));
+    } else if (marker == kComponentTable && length == 8) {
+      const std::uint8_t chroma = picture[at + 7];
+      format.depth = picture[at + 4];
+      format.sampling = chroma == 0x22 ? Sampling::k420 : chroma == 0x21 ? Sampling::k422 : Sampling::k444;
+      return format;
+    }
+    at += 2 + length;
+  }
+  return std::nullopt;
+}
+
+bool fits(const VideoFormat& format, Bytes picture) {
+  VideoFormat expected = format;
+  if (format.sampling == Sampling::kRgb) expected.sampling = Sampling::k444;  // Their tables are the same.
+  return read_format(picture) == expected;
+}
+
+bool starts_frame(Bytes payload) {
+  if (payload.size() < kHeaderBytes + 8) return false;
+  const std::uint32_t header = load<4>(payload, 0);
+  return (header & kPacketCounters) == ((header & kSliceMode) != 0 ? kHeaderSegment : 0) &&
+         (load<4>(payload, kHeaderBytes + 4) == kVideoSupportBox ||
+          load<2>(payload, kHeaderBytes) == kStartOfCodestream);
+}
+
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
+  const std::uint32_t first = load<4>(payloads[0], 0);
+  if ((first & kInterlace) != 0) return "sends interlaced video, and only progressive is carried";
+  if ((first & kSequential) == 0) return "sends its slices out of order: set its transmode to 1";
+  picture.clear();
+  for (std::size_t index = 0; index < payloads.size(); ++index) {
+    const Bytes payload = payloads[index];
+    if (payload.size() < kHeaderBytes ||
+        ((first & kSliceMode) == 0 && (load<4>(payload, 0) & kPacketCounters) != index)) {
+      return "sends packets whose counters do not follow RFC 9134";
+    }
+    append(picture, payload.subspan(kHeaderBytes));
+  }
+  if (fits(format, picture)) return std::nullopt;
+  const auto found = read_format(picture);
+  if (!found) return "sends JPEG XS without a readable header of three components";
+  return fmt::format("sends {}, but is set to {}", found->to_string(), format.to_string());
+}
+
+void pack(const VideoFormat& /*format*/, Bytes picture, Packets& packets) {
+  std::array<std::uint8_t, kHeaderBytes> header{};
+  for (std::uint32_t index = 0; !picture.empty(); ++index) {
+    const std::size_t length = std::min(picture.size(), packets.payload_bytes() - kHeaderBytes);
+    store<4>(header, 0, kSequential | (length == picture.size() ? kLast : 0) | index);
+    packets.add(header, picture.first(length));
+    picture = picture.subspan(length);
+  }
+}
+
+void restamp(MutableBytes payload, FrameNumber frame, std::uint32_t /*sequence*/) {
+  const std::uint32_t counter = (static_cast<std::uint32_t>(frame) << kFrameShift) & kFrameCounter;
+  store<4>(payload, 0, (load<4>(payload, 0) & ~kFrameCounter) | counter);
+}
+
+}  // namespace
+
+const PayloadFormat kJpegXsPayload{starts_frame, unpack, fits, pack, restamp};
+
+}  // namespace framelock::rtp

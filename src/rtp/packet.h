@@ -1,0 +1,52 @@
+// The RTP header (RFC 3550, section 5.1) and its extensions (RFC 8285).
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+#include <optional>
+
+#include "wire/bytes.h"
+
+namespace framelock::rtp {
+
+/// The big-endian number in `Count` bytes. The caller has checked that they are there.
+template <std::size_t Count>
+std::uint32_t load(Bytes bytes, std::size_t at) {
+  return boost::endian::endian_load<std::uint32_t, Count, boost::endian::order::big>(&bytes[at]);
+}
+
+/// Stores the low `Count` bytes of the value, big-endian.
+template <std::size_t Count>
+void store(MutableBytes bytes, std::size_t at, std::integral auto value) {
+  boost::endian::endian_store<std::uint32_t, Count, boost::endian::order::big>(
+      &bytes[at], static_cast<std::uint32_t>(value));
+}
+
+inline void append(Buffer& buffer, Bytes bytes) { buffer.insert(buffer.end(), bytes.begin(), bytes.end()); }
+
+struct Header {
+  bool marker = false;
+  std::uint8_t payload_type = 0;
+  std::uint16_t sequence = 0;
+  std::uint32_t timestamp = 0;
+  std::uint32_t ssrc = 0;
+};
+
+/// A view of a datagram.
+struct Packet : Header {
+  std::uint16_t extension_profile = 0;
+  Bytes extensions;
+  Bytes payload;
+
+  static std::optional<Packet> parse(Bytes datagram);
+  /// RTCP that shares the port reads as one of these payload types (RFC 5761, section 4).
+  bool is_rtcp() const { return marker && payload_type >= 64 && payload_type < 96; }
+  /// The element with this id, in the one-byte or the two-byte form. Empty if there is none.
+  Bytes extension(int id) const;
+};
+
+/// Every packet of an output has this extension element. Its one byte is 1 in a repeat, and otherwise 0.
+inline constexpr int kRepeatExtension = 1;
+inline constexpr std::size_t kMarkedHeaderBytes = 20;
+void write_marked_header(MutableBytes packet, const Header& header, bool repeat);
+
+}  // namespace framelock::rtp

@@ -1,0 +1,62 @@
+#include "rtp/payload.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace framelock::rtp {
+namespace {
+
+bool is_transport_stream(Bytes payload) {
+  return !payload.empty() && payload.size() % 188 == 0 && payload[0] == 0x47;
+}
+
+/// RFC 7798, section 1.1.4: layer 0, a temporal id, and a type of at most 50.
+bool is_h265_unit(Bytes payload) {
+  return payload.size() > 2 && payload[0] % 2 == 0 && payload[0] >> 1 <= 50 && payload[1] >= 1 &&
+         payload[1] <= 7;
+}
+
+std::optional<std::string_view> long_gop_name(Payloads payloads) {
+  if (std::all_of(payloads.begin(), payloads.end(), is_transport_stream)) return "an MPEG transport stream";
+  if (std::all_of(payloads.begin(), payloads.end(), is_h265_unit)) return "H.265";
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Packets::add(Bytes payload_header, Bytes data) {
+  bytes_.resize(bytes_.size() + kMarkedHeaderBytes);
+  append(bytes_, payload_header);
+  append(bytes_, data);
+  starts_.push_back(bytes_.size());
+}
+
+void Packets::clear() {
+  bytes_.clear();
+  starts_.resize(1);
+}
+
+MutableBytes Packets::range(std::size_t first, std::size_t end) {
+  return MutableBytes(bytes_).subspan(starts_[first], starts_[end] - starts_[first]);
+}
+
+const PayloadFormat& payload_format(Encoding encoding) {
+  static constexpr std::array kFormats{&kJpegXsPayload, &kJpegPayload, &kRawPayload, &kH264Payload};
+  return *kFormats.at(static_cast<std::size_t>(encoding));
+}
+
+Mismatch identify_stranger(Encoding expected, Payloads payloads) {
+  if (payloads.empty() || payload_format(expected).starts_frame(payloads[0])) return std::nullopt;
+  for (const Encoding other : {Encoding::kJpegXs, Encoding::kRaw, Encoding::kJpeg}) {
+    if (payload_format(other).starts_frame(payloads[0])) {
+      return fmt::format("sends {}, but is set to {}", name_of(other), name_of(expected));
+    }
+  }
+  const auto name = kH264Payload.starts_frame(payloads[0]) ? "H.264" : long_gop_name(payloads);
+  if (!name) return std::nullopt;
+  return fmt::format("sends {}, but is set to {}: long-GOP video cannot be cut on any frame", *name,
+                     name_of(expected));
+}
+
+}  // namespace framelock::rtp

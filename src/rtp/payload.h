@@ -1,0 +1,63 @@
+// Payload formats. A venue unpacks a frame's packets into a bare picture, which is what the fabric carries,
+// and a receiver packs it afresh. So an output's packets do not depend on how its cameras cut theirs.
+#pragma once
+
+#include <string>
+
+#include "rtp/packet.h"
+#include "show/video_format.h"
+#include "time/rate.h"
+
+namespace framelock::rtp {
+
+/// A frame's payloads, in the order of their sequence numbers.
+using Payloads = std::span<const Bytes>;
+
+/// How a source differs from its setting, as a clause that follows the camera's name. Empty if it does not.
+using Mismatch = std::optional<std::string>;
+
+/// One picture's packets, end to end, each with room for its header.
+class Packets {
+ public:
+  explicit Packets(std::size_t packet_bytes) : payload_bytes_(packet_bytes - kMarkedHeaderBytes) {}
+
+  /// The most that one packet holds, payload header included.
+  std::size_t payload_bytes() const { return payload_bytes_; }
+  void add(Bytes payload_header, Bytes data);
+  void clear();
+
+  std::size_t count() const { return starts_.size() - 1; }
+  /// The packets from `first` up to, but not including, `end`.
+  MutableBytes range(std::size_t first, std::size_t end);
+  MutableBytes operator[](std::size_t index) { return range(index, index + 1); }
+
+ private:
+  std::size_t payload_bytes_;
+  Buffer bytes_;
+  std::vector<std::size_t> starts_{0};
+};
+
+/// Stateless. H.264 only comes in, and has only the first two.
+struct PayloadFormat {
+  /// Whether this is a frame's first payload. It is strict enough to tell the encodings apart.
+  bool (*starts_frame)(Bytes payload);
+  /// Replaces `picture`. The payloads have no gap, and the first starts a frame.
+  Mismatch (*unpack)(const VideoFormat& format, Payloads payloads, Buffer& picture);
+  bool (*fits)(const VideoFormat& format, Bytes picture);
+  /// Takes only a picture that fits.
+  void (*pack)(const VideoFormat& format, Bytes picture, Packets& packets);
+  /// Rewrites what a payload header says of its place in the stream.
+  void (*restamp)(MutableBytes payload, FrameNumber frame, std::uint32_t sequence);
+};
+
+extern const PayloadFormat kJpegXsPayload;  ///< RFC 9134. The picture is its boxes and codestream.
+extern const PayloadFormat kJpegPayload;    ///< RFC 2435. The picture is a whole JPEG file.
+extern const PayloadFormat kRawPayload;     ///< RFC 4175. The picture is its lines of pixel groups.
+extern const PayloadFormat kH264Payload;    ///< RFC 6184. The picture is an access unit in Annex B's form.
+
+const PayloadFormat& payload_format(Encoding encoding);
+
+/// What a sender seems to be sending in place of `expected`, judged from packets that made no frame.
+Mismatch identify_stranger(Encoding expected, Payloads payloads);
+
+}  // namespace framelock::rtp

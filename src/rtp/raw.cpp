@@ -1,0 +1,115 @@
+// Raw video (RFC 4175, ST 2110-20).
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "rtp/payload.h"
+
+namespace framelock::rtp {
+namespace {
+
+// A payload (section 4.2) is the high half of the sequence number, a header for each segment of a line, and
+// then the segments. A header is a length in bytes, a field bit and line, and a continuation bit and offset.
+constexpr std::size_t kSequenceBytes = 2;
+constexpr std::size_t kSegmentHeaderBytes = 6;
+constexpr std::uint32_t kTopBit = 0x8000;
+constexpr std::size_t kMostSegments = 3;  // ST 2110-20's limit.
+
+struct Segment {
+  std::size_t length = 0;
+  std::size_t line = 0;
+  std::size_t pixel = 0;
+  bool second_field = false;
+};
+
+Segment segment_at(Bytes payload, std::size_t at) {
+  const std::uint32_t line = load<2>(payload, at + 2);
+  return {load<2>(payload, at), line & ~kTopBit, load<2>(payload, at + 4) & ~kTopBit, (line & kTopBit) != 0};
+}
+
+/// Where the segments begin, if they are as long as their headers say.
+std::optional<std::size_t> data_start(Bytes payload) {
+  std::size_t lengths = 0;
+  for (std::size_t at = kSequenceBytes; at + kSegmentHeaderBytes <= payload.size();) {
+    lengths += load<2>(payload, at);
+    const bool more = (load<2>(payload, at + 4) & kTopBit) != 0;
+    at += kSegmentHeaderBytes;
+    if (more) continue;
+    // Block packing may pad a frame's last packet.
+    if (lengths == 0 || at + lengths > payload.size()) break;
+    return at;
+  }
+  return std::nullopt;
+}
+
+bool starts_frame(Bytes payload) {
+  if (!data_start(payload)) return false;
+  const Segment first = segment_at(payload, kSequenceBytes);
+  return first.line == 0 && first.pixel == 0;
+}
+
+bool fits(const VideoFormat& format, Bytes picture) { return picture.size() == format.raw_bytes(); }
+
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
+  const PixelGroup group = format.pixel_group();
+  const std::size_t line_bytes = format.line_bytes();
+  bool in_place = true;
+  std::size_t lines = 0;
+  picture.clear();
+  for (const Bytes payload : payloads) {
+    const auto start = data_start(payload);
+    if (!start) return "sends packets whose line headers do not follow RFC 4175";
+    std::size_t data = *start;
+    for (std::size_t at = kSequenceBytes; at < *start; at += kSegmentHeaderBytes) {
+      const Segment segment = segment_at(payload, at);
+      if (segment.second_field) return "sends interlaced video, and only progressive is carried";
+      const std::size_t offset = segment.pixel / group.pixels * group.bytes;
+      in_place = in_place && picture.size() == segment.line * line_bytes + offset;
+      lines += segment.pixel == 0 ? 1 : 0;
+      append(picture, payload.subspan(data, segment.length));
+      data += segment.length;
+    }
+  }
+  if (in_place && fits(format, picture)) return std::nullopt;
+  return fmt::format("sends {} lines of {} bytes{}, but is set to {}, which has {} lines of {} bytes", lines,
+                     picture.size() / lines, fits(format, picture) ? " in another layout" : "",
+                     format.to_string(), format.height, line_bytes);
+}
+
+/// Each packet is an even share of one line, or a few whole lines. So packets are of one size, which lets the
+/// kernel take many at once, and their count depends on the format alone.
+void pack(const VideoFormat& format, Bytes picture, Packets& packets) {
+  const PixelGroup group = format.pixel_group();
+  const std::size_t line_bytes = format.line_bytes();
+  const std::size_t room = packets.payload_bytes() - kSequenceBytes;
+  const auto divide_up = [](std::size_t whole, std::size_t part) { return (whole + part - 1) / part; };
+  const std::size_t groups = line_bytes / group.bytes;
+  const std::size_t shares = divide_up(groups, (room - kSegmentHeaderBytes) / group.bytes);
+  const std::size_t share_bytes = divide_up(groups, shares) * group.bytes;
+  const auto segments = std::clamp<std::size_t>(room / (line_bytes + kSegmentHeaderBytes), 1, kMostSegments);
+
+  std::array<std::uint8_t, kSequenceBytes + kMostSegments * kSegmentHeaderBytes> header{};
+  for (std::size_t start = 0, end = 0; start < picture.size(); start = end) {
+    std::size_t at = kSequenceBytes;
+    for (std::size_t left = segments; left > 0 && end < picture.size(); --left, at += kSegmentHeaderBytes) {
+      const std::size_t offset = end % line_bytes;
+      const std::size_t length = std::min(share_bytes, line_bytes - offset);
+      const bool more = left > 1 && end + length < picture.size();
+      store<2>(header, at, length);
+      store<2>(header, at + 2, end / line_bytes);
+      store<2>(header, at + 4, (more ? kTopBit : 0) | offset / group.bytes * group.pixels);
+      end += length;
+    }
+    packets.add(Bytes(header).first(at), picture.subspan(start, end - start));
+  }
+}
+
+void restamp(MutableBytes payload, FrameNumber /*frame*/, std::uint32_t sequence) {
+  store<2>(payload, 0, sequence >> 16);
+}
+
+}  // namespace
+
+const PayloadFormat kRawPayload{starts_frame, unpack, fits, pack, restamp};
+
+}  // namespace framelock::rtp

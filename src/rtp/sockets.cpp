@@ -1,0 +1,42 @@
+#include "rtp/sockets.h"
+
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include "show/address_kind.h"
+
+namespace framelock::rtp {
+namespace {
+
+template <class Value>
+void set_ip_option(const UdpSocket& socket, bool v6, int name, const Value& value, const std::string& what) {
+  checked(setsockopt(socket.fd(), v6 ? SOL_IPV6 : SOL_IP, name, &value, sizeof value), what);
+}
+
+}  // namespace
+
+UdpSocket open_input(const RtpInput& input) {
+  const bool multicast = is_multicast(input.listen);
+  UdpSocket socket(input.listen, {.interface = input.interface, .reuse_address = multicast});
+  if (!multicast) return socket;
+
+  const std::string what = "cannot join " + input.listen.ip_string();
+  const unsigned interface = if_nametoindex(input.interface.c_str());
+  const sockaddr_storage group = to_sockaddr(input.listen);
+  if (input.sender) {
+    const group_source_req request{interface, group, to_sockaddr(*input.sender)};
+    set_ip_option(socket, input.listen.v6, MCAST_JOIN_SOURCE_GROUP, request, what);
+  } else {
+    set_ip_option(socket, input.listen.v6, MCAST_JOIN_GROUP, group_req{interface, group}, what);
+  }
+  return socket;
+}
+
+UdpSocket open_output(const RtpOutput& output) {
+  const bool v6 = output.layers.front().v6;
+  UdpSocket socket(Address{.v6 = v6}, {.interface = output.interface});
+  set_ip_option(socket, v6, v6 ? IPV6_MULTICAST_HOPS : IP_MULTICAST_TTL, output.ttl, "cannot set the TTL");
+  return socket;
+}
+
+}  // namespace framelock::rtp
