@@ -1,0 +1,186 @@
+#include "proxy/proxies.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "proxy/shrinker.h"
+#include "proxy/test_card.h"
+
+namespace framelock::proxy {
+namespace {
+
+constexpr int kNiceness = 5;
+constexpr int kCamerasPerThread = 4;
+constexpr int kMaxThreads = 8;
+/// For each camera. A thread that falls further behind drops the oldest.
+constexpr int kMaxWaitingFrames = 4;
+constexpr Duration kAlarmAfter = 5s;
+
+/// What the camera's proxy is made from. Empty for a synthetic camera.
+std::optional<VideoFormat> source_format(const Camera& camera) {
+  const auto* const source = std::get_if<RtpSource>(&camera.source);
+  return source != nullptr ? std::optional(source->proxy.value_or(source->picture).format) : std::nullopt;
+}
+
+}  // namespace
+
+class Proxies::Maker final : public rtp::Hand {
+ public:
+  struct Job {
+    Id camera{};
+    VideoFormat format;
+    FrameNumber frame = 0;
+    Buffer bytes;
+    rtp::SequenceRange packets;
+  };
+
+  Maker(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase, int index, int count)
+      : Hand(setup), intake_(intake), timebase_(timebase), index_(index), count_(count) {}
+
+  void post(Id camera, const VideoFormat& format, const rtp::Picture& picture) {
+    // JPEG XS gets a card, which needs only the number.
+    const Bytes bytes = format.encoding == Encoding::kJpegXs ? Bytes() : picture.bytes;
+    Job job{camera, format, picture.frame, {bytes.begin(), bytes.end()}, picture.packets};
+    const auto is_sibling = [&](const Job& other) { return other.camera == camera; };
+    const std::scoped_lock lock(mutex_);
+    if (std::count_if(jobs_.begin(), jobs_.end(), is_sibling) == kMaxWaitingFrames) {
+      jobs_.erase(std::find_if(jobs_.begin(), jobs_.end(), is_sibling));
+      ++skipped_;
+    }
+    jobs_.push_back(std::move(job));
+    loop().wake();
+  }
+
+ private:
+  struct Stream {
+    const Camera* camera = nullptr;
+    std::optional<VideoFormat> format;
+    std::unique_ptr<Shrinker> shrinker;
+    std::optional<TestCard> card;
+    FrameNumber last_frame = 0;
+    FrameNumber fruitless = 0;  ///< Pictures since the last that gave a proxy.
+  };
+
+  void on_show() override {
+    setpriority(PRIO_PROCESS, gettid(), kNiceness);
+    std::map<Id, Stream> kept;
+    for (const Id id : show().sites.at(self()).cameras) {
+      if (static_cast<int>(static_cast<std::uint32_t>(id) % count_) != index_) continue;
+      const Camera& camera = show().cameras.at(id);
+      Stream& stream = kept[id] = std::move(streams_[id]);
+      if (const auto format = source_format(camera); format != stream.format) {
+        stream = {.format = format, .shrinker = format ? make_shrinker(*format) : nullptr};
+      }
+      stream.camera = &camera;
+    }
+    streams_ = std::move(kept);
+  }
+
+  MonoTime on_poll(MonoTime now) override {
+    const MonoTime next_cards = draw_due_cards(now);
+    const auto job = take_job();
+    if (!job) return next_cards;
+    Stream* const stream = lookup(streams_, job->camera);
+    if (stream == nullptr || stream->format != job->format) return now;
+    if (!stream->shrinker) {
+      draw_card(*stream, job->frame, "no proxy stream");
+      return now;
+    }
+    ++stream->fruitless;
+    const auto sink = [&](FrameNumber frame, const Tile& tile) { deliver(*stream, frame, tile); };
+    if (!stream->shrinker->shrink({job->frame, job->bytes, job->packets}, sink)) ++undecodable_;
+    return now;
+  }
+
+  void on_status(MonoTime /*now*/, Status& status) override {
+    const Labels labels{{"thread", std::to_string(index_)}};
+    status.add("proxy_frames_total", labels, static_cast<double>(made_));
+    status.add("proxy_skipped_frames_total", labels, static_cast<double>(skipped_));
+    status.add("proxy_undecodable_frames_total", labels, static_cast<double>(undecodable_));
+    for (const auto& [id, stream] : streams_) {
+      if (stream.fruitless < show().rate.frames_in(kAlarmAfter) || !intake_.is_wanted(stream.camera->proxy))
+        continue;
+      status.alarm(
+          "proxy_undecodable", stream.camera->name,
+          stream.camera->name + " has no proxy, since its stream does not decode as " +
+              stream.format->to_string() +
+              (stream.format->encoding == Encoding::kH264 ? ": it needs an SPS and a PPS with each key frame"
+                                                          : ""));
+    }
+  }
+
+  std::optional<Job> take_job() {
+    const std::scoped_lock lock(mutex_);
+    if (jobs_.empty()) return std::nullopt;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  MonoTime draw_due_cards(MonoTime now) {
+    const Timebase timebase = *timebase_.get();
+    if (!timebase.locked) return now + show().rate.period();
+    const FrameNumber current = show().rate.frame_at(timebase.show(now));
+    if (std::exchange(lock_, timebase.lock) != timebase.lock) drawn_ = current - 1;
+    for (drawn_ = std::max(drawn_, current - kMaxWaitingFrames); drawn_ < current;) {
+      ++drawn_;
+      for (auto& [id, stream] : streams_) {
+        if (!stream.format && intake_.is_wanted(stream.camera->proxy) && !clock().camera_off(id))
+          draw_card(stream, drawn_, "");
+      }
+    }
+    return timebase.mono(show().rate.capture(current + 1));
+  }
+
+  void draw_card(Stream& stream, FrameNumber frame, std::string_view note) {
+    if (!stream.card) stream.card.emplace(stream.camera->name, show().rate, note);
+    deliver(stream, frame, stream.card->draw(frame));
+  }
+
+  void deliver(Stream& stream, FrameNumber frame, const Tile& tile) {
+    stream.fruitless = 0;
+    if (std::exchange(stream.last_frame, frame) == frame) return;
+    intake_.deliver(stream.camera->proxy, frame, encoder_.encode(tile));
+    ++made_;
+  }
+
+  Intake& intake_;
+  const Latest<Timebase>& timebase_;
+  int index_;
+  int count_;
+  std::map<Id, Stream> streams_;
+  JpegEncoder encoder_;
+  std::uint32_t lock_ = 0;
+  FrameNumber drawn_ = 0;
+  std::uint64_t made_ = 0;
+  std::uint64_t undecodable_ = 0;
+  std::atomic<std::uint64_t> skipped_ = 0;
+  std::mutex mutex_;
+  std::deque<Job> jobs_;
+};
+
+Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase)
+    : intake_(intake) {
+  const std::vector<Id>& cameras = setup.show->sites.at(setup.self).cameras;
+  const auto real = std::count_if(cameras.begin(), cameras.end(), [&](Id id) {
+    return source_format(setup.show->cameras.at(id)).has_value();
+  });
+  const int count = std::min(1 + static_cast<int>(real) / kCamerasPerThread, kMaxThreads);
+  for (int index = 0; index < count; ++index) {
+    makers_.push_back(&hire<Maker>("proxy", setup, intake, timebase, index, count));
+  }
+}
+
+void Proxies::offer(const Camera& camera, const rtp::Picture& picture) {
+  if (!intake_.is_wanted(camera.proxy)) return;
+  const VideoFormat format = source_format(camera).value();
+  if (format.encoding == Encoding::kJpeg && format.width <= kWidestProxy) {
+    intake_.deliver(camera.proxy, picture.frame, picture.bytes);
+  } else {
+    makers_[static_cast<std::uint32_t>(camera.id) % makers_.size()]->post(camera.id, format, picture);
+  }
+}
+
+}  // namespace framelock::proxy
