@@ -7,18 +7,9 @@
 #include "desk/desk_views.h"
 
 namespace framelock {
-namespace {
-
-class IdleWorker final : public Actor {
- public:
-  void receive(MonoTime /*now*/, const Batch& /*batch*/) override {}
-  MonoTime poll(MonoTime /*now*/) override { return kNever; }
-};
-
-}  // namespace
 
 struct Desk::Parts {
-  explicit Parts(Node& node) : commands(node), views(node), statuses(node), as_run(node) {}
+  explicit Parts(Node& node) : commands(node), views(node), statuses(node), as_run(node), proxies(node) {}
 
   /// False if it makes no sense.
   bool take(MonoTime now, const Message& message) {
@@ -46,14 +37,15 @@ struct Desk::Parts {
   DeskViews views;
   StatusRound statuses;
   AsRunFetches as_run;
-  IdleWorker worker;
+  Subscriber proxies;
   std::uint64_t bad_messages = 0;
 };
 
 Desk::Desk(NodeSetup setup) : Node(std::move(setup)), parts_(std::make_unique<Parts>(*this)) {}
 Desk::~Desk() = default;
 
-Actor& Desk::worker(int /*index*/) { return parts_->worker; }
+Actor& Desk::worker(int index) { return parts_->proxies.worker(index); }
+Subscriber& Desk::proxies() { return parts_->proxies; }
 
 void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
   parts_->commands.submit(now, std::move(press), std::move(done));
@@ -98,11 +90,12 @@ void Desk::on_message(MonoTime now, const Message& message) {
 
 MonoTime Desk::on_poll(MonoTime now) {
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->statuses.poll(now),
-                   parts_->as_run.poll(now)});
+                   parts_->as_run.poll(now), parts_->proxies.poll(now)});
 }
 
 void Desk::on_status(MonoTime /*now*/, Status& status) {
   parts_->commands.add_status(status);
+  parts_->proxies.report(status);
   status.add("malformed_messages_total", {{"part", "desk"}}, static_cast<double>(parts_->bad_messages));
   const auto views = shared_views().get();
   for (const auto& [id, watched] : *views) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "media/subscriber.h"
 #include "node/node.h"
 #include "schedule/view.h"
 
@@ -48,6 +49,7 @@ class Desk final : public Node {
   ~Desk() override;
 
   Actor& worker(int index) override;
+  Subscriber& proxies();
 
   /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
   void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);

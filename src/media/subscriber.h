@@ -1,0 +1,63 @@
+// Brings cameras' proxies straight from their venues to one node, for as long as it watches them.
+#pragma once
+
+#include <set>
+
+#include "media/asker.h"
+#include "media/merger.h"
+#include "media/worker.h"
+
+namespace framelock {
+
+/// A whole proxy frame, which is a JPEG file. Frames may be missing, and may pass each other.
+struct Tile {
+  Id camera{};
+  FrameNumber frame = 0;
+  Buffer jpeg;
+};
+
+class SubscriberWorker final : public MediaWorker {
+ public:
+  struct Shared {
+    Latest<std::map<Id, Camera>> watched;  ///< By proxy.
+    std::function<void(Tile)> on_tile;
+  };
+  SubscriberWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool, Shared& shared);
+
+ private:
+  void refresh(MonoTime now) override;
+  void on_relock() override {}
+  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  MonoTime on_poll(MonoTime now) override;
+
+  Shared& shared_;
+  Rate rate_;
+  std::shared_ptr<const std::map<Id, Camera>> watched_;
+  Merger merger_;
+  FrameWindow window_;
+  FrameNumber swept_ = 0;
+};
+
+/// For the node's control thread, which passes on its polls, and its messages from venues.
+class Subscriber {
+ public:
+  explicit Subscriber(Node& node) : node_(node), crew_(node, 0, shared_), asker_(node) {}
+
+  Actor& worker(int index) { return *crew_.workers.at(index); }
+  /// Set it before the node runs. It is called on a worker's thread, the moment that a tile is whole.
+  void on_tile(std::function<void(Tile)> take) { shared_.on_tile = std::move(take); }
+
+  /// Replaces the cameras that are watched. Any that are not in the show are left out.
+  void watch(MonoTime now, const std::set<Id>& cameras);
+
+  MonoTime poll(MonoTime now) { return asker_.poll(now); }
+  void report(Status& status) const { crew_.report(status); }
+
+ private:
+  Node& node_;
+  SubscriberWorker::Shared shared_;
+  Crew<SubscriberWorker> crew_;
+  Asker asker_;
+};
+
+}  // namespace framelock
