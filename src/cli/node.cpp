@@ -8,8 +8,11 @@
 #include "io/metrics_server.h"
 #include "io/process_host.h"
 #include "io/store.h"
+#include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
+#include "rtp/egress.h"
+#include "rtp/ingest.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -41,11 +44,13 @@ class NodeProcess {
   }
 
   NodeSetup setup() { return {show_, config_.id, bundle_, host_}; }
+  rtp::Setup gateway_setup() const { return {show_, config_.id, faults_}; }
   const NodeConfig& config() const { return config_; }
   const FaultLayer& faults() const { return faults_; }
 
   /// Returns when the process is told to stop, and throws if the node does.
-  void run(Node& node) {
+  void run(Node& node, std::vector<rtp::Gateway*> gateways = {}) {
+    gateways_ = std::move(gateways);
     std::optional<MetricsServer> metrics;
     if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
     node.add_reporter([this](Status& status) { report(status); });
@@ -66,6 +71,7 @@ class NodeProcess {
       check_reload(*show_, *next, &config_);
       show_ = std::move(next);
       node.reload(show_);
+      for (rtp::Gateway* gateway : gateways_) gateway->reload(show_);
       refusal_.publish({});
       spdlog::info("the new show file is in use");
     } catch (const InputError& error) {
@@ -76,6 +82,7 @@ class NodeProcess {
 
   void report(Status& status) {
     host_.report(status);
+    for (const rtp::Gateway* gateway : gateways_) gateway->report(status);
     if (const auto refusal = refusal_.get(); !refusal->empty())
       status.alarm("show_refused", config_.name, *refusal);
   }
@@ -86,6 +93,7 @@ class NodeProcess {
   Bundle bundle_;
   FaultLayer faults_;
   ProcessHost host_;
+  std::vector<rtp::Gateway*> gateways_;
   sigset_t signals_{};
   Mailbox<std::exception_ptr> failures_;
   Latest<std::string> refusal_;
@@ -93,7 +101,10 @@ class NodeProcess {
 
 void run_venue(NodeProcess& process) {
   Venue venue(process.setup());
-  process.run(venue);
+  proxy::Proxies proxies(process.gateway_setup(), venue, venue.shared_timebase());
+  rtp::Ingest ingest(process.gateway_setup(), venue, venue.shared_timebase(),
+                     std::bind_front(&proxy::Proxies::offer, &proxies));
+  process.run(venue, {&ingest, &proxies});
 }
 
 void run_router(NodeProcess& process) {
@@ -105,7 +116,9 @@ void run_router(NodeProcess& process) {
 
 void run_receiver(NodeProcess& process) {
   Receiver receiver(process.setup());
-  process.run(receiver);
+  rtp::Egress egress(process.gateway_setup());
+  receiver.connect(egress);
+  process.run(receiver, {&egress});
 }
 
 void run_desk(NodeProcess& process) {

@@ -26,7 +26,7 @@ std::optional<VideoFormat> source_format(const Camera& camera) {
 
 }  // namespace
 
-class Proxies::Maker final : public rtp::Hand {
+class Proxies::Maker final : public rtp::GatewayThread {
  public:
   struct Job {
     Id camera{};
@@ -37,7 +37,7 @@ class Proxies::Maker final : public rtp::Hand {
   };
 
   Maker(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase, int index, int count)
-      : Hand(setup), intake_(intake), timebase_(timebase), index_(index), count_(count) {}
+      : GatewayThread(setup), intake_(intake), timebase_(timebase), index_(index), count_(count) {}
 
   void post(Id camera, const VideoFormat& format, const rtp::Picture& picture) {
     // JPEG XS gets a card, which needs only the number.
@@ -169,7 +169,7 @@ Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>
   });
   const int count = std::min(1 + static_cast<int>(real) / kCamerasPerThread, kMaxThreads);
   for (int index = 0; index < count; ++index) {
-    makers_.push_back(&hire<Maker>("proxy", setup, intake, timebase, index, count));
+    makers_.push_back(&add_thread<Maker>("proxy", setup, intake, timebase, index, count));
   }
 }
 

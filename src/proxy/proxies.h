@@ -1,14 +1,14 @@
 // A venue's proxies: a small JPEG for each frame of each camera that someone is watching.
 #pragma once
 
-#include "rtp/crew.h"
+#include "rtp/gateway.h"
 #include "rtp/input.h"
 #include "venue/intake.h"
 
 namespace framelock::proxy {
 
 /// It has threads of its own, at a lower priority than the program's.
-class Proxies : public rtp::Crew {
+class Proxies : public rtp::Gateway {
  public:
   Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase);
 

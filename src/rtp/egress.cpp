@@ -23,9 +23,9 @@ void replace_file(const std::filesystem::path& file, const std::string& text) {
 
 }  // namespace
 
-class Egress::Sender final : public Hand {
+class Egress::Sender final : public GatewayThread {
  public:
-  Sender(const Setup& setup, int index) : Hand(setup), index_(index) {}
+  Sender(const Setup& setup, int index) : GatewayThread(setup), index_(index) {}
 
   void post(const Playout& playout) {
     const std::scoped_lock lock(mutex_);
@@ -128,7 +128,7 @@ class Egress::Sender final : public Hand {
 
 Egress::Egress(const Setup& setup) : receiver_(setup.show->nodes.at(setup.self)) {
   for (int index = 0; index < receiver_.workers; ++index)
-    senders_.push_back(&hire<Sender>("rtp out", setup, index));
+    senders_.push_back(&add_thread<Sender>("rtp out", setup, index));
 }
 
 void Egress::hand_on(const Playout& playout) {

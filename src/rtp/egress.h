@@ -2,12 +2,12 @@
 #pragma once
 
 #include "receiver/outlet.h"
-#include "rtp/crew.h"
+#include "rtp/gateway.h"
 
 namespace framelock::rtp {
 
 /// It has a thread for each of the receiver's workers.
-class Egress : public Crew, public Outlet {
+class Egress : public Gateway, public Outlet {
  public:
   explicit Egress(const Setup& setup);
 

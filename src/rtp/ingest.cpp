@@ -12,11 +12,11 @@ constexpr Duration kReadInterval = 1ms;
 /// For each socket in turn, so that a flood at one cannot starve the others.
 constexpr int kMaxReads = 16;
 
-class Reader final : public Hand {
+class Reader final : public GatewayThread {
  public:
   Reader(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, Ingest::ProxyTap tap,
          int index)
-      : Hand(setup), intake_(intake), timebase_(timebase), tap_(std::move(tap)), index_(index) {}
+      : GatewayThread(setup), intake_(intake), timebase_(timebase), tap_(std::move(tap)), index_(index) {}
 
  private:
   using Key = std::pair<Id, Input::Use>;
@@ -135,7 +135,7 @@ class Reader final : public Hand {
 
 Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap) {
   for (int index = 0; index < setup.show->nodes.at(setup.self).workers; ++index) {
-    hire<Reader>("rtp in", setup, intake, timebase, tap, index);
+    add_thread<Reader>("rtp in", setup, intake, timebase, tap, index);
   }
 }
 

@@ -1,14 +1,14 @@
 // A venue's RTP in: sockets and threads around an Input for each stream.
 #pragma once
 
-#include "rtp/crew.h"
+#include "rtp/gateway.h"
 #include "rtp/input.h"
 #include "venue/intake.h"
 
 namespace framelock::rtp {
 
 /// It has a thread for each of the venue's workers.
-class Ingest : public Crew {
+class Ingest : public Gateway {
  public:
   /// Is given the pictures that a camera's proxy is made from: its second stream's, or else its own.
   using ProxyTap = std::function<void(const Camera&, const Picture&)>;

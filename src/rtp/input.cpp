@@ -41,7 +41,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, Bytes datagram) {
   const auto packet = Packet::parse(datagram);
   if (!packet) {
     ++counters_.dropped_packets["not_rtp"];
-    if (!has_frames(now)) raise("rtp_format", "sends UDP that is not RTP");
+    if (!has_frames(now)) hold_alarm("rtp_format", "sends UDP that is not RTP");
   } else if (packet->is_rtcp()) {
     ++counters_.dropped_packets["spare"];
   } else if (!follow_sender(packet->ssrc)) {
@@ -78,12 +78,13 @@ void Input::on_broken(const Frame& frame) {
   if (auto stranger =
           has_frames(now_) ? std::nullopt : identify_stranger(setting_.format.encoding, frame.payloads)) {
     ++counters_.dropped_frames["format"];
-    raise("rtp_format", std::move(*stranger));
+    hold_alarm("rtp_format", std::move(*stranger));
     return;
   }
   ++counters_.dropped_frames["incomplete"];
   // A stream that is joined midway begins with part of a frame, and that is no fault.
-  if (after_whole_) raise("rtp_loss", "is losing packets on the venue's own network, and so whole frames");
+  if (after_whole_)
+    hold_alarm("rtp_loss", "is losing packets on the venue's own network, and so whole frames");
 }
 
 void Input::on_whole(const Frame& frame) {
@@ -98,14 +99,14 @@ void Input::on_whole(const Frame& frame) {
     mismatch = fmt::format("sends frames of over {} bytes", kMaxFrameBytes);
   if (mismatch) {
     ++counters_.dropped_frames["format"];
-    raise("rtp_format", std::move(*mismatch));
+    hold_alarm("rtp_format", std::move(*mismatch));
     return;
   }
 
   Numbering numbering;
   if (timebase_.locked)
     numbering = numberer_.number(frame.timestamp, frame.ntp, timebase_.show(frame.arrival));
-  if (numbering.mismatch) raise("rtp_timing", std::move(*numbering.mismatch));
+  if (numbering.mismatch) hold_alarm("rtp_timing", std::move(*numbering.mismatch));
   if (!numbering.frame) {
     ++counters_.dropped_frames["timing"];
     return;
@@ -137,7 +138,7 @@ void Input::check_rate(std::int32_t step_ticks) {
   }
 }
 
-void Input::raise(std::string_view kind, std::string text) {
+void Input::hold_alarm(std::string_view kind, std::string text) {
   troubles_[kind] = {now_ + kAlarmHold, std::move(text)};
 }
 

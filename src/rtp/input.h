@@ -62,7 +62,7 @@ class Input {
   void on_broken(const Frame& frame);
   void on_whole(const Frame& frame);
   void check_rate(std::int32_t step_ticks);
-  void raise(std::string_view kind, std::string text);
+  void hold_alarm(std::string_view kind, std::string text);
   bool has_frames(MonoTime now) const { return now < whole_at_ + kAlarmHold; }
 
   std::string camera_;

@@ -15,10 +15,10 @@ struct Setup {
 };
 
 /// One thread, which follows the show and says how it is doing without ever holding up the control thread.
-class Hand {
+class GatewayThread {
  public:
-  explicit Hand(const Setup& setup);
-  virtual ~Hand() = default;
+  explicit GatewayThread(const Setup& setup);
+  virtual ~GatewayThread() = default;
 
  protected:
   /// Called before anything else, and after each reload.
@@ -32,7 +32,7 @@ class Hand {
   Loop& loop() { return loop_; }
 
  private:
-  friend class Crew;
+  friend class Gateway;
 
   MonoTime poll(MonoTime now);
 
@@ -46,31 +46,31 @@ class Hand {
 };
 
 /// Any thread may call the public functions.
-class Crew {
+class Gateway {
  public:
-  Crew(const Crew&) = delete;
-  Crew& operator=(const Crew&) = delete;
+  Gateway(const Gateway&) = delete;
+  Gateway& operator=(const Gateway&) = delete;
 
   void reload(const ShowPtr& show);
   void report(Status& status) const;
 
  protected:
-  Crew() = default;
-  ~Crew();
+  Gateway() = default;
+  ~Gateway();
 
-  /// Makes a Hand and starts its thread.
+  /// Makes a GatewayThread and starts its thread.
   template <class Kind, class... Arguments>
-  Kind& hire(const std::string& name, Arguments&&... arguments) {
-    auto hand = std::make_unique<Kind>(std::forward<Arguments>(arguments)...);
-    Kind& hired = *hand;
-    start(name, std::move(hand));
-    return hired;
+  Kind& add_thread(const std::string& name, Arguments&&... arguments) {
+    auto thread = std::make_unique<Kind>(std::forward<Arguments>(arguments)...);
+    Kind& added = *thread;
+    start(name, std::move(thread));
+    return added;
   }
 
  private:
-  void start(const std::string& name, std::unique_ptr<Hand> hand);
+  void start(const std::string& name, std::unique_ptr<GatewayThread> thread);
 
-  std::vector<std::unique_ptr<Hand>> hands_;
+  std::vector<std::unique_ptr<GatewayThread>> threads_;
 };
 
 }  // namespace framelock::rtp

@@ -1,4 +1,4 @@
-#include "rtp/crew.h"
+#include "rtp/gateway.h"
 
 namespace framelock::rtp {
 namespace {
@@ -7,11 +7,12 @@ constexpr Duration kStatusInterval = 250ms;
 
 }  // namespace
 
-Hand::Hand(const Setup& setup) : self_(setup.self), clock_(setup.clock), loop_(setup.clock) {
+GatewayThread::GatewayThread(const Setup& setup)
+    : self_(setup.self), clock_(setup.clock), loop_(setup.clock) {
   reloads_.post(setup.show);
 }
 
-MonoTime Hand::poll(MonoTime now) {
+MonoTime GatewayThread::poll(MonoTime now) {
   for (ShowPtr& show : reloads_.take()) {
     show_.swap(show);  // The old one lives until the new one is in use.
     on_show();
@@ -26,25 +27,25 @@ MonoTime Hand::poll(MonoTime now) {
   return std::min(due, status_due_);
 }
 
-Crew::~Crew() {
-  for (const auto& hand : hands_) hand->loop_.stop();
+Gateway::~Gateway() {
+  for (const auto& thread : threads_) thread->loop_.stop();
 }
 
-void Crew::start(const std::string& name, std::unique_ptr<Hand> hand) {
-  Hand& started = *hands_.emplace_back(std::move(hand));
+void Gateway::start(const std::string& name, std::unique_ptr<GatewayThread> thread) {
+  GatewayThread& started = *threads_.emplace_back(std::move(thread));
   started.loop_.start(name, [&started](MonoTime now) { return started.poll(now); });
 }
 
-void Crew::reload(const ShowPtr& show) {
-  for (const auto& hand : hands_) {
-    hand->reloads_.post(show);
-    hand->loop_.wake();
+void Gateway::reload(const ShowPtr& show) {
+  for (const auto& thread : threads_) {
+    thread->reloads_.post(show);
+    thread->loop_.wake();
   }
 }
 
-void Crew::report(Status& status) const {
-  for (const auto& hand : hands_) {
-    const auto own = hand->status_.get();
+void Gateway::report(Status& status) const {
+  for (const auto& thread : threads_) {
+    const auto own = thread->status_.get();
     status.metrics.insert(status.metrics.end(), own->metrics.begin(), own->metrics.end());
     status.alarms.insert(status.alarms.end(), own->alarms.begin(), own->alarms.end());
   }
