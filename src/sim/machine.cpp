@@ -1,0 +1,131 @@
+#include "sim/machine.h"
+
+#include "sim/world.h"
+
+namespace framelock::sim {
+namespace {
+
+constexpr std::size_t kSocketBytes = 4 << 20;
+/// What a poll takes when it leaves more to do.
+constexpr Duration kBusyPoll = 10us;
+
+MonoTime draw_uptime(std::uint64_t seed) { return MonoTime(1h + from_ms(Chance(~seed).share() * 1e9)); }
+
+}  // namespace
+
+Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
+    : world_(world),
+      config_(std::move(config)),
+      seed_(seed),
+      clock_(world.now(), draw_uptime(seed)),
+      addresses_(config_.paths.size()) {
+  for (int lane = 0; lane <= config_.workers; ++lane) lanes_.emplace_back(*this, lane);
+  for (std::size_t path = 0; path < config_.paths.size(); ++path) {
+    const Endpoint& endpoint = config_.paths[path];
+    rebind(static_cast<Path>(path), endpoint.address.is_set() ? endpoint.address : endpoint.bind);
+  }
+}
+
+NodeSetup Machine::setup(ShowPtr show) {
+  return {std::move(show), config_.id, *Bundle{}.for_circle(config_.circle()), *this};
+}
+
+void Machine::run(std::unique_ptr<Node> node) {
+  node_ = std::move(node);
+  resume();
+}
+
+void Machine::kill() {
+  node_.reset();
+  for (Lane& lane : lanes_) {
+    lane.waiting.clear();
+    lane.waiting_bytes = 0;
+  }
+}
+
+void Machine::resume() {
+  paused_ = false;
+  for (Lane& lane : lanes_) lane.wake();
+}
+
+MonoTime Machine::now() const { return clock_.mono(world_.now()); }
+ShowTime Machine::true_time() { return world_.now(); }
+
+void Machine::record(std::string_view line) {
+  if (on_record) on_record(line);
+}
+
+void Machine::set_drift(double ppm) {
+  clock_.set_drift(world_.now(), ppm);
+  for (Lane& lane : lanes_) lane.wake();
+}
+
+void Machine::rebind(Path path, const Address& address) {
+  const Address old = std::exchange(addresses_.at(path), address);
+  for (Lane& lane : lanes_) {
+    if (old.is_set()) world_.sockets_.erase(old.plus(lane.index));
+    if (address.is_set()) world_.sockets_[address.plus(lane.index)] = {&lane, path};
+  }
+}
+
+void Machine::Lane::send(const Batch& batch) {
+  const Address& from = machine.addresses_.at(batch.path);
+  if (from.is_set()) machine.world_.carry(machine, from.plus(index), batch);
+}
+
+void Machine::Lane::wake() {
+  due = machine.now();
+  machine.world_.set_timer(*this, machine.world_.now());
+}
+
+template <class Step>
+void Machine::Lane::drive(Step step) {
+  if (!machine.node_ || machine.paused_) return;
+  try {
+    step(index == kControlLane ? *machine.node_ : machine.node_->worker(index - 1));
+  } catch (const std::exception& error) {
+    if (!machine.on_exit) throw;
+    machine.kill();
+    machine.on_exit(error);
+  }
+}
+
+void Machine::Lane::receive(Path path, Parcel& parcel) {
+  if (!machine.paused_ && waiting.empty()) {
+    drive([&](Actor& actor) {
+      actor.receive(machine.now(), {path, parcel.from, parcel.bytes, parcel.packet_bytes});
+    });
+  } else if (machine.node_ && waiting_bytes < kSocketBytes) {
+    waiting_bytes += parcel.bytes.size();
+    waiting.push_back({machine.now(), path, std::move(parcel)});
+  }
+}
+
+void Machine::Lane::poll() {
+  drive([&](Actor& actor) {
+    const MonoTime now = machine.now();
+    due = kNever;
+    const MonoTime wanted = actor.poll(now);
+    due = std::min(due, wanted > now ? wanted : now + kBusyPoll);
+    // A process that was paused may well look at the time before it reads its sockets.
+    for (; !waiting.empty(); waiting.pop_front()) {
+      const auto& [arrived, path, parcel] = waiting.front();
+      actor.receive(arrived, {path, parcel.from, parcel.bytes, parcel.packet_bytes});
+      due = now;
+    }
+    waiting_bytes = 0;
+    due = std::min(due, now + 1h);
+    machine.world_.set_timer(*this, machine.clock_.when(due));
+  });
+}
+
+void Machine::Lane::on_timer() {
+  timer = ShowTime::max();
+  if (machine.now() >= due) {
+    poll();
+  } else if (due != kNever) {
+    machine.world_.set_timer(*this, machine.clock_.when(due));
+  }
+}
+
+}  // namespace framelock::sim

@@ -1,0 +1,111 @@
+// A simulated machine, which runs one node at a time.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "impairment/chance.h"
+#include "node/node.h"
+#include "sim/host_clock.h"
+
+namespace framelock::sim {
+
+class World;
+
+/// Packets on their way, laid end to end as in a Batch.
+struct Parcel {
+  Address from;
+  Address to;
+  Buffer bytes;
+  std::size_t packet_bytes = 0;
+};
+
+class Machine final : public Host {
+ public:
+  /// World::add_machine makes these.
+  Machine(World& world, NodeConfig config, std::uint64_t seed);
+  ~Machine() override { kill(); }
+
+  /// Starts `Role(NodeSetup, arguments...)` with its proper secret, in place of whatever was running.
+  template <class Role, class... Arguments>
+  Role& start(const ShowPtr& show, Arguments&&... arguments) {
+    kill();
+    auto made = std::make_unique<Role>(setup(show), std::forward<Arguments>(arguments)...);
+    Role& role = *made;
+    run(std::move(made));
+    return role;
+  }
+  NodeSetup setup(ShowPtr show);
+  void run(std::unique_ptr<Node> node);
+  /// Destroys the node, so it must not be called from the node's own code.
+  void kill();
+  /// Packets wait in its sockets, as far as there is room.
+  void pause() { paused_ = true; }
+  void resume();
+
+  /// Null unless one is running.
+  Node* node() const { return node_.get(); }
+  bool paused() const { return paused_; }
+  const NodeConfig& config() const { return config_; }
+  MonoTime now() const;
+
+  void step_clock(Duration by) { clock_.step(by); }
+  void set_drift(double ppm);
+  /// Changes the address at which others see it on one path, as a NAT does. The old one goes dead.
+  void rebind(Path path, const Address& address);
+
+  /// Gets each line of the node's record. Without it, the node keeps none.
+  std::function<void(std::string_view line)> on_record;
+  /// Hears of an exception that has ended the node. Without it, the exception ends the simulation.
+  std::function<void(const std::exception& error)> on_exit;
+  std::set<Id> cameras_off;
+
+  Port& port(int lane) override { return lanes_.at(lane); }
+  ShowTime wall(MonoTime now) override { return clock_.wall(now); }
+  std::uint64_t random() override { return Chance::bits_at(seed_, drawn_++); }
+  bool recording() const override { return on_record != nullptr; }
+  void record(std::string_view line) override;
+  ShowTime true_time() override;
+  bool camera_off(Id camera) override { return cameras_off.contains(camera); }
+
+ private:
+  friend World;
+
+  /// One thread and its sockets.
+  struct Lane final : Port {
+    struct Waiting {
+      MonoTime arrived;
+      Path path = kLan;
+      Parcel parcel;
+    };
+
+    Lane(Machine& owner, int number) : machine(owner), index(number) {}
+    void send(const Batch& batch) override;
+    void wake() override;
+    /// Takes packets in. The world calls `poll` after the last that arrive at this instant.
+    void receive(Path path, Parcel& parcel);
+    void poll();
+    void on_timer();
+    template <class Step>
+    void drive(Step step);
+
+    Machine& machine;
+    int index;
+    MonoTime due = kNever;
+    ShowTime timer = ShowTime::max();  ///< The earliest that the world holds for it.
+    std::deque<Waiting> waiting;
+    std::size_t waiting_bytes = 0;
+  };
+
+  World& world_;
+  NodeConfig config_;
+  std::uint64_t seed_;
+  std::uint64_t drawn_ = 0;
+  HostClock clock_;
+  std::vector<Address> addresses_;  ///< Indexed by Path.
+  std::deque<Lane> lanes_;
+  bool paused_ = false;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace framelock::sim
