@@ -97,6 +97,8 @@ enum class EventKind : std::uint8_t {
   kSlowDisk,
   kClockStep,
   kFullDisk,
+  kReplay,
+  kForge,
   kTwin,
   // On the show file.
   kMove,

@@ -22,6 +22,8 @@ inline const std::initializer_list<std::pair<std::string_view, EventKind>> kEven
     {"slow_disk", EventKind::kSlowDisk},
     {"clock_step", EventKind::kClockStep},
     {"full_disk", EventKind::kFullDisk},
+    {"replay", EventKind::kReplay},
+    {"forge", EventKind::kForge},
     {"twin", EventKind::kTwin},
     {"move", EventKind::kMove},
     {"add_camera", EventKind::kAddCamera},

@@ -81,6 +81,11 @@ class EventReader {
       case EventKind::kClockStep:
         event.amount = table["ms"].milliseconds(-24h, 24h);
         break;
+      case EventKind::kReplay:
+      case EventKind::kForge:
+        event.share = table["share"].number(0, 1);
+        event.amount = table["extra_ms"].milliseconds(0ms, kMaxLinkDelay, 0ms);
+        break;
       case EventKind::kTwin:
       case EventKind::kMove:
         if (event.nodes.size() != 1 || !is_router(event.nodes.front()))

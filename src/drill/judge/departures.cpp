@@ -19,14 +19,18 @@ auto identity(const Row& row) { return std::pair(row.frame, row.picture); }
 std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
                                          const Row& copy) {
   for (const Incident& incident : terms.incidents) {
-    if (incident.kind != EventKind::kKill || std::ranges::count(incident.subjects, key.from) == 0 ||
-        std::chrono::abs(copy.at - incident.span.begin) > kNearKill) {
+    const ShowTime killed = incident.done.value_or(incident.span.begin);
+    // Either of two twins may end at any moment.
+    const bool twin = incident.kind == EventKind::kTwin;
+    const Span ending = twin ? incident.span : Span{killed, killed};
+    if ((incident.kind != EventKind::kKill && !twin) || std::ranges::count(incident.subjects, key.from) == 0 ||
+        !ending.overlaps({copy.at - kNearKill, copy.at + kNearKill})) {
       continue;
     }
     const auto* delays =
         lookup(show.usual_delays, std::pair(show.nodes.at(key.from).site, show.nodes.at(key.receiver).site));
     const Duration quickest = delays != nullptr ? *std::min_element(delays->begin() + 1, delays->end()) : 0ms;
-    return std::min(incident.span.begin, copy.at - quickest);
+    return std::min(ending.end, copy.at - quickest);
   }
   return std::nullopt;
 }

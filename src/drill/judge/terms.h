@@ -16,6 +16,7 @@ struct Incident {
   std::vector<Id> subjects;  ///< Its nodes or cameras.
   std::vector<Id> excuses;   ///< Venues, cameras, productions or receivers.
   Duration recover = 1s;
+  std::optional<ShowTime> done;  ///< When a kill was truly carried out, if that was later than planned.
 
   static Incident of(const Event& event, ShowTime start);
   Span with_recovery() const { return {span.begin, span.end + recover}; }

@@ -39,6 +39,8 @@ std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
   return text + "]\n";
 }
 
+bool meddles(const Event& event) { return event.kind == EventKind::kReplay || event.kind == EventKind::kForge; }
+
 /// A guess at what comes to a node from other sites, at the worst protection.
 double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node) {
   double streams = 0;
@@ -148,7 +150,7 @@ std::string Staging::links_text() const {
 /// A hub's own network goes through the emulator only if an event has to reach into it.
 EmulatedEndpoint Staging::endpoint(int machine, Id site, Path path) const {
   const bool emulated = path != 0 || std::ranges::any_of(drill_.events, [&](const Event& event) {
-                          return event.kind == EventKind::kIsolate &&
+                          return (event.kind == EventKind::kIsolate || meddles(event)) &&
                                  std::ranges::any_of(event.nodes, [&](const std::string& node) {
                                    const auto slash = node.find('/');
                                    return slash != std::string::npos && id_of(node.substr(0, slash)) == site;
@@ -173,6 +175,11 @@ EmulatorPlan Staging::emulator_plan() const {
     if (needs_machine(event)) {
       add(event.nodes.front(), opening_.spare_machine(drill_, event));
     }
+    if (!meddles(event)) continue;
+    Meddling& meddling = plan.meddlings.emplace_back(Meddling{
+        .kind = event.kind == EventKind::kReplay ? Meddling::Kind::kReplay : Meddling::Kind::kForge,
+        .at = event.at, .lasts = event.lasts.value_or(Duration::max()), .share = event.share, .extra = event.amount});
+    std::ranges::transform(event.nodes, std::back_inserter(meddling.nodes), id_of);
   }
   return plan;
 }

@@ -1,0 +1,72 @@
+#include "drill/judge/needed_bytes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "media/synthetic.h"
+
+namespace framelock::drill {
+namespace {
+
+/// An output's cameras from each frame at which they change.
+using Timeline = std::map<FrameNumber, std::vector<Id>>;
+/// By camera and hub: first frames, and those just past the ends.
+using Needs = std::map<std::pair<Id, Id>, std::vector<std::pair<FrameNumber, FrameNumber>>>;
+
+void add_needs(const Show& show, const Output& output, const Timeline& timeline, Needs& needs) {
+  for (auto step = timeline.begin(); step != timeline.end(); ++step) {
+    const FrameNumber end = std::next(step) == timeline.end() ? kForever : std::next(step)->first;
+    for (const Id replica : output.replicas) {
+      for (const Id camera : step->second) needs[{camera, show.nodes.at(replica).site}].emplace_back(step->first, end);
+    }
+  }
+}
+
+Needs list_needs(const Show& show, const Terms& terms, const Record& record) {
+  std::map<Id, Timeline> programs;
+  std::map<Id, Timeline> previews;
+  for (const auto& [id, output] : show.outputs) programs[id][0] = output.initial;
+  for (const Switch& take : record.switches) {
+    if (take.result != Result::kAck) continue;
+    for (const auto& [output, cameras] : take.changes) programs[output][take.frame] = cameras;
+  }
+  for (const Switch& preview : record.previews) {
+    if (preview.result != Result::kAck) continue;
+    for (const auto& [output, cameras] : preview.changes) previews[output][show.rate.frame_from(preview.pressed)] = cameras;
+  }
+
+  Needs needs;
+  for (const auto& [id, output] : show.outputs) {
+    if (const Span* life = lookup(terms.lifetimes, id)) {
+      programs[id][show.rate.frame_from(life->begin)] = std::exchange(programs[id][0], {});
+      programs[id][show.rate.frame_from(life->end)] = {};
+    }
+    add_needs(show, output, programs[id], needs);
+    add_needs(show, output, previews[id], needs);
+    add_needs(show, output, {{0, show.productions.at(output.production).carried}}, needs);
+  }
+  return needs;
+}
+
+}  // namespace
+
+std::uint64_t needed_bytes(const Show& show, const Terms& terms, const Record& record, Span span) {
+  std::uint64_t bytes = 0;
+  for (auto& [camera_and_hub, ranges] : list_needs(show, terms, record)) {
+    const Camera& camera = show.cameras.at(camera_and_hub.first);
+    const auto* source = std::get_if<SyntheticSource>(&camera.source);
+    if (source == nullptr) continue;
+    const Span* life = lookup(terms.lifetimes, camera.id);
+    FrameNumber frame = show.rate.frame_from(life != nullptr ? std::max(span.begin, life->begin) : span.begin);
+    const FrameNumber stop = show.rate.frame_from(life != nullptr ? std::min(span.end, life->end) : span.end);
+    std::ranges::sort(ranges);
+    for (const auto& [first, end] : ranges) {
+      for (frame = std::max(frame, first); frame < std::min(end, stop); ++frame) {
+        bytes += synthetic_bytes(camera, *source, show.rate, frame);
+      }
+    }
+  }
+  return bytes;
+}
+
+}  // namespace framelock::drill

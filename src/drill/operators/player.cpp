@@ -1,0 +1,125 @@
+#include "drill/operators/player.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "drill/report/switch_lines.h"
+#include "io/fault_layer.h"
+
+namespace framelock::drill {
+
+Player::Player(Script script, std::vector<Seat> seats, Duration patience)
+    : script_(std::move(script)), patience_(patience) {
+  for (Seat& seat : seats) lines_.push_back({std::move(seat)});
+  entries_.reserve(script_.cues.size());
+}
+
+Player::~Player() { stop(); }
+
+void Player::stop() {
+  presser_ = {};
+  const std::scoped_lock lock(mutex_);
+  stopped_ = true;
+  for (Line& line : lines_) line.socket.reset();
+}
+
+void Player::connect(Line& line) {
+  const auto on_close = [this, &line](const std::string& reason) {
+    const std::scoped_lock lock(mutex_);
+    if (stopped_) return;
+    for (const auto& [sequence, index] : line.waiting) entries_[index].reason = "the desk hung up: " + reason;
+    unanswered_ -= line.waiting.size();
+    line = {.seat = std::move(line.seat), .trouble = reason};
+  };
+  line.socket = client_.open(
+      line.seat.desk, {.target = "/v1/commands", .headers = {{"authorization", "Bearer " + line.seat.token}}},
+      {[this, &line](const std::string& text) { hear(line, text); }, on_close});
+}
+
+std::optional<std::string> Player::absence() {
+  const std::scoped_lock lock(mutex_);
+  std::optional<std::string> absence;
+  for (Line& line : lines_) {
+    if (!line.socket) connect(line);
+    if (line.greeted || absence) continue;
+    absence = fmt::format("an operator cannot reach the desk at {}:{} ({})", line.seat.desk.host,
+                          line.seat.desk.port, line.trouble);
+  }
+  return absence;
+}
+
+void Player::play(ShowPtr show, ShowTime start) {
+  show_ = std::move(show);
+  presser_ = std::jthread([this, start](const std::stop_token& stop) {
+    for (const Cue& cue : script_.cues) {
+      for (Duration left; (left = start + cue.at - true_time()) > 0ns && !stop.stop_requested();) {
+        std::this_thread::sleep_for(std::min<Duration>(left, 100ms));
+      }
+      if (stop.stop_requested()) return;
+      press(cue);
+    }
+  });
+}
+
+void Player::press(const Cue& cue) {
+  const std::scoped_lock lock(mutex_);
+  Line& line = lines_[cue.by];
+  if (!line.socket) connect(line);
+  const Switch& entry = entries_.emplace_back(script_.entry(*show_, cue, true_time()));
+  // A sequence number must never come twice, and a desk may already have served an earlier rehearsal.
+  nlohmann::json body{{"type", cue.preview ? "preview" : "take"},
+                      {"id", cue.sequence},
+                      {"sender", fmt::format("drill-{}", entries_.front().pressed.time_since_epoch() / 1s)},
+                      {"sequence", cue.sequence},
+                      {"changes", changes_by_name(*show_, cue.changes)}};
+  if (entry.exact) {
+    body["frame"] = *entry.exact;
+  } else if (!cue.preview) {
+    body["not_after"] = last_acceptable(show_->rate, show_->productions.at(cue.production), entry.pressed, patience_);
+  }
+  line.socket->send(body.dump());
+  line.waiting[cue.sequence] = entries_.size() - 1;
+  ++unanswered_;
+  progress_.pressed += cue.preview ? 0 : 1;
+}
+
+void Player::hear(Line& line, const std::string& text) {
+  const ShowTime now = true_time();
+  auto message = nlohmann::json::parse(text, nullptr, false);
+  const std::scoped_lock lock(mutex_);
+  if (stopped_ || !message.is_object()) return;
+  line.greeted = true;
+  const auto waiting = message["id"].is_number_unsigned() ? line.waiting.extract(message["id"].get<std::size_t>())
+                                                          : decltype(line.waiting)::node_type();
+  if (!waiting) return;
+  --unanswered_;
+  const Cue& cue = script_.cues[waiting.mapped()];
+  Switch& entry = entries_[waiting.mapped()];
+  entry.answered = now;
+  const bool turned_away = message["type"] == "error";
+  if (const auto& reason = message[turned_away ? "error" : "reason"]; reason.is_string()) entry.reason = reason;
+  if (turned_away || message["result"] == "refused") entry.result = Result::kRefused;
+  if (message["result"] != "ack" || !(cue.preview || message["frame"].is_number_integer())) return;
+  entry.result = Result::kAck;
+  if (cue.preview) return;
+  entry.frame = message["frame"];
+  ++progress_.acked;
+  progress_.last_due = std::max(progress_.last_due, show_->productions.at(cue.production).due(show_->rate, entry.frame));
+}
+
+Player::Progress Player::progress() const {
+  const std::scoped_lock lock(mutex_);
+  Progress progress = progress_;
+  progress.done = entries_.size() == script_.cues.size() && unanswered_ == 0;
+  return progress;
+}
+
+void Player::finish(Record& record) {
+  stop();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    (script_.cues[index].preview ? record.previews : record.switches).push_back(entries_[index]);
+  }
+}
+
+}  // namespace framelock::drill

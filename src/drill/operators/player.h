@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "drill/operators/script.h"
+#include "io/http_client.h"
+
+namespace framelock::drill {
+
+/// Where an operator connects, and with what.
+struct Seat {
+  http::Remote desk;
+  std::string token;
+};
+
+/// Plays a script against real desks. Each operator has a WebSocket of their own, which keeps their order,
+/// and no press waits for an answer. Like a person, they do not try again what a dead desk left unanswered.
+class Player {
+ public:
+  /// Starts to connect. `seats` has one for each of the script's operators.
+  Player(Script script, std::vector<Seat> seats, Duration patience);
+  ~Player();
+
+  /// Why some operator is not connected, if so. It tries again for those who were turned away.
+  std::optional<std::string> absence();
+  /// Returns at once.
+  void play(ShowPtr show, ShowTime start);
+
+  struct Progress {
+    std::size_t pressed = 0;
+    std::size_t acked = 0;
+    bool done = false;  ///< All has been pressed and answered.
+    ShowTime last_due;  ///< Of the acknowledged frames.
+  };
+  Progress progress() const;
+
+  /// Stops, and adds the takes and previews to `record`.
+  void finish(Record& record);
+
+ private:
+  struct Line {
+    Seat seat;
+    std::shared_ptr<http::Socket> socket;
+    bool greeted = false;
+    std::string trouble = "no answer yet";
+    std::map<std::size_t, std::size_t> waiting;  ///< Places in `entries_`, by sequence number.
+  };
+
+  void stop();
+  void connect(Line& line);
+  void press(const Cue& cue);
+  void hear(Line& line, const std::string& text);
+
+  const Script script_;
+  const Duration patience_;
+  ShowPtr show_;
+
+  mutable std::mutex mutex_;
+  std::vector<Line> lines_;
+  std::vector<Switch> entries_;  ///< One for each cue so far.
+  std::size_t unanswered_ = 0;
+  Progress progress_;
+  bool stopped_ = false;
+
+  http::Client client_;
+  std::jthread presser_;
+};
+
+}  // namespace framelock::drill

@@ -1,0 +1,145 @@
+#include "drill/run/cluster.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "drill/report/frame_rows.h"
+#include "drill/report/text_file.h"
+#include "io/http_client.h"
+#include "show/private_file.h"
+#include "show/secrets.h"
+#include "show/show_file.h"
+
+namespace framelock::drill {
+
+FrameNumber change_frame(const Drill& drill, const Event& event, ShowTime start) {
+  return drill.rate.frame_from(start + event.at + kTimeToAir);
+}
+
+Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folder)
+    : drill_(drill), staging_(staging), folder_(folder), lineup_(staging.opening()) {
+  write_private_file(folder.show_file(), staging.show_text(lineup_));
+  show_ = load_show(folder.show_file());
+  write_missing_bundles(*show_);
+  for (const auto& [id, node] : show_->nodes) {
+    std::filesystem::remove(folder.log(node));
+    Faults& faults = machines_.try_emplace(node.name, folder, node, folder.show_file()).first->second.faults();
+    const SiteSpec& site = *find_named(node.role == Role::kVenue ? drill.venues : drill.hubs, show_->sites.at(node.site).name);
+    faults.wall_offset_ns = site.clock_offset.count();
+    faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
+    faults.drift_origin_ns = true_time().time_since_epoch().count();
+  }
+}
+
+std::vector<std::string> Cluster::tend() {
+  std::vector<std::string> ends;
+  const auto tend_all = [&](auto& machines) {
+    for (auto& [key, machine] : machines) {
+      if (auto end = machine.tend()) ends.push_back(std::move(*end));
+    }
+  };
+  tend_all(machines_);
+  tend_all(twins_);
+  return ends;
+}
+
+void Cluster::begin(const Event& event, ShowTime start) {
+  bend(event, +1);
+  if (event.kind == EventKind::kTwin) start_twin(event);
+  if (event.kind >= EventKind::kMove && event.kind <= EventKind::kSetDelay) rewrite_show(event, start);
+}
+
+void Cluster::undo(const Event& event) {
+  twins_.erase(&event);
+  bend(event, -1);
+}
+
+/// `sign` is +1 as the event begins, and -1 as it is undone.
+void Cluster::bend(const Event& event, int sign) {
+  for (const std::string& name : event.nodes) {
+    Machine& machine = machines_.at(name);
+    switch (event.kind) {
+      case EventKind::kKill:
+      case EventKind::kMove:
+        if (sign > 0) machine.swap_disk(event.disk);
+        sign > 0 ? machine.kill(event.gently || event.kind == EventKind::kMove) : machine.revive();
+        break;
+      case EventKind::kPause:
+        sign > 0 ? machine.pause() : machine.resume();
+        break;
+      case EventKind::kSlowDisk:
+        machine.faults().sync_extra_ns += sign * event.amount.count();
+        break;
+      case EventKind::kClockStep:
+        machine.faults().wall_offset_ns += sign * event.amount.count();
+        break;
+      case EventKind::kFullDisk:
+        machine.faults().disk_full = (full_disks_[name] += sign) > 0;
+        break;
+      case EventKind::kTwin:
+        machine.add_rivals(sign);
+        break;
+      default:
+        break;
+    }
+  }
+  if (event.kind != EventKind::kCameraOff) return;
+  for (const std::string& camera : event.cameras) {
+    const int standing = cameras_off_[camera] += sign;
+    if (standing != (sign > 0 ? 1 : 0)) continue;
+    auto& slots = machines_.at(camera.substr(0, camera.find('/'))).faults().cameras_off;
+    auto* slot = std::ranges::find_if(slots, [&](const auto& off) { return off == (sign > 0 ? Id{} : id_of(camera)); });
+    if (slot == slots.end()) throw InputError(fmt::format("a venue can have {} cameras off at most", slots.size()));
+    *slot = sign > 0 ? id_of(camera) : Id{};
+  }
+}
+
+/// The twin is on a machine of its own, with a show file that says so. No other node's does.
+void Cluster::start_twin(const Event& event) {
+  const std::string& name = event.nodes.front();
+  Lineup lineup = lineup_;
+  const int machine = lineup.machines[name] = lineup.spare_machine(drill_, event);
+  const auto file = folder_.cluster() / fmt::format("twin{}.toml", machine);
+  write_private_file(file, fmt::format("stores = \"twin{}\"\n{}", machine, staging_.show_text(lineup)));
+  const NodeConfig node = load_show(file)->nodes.at(id_of(name));
+  machines_.at(name).disk_as(event.disk).restore(node.store);
+  twins_.try_emplace(&event, folder_, node, file).first->second.add_rivals(1);
+}
+
+void Cluster::rewrite_show(const Event& event, ShowTime start) {
+  lineup_.apply(drill_, event, change_frame(drill_, event, start));
+  write_private_file(folder_.show_file(), staging_.show_text(lineup_));
+  for (auto& [name, machine] : machines_) machine.reload();
+}
+
+void Cluster::keep_old_disks() {
+  for (const Event& event : drill_.events) {
+    if (event.disk != Disk::kOld) continue;
+    for (const std::string& node : event.nodes) machines_.at(node).keep_old_disk();
+  }
+}
+
+void Cluster::save_metrics() {
+  const ShowPtr show = load_show(folder_.show_file());
+  for (const auto& [id, node] : show->nodes) {
+    if (!machines_.at(node.name).is_running()) continue;
+    try {
+      const auto response = http::fetch({node.metrics.ip_string(), node.metrics.port}, {.target = "/metrics"}, 1s);
+      write_file(node_file(folder_.nodes(), node, "metrics"), [&](std::ostream& out) { out << response.body; });
+    } catch (const std::exception& error) {
+      spdlog::warn("No metrics from {}: {}", node.name, error.what());
+    }
+  }
+}
+
+std::vector<std::string> Cluster::stop() {
+  twins_.clear();
+  for (auto& [name, machine] : machines_) machine.ask_to_stop();
+  std::vector<std::string> ends;
+  for (auto& [name, machine] : machines_) {
+    if (auto end = machine.await_stop()) ends.push_back(std::move(*end));
+  }
+  return ends;
+}
+
+}  // namespace framelock::drill

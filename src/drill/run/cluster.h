@@ -1,0 +1,49 @@
+#pragma once
+
+#include "drill/plan/staging.h"
+#include "drill/run/machine.h"
+
+namespace framelock::drill {
+
+/// Every node of a drill, and the events that befall them. The network's events are the emulator's business.
+/// No node outlives the thread that uses this.
+class Cluster {
+ public:
+  /// Writes the show file and the secrets. The first `tend` starts the nodes.
+  Cluster(const Drill& drill, const Staging& staging, const Folder& folder);
+
+  /// The show as it started.
+  const Show& show() const { return *show_; }
+  std::map<std::string, Machine>& machines() { return machines_; }
+
+  /// Returns how any nodes have ended that nobody asked to.
+  std::vector<std::string> tend();
+  /// `event` is one of the drill's own, and `start` its zero.
+  void begin(const Event& event, ShowTime start);
+  void undo(const Event& event);
+  void keep_old_disks();
+
+  /// Saves each node's metrics, for whoever has to find out why a drill failed.
+  void save_metrics();
+  std::vector<std::string> stop();
+
+ private:
+  void bend(const Event& event, int sign);
+  void start_twin(const Event& event);
+  void rewrite_show(const Event& event, ShowTime start);
+
+  const Drill& drill_;
+  const Staging& staging_;
+  const Folder& folder_;
+  Lineup lineup_;
+  ShowPtr show_;
+  std::map<std::string, Machine> machines_;
+  std::map<const Event*, Machine> twins_;
+  std::map<std::string, int> cameras_off_;
+  std::map<std::string, int> full_disks_;
+};
+
+/// The frame from which a delay that this event sets glides in. Every node has reloaded by then.
+FrameNumber change_frame(const Drill& drill, const Event& event, ShowTime start);
+
+}  // namespace framelock::drill

@@ -1,0 +1,255 @@
+#include "drill/run/run.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <random>
+
+#include "desk/tokens.h"
+#include "drill/emulator/process.h"
+#include "drill/judge/needed_bytes.h"
+#include "drill/operators/player.h"
+#include "drill/run/meter.h"
+#include "drill/run/monitor.h"
+#include "drill/run/progress.h"
+#include "drill/run/stall_watch.h"
+#include "io/udp.h"
+#include "show/setting.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kStatusEvery = 250ms;
+constexpr Duration kOnAirPatience = 20s;
+/// How long the drill runs on at most, for the last switches to be answered and seen.
+constexpr Duration kLongestTail = 20s;
+/// From the last judged moment to the nodes' stop, so that all which they saw of it has been written.
+constexpr Duration kSettling = 400ms;
+constexpr int kHistoryPoints = 60;
+
+/// A block of addresses that no other drill on this machine has, and the socket that keeps it so.
+std::pair<Addresses, UdpSocket> claim_addresses() {
+  std::random_device random;
+  for (int tries = 1;; ++tries) {
+    const Addresses addresses(static_cast<int>(random() % Addresses::kBlocks));
+    try {
+      return {addresses, UdpSocket(addresses.claim())};
+    } catch (const std::system_error&) {
+      if (tries == 100) throw;
+    }
+  }
+}
+
+/// Each operator has a socket here, and the emulator one for each port of each node.
+void allow_many_sockets() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+std::vector<Seat> seat_operators(const Show& show, const Script& script) {
+  std::vector<Grant> grants;
+  for (const Operator& each : script.operators) grants.push_back({each.name, {"*"}});
+  const auto tokens = issue_tokens(show.secrets, grants);
+  std::vector<Seat> seats;
+  for (const Operator& each : script.operators) {
+    const Address door = show.nodes.at(each.desk).door.listen;
+    seats.push_back({{door.ip_string(), door.port}, tokens.at(seats.size())});
+  }
+  return seats;
+}
+
+class Run {
+ public:
+  Run(const Drill& drill, const Staging& staging, const Folder& folder)
+      : drill_(drill),
+        staging_(staging),
+        folder_(folder),
+        show_(staging.whole_show(staging.opening())),
+        emulator_(this_program(), staging.emulator_plan(), folder.cluster() / "emulator.plan"),
+        cluster_(drill, staging, folder),
+        monitor_(cluster_.show(), folder.records()) {
+    Script script = write_script(drill, *show_);
+    auto seats = seat_operators(cluster_.show(), script);
+    player_.emplace(std::move(script), std::move(seats), drill.operators.patience);
+  }
+
+  bool run() {
+    progress_.say(fmt::format("{}: {} nodes, {} cameras at {} Mbit/s, {} outputs, {} s, seed {}", drill_.name,
+                              show_->nodes.size(), show_->cameras.size(), drill_.mbps, show_->outputs.size(),
+                              to_seconds(drill_.duration), drill_.seed));
+    await_air();
+    begin();
+    Meter meter(cluster_, emulator_.pid());
+    play(meter);
+    more_.update(meter.report());
+    end();
+    return conclude();
+  }
+
+ private:
+  /// A show that never gets on air is played all the same: its record tells why.
+  void await_air() {
+    const ShowTime launched = true_time();
+    for (;;) {
+      if (const auto ends = cluster_.tend(); !ends.empty()) throw std::runtime_error(ends.front());
+      monitor_.update();
+      const auto absence = player_->absence();
+      const auto darkness = monitor_.darkness();
+      const Duration waited = true_time() - launched;
+      more_["on_air_s"] = to_seconds(waited);
+      if (!absence && !darkness) return progress_.say(fmt::format("On air after {:.1f} s.", to_seconds(waited)));
+      if (waited > kOnAirPatience + show_->nodes.size() * 100ms) {
+        if (absence) throw std::runtime_error(*absence);
+        return note(fmt::format("not on air after {:.0f} s: {}", to_seconds(waited), *darkness));
+      }
+      std::this_thread::sleep_for(kTick);
+    }
+  }
+
+  void begin() {
+    const ShowTime start = true_time();
+    emulator_.start(start);
+    terms_ = Terms::of(drill_, {start, kEndOfTime});
+    Lineup last = staging_.opening();
+    for (const Event& event : drill_.events) last.apply(drill_, event, change_frame(drill_, event, start));
+    if (!last.delay_changes.empty()) show_ = staging_.whole_show(last);
+    player_->play(show_, start);
+    monitor_.counts = {};
+
+    agenda_.emplace(kOldDiskAt, [this] { cluster_.keep_old_disks(); });
+    for (const Event& event : drill_.events) {
+      agenda_.emplace(event.at, [this, &event] { begin_event(event); });
+      if (!event.lasts) continue;
+      agenda_.emplace(event.at + *event.lasts, [this, &event] {
+        cluster_.undo(event);
+        if (event.lasts > 0s) progress_.say(announce(event, true));
+      });
+    }
+  }
+
+  void begin_event(const Event& event) {
+    cluster_.begin(event, terms_.judged.begin);
+    // The judge needs a time by which a killed router had truly stopped sending.
+    Incident& incident = terms_.incidents[&event - drill_.events.data()];
+    if (incident.kind == EventKind::kKill) incident.done = true_time();
+    progress_.say(announce(event, false));
+  }
+
+  void play(Meter& meter) {
+    const Duration sample_every = std::max<Duration>(1s, drill_.duration / kHistoryPoints);
+    Duration next_status{};
+    Duration next_sample = sample_every;
+    while (true_time() - kSettling < terms_.judged.end) {
+      while (!agenda_.empty() && agenda_.begin()->first <= elapsed()) agenda_.extract(agenda_.begin()).mapped()();
+      for (const std::string& end : cluster_.tend()) note(fmt::format("at {:.1f} s {}", to_seconds(elapsed()), end));
+      const Duration next_event = agenda_.empty() ? Duration::max() : agenda_.begin()->first;
+      // Reading records and /proc takes a while in a large show, and must not make an event late.
+      if (elapsed() >= next_status && next_event - elapsed() > 5 * kTick) {
+        show_status();
+        next_status = elapsed() + kStatusEvery;
+        if (elapsed() >= next_sample) {
+          meter.sample();
+          next_sample += sample_every;
+        }
+      }
+      if (terms_.judged.end == kEndOfTime && is_over()) terms_.judged.end = true_time();
+      std::this_thread::sleep_for(std::min(kTick, next_event - elapsed()));
+    }
+  }
+
+  bool is_over() const {
+    if (elapsed() < drill_.duration) return false;
+    const auto operators = player_->progress();
+    Duration longest_window{};
+    for (const auto& [id, output] : show_->outputs) {
+      for (const Delivery& delivery : output.deliveries) longest_window = std::max(longest_window, delivery.window);
+    }
+    return elapsed() > drill_.duration + kLongestTail ||
+           (operators.done && true_time() > operators.last_due + longest_window + show_->rate.period());
+  }
+
+  void show_status() {
+    monitor_.update();
+    const auto operators = player_->progress();
+    progress_.status(elapsed(), fmt::format("{} pictures, {} repeats, {} of {} switches acknowledged",
+                                            monitor_.counts.pictures, monitor_.counts.repeats, operators.acked,
+                                            operators.pressed));
+  }
+
+  void end() {
+    const Span counted{terms_.judged.begin, true_time()};
+    const EmulatorReport network = emulator_.report();
+    player_->finish(record_);
+    cluster_.save_metrics();
+    for (const std::string& end : cluster_.stop()) note(end);
+    emulator_.finish();
+    record_.stalls = stall_watch_->stalls();
+    std::erase_if(record_.stalls, [&](const Span& stall) { return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end; });
+    more_.update({{"real_time", stall_watch_->real_time()},
+                  {"wan_bytes", network.wan_bytes},
+                  {"hub_bytes", network.hub_bytes},
+                  {"needed_bytes", needed_bytes(*show_, terms_, record_, counted)},
+                  {"emulator_dropped", network.emulator_dropped},
+                  {"emulator_late_ms", {{"p50", to_ms(network.late_p50)}, {"p99", to_ms(network.late_p99)}, {"max", to_ms(network.late_max)}}},
+                  {"meddled_packets", network.meddled}});
+    stall_watch_.reset();
+  }
+
+  bool conclude() {
+    std::int64_t torn_lines = 0;
+    for (const auto& [id, node] : show_->nodes) {
+      RecordReader reader(node_file(folder_.records(), node, "record"), node);
+      reader.read_into(record_);
+      torn_lines += reader.torn_lines();
+    }
+    more_["torn_lines"] = torn_lines;
+    outcome_.verdict = judge(*show_, terms_, record_);
+    // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
+    if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
+    write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);
+    progress_.say(fmt::format("\n{}{}\n{}: {}. The record is in {}", describe(outcome_, record_), describe_costs(more_),
+                              drill_.name, outcome_.passed() ? "PASSED" : "FAILED", folder_.top().string()));
+    return outcome_.passed();
+  }
+
+  void note(std::string mishap) {
+    progress_.say(mishap);
+    outcome_.mishaps.push_back(std::move(mishap));
+  }
+
+  Duration elapsed() const { return true_time() - terms_.judged.begin; }
+
+  const Drill& drill_;
+  const Staging& staging_;
+  const Folder& folder_;
+  ShowPtr show_;
+  EmulatorProcess emulator_;
+  Cluster cluster_;
+  Monitor monitor_;
+  std::optional<Player> player_;
+  std::optional<StallWatch> stall_watch_{std::in_place};
+  Progress progress_;
+  std::multimap<Duration, std::function<void()>> agenda_;
+
+  Terms terms_;
+  Record record_;
+  Outcome outcome_;
+  Report more_{{"name", drill_.name}, {"seed", drill_.seed}, {"mbps", drill_.mbps}, {"duration_s", to_seconds(drill_.duration)}};
+};
+
+}  // namespace
+
+bool run_drill(const std::filesystem::path& file, const Overrides& overrides, const std::filesystem::path& out) {
+  const std::string text = read_text_file(file);
+  const Drill drill = parse_drill(text, file, overrides);
+  const auto [addresses, claim] = claim_addresses();
+  const Staging staging(drill, addresses);
+  const Folder folder(out, text);
+  allow_many_sockets();
+  return Run(drill, staging, folder).run();
+}
+
+}  // namespace framelock::drill

@@ -1,0 +1,63 @@
+#include "drill/run/stall_watch.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+
+#include "io/descriptor.h"
+#include "io/fault_layer.h"
+
+namespace framelock::drill {
+namespace {
+
+constexpr Duration kSleep = 1ms;
+constexpr Duration kStall = 5ms;
+/// Above the emulator's and any node's.
+constexpr sched_param kPriority{.sched_priority = 80};
+
+}  // namespace
+
+StallWatch::StallWatch() {
+  cpu_set_t allowed;
+  checked(sched_getaffinity(0, sizeof allowed, &allowed), "finding this machine's cores");
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (!CPU_ISSET(core, &allowed)) continue;
+    const pthread_t thread = threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); }).native_handle();
+    real_time_ &= pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(core, &one);
+    pthread_setaffinity_np(thread, sizeof one, &one);
+  }
+}
+
+void StallWatch::watch(const std::stop_token& stop) {
+  for (ShowTime woke = true_time(); !stop.stop_requested();) {
+    const ShowTime wanted = woke + kSleep;
+    std::this_thread::sleep_for(kSleep);
+    woke = true_time();
+    if (woke - wanted <= kStall) continue;
+    const std::scoped_lock lock(mutex_);
+    stalls_.push_back({wanted, woke});
+    // Waiting for the lock is no fault of the machine's.
+    woke = true_time();
+  }
+}
+
+std::vector<Span> StallWatch::stalls() const {
+  const std::scoped_lock lock(mutex_);
+  return merged(stalls_);
+}
+
+std::vector<Span> merged(std::vector<Span> spans) {
+  std::ranges::sort(spans, {}, &Span::begin);
+  std::vector<Span> apart;
+  for (const Span& span : spans) {
+    if (apart.empty() || !apart.back().overlaps(span)) apart.push_back(span);
+    apart.back().end = std::max(apart.back().end, span.end);
+  }
+  return apart;
+}
+
+}  // namespace framelock::drill
