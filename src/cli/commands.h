@@ -23,6 +23,7 @@ void add_status(CLI::App& app);
 void add_token(CLI::App& app);
 
 // Rehearsing.
+void add_drill(CLI::App& app);
 void add_emulator(CLI::App& app);
 
 }  // namespace framelock

@@ -11,13 +11,16 @@ void add_drill(CLI::App& app) {
   };
   const auto options = std::make_shared<Options>();
   auto& overrides = options->overrides;
-  CLI::App* command = app.add_subcommand("drill", "Rehearse a show with faults on this machine, and check every promise");
+  CLI::App* command =
+      app.add_subcommand("drill", "Rehearse a show with faults on this machine, and check every promise");
   command->add_option("FILE", options->file, "The drill file")->required();
   command->add_option("--out", options->out, "The folder for the record and the logs (default: out/NAME)");
-  command->add_option("--mbps", overrides.mbps, "Each camera's mean rate")->check(CLI::Range(drill::kMinMbps, drill::kMaxMbps));
+  command->add_option("--mbps", overrides.mbps, "Each camera's mean rate")
+      ->check(CLI::Range(drill::kMinMbps, drill::kMaxMbps));
   command->add_option("--duration-s", overrides.duration_s, "How long it runs, once on air")
       ->check(CLI::Range(0.1, to_seconds(drill::kMaxDuration)));
-  command->add_option("--delay-ms", overrides.delay_ms, "Every production's delay")->check(CLI::Range(1.0, to_ms(kMaxDelay)));
+  command->add_option("--delay-ms", overrides.delay_ms, "Every production's delay")
+      ->check(CLI::Range(1.0, to_ms(kMaxDelay)));
   command->add_option("--seed", overrides.seed, "Draws delays, losses, frame sizes and operators' choices")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
   command->callback([options] {

@@ -26,6 +26,7 @@ int run(int argc, char** argv) {
   add_token(app);
 
   // Rehearsing.
+  add_drill(app);
   add_emulator(app);
 
   app.require_subcommand(0, 1);

@@ -23,7 +23,8 @@ std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, c
     // Either of two twins may end at any moment.
     const bool twin = incident.kind == EventKind::kTwin;
     const Span ending = twin ? incident.span : Span{killed, killed};
-    if ((incident.kind != EventKind::kKill && !twin) || std::ranges::count(incident.subjects, key.from) == 0 ||
+    if ((incident.kind != EventKind::kKill && !twin) ||
+        std::ranges::count(incident.subjects, key.from) == 0 ||
         !ending.overlaps({copy.at - kNearKill, copy.at + kNearKill})) {
       continue;
     }

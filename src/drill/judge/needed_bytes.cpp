@@ -17,7 +17,8 @@ void add_needs(const Show& show, const Output& output, const Timeline& timeline,
   for (auto step = timeline.begin(); step != timeline.end(); ++step) {
     const FrameNumber end = std::next(step) == timeline.end() ? kForever : std::next(step)->first;
     for (const Id replica : output.replicas) {
-      for (const Id camera : step->second) needs[{camera, show.nodes.at(replica).site}].emplace_back(step->first, end);
+      for (const Id camera : step->second)
+        needs[{camera, show.nodes.at(replica).site}].emplace_back(step->first, end);
     }
   }
 }
@@ -32,7 +33,8 @@ Needs list_needs(const Show& show, const Terms& terms, const Record& record) {
   }
   for (const Switch& preview : record.previews) {
     if (preview.result != Result::kAck) continue;
-    for (const auto& [output, cameras] : preview.changes) previews[output][show.rate.frame_from(preview.pressed)] = cameras;
+    for (const auto& [output, cameras] : preview.changes)
+      previews[output][show.rate.frame_from(preview.pressed)] = cameras;
   }
 
   Needs needs;
@@ -57,7 +59,8 @@ std::uint64_t needed_bytes(const Show& show, const Terms& terms, const Record& r
     const auto* source = std::get_if<SyntheticSource>(&camera.source);
     if (source == nullptr) continue;
     const Span* life = lookup(terms.lifetimes, camera.id);
-    FrameNumber frame = show.rate.frame_from(life != nullptr ? std::max(span.begin, life->begin) : span.begin);
+    FrameNumber frame =
+        show.rate.frame_from(life != nullptr ? std::max(span.begin, life->begin) : span.begin);
     const FrameNumber stop = show.rate.frame_from(life != nullptr ? std::min(span.end, life->end) : span.end);
     std::ranges::sort(ranges);
     for (const auto& [first, end] : ranges) {

@@ -76,7 +76,8 @@ void Player::press(const Cue& cue) {
   if (entry.exact) {
     body["frame"] = *entry.exact;
   } else if (!cue.preview) {
-    body["not_after"] = last_acceptable(show_->rate, show_->productions.at(cue.production), entry.pressed, patience_);
+    body["not_after"] =
+        last_acceptable(show_->rate, show_->productions.at(cue.production), entry.pressed, patience_);
   }
   line.socket->send(body.dump());
   line.waiting[cue.sequence] = entries_.size() - 1;
@@ -90,22 +91,25 @@ void Player::hear(Line& line, const std::string& text) {
   const std::scoped_lock lock(mutex_);
   if (stopped_ || !message.is_object()) return;
   line.greeted = true;
-  const auto waiting = message["id"].is_number_unsigned() ? line.waiting.extract(message["id"].get<std::size_t>())
-                                                          : decltype(line.waiting)::node_type();
+  const auto waiting = message["id"].is_number_unsigned()
+                           ? line.waiting.extract(message["id"].get<std::size_t>())
+                           : decltype(line.waiting)::node_type();
   if (!waiting) return;
   --unanswered_;
   const Cue& cue = script_.cues[waiting.mapped()];
   Switch& entry = entries_[waiting.mapped()];
   entry.answered = now;
   const bool turned_away = message["type"] == "error";
-  if (const auto& reason = message[turned_away ? "error" : "reason"]; reason.is_string()) entry.reason = reason;
+  if (const auto& reason = message[turned_away ? "error" : "reason"]; reason.is_string())
+    entry.reason = reason;
   if (turned_away || message["result"] == "refused") entry.result = Result::kRefused;
   if (message["result"] != "ack" || !(cue.preview || message["frame"].is_number_integer())) return;
   entry.result = Result::kAck;
   if (cue.preview) return;
   entry.frame = message["frame"];
   ++progress_.acked;
-  progress_.last_due = std::max(progress_.last_due, show_->productions.at(cue.production).due(show_->rate, entry.frame));
+  progress_.last_due =
+      std::max(progress_.last_due, show_->productions.at(cue.production).due(show_->rate, entry.frame));
 }
 
 Player::Progress Player::progress() const {

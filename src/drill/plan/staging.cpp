@@ -39,7 +39,9 @@ std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
   return text + "]\n";
 }
 
-bool meddles(const Event& event) { return event.kind == EventKind::kReplay || event.kind == EventKind::kForge; }
+bool meddles(const Event& event) {
+  return event.kind == EventKind::kReplay || event.kind == EventKind::kForge;
+}
 
 /// A guess at what comes to a node from other sites, at the worst protection.
 double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node) {
@@ -176,9 +178,12 @@ EmulatorPlan Staging::emulator_plan() const {
       add(event.nodes.front(), opening_.spare_machine(drill_, event));
     }
     if (!meddles(event)) continue;
-    Meddling& meddling = plan.meddlings.emplace_back(Meddling{
-        .kind = event.kind == EventKind::kReplay ? Meddling::Kind::kReplay : Meddling::Kind::kForge,
-        .at = event.at, .lasts = event.lasts.value_or(Duration::max()), .share = event.share, .extra = event.amount});
+    Meddling& meddling = plan.meddlings.emplace_back(
+        Meddling{.kind = event.kind == EventKind::kReplay ? Meddling::Kind::kReplay : Meddling::Kind::kForge,
+                 .at = event.at,
+                 .lasts = event.lasts.value_or(Duration::max()),
+                 .share = event.share,
+                 .extra = event.amount});
     std::ranges::transform(event.nodes, std::back_inserter(meddling.nodes), id_of);
   }
   return plan;

@@ -11,7 +11,8 @@ namespace {
 /// RFC 4180. Names hold no commas or line ends, but may hold quotes.
 std::string csv_field(std::string text) {
   if (text.find('"') == std::string::npos) return text;
-  for (auto at = text.find('"'); at != std::string::npos; at = text.find('"', at + 2)) text.insert(at, 1, '"');
+  for (auto at = text.find('"'); at != std::string::npos; at = text.find('"', at + 2))
+    text.insert(at, 1, '"');
   return '"' + text + '"';
 }
 
@@ -28,12 +29,14 @@ void write_stream(std::ostream& out, const Show& show, const StreamKey& key, con
       const std::string_view plus = cameras.empty() ? "" : "+";
       cameras.append(plus).append(show.name_of(layer.camera));
       fmt::format_to(fmt::appender(numbers), FMT_COMPILE("{}{}"), plus, layer.number);
-      fmt::format_to(fmt::appender(captures), FMT_COMPILE("{}{}"), plus, layer.captured.time_since_epoch().count());
+      fmt::format_to(fmt::appender(captures), FMT_COMPILE("{}{}"), plus,
+                     layer.captured.time_since_epoch().count());
     }
     fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},{}\n"), place, row.frame,
                    row.picture ? "picture" : "repeat", csv_field(cameras),
-                   std::string_view(numbers.data(), numbers.size()), std::string_view(captures.data(), captures.size()),
-                   row.intact ? 1 : 0, row.at.time_since_epoch().count());
+                   std::string_view(numbers.data(), numbers.size()),
+                   std::string_view(captures.data(), captures.size()), row.intact ? 1 : 0,
+                   row.at.time_since_epoch().count());
   }
   out.write(text.data(), static_cast<std::streamsize>(text.size()));
 }

@@ -9,7 +9,8 @@
 namespace framelock::drill {
 
 /// A node's file among those of all nodes: FOLDER/london/r1.record, or FOLDER/v1.record.
-std::filesystem::path node_file(const std::filesystem::path& folder, const NodeConfig& node, std::string_view extension);
+std::filesystem::path node_file(const std::filesystem::path& folder, const NodeConfig& node,
+                                std::string_view extension);
 
 /// Reads a node's `--record` file, which may still be growing.
 class RecordReader {

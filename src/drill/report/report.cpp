@@ -33,7 +33,8 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
     stalls.push_back({stall.begin.time_since_epoch().count(), stall.end.time_since_epoch().count()});
   }
   Report playout = Report::object();
-  for (const auto& [key, time] : verdict.playout) playout[show.name_of(key.receiver)][show.name_of(key.output)] = to_ms(time);
+  for (const auto& [key, time] : verdict.playout)
+    playout[show.name_of(key.receiver)][show.name_of(key.output)] = to_ms(time);
   return {{"passed", outcome.passed()},
           {"start_ns", terms.judged.begin.time_since_epoch().count()},
           {"end_ns", terms.judged.end.time_since_epoch().count()},
@@ -59,15 +60,16 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
 
 }  // namespace
 
-void write_record(const std::filesystem::path& folder, const Show& show, const Terms& terms, const Record& record,
-                  const Outcome& outcome, const Report& more) {
+void write_record(const std::filesystem::path& folder, const Show& show, const Terms& terms,
+                  const Record& record, const Outcome& outcome, const Report& more) {
   write_frames(folder / "frames.csv", show, record);
   write_switches(folder / "switches.jsonl", show, record.switches);
   write_switches(folder / "previews.jsonl", show, record.previews);
   Report report = report_json(show, terms, record, outcome);
   report.update(more);
-  write_file(folder / "report.json",
-             [&](std::ostream& out) { out << report.dump(1, ' ', false, Report::error_handler_t::replace) << '\n'; });
+  write_file(folder / "report.json", [&](std::ostream& out) {
+    out << report.dump(1, ' ', false, Report::error_handler_t::replace) << '\n';
+  });
 }
 
 std::string describe(const Outcome& outcome, const Record& record) {
@@ -75,18 +77,20 @@ std::string describe(const Outcome& outcome, const Record& record) {
   std::string text = verdict.to_string();
   for (const std::string& mishap : outcome.mishaps) text += fmt::format("FAILED {}\n", mishap);
   text += fmt::format("\nViewers saw {} pictures and {} repeats", verdict.pictures, verdict.repeats);
-  if (verdict.excused_repeats > 0) text += fmt::format(", and {} repeats that events excuse", verdict.excused_repeats);
+  if (verdict.excused_repeats > 0)
+    text += fmt::format(", and {} repeats that events excuse", verdict.excused_repeats);
   if (!record.stalls.empty()) {
-    text += fmt::format("; {} stalls of this machine touched {} frames", record.stalls.size(), verdict.stalled_frames);
+    text += fmt::format("; {} stalls of this machine touched {} frames", record.stalls.size(),
+                        verdict.stalled_frames);
   }
-  text += fmt::format(".\nOperators had {} switches acknowledged, {} refused and {} unknown.\n", verdict.acked,
-                      verdict.refused, verdict.unknown);
+  text += fmt::format(".\nOperators had {} switches acknowledged, {} refused and {} unknown.\n",
+                      verdict.acked, verdict.refused, verdict.unknown);
   for (const auto& [what, spread] : {std::pair("to cut, warm camera", verdict.warm_cut),
                                      std::pair("to cut, cold camera", verdict.cold_cut),
                                      std::pair("to air, with queueing", verdict.wait)}) {
     if (spread.count == 0) continue;
-    text += fmt::format("Press {}: {:.0f} ms at p50, {:.0f} at p99, {:.0f} at most.\n", what, to_ms(spread.p50),
-                        to_ms(spread.p99), to_ms(spread.max));
+    text += fmt::format("Press {}: {:.0f} ms at p50, {:.0f} at p99, {:.0f} at most.\n", what,
+                        to_ms(spread.p50), to_ms(spread.p99), to_ms(spread.max));
   }
   return text;
 }
@@ -94,16 +98,22 @@ std::string describe(const Outcome& outcome, const Record& record) {
 std::string describe_costs(const Report& report) {
   std::string text = "Cores (and the most memory):";
   for (const auto& role : report["cores"].items()) {
-    text += fmt::format(" {} {:.2f} ({:.0f} MB),", role.key(), role.value().get<double>(), report["peak_rss_mb"][role.key()].get<double>());
+    text += fmt::format(" {} {:.2f} ({:.0f} MB),", role.key(), role.value().get<double>(),
+                        report["peak_rss_mb"][role.key()].get<double>());
   }
   text.back() = '.';
   const double wan_bytes = report["wan_bytes"];
-  text += fmt::format("\nVenues sent {:.3g} GB, {:.2f} times what was needed. Hubs sent each other {:.3g} GB.\n", wan_bytes / 1e9,
-                      wan_bytes / std::max(1.0, report["needed_bytes"].get<double>()), report["hub_bytes"].get<double>() / 1e9);
+  text +=
+      fmt::format("\nVenues sent {:.3g} GB, {:.2f} times what was needed. Hubs sent each other {:.3g} GB.\n",
+                  wan_bytes / 1e9, wan_bytes / std::max(1.0, report["needed_bytes"].get<double>()),
+                  report["hub_bytes"].get<double>() / 1e9);
   if (report["emulator_dropped"] > 0) {
-    text += fmt::format("The link emulator was too slow for {} packets: this machine may be too small for the drill.\n", report["emulator_dropped"].dump());
+    text += fmt::format(
+        "The link emulator was too slow for {} packets: this machine may be too small for the drill.\n",
+        report["emulator_dropped"].dump());
   }
-  if (report["real_time"] == false) text += "Without the right to real-time priority, load may have passed for stalls.\n";
+  if (report["real_time"] == false)
+    text += "Without the right to real-time priority, load may have passed for stalls.\n";
   return text;
 }
 

@@ -19,8 +19,8 @@ struct Outcome {
 };
 
 /// Writes frames.csv, switches.jsonl, previews.jsonl and report.json, which has `more` after its own keys.
-void write_record(const std::filesystem::path& folder, const Show& show, const Terms& terms, const Record& record,
-                  const Outcome& outcome, const Report& more);
+void write_record(const std::filesystem::path& folder, const Show& show, const Terms& terms,
+                  const Record& record, const Outcome& outcome, const Report& more);
 
 /// What the viewers and the operators saw, and each check's verdict.
 std::string describe(const Outcome& outcome, const Record& record);

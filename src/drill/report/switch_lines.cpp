@@ -42,7 +42,8 @@ Switch switch_of(const Show& show, const Json& line) {
                         : line.at("result") == "refused" ? Result::kRefused
                                                          : Result::kUnknown,
               .reason = line.value("reason", "")};
-  if (const Json& at = line.at("answered_ns"); !at.is_null()) take.answered = ShowTime(Duration(at.get<Duration::rep>()));
+  if (const Json& at = line.at("answered_ns"); !at.is_null())
+    take.answered = ShowTime(Duration(at.get<Duration::rep>()));
   if (const Json& exact = line.at("exact"); !exact.is_null()) take.exact = exact;
   if (const Json& frame = line.at("frame"); !frame.is_null()) take.frame = frame;
   for (const auto& change : line.at("changes").items()) {
@@ -64,7 +65,8 @@ std::map<std::string, std::vector<std::string>> changes_by_name(const Show& show
   return named;
 }
 
-void write_switches(const std::filesystem::path& file, const Show& show, const std::vector<Switch>& switches) {
+void write_switches(const std::filesystem::path& file, const Show& show,
+                    const std::vector<Switch>& switches) {
   write_file(file, [&](std::ostream& out) {
     for (const Switch& take : switches) out << line_of(show, take) << '\n';
   });

@@ -23,8 +23,10 @@ Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folde
   write_missing_bundles(*show_);
   for (const auto& [id, node] : show_->nodes) {
     std::filesystem::remove(folder.log(node));
-    Faults& faults = machines_.try_emplace(node.name, folder, node, folder.show_file()).first->second.faults();
-    const SiteSpec& site = *find_named(node.role == Role::kVenue ? drill.venues : drill.hubs, show_->sites.at(node.site).name);
+    Faults& faults =
+        machines_.try_emplace(node.name, folder, node, folder.show_file()).first->second.faults();
+    const SiteSpec& site =
+        *find_named(node.role == Role::kVenue ? drill.venues : drill.hubs, show_->sites.at(node.site).name);
     faults.wall_offset_ns = site.clock_offset.count();
     faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
     faults.drift_origin_ns = true_time().time_since_epoch().count();
@@ -88,8 +90,10 @@ void Cluster::bend(const Event& event, int sign) {
     const int standing = cameras_off_[camera] += sign;
     if (standing != (sign > 0 ? 1 : 0)) continue;
     auto& slots = machines_.at(camera.substr(0, camera.find('/'))).faults().cameras_off;
-    auto* slot = std::ranges::find_if(slots, [&](const auto& off) { return off == (sign > 0 ? Id{} : id_of(camera)); });
-    if (slot == slots.end()) throw InputError(fmt::format("a venue can have {} cameras off at most", slots.size()));
+    auto* slot = std::ranges::find_if(
+        slots, [&](const auto& off) { return off == (sign > 0 ? Id{} : id_of(camera)); });
+    if (slot == slots.end())
+      throw InputError(fmt::format("a venue can have {} cameras off at most", slots.size()));
     *slot = sign > 0 ? id_of(camera) : Id{};
   }
 }
@@ -124,8 +128,10 @@ void Cluster::save_metrics() {
   for (const auto& [id, node] : show->nodes) {
     if (!machines_.at(node.name).is_running()) continue;
     try {
-      const auto response = http::fetch({node.metrics.ip_string(), node.metrics.port}, {.target = "/metrics"}, 1s);
-      write_file(node_file(folder_.nodes(), node, "metrics"), [&](std::ostream& out) { out << response.body; });
+      const auto response =
+          http::fetch({node.metrics.ip_string(), node.metrics.port}, {.target = "/metrics"}, 1s);
+      write_file(node_file(folder_.nodes(), node, "metrics"),
+                 [&](std::ostream& out) { out << response.body; });
     } catch (const std::exception& error) {
       spdlog::warn("No metrics from {}: {}", node.name, error.what());
     }

@@ -56,7 +56,8 @@ DiskImage DiskImage::corrupted(std::uint64_t seed) const {
 void DiskImage::restore(const std::filesystem::path& directory) const {
   std::filesystem::remove_all(directory);
   std::filesystem::create_directories(directory);
-  for (const auto& file : files_) write_file(directory / file.first, [&](std::ostream& out) { out << file.second; });
+  for (const auto& file : files_)
+    write_file(directory / file.first, [&](std::ostream& out) { out << file.second; });
 }
 
 std::uintmax_t bytes_in(const std::filesystem::path& directory) {

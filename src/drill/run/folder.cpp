@@ -10,12 +10,14 @@
 
 namespace framelock::drill {
 
-Folder::Folder(const std::filesystem::path& top, std::string_view drill_text) : top_(std::filesystem::absolute(top)) {
+Folder::Folder(const std::filesystem::path& top, std::string_view drill_text)
+    : top_(std::filesystem::absolute(top)) {
   std::error_code error;
   std::filesystem::create_directories(top_, error);
   if (error) throw InputError(top.string() + ": " + error.message());
   lock_ = Descriptor(checked(open(top_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), top.string()));
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) throw InputError(top.string() + ": another drill is using it");
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
+    throw InputError(top.string() + ": another drill is using it");
 
   const auto mark = cluster() / "as-played.toml";
   if (exists(cluster()) && !exists(mark)) {

@@ -7,7 +7,8 @@
 
 namespace framelock::drill {
 
-/// A drill's `--out` folder. The record and the logs are at its top, and all that the nodes use is in cluster/.
+/// A drill's `--out` folder. The record and the logs are at its top, and all that the nodes use is in
+/// cluster/.
 class Folder {
  public:
   /// Clears away an earlier drill's files and no others. Throws if a running drill has the folder, or if

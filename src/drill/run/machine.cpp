@@ -30,9 +30,10 @@ std::string last_line(const std::filesystem::path& file) {
 
 Machine::Machine(const Folder& folder, NodeConfig node, std::filesystem::path show_file)
     : node_(std::move(node)),
-      command_{this_program(), std::string(role_name(node_.role)), std::move(show_file), node_.name,
-               "--record",     with_folder(node_file(folder.records(), node_, "record")),
-               "--faults",     with_folder(node_file(folder.nodes(), node_, "faults"))},
+      command_{this_program(),       std::string(role_name(node_.role)),
+               std::move(show_file), node_.name,
+               "--record",           with_folder(node_file(folder.records(), node_, "record")),
+               "--faults",           with_folder(node_file(folder.nodes(), node_, "faults"))},
       log_(folder.log(node_)),
       faults_(command_.back()) {}
 
@@ -92,7 +93,8 @@ void Machine::swap_disk(Disk disk) {
 
 Usage Machine::usage() {
   const Usage now = child_ && !child_->status() ? Usage::of(child_->pid()) : Usage();
-  usage_ = {std::max(usage_.cpu, earlier_cpu_ + now.cpu), now.rss_mb, std::max(usage_.peak_rss_mb, now.peak_rss_mb)};
+  usage_ = {std::max(usage_.cpu, earlier_cpu_ + now.cpu), now.rss_mb,
+            std::max(usage_.peak_rss_mb, now.peak_rss_mb)};
   return usage_;
 }
 
@@ -112,8 +114,8 @@ std::optional<std::string> Machine::await_stop() {
 
 std::string Machine::describe_end(int status) const {
   return fmt::format("{} ended with {} {}. The last line of {} is: {}", node_.name,
-                     status > kSignalled ? "signal" : "status", status > kSignalled ? status - kSignalled : status,
-                     log_.string(), last_line(log_));
+                     status > kSignalled ? "signal" : "status",
+                     status > kSignalled ? status - kSignalled : status, log_.string(), last_line(log_));
 }
 
 }  // namespace framelock::drill

@@ -7,13 +7,15 @@ double rounded(double value) { return std::round(value * 1000) / 1000; }
 
 }  // namespace
 
-Meter::Meter(Cluster& cluster, pid_t emulator) : cluster_(cluster), emulator_(emulator), first_(read()), last_(first_) {}
+Meter::Meter(Cluster& cluster, pid_t emulator)
+    : cluster_(cluster), emulator_(emulator), first_(read()), last_(first_) {}
 
 Meter::Readings Meter::read() {
   // No node's name starts with a dot.
   Readings readings{true_time(), {{".emulator", {"emulator", Usage::of(emulator_)}}}};
   for (auto& [name, machine] : cluster_.machines()) {
-    readings.by_name[name] = {role_name(machine.node().role), machine.usage(), bytes_in(machine.node().store)};
+    readings.by_name[name] = {role_name(machine.node().role), machine.usage(),
+                              bytes_in(machine.node().store)};
   }
   return readings;
 }
@@ -49,7 +51,8 @@ Report Meter::report() {
   Report nodes = Report::object();
   for (const auto& [name, machine] : cluster_.machines()) {
     const Usage& usage = now.by_name.at(name).usage;
-    nodes[name] = {{"cores", rounded(to_seconds(usage.cpu - first_.by_name.at(name).usage.cpu) / to_seconds(now.at - first_.at))},
+    nodes[name] = {{"cores", rounded(to_seconds(usage.cpu - first_.by_name.at(name).usage.cpu) /
+                                     to_seconds(now.at - first_.at))},
                    {"peak_rss_mb", rounded(usage.peak_rss_mb)}};
   }
   return {{"cores", cores}, {"peak_rss_mb", peak_rss_mb}, {"nodes", nodes}, {"history", history_}};

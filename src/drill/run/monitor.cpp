@@ -10,7 +10,8 @@ Monitor::Monitor(const Show& show, const std::filesystem::path& records) : show_
   }
   for (const auto& [id, output] : show.outputs) {
     for (const Delivery& delivery : output.deliveries) {
-      for (const Id from : {Id{}, output.replicas[0], output.replicas[1]}) lit_[{id, delivery.receiver, from}] = false;
+      for (const Id from : {Id{}, output.replicas[0], output.replicas[1]})
+        lit_[{id, delivery.receiver, from}] = false;
     }
   }
 }

@@ -4,7 +4,8 @@
 
 namespace framelock::drill {
 
-/// Follows the receivers' records as they grow. It keeps no rows: forking a large process would stall the drill.
+/// Follows the receivers' records as they grow. It keeps no rows: forking a large process would stall the
+/// drill.
 class Monitor {
  public:
   Monitor(const Show& show, const std::filesystem::path& records);

@@ -45,7 +45,8 @@ void Progress::say(const std::string& text) const {
 
 std::string announce(const Event& event, bool undone) {
   return fmt::format("{:7.1f} s  {}{} {}", to_seconds(event.at + (undone ? event.lasts.value_or(0s) : 0s)),
-                     undone ? "end of " : "", event.gently ? "restart" : name_of(event.kind), target_of(event));
+                     undone ? "end of " : "", event.gently ? "restart" : name_of(event.kind),
+                     target_of(event));
 }
 
 }  // namespace framelock::drill

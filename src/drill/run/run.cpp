@@ -100,7 +100,8 @@ class Run {
       const auto darkness = monitor_.darkness();
       const Duration waited = true_time() - launched;
       more_["on_air_s"] = to_seconds(waited);
-      if (!absence && !darkness) return progress_.say(fmt::format("On air after {:.1f} s.", to_seconds(waited)));
+      if (!absence && !darkness)
+        return progress_.say(fmt::format("On air after {:.1f} s.", to_seconds(waited)));
       if (waited > kOnAirPatience + show_->nodes.size() * 100ms) {
         if (absence) throw std::runtime_error(*absence);
         return note(fmt::format("not on air after {:.0f} s: {}", to_seconds(waited), *darkness));
@@ -143,8 +144,10 @@ class Run {
     Duration next_status{};
     Duration next_sample = sample_every;
     while (true_time() - kSettling < terms_.judged.end) {
-      while (!agenda_.empty() && agenda_.begin()->first <= elapsed()) agenda_.extract(agenda_.begin()).mapped()();
-      for (const std::string& end : cluster_.tend()) note(fmt::format("at {:.1f} s {}", to_seconds(elapsed()), end));
+      while (!agenda_.empty() && agenda_.begin()->first <= elapsed())
+        agenda_.extract(agenda_.begin()).mapped()();
+      for (const std::string& end : cluster_.tend())
+        note(fmt::format("at {:.1f} s {}", to_seconds(elapsed()), end));
       const Duration next_event = agenda_.empty() ? Duration::max() : agenda_.begin()->first;
       // Reading records and /proc takes a while in a large show, and must not make an event late.
       if (elapsed() >= next_status && next_event - elapsed() > 5 * kTick) {
@@ -165,7 +168,8 @@ class Run {
     const auto operators = player_->progress();
     Duration longest_window{};
     for (const auto& [id, output] : show_->outputs) {
-      for (const Delivery& delivery : output.deliveries) longest_window = std::max(longest_window, delivery.window);
+      for (const Delivery& delivery : output.deliveries)
+        longest_window = std::max(longest_window, delivery.window);
     }
     return elapsed() > drill_.duration + kLongestTail ||
            (operators.done && true_time() > operators.last_due + longest_window + show_->rate.period());
@@ -175,8 +179,8 @@ class Run {
     monitor_.update();
     const auto operators = player_->progress();
     progress_.status(elapsed(), fmt::format("{} pictures, {} repeats, {} of {} switches acknowledged",
-                                            monitor_.counts.pictures, monitor_.counts.repeats, operators.acked,
-                                            operators.pressed));
+                                            monitor_.counts.pictures, monitor_.counts.repeats,
+                                            operators.acked, operators.pressed));
   }
 
   void end() {
@@ -187,13 +191,18 @@ class Run {
     for (const std::string& end : cluster_.stop()) note(end);
     emulator_.finish();
     record_.stalls = stall_watch_->stalls();
-    std::erase_if(record_.stalls, [&](const Span& stall) { return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end; });
+    std::erase_if(record_.stalls, [&](const Span& stall) {
+      return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end;
+    });
     more_.update({{"real_time", stall_watch_->real_time()},
                   {"wan_bytes", network.wan_bytes},
                   {"hub_bytes", network.hub_bytes},
                   {"needed_bytes", needed_bytes(*show_, terms_, record_, counted)},
                   {"emulator_dropped", network.emulator_dropped},
-                  {"emulator_late_ms", {{"p50", to_ms(network.late_p50)}, {"p99", to_ms(network.late_p99)}, {"max", to_ms(network.late_max)}}},
+                  {"emulator_late_ms",
+                   {{"p50", to_ms(network.late_p50)},
+                    {"p99", to_ms(network.late_p99)},
+                    {"max", to_ms(network.late_max)}}},
                   {"meddled_packets", network.meddled}});
     stall_watch_.reset();
   }
@@ -210,8 +219,9 @@ class Run {
     // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
     if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
     write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);
-    progress_.say(fmt::format("\n{}{}\n{}: {}. The record is in {}", describe(outcome_, record_), describe_costs(more_),
-                              drill_.name, outcome_.passed() ? "PASSED" : "FAILED", folder_.top().string()));
+    progress_.say(fmt::format("\n{}{}\n{}: {}. The record is in {}", describe(outcome_, record_),
+                              describe_costs(more_), drill_.name, outcome_.passed() ? "PASSED" : "FAILED",
+                              folder_.top().string()));
     return outcome_.passed();
   }
 
@@ -237,12 +247,16 @@ class Run {
   Terms terms_;
   Record record_;
   Outcome outcome_;
-  Report more_{{"name", drill_.name}, {"seed", drill_.seed}, {"mbps", drill_.mbps}, {"duration_s", to_seconds(drill_.duration)}};
+  Report more_{{"name", drill_.name},
+               {"seed", drill_.seed},
+               {"mbps", drill_.mbps},
+               {"duration_s", to_seconds(drill_.duration)}};
 };
 
 }  // namespace
 
-bool run_drill(const std::filesystem::path& file, const Overrides& overrides, const std::filesystem::path& out) {
+bool run_drill(const std::filesystem::path& file, const Overrides& overrides,
+               const std::filesystem::path& out) {
   const std::string text = read_text_file(file);
   const Drill drill = parse_drill(text, file, overrides);
   const auto [addresses, claim] = claim_addresses();

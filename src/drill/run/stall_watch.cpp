@@ -23,7 +23,8 @@ StallWatch::StallWatch() {
   checked(sched_getaffinity(0, sizeof allowed, &allowed), "finding this machine's cores");
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (!CPU_ISSET(core, &allowed)) continue;
-    const pthread_t thread = threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); }).native_handle();
+    const pthread_t thread =
+        threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); }).native_handle();
     real_time_ &= pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
     cpu_set_t one;
     CPU_ZERO(&one);

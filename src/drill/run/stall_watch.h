@@ -7,8 +7,8 @@
 
 namespace framelock::drill {
 
-/// A real-time thread on each core, which the product's own load cannot delay. When one wakes late, the machine
-/// itself has stopped that core.
+/// A real-time thread on each core, which the product's own load cannot delay. When one wakes late, the
+/// machine itself has stopped that core.
 class StallWatch {
  public:
   StallWatch();
