@@ -12,6 +12,7 @@ inline constexpr int kCouldNotRun = 2;
 // Setting up.
 void add_init(CLI::App& app);
 void add_secrets(CLI::App& app);
+void add_check(CLI::App& app);
 void add_up(CLI::App& app);
 
 // Running nodes.

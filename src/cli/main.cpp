@@ -15,6 +15,7 @@ int run(int argc, char** argv) {
   // Setting up.
   add_init(app);
   add_secrets(app);
+  add_check(app);
   add_up(app);
 
   // Running nodes.

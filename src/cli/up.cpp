@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "desk/tokens.h"
 #include "io/child.h"
+#include "io/fault_layer.h"
 #include "show/private_file.h"
 #include "show/reload.h"
 #include "show/secrets.h"
@@ -43,7 +44,7 @@ class LocalShow {
   /// Reloads the nodes that can take the new file, and stops the others, for `tend` to start afresh.
   void reload() {
     ShowPtr next = load();
-    check_reload(*show_, *next);
+    check_reload(*show_, *next, nullptr, true_time());
     for (const auto& [id, node] : show_->nodes) {
       if (restart_cause(node, *next)) {
         children_.at(id).stop();

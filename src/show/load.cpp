@@ -7,8 +7,6 @@
 namespace framelock {
 namespace {
 
-constexpr double kProtectionFactor = 2;
-
 /// What one worker carries with room to spare: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
 double worker_mbps(Role role) {
@@ -31,7 +29,7 @@ void add_carried(const Show& show, std::map<Id, double>& mbps) {
     double carried_mbps = 0;
     for (const Id camera : cameras_at_hub[hub]) carried_mbps += show.cameras.at(camera).mbps;
     const auto sharers = static_cast<double>(std::min<std::size_t>(routers.size(), 3));
-    for (const Id router : routers) mbps[router] += kProtectionFactor * carried_mbps / sharers;
+    for (const Id router : routers) mbps[router] += kCodedExpansion * carried_mbps / sharers;
   }
 }
 
@@ -57,7 +55,7 @@ std::map<Id, int> workers_needed(const Show& show) {
       const double output_mbps = layer_mbps * static_cast<double>(output.initial.size());
       // A replica takes in program and preview, and sends a copy to each receiver.
       const auto streams = static_cast<double>(2 + output.deliveries.size());
-      for (const Id replica : output.replicas) mbps[replica] += kProtectionFactor * streams * output_mbps;
+      for (const Id replica : output.replicas) mbps[replica] += kCodedExpansion * streams * output_mbps;
       for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += output_mbps;
     }
   }

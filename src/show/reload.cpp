@@ -32,19 +32,24 @@ void check_node(const NodeConfig& was, const NodeConfig& node) {
                       node.name, was.workers, node.workers, was.workers));
 }
 
-void check_production(const Show& running, const Production& was, const Production& production) {
+void check_routers(const Show& running, const Production& was, const Production& production) {
   require(
       was.routers == production.routers,
       fmt::format(
           R"({} would move to other routers, which cannot happen on air; give it routers = ["{}", "{}", "{}"])",
           was.name, running.name_of(was.routers[0]), running.name_of(was.routers[1]),
           running.name_of(was.routers[2])));
-  // A change that has run its course is folded into delay_ms, which makes room for the next.
-  const bool folded = was.delay_change && production.delay == was.delay_change->delay;
-  require(was.delay == production.delay || folded,
-          fmt::format("the delay of {} can change on air only at a named frame; keep delay_ms = {}, and add "
-                      "delay_change = {{ frame = N, delay_ms = {} }}",
-                      was.name, to_ms(was.delay), to_ms(production.delay)));
+}
+
+/// Frames that are already on their way must keep their delay, or the output would jump.
+void check_delay(Rate rate, const Production& was, const Production& production, ShowTime now) {
+  for (FrameNumber frame = rate.frame_at(now - kMaxDelay); frame <= rate.frame_at(now); ++frame) {
+    if (was.delay_at(rate, frame) == production.delay_at(rate, frame)) continue;
+    throw InputError(fmt::format(
+        "the delay of {} can change on air only from a frame to come, and after any earlier change; "
+        "for a minute from now, write delay_ms = {} and delay_change = {{ frame = {}, delay_ms = {} }}",
+        was.name, to_ms(was.final_delay()), rate.frame_at(now + 1min), to_ms(production.final_delay())));
+  }
 }
 
 void check_output(const Output& was, const Output& output) {
@@ -55,13 +60,17 @@ void check_output(const Output& was, const Output& output) {
 
 }  // namespace
 
-void check_reload(const Show& running, const Show& next, const NodeConfig* self) {
+void check_reload(const Show& running, const Show& next, const NodeConfig* self,
+                  std::optional<ShowTime> now) {
   check_fabric(running, next);
   for (const auto& [id, node] : next.nodes) {
     if (const auto* was = lookup(running.nodes, id)) check_node(*was, node);
   }
   for (const auto& [id, production] : next.productions) {
-    if (const auto* was = lookup(running.productions, id)) check_production(running, *was, production);
+    const Production* was = lookup(running.productions, id);
+    if (was == nullptr) continue;
+    check_routers(running, *was, production);
+    if (now) check_delay(next.rate, *was, production, *now);
   }
   for (const auto& [id, output] : next.outputs) {
     if (const auto* was = lookup(running.outputs, id)) check_output(*was, output);

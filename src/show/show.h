@@ -129,7 +129,9 @@ struct Production {
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
   Duration delay_at(Rate rate, FrameNumber frame) const;
-  Duration longest_delay() const { return std::max(delay, delay_change ? delay_change->delay : delay); }
+  /// Once any change has run its course.
+  Duration final_delay() const { return delay_change ? delay_change->delay : delay; }
+  Duration longest_delay() const { return std::max(delay, final_delay()); }
   /// When the frame must have left its routers.
   ShowTime due(Rate rate, FrameNumber frame) const { return rate.capture(frame) + delay_at(rate, frame); }
   /// The first frame that is due at or after `time`.

@@ -23,7 +23,7 @@ void check(const Show& show) {
       require(std::ranges::count(production.venues, show.cameras.at(camera).venue) == 1);
     }
   }
-  check_reload(show, show, &show.nodes.begin()->second);
+  check_reload(show, show, &show.nodes.begin()->second, ShowTime(1000h));
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+// Where a production's time goes, from the show file's usual delays.
+#pragma once
+
+#include "show/show.h"
+
+namespace framelock {
+
+struct Budget {
+  Id farthest_venue{};
+  Duration way{};      ///< The slowest usual path from that venue to a replica.
+  Duration sending{};  ///< Putting a frame on the wire, at the venue and again at the router.
+  Duration
+      in_hand{};    ///< What is left of the delay for jitter. Below zero, that venue's frames come too late.
+  Duration lead{};  ///< From a take reaching the routers to the first frame that it can cut.
+
+  bool has_time_to_resend() const { return in_hand >= 2 * way; }
+};
+
+Budget budget_of(const Show& show, const Production& production);
+
+/// The shortest delay at which an operator in `hub` can cut a previewed camera on the frame that they saw.
+Duration delay_to_cut_on_sight(const Show& show, const Production& production, Id hub);
+
+}  // namespace framelock

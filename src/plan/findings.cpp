@@ -1,0 +1,94 @@
+#include "plan/findings.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "plan/budget.h"
+#include "show/address_kind.h"
+
+namespace framelock {
+namespace {
+
+void examine_delay(const Show& show, const Production& production, Findings& findings) {
+  const Budget budget = budget_of(show, production);
+  if (budget.in_hand >= 0ms) return;
+  findings.mistakes.push_back(
+      fmt::format("{}: frames from {} need a delay of at least {:.0f} ms, and it has {:.0f}", production.name,
+                  show.name_of(budget.farthest_venue), to_ms(budget.way + budget.sending),
+                  to_ms(production.final_delay())));
+}
+
+void examine_windows(const Show& show, const Output& output, Findings& findings) {
+  for (const Delivery& delivery : output.deliveries) {
+    const NodeConfig& receiver = show.nodes.at(delivery.receiver);
+    const auto way = [&](Id replica) { return show.usual_delay(show.nodes.at(replica).site, receiver.site); };
+    const auto [nearer, farther] = std::ranges::minmax(output.replicas, {}, way);
+    if (delivery.window > way(farther)) continue;
+    const bool both = delivery.window <= way(nearer);
+    (both ? findings.mistakes : findings.warnings)
+        .push_back(fmt::format("{}: its window of {:.0f} ms at {} does not cover the {:.0f} ms from {}",
+                               output.name, to_ms(delivery.window), receiver.name, to_ms(way(farther)),
+                               show.name_of(farther)));
+  }
+}
+
+void examine_machines(const Show& show, const Production& production, Findings& findings) {
+  std::map<std::pair<Id, std::string>, std::string> machines;
+  for (const Id id : production.routers) {
+    const NodeConfig& router = show.nodes.at(id);
+    const Address& lan = router.paths[kLan].address;
+    const auto [other, fresh] = machines.try_emplace({router.site, lan.ip_string()}, router.name);
+    if (fresh || is_loopback(lan)) continue;
+    findings.warnings.push_back(fmt::format("{}: {} and {} share the machine {}, whose loss would stop it",
+                                            production.name, other->second, router.name, lan.ip_string()));
+  }
+}
+
+/// A loopback address left over from `init` reaches nobody once the other nodes have real ones.
+void examine_reach(const Show& show, Findings& findings) {
+  const NodeConfig* local = nullptr;
+  const NodeConfig* distant = nullptr;
+  for (const Id id : show.node_order) {
+    const NodeConfig& node = show.nodes.at(id);
+    const Address& address = node.paths.back().address;
+    if (address.is_set()) (is_loopback(address) ? local : distant) = &node;
+  }
+  if (local == nullptr || distant == nullptr) return;
+  findings.warnings.push_back(
+      fmt::format("{} has a loopback address, which {} can reach only from the same machine", local->name,
+                  distant->name));
+}
+
+}  // namespace
+
+Findings examine(const Show& show) {
+  Findings findings;
+  std::set<Id> used_venues;
+  for (const Id id : show.production_order) {
+    const Production& production = show.productions.at(id);
+    used_venues.insert(production.venues.begin(), production.venues.end());
+    examine_delay(show, production, findings);
+    examine_machines(show, production, findings);
+    for (const Id output : production.outputs) examine_windows(show, show.outputs.at(output), findings);
+  }
+  examine_reach(show, findings);
+
+  const auto warn = [&](bool amiss, const std::string& warning) {
+    if (amiss) findings.warnings.push_back(warning);
+  };
+  const auto count = [&](auto&& has) {
+    return std::ranges::count_if(show.nodes, [&](const auto& entry) { return has(entry.second); });
+  };
+  warn(show.paths == 1, "with one path, its loss takes the pictures with it");
+  warn(count([](const NodeConfig& node) { return node.timekeeper; }) < 3,
+       "with fewer than three timekeepers, one wrong clock can move the show");
+  warn(count([](const NodeConfig& node) { return node.role == Role::kDesk; }) == 0,
+       "the show has no desk, so nobody can cut");
+  for (const Id venue : show.venue_order)
+    warn(!used_venues.contains(venue), fmt::format("no production uses {}", show.name_of(venue)));
+  return findings;
+}
+
+}  // namespace framelock

@@ -1,0 +1,90 @@
+#include "plan/bandwidth.h"
+#include "plan/budget.h"
+#include "plan/findings.h"
+#include "plan/needs.h"
+#include "schedule/timing.h"
+#include "show/shows.h"
+
+namespace framelock {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr double kHeaders = 1500.0 / 1400;
+
+const Production& world(const ShowPtr& show) { return show->productions.at(id_of("world")); }
+
+TEST(Budget, TheFarthestVenueSetsWhatIsInHand) {
+  const ShowPtr show = parse_show(
+      small_show() +
+      "[network]\ndelay_ms = 20\n[[link]]\nbetween = [\"v2\", \"london\"]\npaths = 3\ndelay_ms = 70");
+  const Budget budget = budget_of(*show, world(show));
+  EXPECT_EQ(show->name_of(budget.farthest_venue), "v2");
+  EXPECT_EQ(budget.in_hand, 200ms - 70ms - 25ms);
+  EXPECT_FALSE(budget.has_time_to_resend());
+}
+
+TEST(Budget, HubsEightyMillisecondsApartNeedThreeTimesThatInLead) {
+  const ShowPtr show = parse_show(three_hub_show());
+  EXPECT_EQ(budget_of(*show, world(show)).lead, 240ms + schedule::kLeadMargin);
+}
+
+TEST(Budget, AnOperatorInAnotherHubAlsoWaitsForTheirTakeToTravel) {
+  const ShowPtr show =
+      parse_show(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nsurvive = \"router\""));
+  EXPECT_EQ(delay_to_cut_on_sight(*show, world(show), id_of("oslo")) -
+                delay_to_cut_on_sight(*show, world(show), id_of("london")),
+            80ms);
+}
+
+TEST(Bandwidth, CountsProgramAndPreviewOnceForEachHub) {
+  const auto sites = peak_bandwidth(*parse_show(small_show() + "[network]\nprotection = \"duplicate\""));
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 4 * 300 * 4 * kHeaders, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, 6 * 300 * 4 * kHeaders, 1);
+  EXPECT_EQ(sites.at(id_of("london")).out_mbps, 0);
+}
+
+TEST(Bandwidth, CountsCarriedCamerasAndOutputsThatCrossBetweenHubs) {
+  const auto sites =
+      peak_bandwidth(*parse_show(replaced(three_hub_show(), "outputs = 3", "outputs = 3\ncarry = \"all\"") +
+                                 "[network]\nprotection = \"coded\""));
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 2 * 4 * 300 * 2 * kHeaders, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, (8 + 3) * 300 * 2 * kHeaders, 1);
+  EXPECT_NEAR(sites.at(id_of("madrid")).out_mbps, 3 * 300 * 2 * kHeaders, 1);
+  EXPECT_EQ(sites.at(id_of("oslo")).in_mbps, 0);
+}
+
+TEST(Findings, ASoundShowHasNone) {
+  const Findings findings = examine(*parse_show(three_hub_show()));
+  EXPECT_THAT(findings.mistakes, IsEmpty());
+  EXPECT_THAT(findings.warnings, IsEmpty());
+}
+
+TEST(Findings, ADelayShorterThanTheWayIsAMistake) {
+  EXPECT_THAT(examine(*parse_show(small_show() + "delay_ms = 90")).mistakes,
+              Contains(HasSubstr("need a delay of at least 105 ms")));
+}
+
+TEST(Findings, WarnsOfEachSinglePointOfFailure) {
+  const auto warnings = [](const std::string& text) { return examine(*parse_show(text)).warnings; };
+  EXPECT_THAT(warnings(replaced(small_show(), "10.2.1.2:7000", "10.2.1.1:7100")),
+              Contains(HasSubstr("share the machine 10.2.1.1")));
+  EXPECT_THAT(warnings(small_show() + "[network]\npaths = 1"), Contains(HasSubstr("with one path")));
+  EXPECT_THAT(warnings(three_hub_show() + "timekeeper = true"),
+              Contains(HasSubstr("fewer than three timekeepers")));
+  EXPECT_THAT(warnings(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nwindow_ms = 10")),
+              Contains(HasSubstr("does not cover the 80 ms from madrid/r1")));
+  EXPECT_THAT(warnings(replaced(small_show(), "10.1.1.1", "127.0.0.1")),
+              Contains(HasSubstr("v1 has a loopback address")));
+}
+
+TEST(Needs, GivesPlayoutTimesAndPortRanges) {
+  const std::string text = describe_needs(*parse_show(three_hub_show()));
+  EXPECT_THAT(text, HasSubstr("capture to playout    310 ms  at london/receiver"));
+  EXPECT_THAT(text, HasSubstr("udp 10.2.1.101:7000-7009, tcp 127.0.0.1:8080"));
+}
+
+}  // namespace
+}  // namespace framelock

@@ -1,0 +1,73 @@
+#include "show/reload.h"
+
+#include "show/shows.h"
+
+namespace framelock {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr FrameNumber kNow = 1'000'000;
+constexpr std::string_view kAccepted = "nothing was refused";
+
+std::string verdict(const std::string& from, const std::string& to, std::string_view self = "london/r1") {
+  const ShowPtr running = parse_show(from);
+  const ShowPtr next = parse_show(to);
+  return refusal(
+      [&] { check_reload(*running, *next, &running->nodes.at(id_of(self)), running->rate.capture(kNow)); });
+}
+
+std::string change_at(FrameNumber frame, int delay_ms) {
+  return small_show() + fmt::format("delay_change = {{ frame = {}, delay_ms = {} }}", frame, delay_ms);
+}
+
+TEST(Reload, AcceptsCamerasVenuesOutputsAndProductionsComingAndGoing) {
+  const std::string grown =
+      replaced(replaced(small_show(), "cameras = 4", "cameras = 6"), "outputs = 3", "outputs = 4") +
+      venue_text(3, 2) + "[[production]]\nname = \"uk\"\noutputs = 1";
+  EXPECT_EQ(verdict(small_show(), grown), kAccepted);
+  EXPECT_EQ(verdict(grown, small_show()), kAccepted);
+  EXPECT_THAT(verdict(grown, small_show(), "v3"), HasSubstr("v3 is no longer in the show"));
+}
+
+TEST(Reload, OnlyTheRouterThatMovesMustRestart) {
+  const std::string moved = replaced(small_show(), "10.2.1.2:", "10.2.1.9:");
+  EXPECT_EQ(verdict(small_show(), moved, "london/r1"), kAccepted);
+  EXPECT_EQ(verdict(small_show(), moved, "london/r2"), "london/r2 must be restarted to change its addresses");
+}
+
+TEST(Reload, RefusesWhatEveryNodeWouldHaveToChangeAtOnce) {
+  EXPECT_THAT(verdict(small_show(), small_show() + "[video]\nfps = 25"),
+              HasSubstr("video.fps cannot change"));
+  EXPECT_THAT(verdict(small_show(), small_show() + "[network]\npaths = 3"),
+              HasSubstr("network.paths cannot change"));
+  EXPECT_THAT(verdict(small_show(), small_show() + "layers = 2"), HasSubstr("number of layers"));
+}
+
+TEST(Reload, ARefusalGivesTheLineThatMakesTheChangeAcceptable) {
+  const std::string busier = replaced(small_show(), "cameras = 4", "cameras = 20");
+  EXPECT_THAT(verdict(small_show(), busier), HasSubstr("give it workers = 1"));
+  EXPECT_EQ(verdict(small_show(), replaced(busier, "cameras = 20", "cameras = 20\nworkers = 1")), kAccepted);
+
+  const std::string pin = R"(routers = ["london/r1", "london/r2", "london/r3"])";
+  EXPECT_THAT(verdict(small_show(), three_hub_show()), HasSubstr(pin));
+  EXPECT_EQ(verdict(small_show(), replaced(three_hub_show(), "outputs = 3", "outputs = 3\n" + pin)),
+            kAccepted);
+}
+
+TEST(Reload, ADelayChangesOnlyFromAFrameToCome) {
+  EXPECT_THAT(verdict(small_show(), small_show() + "delay_ms = 300"),
+              HasSubstr("delay_change = { frame = 1003000, delay_ms = 300 }"));
+  EXPECT_EQ(verdict(small_show(), change_at(kNow + 100, 300)), kAccepted);
+  EXPECT_THAT(verdict(small_show(), change_at(kNow - 1, 300)), HasSubstr("only from a frame to come"));
+}
+
+TEST(Reload, ADelayChangeMayBeWithdrawnBeforeItStartsAndFoldedInOnceItEnds) {
+  EXPECT_EQ(verdict(change_at(kNow + 100, 300), small_show()), kAccepted);
+  EXPECT_EQ(verdict(change_at(kNow - 1000, 300), small_show() + "delay_ms = 300"), kAccepted);
+  EXPECT_NE(verdict(change_at(kNow - 10, 300), small_show() + "delay_ms = 300"), kAccepted);
+  EXPECT_NE(verdict(change_at(kNow - 1000, 300), small_show()), kAccepted);
+}
+
+}  // namespace
+}  // namespace framelock
