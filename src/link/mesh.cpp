@@ -35,6 +35,7 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
   if (!peer.cipher) return;
 
   peer.config = config;
+  peer.hello_at = peer.poll_at = poll_at_ = MonoTime::min();  // Its address may be new.
   peer.circle = *circle;
   peer.usual_delay = show_->usual_delay(self.site, config->site);
   peer.paths.clear();

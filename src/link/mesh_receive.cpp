@@ -105,7 +105,8 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
   if (probe.echo) exchange = {probe.echo->sent, probe.echo->received, sent, arrival.at};
   PeerRun::Way& way = run.ways[arrival.path];
   if (way.watch.hear(arrival.at, sent, probe, exchange)) {
-    way.address = arrival.from;
+    // Whoever can copy a packet and get it here first must not draw traffic away from a listed address.
+    if (way.address != peer.listed_address(arrival.path)) way.address = arrival.from;
     run.show_digest = probe.show_digest;
   }
   // The probe may have asked for an answer sooner than planned.

@@ -42,6 +42,7 @@ struct Probe {
   std::uint64_t sequence = 0;
   std::uint16_t pace_ms = 0;      ///< How often they come, at the least.
   std::uint16_t asked_ms = 0;     ///< How often the sender wants them. 0 if it does not.
+  bool urgent = false;            ///< The sender has missed one, and wants another at once.
   std::optional<ProbeEcho> echo;  ///< Empty unless the sender is hearing this path.
   std::uint16_t loss = 0;         ///< Of probes to the sender, in 65,535ths.
   bool follows_filler = false;

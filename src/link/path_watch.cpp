@@ -14,6 +14,9 @@ constexpr Duration kDoubtfulPace = 200ms;
 constexpr Duration kDoubtLasts = 4s;
 constexpr Duration kMostJitterAllowedFor = 200ms;
 
+/// A node slows down only after it has said so this often, or the peer would take it for dead.
+constexpr int kNoticesOfSlowing = 4;
+
 constexpr Duration kFillerPace = 1s;
 constexpr int kProbesPerFiller = 4;
 constexpr std::uint8_t kFillersMissedIfNarrow = 5;
@@ -41,11 +44,12 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   if (exchange) measure(exchange->round_trip());
   if (!newest) return false;
 
-  owed_ |= !hearing(now);
+  owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
   const Duration pace = pace_from(probe.pace_ms);
   doubt_at_ = now + pace * 3 / 2;
   deadline_ = now + silence_at(pace) + std::min(jitter_, kMostJitterAllowedFor);
+  if (pace > kActivePace && now < hurried_to_) deadline_ = hurried_to_;  // It was already on its way.
   asked_ = probe.asked_ms == 0 ? Pace() : pace_from(probe.asked_ms);
   asked_until_ = now + silence_at(asked_.value_or(0s)) + 1s;
 
@@ -91,25 +95,31 @@ Pace PathWatch::pace(MonoTime now, Pace wanted) const {
 
 std::optional<MonoTime> PathWatch::due(MonoTime now, Pace wanted) const {
   const Pace usual = pace(now, wanted);
-  if (!usual) return std::nullopt;
+  if (!usual && promised_ == kSlowestPace) return std::nullopt;
   if (owed_) return now;
   // The gaps vary, or probes would keep meeting the same part of each frame's burst.
   const auto after = [&](Duration gap) { return sent_at_ + from_ms(to_ms(gap) * (0.7 + 0.45 * dice_)); };
-  if (now >= doubt_at_ + kDoubtLasts) return after(*usual);
-  return std::min(after(*usual), std::max(after(kDoubtfulPace), doubt_at_));
+  const MonoTime routine = after(*quicker(usual, promised_));
+  if (now >= doubt_at_ + kDoubtLasts) return routine;
+  return std::min(routine, std::max(after(kDoubtfulPace), doubt_at_));
 }
 
 Probe PathWatch::next_probe(MonoTime now, Pace wanted, double dice) {
   const Duration usual = pace(now, wanted).value_or(kSlowestPace);
+  if (usual <= promised_ || ++notices_ == kNoticesOfSlowing) {
+    promised_ = usual;
+    notices_ = 0;
+  }
   owed_ = false;
   sent_at_ = now;
   dice_ = dice;
   const bool suspect = fillers_missed_out_ > 0 && fillers_missed_out_ < kFillersMissedIfNarrow;
-  const bool filler = suspect || now >= filler_due_;
-  if (filler) filler_due_ = now + std::max(kFillerPace, usual * kProbesPerFiller);
+  const bool filler = suspect || filler_at_ <= now - std::max(kFillerPace, usual * kProbesPerFiller);
+  if (filler) filler_at_ = now;
   return {.sequence = ++sequence_,
           .pace_ms = ms_of(usual),
-          .asked_ms = ms_of(in_doubt(now) ? quicker(wanted, kDoubtfulPace) : wanted),
+          .asked_ms = ms_of(wanted),
+          .urgent = usual > kDoubtfulPace && in_doubt(now),
           .echo = hearing(now) ? last_heard_ : std::nullopt,
           .loss = static_cast<std::uint16_t>(loss_in_ * kLossScale),
           .follows_filler = filler,
@@ -117,7 +127,8 @@ Probe PathWatch::next_probe(MonoTime now, Pace wanted, double dice) {
 }
 
 void PathWatch::hurry(MonoTime now) {
-  deadline_ = std::min(deadline_, now + 2 * delay_ + jitter_ + kActivePace + silence_at(kActivePace));
+  hurried_to_ = now + 2 * delay_ + jitter_ + kActivePace + silence_at(kActivePace);
+  deadline_ = std::min(deadline_, hurried_to_);
 }
 
 bool PathWatch::narrow() const {

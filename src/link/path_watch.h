@@ -56,6 +56,7 @@ class PathWatch {
   std::optional<ProbeEcho> last_heard_;
   MonoTime doubt_at_;
   MonoTime deadline_;
+  MonoTime hurried_to_ = MonoTime::min();
   Pace asked_;
   MonoTime asked_until_;
   std::uint64_t highest_ = 0;
@@ -67,8 +68,10 @@ class PathWatch {
   std::uint64_t sequence_ = 0;
   MonoTime sent_at_;
   double dice_ = 0;
-  bool owed_ = true;  ///< The peer is waiting to learn that it is heard.
-  MonoTime filler_due_ = MonoTime::min();
+  Duration promised_ = kSlowestPace;  ///< The pace that the peer may be expecting.
+  int notices_ = 0;                   ///< Probes that have told it of a slower one.
+  bool owed_ = true;                  ///< The peer is waiting to learn that it is heard.
+  MonoTime filler_at_ = MonoTime::min();
   bool heard_by_peer_ = false;
   double loss_out_ = 0;
   std::uint8_t fillers_missed_out_ = 0;

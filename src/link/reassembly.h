@@ -10,7 +10,7 @@ namespace framelock {
 /// Puts one session's messages back together. The replay window has already removed the copies.
 class Reassembly {
  public:
-  static constexpr std::size_t kMaxMessages = 16;
+  static constexpr std::size_t kMaxMessages = 256;
   static constexpr std::size_t kMaxBytes = 2 * kMaxMessageBytes;
   static constexpr Duration kPatience = 5s;
 

@@ -1,0 +1,238 @@
+// What a node refuses: wrong secrets, wrong roles, replays and junk.
+#include <rapidcheck.h>
+
+#include "link/packet.h"
+#include "link/replay_window.h"
+#include "link/rig.h"
+
+namespace framelock {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr const char* kRouter = "london/r1";
+
+/// Starts a node that holds v1's secret, and takes it for the secret of whatever it claims to be.
+BareNode& start_with_secret_of_v1(Rig& rig, std::string_view name) {
+  NodeSetup setup = rig.machine(name).setup(rig.show);
+  setup.bundle.secret = rig.machine("v1").setup(rig.show).bundle.secret;
+  rig.machine(name).run(std::make_unique<BareNode>(setup));
+  return rig.node(name);
+}
+
+/// Keeps every packet that goes to one machine, until `stop`.
+class Recorder {
+ public:
+  Recorder(Rig& rig, const std::string& ip) : rig_(rig) {
+    rig.world.tap = [this, ip](const sim::Machine& /*sender*/, const Address& from, const Batch& batch) {
+      if (batch.peer.ip_string() == ip)
+        parcels.push_back({from, batch.peer, {batch.bytes.begin(), batch.bytes.end()}, batch.packet_bytes});
+      return !withhold;
+    };
+  }
+  void stop() { rig_.world.tap = nullptr; }
+  /// From an address that is no node's.
+  void replay() {
+    for (sim::Parcel parcel : parcels) {
+      parcel.from = *Address::parse("203.0.113.66:666");
+      rig_.world.inject(std::move(parcel));
+    }
+    rig_.world.run_for(1ms);
+  }
+
+  std::vector<sim::Parcel> parcels;
+  bool withhold = false;
+
+ private:
+  Rig& rig_;
+};
+
+TEST(Refusals, AVenueMaySendNoCommandVoteOrRequest) {
+  Rig rig;
+  rig.start(kRouter);
+  rig.start("v1");
+  rig.world.run_for(1s);
+  for (const Topic topic : {Topic::kCommand, Topic::kSchedule, Topic::kAnswer, Topic::kStatusRequest,
+                            Topic::kWatch, Topic{200}, Topic::kSupply}) {
+    rig.send("v1", kRouter, topic);
+  }
+  rig.world.run_for(1s);
+  ASSERT_THAT(rig.node(kRouter).inbox, SizeIs(1));
+  EXPECT_EQ(rig.node(kRouter).inbox.front().topic, Topic::kSupply);
+  EXPECT_EQ(rig.dropped(kRouter, "forbidden"), 6);
+}
+
+TEST(Refusals, AVenuesSecretCannotPassForADeskARouterAReceiverOrAnotherVenue) {
+  for (const auto& [name, topic] : {std::pair{"london/desk", Topic::kCommand},
+                                    {"madrid/r1", Topic::kSchedule},
+                                    {"london/receiver", Topic::kReceipt},
+                                    {"v2", Topic::kSupply}}) {
+    Rig rig;
+    rig.start(kRouter).active = {id_of(name)};
+    start_with_secret_of_v1(rig, name);
+    rig.world.run_for(1s);
+    rig.send(name, kRouter, topic);
+    rig.world.run_for(1s);
+    EXPECT_THAT(rig.node(kRouter).inbox, IsEmpty());
+    EXPECT_EQ(rig.metric(kRouter, "control_packets_accepted_total"), 0);
+    EXPECT_THAT(rig.alarms(kRouter, "wrong_secret"), HasSubstr(name));
+  }
+}
+
+TEST(Refusals, AVenuesSecretCannotGiveTheTime) {
+  Rig rig;
+  start_with_secret_of_v1(rig, kRouter);
+  rig.start("v2");
+  rig.start("london/receiver");
+  rig.world.run_for(10s);
+  ASSERT_TRUE(rig.node(kRouter).timebase().locked);
+  EXPECT_FALSE(rig.node("v2").timebase().locked);
+  EXPECT_FALSE(rig.node("london/receiver").timebase().locked);
+}
+
+TEST(Refusals, OnlyATimekeeperGivesTheTimeToAVenue) {
+  Rig rig;
+  // Its own file makes it a timekeeper, so its probes offer the time.
+  rig.machine("london/r3")
+      .start<BareNode>(
+          parse_show(replaced(rig_show(), "10.2.1.3:7000\"", "10.2.1.3:7000\"\ntimekeeper = true")));
+  rig.start("v1").active = {id_of("london/r3")};
+  rig.world.run_for(5s);
+  ASSERT_TRUE(rig.node("london/r3").timebase().locked && rig.link("v1", "london/r3").up);
+  EXPECT_FALSE(rig.node("v1").timebase().locked);
+}
+
+class Replays : public testing::Test, public Rig {
+ protected:
+  Replays() : recorder(*this, "10.2.1.1") {
+    start(kRouter);
+    start("madrid/desk");
+    world.run_for(1s);
+  }
+
+  void command() {
+    send("madrid/desk", kRouter, Topic::kCommand);
+    world.run_for(200ms);
+    recorder.stop();
+  }
+
+  void expect_that_a_replay_changes_nothing() {
+    node(kRouter).inbox.clear();
+    recorder.replay();
+    EXPECT_THAT(node(kRouter).inbox, IsEmpty());
+    for (const PathHealth& path : link(kRouter, "madrid/desk").paths) EXPECT_NE(path.address.port, 666);
+  }
+
+  Recorder recorder;
+};
+
+TEST_F(Replays, AtOnce) {
+  command();
+  ASSERT_THAT(node(kRouter).inbox, SizeIs(1));
+  expect_that_a_replay_changes_nothing();
+  EXPECT_GT(dropped(kRouter, "copy"), 50);
+}
+
+TEST_F(Replays, AfterTheRecipientRestarts) {
+  command();
+  machine("madrid/desk").kill();
+  start(kRouter);
+  expect_that_a_replay_changes_nothing();
+  EXPECT_EQ(metric(kRouter, "control_packets_accepted_total"), 0);
+}
+
+TEST_F(Replays, AtEveryMomentAfterTheSenderDies) {
+  command();
+  machine("madrid/desk").kill();
+  for (int i = 0; i < 200; ++i) {
+    world.run_for(100ms);
+    expect_that_a_replay_changes_nothing();
+  }
+  EXPECT_FALSE(link(kRouter, "madrid/desk").up);
+}
+
+TEST_F(Replays, AfterRestartsOfTheSenderHavePushedItsWindowOut) {
+  command();
+  for (int restart = 0; restart < 6; ++restart) {
+    start("madrid/desk");
+    world.run_for(500ms);
+    expect_that_a_replay_changes_nothing();
+  }
+}
+
+TEST_F(Replays, OfACommandThatWasHeldBackForLong) {
+  recorder.withhold = true;
+  command();
+  world.run_for(11s);
+  expect_that_a_replay_changes_nothing();
+  EXPECT_GT(dropped(kRouter, "stale"), 0);
+}
+
+TEST_F(Replays, WithAnyOneByteChangedOrCutShort) {
+  recorder.withhold = true;
+  recorder.parcels.clear();
+  send("madrid/desk", kRouter, Topic::kCommand);
+  world.run_for(1us);
+  recorder.stop();
+  const sim::Parcel whole = recorder.parcels.back();
+  recorder.parcels.clear();
+  for (std::size_t at = 0; at < whole.bytes.size(); ++at) {
+    recorder.parcels.emplace_back(whole).bytes[at] ^= 0x40;
+    recorder.parcels.emplace_back(whole).bytes.resize(at);
+  }
+  expect_that_a_replay_changes_nothing();
+  double counted = 0;
+  for (const auto* reason : {"junk", "version", "forged", "copy"}) counted += dropped(kRouter, reason);
+  EXPECT_EQ(counted, static_cast<double>(recorder.parcels.size() - 1)) << "all but the empty one";
+
+  world.inject(whole);
+  world.run_for(1ms);
+  EXPECT_THAT(node(kRouter).inbox, SizeIs(1)) << "the forgeries have not used up its counter";
+}
+
+TEST_F(Replays, OfAnotherVersionRaiseAnAlarmThatNamesTheNode) {
+  command();
+  start(kRouter);
+  machine("madrid/desk").kill();
+  for (sim::Parcel& parcel : recorder.parcels) parcel.bytes[0] = 9;
+  expect_that_a_replay_changes_nothing();
+  EXPECT_THAT(alarms(kRouter, "wire_version"),
+              HasSubstr("madrid/desk speaks version 9 of the wire, and this node only version 1"));
+}
+
+TEST(ReplayWindow, NeverTakesACounterTwiceAndTakesEveryRecentOneOnce) {
+  EXPECT_TRUE(rc::check([] {
+    constexpr auto kSpan = 3 * ReplayWindow::kPackets;
+    const auto first = *rc::gen::element<std::uint64_t>(0, (1ULL << 32) - 100, ~0ULL - kSpan);
+    ReplayWindow window;
+    std::set<std::uint64_t> taken;
+    for (const auto step :
+         *rc::gen::container<std::vector<std::uint64_t>>(rc::gen::inRange<std::uint64_t>(0, kSpan / 512))) {
+      const std::uint64_t counter = first + step * 512;
+      const bool too_old =
+          !taken.empty() && counter < *taken.rbegin() && *taken.rbegin() - counter >= ReplayWindow::kPackets;
+      RC_ASSERT(window.seen(counter) == (too_old || taken.contains(counter)));
+      if (window.seen(counter)) continue;
+      window.mark(counter);
+      taken.insert(counter);
+    }
+  }));
+}
+
+TEST(Packet, AFillerIsExactlyFullSizeAndAFragmentNeverLarger) {
+  const Cipher cipher({});
+  const Stamp late{~0ULL, MonoTime(100'000h)};
+  for (const std::size_t bytes : {528, 1452, 9168}) {
+    Contents filler{late.time, late, Filler{}};
+    pad_filler(filler, bytes);
+    EXPECT_THAT(seal_packet(cipher, {}, filler), SizeIs(bytes));
+    const Fragment fragment{Topic::kView, ~0ULL, kMaxMessageBytes, kMaxMessageBytes,
+                            Buffer(bytes - kFragmentOverheadBytes)};
+    EXPECT_LE(seal_packet(cipher, {}, {late.time, late, fragment}).size(), bytes);
+  }
+}
+
+}  // namespace
+}  // namespace framelock
