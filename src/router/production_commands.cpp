@@ -53,13 +53,28 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, S
   }
   Pending pending{
       std::move(submission.command), {desk}, now, std::clamp(submission.spread, 0ns, kLongestSpread)};
-  // Each owner allows for the last replica to get the command. The frame in hand is for their estimates to
-  // differ.
-  pending.soonest_cold = first_cold_frame(node_.show(), outlook_, now, production,
-                                          changes_of(pending.command), node_.timebase().show(now)) -
-                         1;
+  pending.soonest_cold = soonest_cold_frame(now, production, changes_of(pending.command));
   pending_.emplace(key, std::move(pending));
   arrivals_ = true;
+}
+
+/// An owner allows for every replica, so it names no frame that this one could not get. The frame in hand is
+/// for their measures of the way to the venue to differ.
+FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, const Production& production,
+                                                const Changes& changes) const {
+  const Show& show = node_.show();
+  const ShowTime time = node_.timebase().show(now);
+  FrameNumber soonest = 0;
+  for (const auto& change : changes) {
+    for (const Id id : change.second) {
+      const Camera* camera = usable_camera(show, production, id);
+      if (camera == nullptr) continue;
+      const Duration way =
+          std::min(node_.link(now, camera->venue).delay, show.usual_delay(node_.self().site, camera->venue));
+      soonest = std::max(soonest, show.rate.frame_at(time + way));
+    }
+  }
+  return soonest;
 }
 
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,

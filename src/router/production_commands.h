@@ -39,6 +39,7 @@ class PendingCommands {
     bool decided = false;
   };
 
+  FrameNumber soonest_cold_frame(MonoTime now, const Production& production, const Changes& changes) const;
   Judged judge(MonoTime now, const Production& production, const Pending& pending) const;
   std::optional<Answer> answer_for(const CommandKey& key, const Pending& pending) const;
 
