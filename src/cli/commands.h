@@ -26,5 +26,6 @@ void add_token(CLI::App& app);
 // Rehearsing.
 void add_drill(CLI::App& app);
 void add_emulator(CLI::App& app);
+void add_simulate(CLI::App& app);
 
 }  // namespace framelock

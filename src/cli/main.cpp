@@ -29,6 +29,7 @@ int run(int argc, char** argv) {
   // Rehearsing.
   add_drill(app);
   add_emulator(app);
+  add_simulate(app);
 
   app.require_subcommand(0, 1);
   try {

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "desk/desk.h"
+#include "drill/judge/record.h"
+#include "drill/plan/staging.h"
+#include "sim/show/disk.h"
+
+namespace framelock::sim {
+
+/// A drill's nodes, on simulated machines, and all that its events do to them.
+class Company {
+ public:
+  /// Starts every node, each at a moment of its own. Its arguments must outlive it.
+  Company(const drill::Drill& drill, const drill::Staging& staging, World& world, drill::Record& record);
+  ~Company();
+
+  /// Makes this moment the zero of the drill's events.
+  void start_events();
+
+  const drill::Lineup& lineup() const { return lineup_; }
+  /// Null if it is not running.
+  Desk* desk(Id id) const;
+
+  /// Nodes that ended of their own accord, other than a router that another replaced.
+  std::vector<std::string> exits;
+  /// The longest that a restarted router took to vote in all its productions.
+  Duration longest_rejoin{};
+
+ private:
+  /// One machine. Events that overlap add up, so it counts those that hold it.
+  struct Member {
+    Machine& machine;
+    Disk disk;
+    ShowPtr own_show;  ///< A twin's, which has its own addresses.
+    Disk::Contents old_disk;
+    int kills = 0;
+    int pauses = 0;
+  };
+
+  Member& add_member(const Show& show, Id node);
+  void start(Member& member);
+  void stop(Member& member);
+  void time_rejoin(Member& member, ShowTime started);
+  void restore_disk(Member& member, const Member& from, drill::Disk kind);
+  void reload();
+  void set(const drill::Event& event, bool on);
+  void set_on_node(const drill::Event& event, bool on, Member& member);
+  void set_twin(const drill::Event& event, bool on, Member& member);
+
+  const drill::Drill& drill_;
+  World& world_;
+  drill::Record& record_;
+  const drill::Staging& staging_;
+  drill::Lineup lineup_;
+  ShowPtr show_;
+  Chance chance_;
+  std::deque<Member> members_;
+  std::map<Id, Member*> by_node_;
+  std::map<const drill::Event*, Member*> twins_;
+};
+
+}  // namespace framelock::sim

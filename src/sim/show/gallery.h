@@ -1,0 +1,42 @@
+#pragma once
+
+#include "drill/operators/script.h"
+#include "sim/show/company.h"
+
+namespace framelock::sim {
+
+/// A drill's operators, at simulated desks. Some also send a command again through another desk, as a client
+/// does that has lost its connection.
+class Gallery {
+ public:
+  /// Begins the script now. Its arguments must outlive it.
+  Gallery(const drill::Drill& drill, const Show& show, World& world, Company& company);
+
+  /// All of the script's takes, in order, including those that are still to be pressed.
+  const std::vector<drill::Switch>& takes() const { return takes_; }
+  bool all_answered() const { return waiting_ == 0; }
+
+  /// Asks a desk for each production's view and as-run log, and holds them to the answers. It runs the world.
+  void audit();
+
+  /// What the judge cannot see: answers that contradict each other, a view or the log.
+  std::vector<std::string> faults;
+
+ private:
+  void press(std::size_t cue, std::size_t take);
+  void send(Id desk, const Press& press, drill::Switch* entry);
+  void note(drill::Switch& entry, const Answer& answer);
+  void audit_log(Id production, const std::vector<AsRun>& log, FrameNumber until);
+
+  const drill::Drill& drill_;
+  const Show& show_;
+  World& world_;
+  Company& company_;
+  drill::Script script_;
+  ShowTime start_;
+  Chance chance_;
+  std::vector<drill::Switch> takes_;
+  std::int64_t waiting_ = 0;
+};
+
+}  // namespace framelock::sim

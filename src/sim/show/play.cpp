@@ -1,0 +1,121 @@
+#include "sim/show/play.h"
+
+#include "drill/judge/judge.h"
+#include "show/show_file.h"
+#include "sim/show/gallery.h"
+
+namespace framelock::sim {
+namespace {
+
+constexpr Duration kLongestStart = 15s;
+/// For the last frames to be handed on, and for routers to let go of their cameras' frames.
+constexpr Duration kRunOut = 500ms;
+/// What a part needs of the record before it, and of the events.
+constexpr Duration kOverlap = 20s;
+
+/// From both replicas, since the first fault may come at once.
+bool is_on_air(const Show& show, const drill::Record& record) {
+  for (const auto& [id, output] : show.outputs) {
+    for (const Delivery& delivery : output.deliveries) {
+      for (const Id from : {Id{}, output.replicas[0], output.replicas[1]}) {
+        const drill::Stream* stream = lookup(record.streams, drill::StreamKey{id, delivery.receiver, from});
+        if (stream == nullptr || stream->rows.empty() || !stream->rows.back().picture) return false;
+      }
+    }
+  }
+  return true;
+}
+
+Duration dark_after(const drill::Terms& terms, const drill::Record& record) {
+  ShowTime undone = terms.judged.begin;
+  for (const drill::Incident& incident : terms.incidents) undone = std::max(undone, incident.span.end);
+  Duration dark{};
+  for (const auto& [key, stream] : record.streams) {
+    for (const drill::Row& row : stream.rows) {
+      if (key.handed_on() && !row.picture) dark = std::max(dark, row.at - undone);
+    }
+  }
+  return dark;
+}
+
+void forget_before(drill::Record& record, ShowTime time, Rate rate) {
+  for (auto& [key, stream] : record.streams) {
+    drill::Stream kept;
+    for (drill::Row row : stream.rows) {
+      if (row.at < time) continue;
+      const auto layers = stream.layers_of(row);
+      row.first_layer = static_cast<std::uint32_t>(kept.layers.size());
+      kept.layers.insert(kept.layers.end(), layers.begin(), layers.end());
+      kept.rows.push_back(row);
+    }
+    stream = std::move(kept);
+  }
+  for (auto& [key, held] : record.held) {
+    std::erase_if(held, [&](const drill::Held& frame) { return rate.capture(frame.frame) < time; });
+    held.shrink_to_fit();
+  }
+}
+
+void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::Record record,
+                const std::vector<drill::Switch>& takes, Outcome& outcome) {
+  terms.judged = part;
+  std::erase_if(terms.incidents, [&](const drill::Incident& incident) {
+    return incident.excuses.empty() && !incident.span.overlaps({part.begin - kOverlap, part.end + kOverlap});
+  });
+  record.switches.assign(takes.begin(),
+                         std::ranges::upper_bound(takes, part.end, {}, &drill::Switch::pressed));
+  outcome.verdict = drill::judge(show, terms, record);
+  outcome.dark_after_events = dark_after(terms, record);
+}
+
+}  // namespace
+
+std::string Outcome::to_string() const {
+  std::string text = verdict.to_string();
+  for (std::size_t index = 0; index < std::min(faults.size(), drill::Finding::kMaxExamples); ++index) {
+    text += fmt::format("FAILED: {}\n", faults[index]);
+  }
+  return text;
+}
+
+Outcome play(const drill::Drill& drill, const std::function<void(Duration, const Outcome&)>& on_part) {
+  const drill::Staging staging(drill);
+  World world(staging.network());
+  drill::Record record;
+  std::optional<Gallery> gallery;  // The desks' callbacks need it for as long as the company lasts.
+  Company company(drill, staging, world, record);
+  Outcome outcome;
+
+  const ShowPtr opening = parse_show(staging.show_text(staging.opening()), "the drill's show");
+  outcome.to_air = world.run_until([&] { return is_on_air(*opening, record); }, kLongestStart);
+  if (outcome.to_air >= kLongestStart) {
+    outcome.faults = company.exits;
+    outcome.faults.emplace_back("the show never came on air");
+    return outcome;
+  }
+
+  world.run_for(kRunOut);  // The first pictures of one replica may be older than the other's.
+
+  const drill::Span whole{world.now(), world.now() + drill.duration};
+  const drill::Terms terms = drill::Terms::of(drill, whole);
+  const ShowPtr fullest = staging.whole_show(staging.opening());
+  company.start_events();
+  gallery.emplace(drill, *fullest, world, company);
+  for (ShowTime begin = whole.begin; begin < whole.end && outcome.passed(); begin += kJudgedPart) {
+    const drill::Span part{begin, std::min(begin + kJudgedPart, whole.end)};
+    world.run_until(part.end + kRunOut);
+    world.run_until([&] { return gallery->all_answered(); }, kAnswerTimeout);
+    if (part.end == whole.end) gallery->audit();
+    const ShowPtr show =
+        company.lineup().delay_changes.empty() ? fullest : staging.whole_show(company.lineup());
+    judge_part(*show, terms, part, record, gallery->takes(), outcome);
+    outcome.faults = company.exits;
+    outcome.faults.insert(outcome.faults.end(), gallery->faults.begin(), gallery->faults.end());
+    outcome.longest_rejoin = company.longest_rejoin;
+    forget_before(record, part.end - kOverlap, drill.rate);
+    if (on_part) on_part(part.end - whole.begin, outcome);
+  }
+  return outcome;
+}
+
+}  // namespace framelock::sim

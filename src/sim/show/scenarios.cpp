@@ -1,0 +1,224 @@
+#include "sim/show/scenarios.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "sim/show/cast.h"
+
+namespace framelock::sim {
+namespace {
+
+/// A router is a full member again this long after a fault, and pictures are back this long after a power
+/// cut.
+constexpr double kRejoinS = 3;
+constexpr double kColdStartS = 4;
+
+std::string list(const std::vector<std::string>& names) {
+  return fmt::format(R"(["{}"])", fmt::join(names, R"(", ")"));
+}
+
+/// As in cast.cpp, no call has two draws among its arguments.
+class Playwright {
+ public:
+  Playwright(Scenario scenario, std::uint64_t seed)
+      : dice_(seed, "scenario"), cast_(draw_cast(dice_, scenario == Scenario::kFarHubs)) {}
+
+  void single() {
+    double at = between(0.2, 1.5);
+    for (bool more = true; more; at = end_s_ + kRejoinS + between(0, 0.1)) {
+      if (dice_.happens(0.4)) burst(at);
+      const double lasts = dice_.happens(0.3) ? between(0, 0.1) : between(0.1, 2);
+      event(at, lasts, single_fault());
+      more = at < 2 && dice_.happens(0.2);
+    }
+    end_s_ += dice_.happens(0.2) ? kRejoinS + 2 : 1;
+  }
+
+  void storm() {
+    const double at = between(0.2, 1);
+    burst(at + 1);
+    for (auto count = 2 + dice_.below(6); count > 0; --count) {
+      const double begins = at + between(0, 3);
+      const double lasts = dice_.happens(0.3) ? between(0, 0.2) : between(0.2, 2.5);
+      event(begins, lasts, wild_fault());
+    }
+    excuse_all(at, kColdStartS);
+  }
+
+  void far_hubs() {
+    const double at = between(0.5, 1.5);
+    burst(at);
+    const std::string node = dice_.pick(cast_.survives_hub ? cast_.hubs : cast_.routers);
+    const double lasts = between(0.05, 3);
+    event(at, lasts, stop(list({node})));
+    end_s_ += kRejoinS + 1;
+  }
+
+  void power_cut() {
+    const double at = between(0.5, 2);
+    burst(at);
+    std::vector<std::string> nodes = cast_.venues;
+    for (const auto* more : {&cast_.routers, &cast_.receivers, &cast_.desks})
+      nodes.insert(nodes.end(), more->begin(), more->end());
+    event(at, between(0.05, 3), fmt::format("do = \"kill\"\nnode = {}\n", list(nodes)));
+    excuse_all(at, kColdStartS);
+  }
+
+  std::string text() const { return fmt::format("duration_s = {:.3f}\n{}{}", end_s_, cast_.text, events_); }
+
+ private:
+  double between(double low, double high) { return low + (high - low) * dice_.share(); }
+
+  void event(double at, double lasts, const std::string& keys) {
+    // A change to the show file is never undone.
+    const bool stays = keys.starts_with("do = \"add_") || keys.starts_with("do = \"set_");
+    events_ += fmt::format("[[event]]\nat_s = {:.4f}\n{}{}", at,
+                           stays ? "" : fmt::format("for_s = {:.4f}\n", lasts), keys);
+    end_s_ = std::max(end_s_, at + (stays ? kRejoinS : lasts));
+  }
+
+  void burst(double around) {
+    const double at = std::max(0.0, around - between(0, 0.5));
+    event(at, 0.5, fmt::format("do = \"burst\"\nswitches = {}\n", 10 + dice_.below(70)));
+  }
+
+  /// From `at` until `recover_s` after the last fault, as an event that does nothing else.
+  void excuse_all(double at, double recover_s) {
+    std::vector<std::string> names = cast_.productions;
+    names.insert(names.end(), cast_.receivers.begin(), cast_.receivers.end());
+    at = std::max(0.0, at - 1);  // A switch that is under way when the faults begin is hit by them too.
+    event(
+        at, end_s_ - at,
+        fmt::format("do = \"burst\"\nswitches = 0\nexcuses = {}\nrecover_s = {}\n", list(names), recover_s));
+    end_s_ += recover_s + 1;
+  }
+
+  /// One disk at a time may be lost.
+  std::string disk() {
+    if (std::exchange(disk_lost_, true)) return "kept";
+    return dice_.pick<std::string>({"kept", "empty", "old", "corrupt"});
+  }
+
+  std::string stop(const std::string& nodes, bool may_lose_disk = true) {
+    const std::string how = dice_.pick<std::string>({"kill", "kill", "pause", "isolate"});
+    const std::string after = how == "kill" && may_lose_disk ? fmt::format("disk = \"{}\"\n", disk()) : "";
+    return fmt::format("do = \"{}\"\nnode = {}\n{}", how, nodes, after);
+  }
+
+  std::string network_fault(const std::string& where) {
+    const bool one_way = dice_.happens(0.3);
+    const double size = dice_.share();
+    const auto what = dice_.pick<std::string>(
+        {"cut\"", "cut\"", fmt::format("jitter\"\nextra_ms = {:.1f}", 300 * size),
+         fmt::format("delay\"\nextra_ms = {:.1f}", 300 * size), fmt::format("loss\"\nloss = {:.3f}", size),
+         fmt::format("duplicate\"\nshare = {:.3f}", size), fmt::format("corrupt\"\nshare = {:.3f}", size)});
+    return fmt::format("do = \"{}\n{}one_way = {}\n", what, where, one_way);
+  }
+
+  std::string path_fault() {
+    const std::string site = dice_.pick(dice_.happens(0.5) ? cast_.venues : cast_.hubs);
+    return network_fault(fmt::format("site = \"{}\"\npaths = [{}]\n", site, 1 + dice_.below(4)));
+  }
+
+  std::string between_hubs() {
+    std::vector<std::string> hubs = cast_.hubs;
+    dice_.shuffle(hubs);
+    return fmt::format("between = {}\n", list({hubs.at(0), hubs.at(1)}));
+  }
+
+  std::string disk_fault() {
+    const std::string router = dice_.pick(cast_.routers);
+    if (dice_.happens(0.5)) return fmt::format("do = \"full_disk\"\nnode = \"{}\"\n", router);
+    return fmt::format("do = \"slow_disk\"\nnode = \"{}\"\nextra_ms = {:.0f}\n", router, between(20, 1000));
+  }
+
+  std::string clock_fault() {
+    const std::string node = dice_.pick(
+        dice_.pick<std::vector<std::string>>({cast_.venues, cast_.routers, cast_.receivers, cast_.desks}));
+    return fmt::format("do = \"clock_step\"\nnode = \"{}\"\nms = {:.0f}\n", node, between(-60'000, 60'000));
+  }
+
+  std::string venue_fault() {
+    const std::string venue = dice_.pick(cast_.venues);
+    const auto kind = dice_.below(3);
+    if (kind == 0)
+      return fmt::format("do = \"camera_off\"\ncamera = \"{0}/cam1\"\nexcuses = [\"{0}/cam1\"]\n", venue);
+    const std::string fault =
+        kind == 1 ? stop(list({venue}), false) : network_fault(fmt::format("site = \"{}\"\n", venue));
+    return fault + fmt::format("excuses = [\"{}\"]\nrecover_s = 2\n", venue);
+  }
+
+  std::string show_change() {
+    const std::string production = dice_.pick(cast_.productions);
+    switch (dice_.below(std::exchange(changed_, true) ? 2 : 4)) {
+      case 0:
+        return fmt::format("do = \"add_camera\"\nvenue = \"{}\"\n", cast_.venues.front());
+      case 1:
+        return fmt::format("do = \"add_output\"\nproduction = \"{}\"\n", production);
+      case 2:
+        return fmt::format("do = \"set_delay\"\nproduction = \"{}\"\ndelay_ms = {:.0f}\n", production,
+                           cast_.delay_ms + between(1, 80));
+      default:
+        return fmt::format("do = \"move\"\nnode = \"{}\"\n", dice_.pick(cast_.routers));
+    }
+  }
+
+  std::string single_fault() {
+    disk_lost_ = false;
+    const auto kind = dice_.below(20);
+    if (kind < 7) return stop(list({dice_.pick(cast_.routers)}));
+    if (kind < 11) return path_fault();
+    if (kind < 12) return disk_fault();
+    if (kind < 14) return clock_fault();
+    if (kind < 16) return venue_fault();
+    if (kind < 18) return show_change();
+    return cast_.survives_hub ? network_fault(between_hubs()) : path_fault();
+  }
+
+  std::string wild_fault() {
+    const auto kind = dice_.below(20);
+    if (kind < 8) return stop(list({dice_.pick(cast_.routers)}));
+    if (kind < 10)
+      return stop(list(dice_.happens(0.5) ? cast_.hubs : std::vector{dice_.pick(cast_.hubs)}), false);
+    if (kind < 12) return disk_fault();
+    if (kind < 13) return clock_fault();
+    if (kind < 14) return venue_fault();
+    if (kind < 15) return stop(list({dice_.pick(dice_.happens(0.5) ? cast_.desks : cast_.receivers)}), false);
+    if (kind < 16) return path_fault();
+    if (kind < 17 && !std::exchange(disk_lost_, true))
+      return fmt::format("do = \"twin\"\nnode = \"{}\"\n", dice_.pick(cast_.routers));
+    if (kind < 19 && cast_.hubs.size() > 1) return network_fault(between_hubs());
+    return network_fault(fmt::format("site = \"{}\"\n", dice_.pick(cast_.hubs)));
+  }
+
+  drill::Dice dice_;
+  Cast cast_;
+  std::string events_;
+  double end_s_ = 0;
+  bool disk_lost_ = false;
+  bool changed_ = false;
+};
+
+}  // namespace
+
+std::string draw_drill(Scenario scenario, std::uint64_t seed) {
+  Playwright playwright(scenario, seed);
+  switch (scenario) {
+    case Scenario::kSingle:
+      playwright.single();
+      break;
+    case Scenario::kStorm:
+      playwright.storm();
+      break;
+    case Scenario::kFarHubs:
+      playwright.far_hubs();
+      break;
+    case Scenario::kPowerCut:
+      playwright.power_cut();
+      break;
+  }
+  return fmt::format("seed = {}\n{}", seed, playwright.text());
+}
+
+}  // namespace framelock::sim
