@@ -36,7 +36,4 @@ if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()
 
-option(FRAMELOCK_BENCH "Build the benchmarks, which need librist and libsrt" OFF)
-if(FRAMELOCK_BENCH)
-  add_subdirectory(bench)
-endif()
+add_subdirectory(bench EXCLUDE_FROM_ALL)

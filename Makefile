@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 2^20); print 
 BUILD = cmake --build build -j $(JOBS)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: all demo test test-programs package lint asan tsan fuzz clean
+.PHONY: all bench demo test test-programs package lint asan tsan fuzz clean
 .NOTPARALLEL:
 
 all:
@@ -25,12 +25,18 @@ test-programs:
 test: test-programs
 	$(CTEST) --test-dir build
 
+# BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
+bench: all
+	@packaging/install-packages bench
+	$(BUILD) --target one_camera emulator_load
+	bench/targets.py $(BENCH)
+
 package: all
 	@packaging/install-packages package
 	cpack --config build/CPackConfig.cmake -B build
 
 lint: test-programs
-	@packaging/install-packages lint
+	@packaging/install-packages lint bench
 	.ci/lint $(JOBS)
 
 # Tests named Live* hold real processes to real deadlines, which no instrumented build can meet.

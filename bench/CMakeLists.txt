@@ -1,7 +1,11 @@
 # Built only by `make bench`, so that nothing else needs the peers' libraries.
 add_executable(emulator_load emulator_load.cpp)
 
-foreach(program IN ITEMS emulator_load)
+file(GLOB one_camera_sources CONFIGURE_DEPENDS one_camera/*.cpp)
+add_executable(one_camera ${one_camera_sources})
+target_link_libraries(one_camera PRIVATE rist srt)
+
+foreach(program IN ITEMS emulator_load one_camera)
   target_include_directories(${program} PRIVATE .)
   target_link_libraries(${program} PRIVATE core CLI11::CLI11)
   target_compile_definitions(${program} PRIVATE FRAMELOCK_PROGRAM="$<TARGET_FILE:framelock>")

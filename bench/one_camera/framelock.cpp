@@ -1,0 +1,153 @@
+// A real venue, and a router's real media thread. Only the schedule and the outputs are left out, since the
+// peers have neither: in their place, the router asks for one camera for ever.
+#include <fmt/core.h>
+
+#include <set>
+
+#include "io/process_host.h"
+#include "media/asker.h"
+#include "one_camera/carrier.h"
+#include "router/router_worker.h"
+#include "show/show_file.h"
+#include "venue/venue.h"
+
+namespace framelock::bench {
+namespace {
+
+std::string path_list(const EmulatedNode& node) {
+  std::string list;
+  for (std::size_t path = 1; path < node.paths.size(); ++path) {
+    list += fmt::format(R"({{ address = "{}", bind = "{}" }}, )", node.paths[path].front.to_string(),
+                        node.paths[path].real.to_string());
+  }
+  return list;
+}
+
+/// A production needs three routers. The other two are never started.
+ShowPtr show_for(const Course& course) {
+  const Address lan = course.receiver.paths[kLan].real;
+  return parse_show(
+      fmt::format(R"(
+    name = "one-camera"
+    video = {{ mbps = {} }}
+    network = {{ paths = {}{} }}
+    venue = [{{ name = "v1", cameras = 1, workers = 1, path = [{}] }}]
+    production = [{{ name = "world", outputs = 1, delay_ms = {} }}]
+    [[hub]]
+    name = "london"
+    router = [{{ timekeeper = true, workers = 1, lan = "{}", path = [{}] }}, {{ address = "{}" }}, {{ address = "{}" }}]
+    receiver = {{ address = "{}" }})",
+                  kCameraMbps, course.paths(), course.duplicate ? R"(, protection = "duplicate")" : "",
+                  path_list(course.sender), to_ms(course.delay), lan.to_string(), path_list(course.receiver),
+                  lan.plus(1000).to_string(), lan.plus(2000).to_string(), lan.plus(3000).to_string()));
+}
+
+/// Runs a router's worker, and hands on each frame that it puts on the shelf.
+class Tap final : public Actor {
+ public:
+  Tap(Actor& worker, const Shelf& shelf, Id camera, Deliver deliver)
+      : worker_(worker), shelf_(shelf), camera_(camera), deliver_(std::move(deliver)) {}
+
+  void receive(MonoTime now, const Batch& batch) override { worker_.receive(now, batch); }
+
+  MonoTime poll(MonoTime now) override {
+    const MonoTime wake = worker_.poll(now);
+    for (const FrameNumber newest = kRate.frame_at(true_time()); next_ <= newest; ++next_)
+      awaited_.insert(next_);
+    std::erase_if(awaited_, [&](FrameNumber frame) {
+      const PicturePtr picture = shelf_.get(camera_, frame);
+      if (picture) deliver_(*picture);
+      return picture || frame < next_ - kRate.frames_in(1s);
+    });
+    return wake;
+  }
+
+ private:
+  Actor& worker_;
+  const Shelf& shelf_;
+  Id camera_;
+  Deliver deliver_;
+  FrameNumber next_ = kRate.frame_at(true_time());
+  std::set<FrameNumber> awaited_;
+};
+
+class OneCameraRouter final : public Node {
+ public:
+  OneCameraRouter(NodeSetup setup, Duration delay, Deliver deliver)
+      : Node(std::move(setup)),
+        camera_(show().cameras.begin()->second),
+        want_{camera_.id, 0, kForever, Priority::kOnAir, delay},
+        crew_(*this, 2 * bytes_in(kCameraMbps, delay), shared_),
+        tap_(*crew_.workers.front(), shared_.shelf, camera_.id, std::move(deliver)) {
+    shared_.plan.publish({shared_show()});
+  }
+
+  Actor& worker(int /*index*/) override { return tap_; }
+
+ private:
+  void on_show(MonoTime now) override { keep(now, camera_.venue, Attention::kIdle); }
+  void on_message(MonoTime /*now*/, const Message& /*message*/) override {}
+  void on_status(MonoTime /*now*/, Status& /*status*/) override {}
+
+  MonoTime on_poll(MonoTime now) override {
+    if (now >= next_plan_) {
+      next_plan_ = now + kRate.period();
+      asker_.ask(now, {{camera_.venue, {want_}}});
+      const Duration way = link(now, camera_.venue).delay;
+      shared_.plan.publish({.show = shared_show(),
+                            .hold = want_.delay,
+                            .needs = {{want_, send_span(kRate) + way + 3ms, 2 * way}}});
+    }
+    for (const Gaps& gaps : shared_.resends.take()) send(now, camera_.venue, Topic::kResend, gaps);
+    return std::min(next_plan_, asker_.poll(now));
+  }
+
+  Camera camera_;
+  Want want_;
+  RouterShared shared_;
+  Crew<RouterWorker> crew_;
+  Tap tap_;
+  Asker asker_{*this};
+  MonoTime next_plan_;
+};
+
+class Framelock final : public Carrier {
+ public:
+  Framelock(const Course& course, Deliver deliver)
+      : show_(show_for(course)),
+        venue_host_(config("v1"), {}, {}),
+        router_host_(config("london/r1"), {}, {}),
+        venue_(setup("v1", venue_host_)),
+        router_(setup("london/r1", router_host_), course.delay, std::move(deliver)) {
+    const auto give_up = [](const std::exception_ptr& failure) { std::rethrow_exception(failure); };
+    move_to(End::kReceiver);
+    router_host_.start(router_, give_up);
+    move_to(End::kSender);
+    venue_host_.start(venue_, give_up);
+  }
+
+  ~Framelock() override {
+    venue_host_.stop();
+    router_host_.stop();
+  }
+
+ private:
+  const NodeConfig& config(std::string_view name) const { return show_->nodes.at(id_of(name)); }
+  NodeSetup setup(std::string_view name, Host& host) const {
+    return {show_, id_of(name), Bundle{}.for_circle(config(name).circle()).value_or(Bundle{}), host};
+  }
+
+  ShowPtr show_;
+  ProcessHost venue_host_;
+  ProcessHost router_host_;
+  Venue venue_;
+  OneCameraRouter router_;
+};
+
+}  // namespace
+
+std::unique_ptr<Carrier> make_framelock(const Course& course, Deliver deliver) {
+  return std::make_unique<Framelock>(course, std::move(deliver));
+}
+
+}  // namespace framelock::bench

@@ -1,0 +1,187 @@
+#!/usr/bin/env python3
+"""Measures framelock against its targets, and against SRT and RIST on the same work. `make bench` runs it.
+
+It prints every run, and exits with 0 whether or not the targets hold: this is a benchmark, not a test.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+Report = dict[str, Any]
+NEVER = float("inf")
+
+
+@dataclass
+class Bench:
+    build: Path
+    runs: int
+    seconds: float
+
+    def one_camera(self, options: str, delay_ms: float) -> Report:
+        command = [str(self.build / "bench/one_camera"), *options.split()]
+        command += [f"--delay-ms={delay_ms}", f"--seconds={self.seconds}"]
+        report: Report = json.loads(subprocess.check_output(command))
+        return report
+
+    def drill(self, text: str, *options: str) -> Report:
+        """A drill that could not run has a report with no figures."""
+        with tempfile.TemporaryDirectory(dir=self.build) as folder:
+            file, out = Path(folder, "drill.toml"), Path(folder, "out")
+            file.write_text(text)
+            command = [str(self.build / "framelock"), "drill", str(file), "--out", str(out), *options]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            if result.returncode not in (0, 1):
+                print(f"The drill could not run: {result.stderr.strip()}")
+                return {}
+            report: Report = json.loads((out / "report.json").read_text())
+            return report
+
+
+def drill_text(name: str) -> str:
+    return (ROOT / "drills" / f"{name}.toml").read_text()
+
+
+def heading(title: str) -> None:
+    print(f"\n{title}\n{'':54}{'each run':>30}{'at most':>10}", flush=True)
+
+
+def row(what: str, values: Sequence[float], at_most: float | None = None) -> None:
+    line = f"  {what:52}{'  '.join(f'{value:.4g}' for value in values):>30}"
+    if at_most is not None:
+        line += f"{at_most:>10.4g}  {'held' if max(values) <= at_most else 'MISSED'}"
+    print(line, flush=True)
+
+
+def smallest_clean(is_clean: Callable[[int], bool], delays_ms: range) -> float:
+    """Bisects, so the result is a delay that was clean, one step above one that was not."""
+    low, high = 0, len(delays_ms)
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (low, middle) if is_clean(delays_ms[middle]) else (middle + 1, high)
+    return delays_ms[low] if low < len(delays_ms) else NEVER
+
+
+def measure_cost(bench: Bench) -> None:
+    heading("One 300 Mbit/s camera on paths of 50 to 80 ms with 1% loss: sender and receiver together")
+    # Each has a delay that is ample for it.
+    delays_ms = {"rist": 500, "srt --paths 1": 800, "framelock": 200, "framelock --no-gro": 200}
+    delays_ms["framelock --duplicate"] = 200
+    # They take turns, so that a change in the machine's load falls on all alike.
+    rounds = [{name: bench.one_camera(name, ms) for name, ms in delays_ms.items()} for _ in range(bench.runs)]
+    for name in delays_ms:
+        row(f"{name}: cores", [run[name]["cores"] for run in rounds])
+        row(f"{name}: bytes on the wire for each carried", [run[name]["wire_ratio"] for run in rounds])
+        row(f"{name}: frames lost of {rounds[0][name]['frames']}", [run[name]["lost"] for run in rounds])
+    for name, share in (("framelock", 0.1), ("framelock --no-gro", 0.25)):
+        row(f"{name}: share of RIST's cores", [run[name]["cores"] / run["rist"]["cores"] for run in rounds], share)
+
+
+def measure_delay(bench: Bench) -> None:
+    heading("The smallest delay in ms that loses no frame, on one 80 ms path with 1% loss")
+    for name, delays_ms, target in (
+        ("srt", range(200, 1000, 25), None),
+        ("rist", range(200, 1000, 25), None),
+        ("framelock", range(100, 415, 5), 130),
+    ):
+
+        def is_clean(delay_ms: int, name: str = name) -> bool:
+            return bool(bench.one_camera(f"{name} --paths 1", delay_ms)["lost"] == 0)
+
+        row(name, [smallest_clean(is_clean, delays_ms) for _ in range(bench.runs)], target)
+
+
+FIGURES: dict[str, Callable[[Report], Any]] = {
+    "failed": lambda report: 0 if report["passed"] else 1,
+    "repeats": lambda report: report["repeats"],
+    "frames touched by stalls of the machine": lambda report: report["stalled_frames"],
+    "packets that the emulator was too slow for": lambda report: report["emulator_dropped"],
+    "wan_bytes / needed_bytes": lambda report: report["wan_bytes"] / max(report["needed_bytes"], 1),
+    "cores of all nodes": lambda report: sum(used for role, used in report["cores"].items() if role != "emulator"),
+    "MB of the largest node": lambda report: max(mb for role, mb in report["peak_rss_mb"].items() if role != "emulator"),
+    "warm cut, p99 ms": lambda report: report["warm_cut_ms"]["p99"],
+    "cold cut, p99 ms": lambda report: report["cold_cut_ms"]["p99"],
+    "wait with queueing, p99 ms": lambda report: report["wait_ms"]["p99"],
+    "share of switches acknowledged": lambda report: report["acked_share"],
+}
+
+# A cold cut may take the slowest path, the delay and 40 ms. Kestrel's figures mix all its productions, so they get
+# the bounds of the slowest: 220 ms of lead over three hubs, and an operator 80 ms away.
+TARGETS: dict[str, dict[str, float]] = {
+    "every-camera": {"wan_bytes / needed_bytes": 2.3, "warm cut, p99 ms": 60},
+    "floor": {"warm cut, p99 ms": 60, "cold cut, p99 ms": 80 + 120 + 40},
+    "congested-venue": {},
+    "768-flows": {},
+    "kestrel": {
+        "wan_bytes / needed_bytes": 2.3,
+        "cores of all nodes": 12,
+        "MB of the largest node": 4000,
+        "warm cut, p99 ms": 220 + 60 + 80,
+        "cold cut, p99 ms": 80 + 200 + 40 + 80,
+    },
+}
+
+
+def show_drill(bench: Bench, title: str, text: str, targets: dict[str, float]) -> None:
+    heading(title)
+    reports = [bench.drill(text) for _ in range(bench.runs)]
+    for name, figure in FIGURES.items():
+        row(name, [figure(report) if report else NEVER for report in reports], targets.get(name))
+
+
+def measure_drills(bench: Bench) -> None:
+    for name, targets in TARGETS.items():
+        show_drill(bench, f"drills/{name}.toml", drill_text(name), {"failed": 0, **targets})
+    impatient = re.sub(r"(?m)^\[operators\]$", "[operators]\npatience_ms = 1000", drill_text("kestrel"))
+    show_drill(bench, "drills/kestrel.toml with patience_ms = 1000, which refuses part of a burst", impatient, {})
+
+
+def measure_floor(bench: Bench) -> None:
+    heading("The smallest delay in ms at which drills/floor.toml passes")
+
+    def passes(delay_ms: int) -> bool:
+        return bool(bench.drill(drill_text("floor"), f"--delay-ms={delay_ms}").get("passed"))
+
+    row("floor", [smallest_clean(passes, range(95, 130, 5)) for _ in range(bench.runs)], 105)
+
+
+def measure_emulator(bench: Bench) -> None:
+    for options in ("--gbps 125", "--gbps 60 --reorder"):
+        print(f"\nThe link emulator alone, {options}", flush=True)
+        for _ in range(bench.runs):
+            subprocess.run([str(bench.build / "bench/emulator_load"), *options.split()], check=True)
+
+
+PARTS = {
+    "cost": measure_cost,
+    "delay": measure_delay,
+    "drills": measure_drills,
+    "floor": measure_floor,
+    "emulator": measure_emulator,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("parts", nargs="*", metavar="PART", help=f"any of {', '.join(PARTS)} (default: all)")
+    parser.add_argument("--build", type=Path, default=ROOT / "build")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=10, help="of each run with one camera")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.parts) - set(PARTS):
+        parser.error(f"no such part: {', '.join(sorted(unknown))}")
+    if arguments.runs < 1:
+        parser.error("--runs must be at least 1")
+    for part in arguments.parts or PARTS:
+        PARTS[part](Bench(arguments.build, arguments.runs, arguments.seconds))
+
+
+if __name__ == "__main__":
+    main()
