@@ -31,6 +31,8 @@ add_executable(framelock ${cli_sources})
 target_link_libraries(framelock PRIVATE core CLI11::CLI11)
 set_property(SOURCE src/cli/main.cpp PROPERTY COMPILE_DEFINITIONS FRAMELOCK_VERSION="${PROJECT_VERSION}")
 
+add_subdirectory(packaging)
+
 include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)

@@ -1,0 +1,79 @@
+#include <csignal>
+
+#include "show/shows.h"
+#include "support/command.h"
+
+namespace framelock {
+namespace {
+
+using testing::HasSubstr;
+
+/// A first show, as a new user makes it, from a copy of the program that is installed outside the build.
+class LiveUp : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::filesystem::path build = std::filesystem::path(FRAMELOCK_PROGRAM).parent_path();
+    ASSERT_EQ(run_command({"cmake", "--install", build, "--prefix", scratch.path()}).status, 0);
+    ASSERT_EQ(run_command({program, "init", scratch.path(), "--hubs", "3", "--mbps", "0.5", "--address",
+                           ip + ":7000"})
+                  .status,
+              0);
+    up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+    ASSERT_TRUE(can_take("world/out1", "v2/cam3")) << log();
+  }
+
+  std::string log() const { return read_text_file(scratch / "log"); }
+  bool logs(std::string_view text) const {
+    return eventually([&] { return log().find(text) != std::string::npos; });
+  }
+  bool can_take(const std::string& output, const std::string& camera) const {
+    return eventually([&] {
+      return run_command({program, "take", "--show", show, output, camera}).status == 0;
+    });
+  }
+  void reload(const std::string& text) {
+    scratch.write("show.toml", text);
+    run_command({program, "secrets", show});
+    up->signal(SIGHUP);
+  }
+
+  Scratch scratch;
+  std::string program = scratch / "bin/framelock";
+  std::string show = scratch / "show.toml";
+  std::string ip = fmt::format("127.{}.{}.{}", 100 + (getpid() >> 16), (getpid() >> 8) & 255, getpid() & 255);
+  std::optional<Child> up;
+};
+
+TEST_F(LiveUp, ServesTheConsoleAndStopsEveryNodeOnCtrlC) {
+  EXPECT_THAT(log(), HasSubstr(fmt::format("http://{}:8080/#token=", ip)));
+  const std::vector<std::string> fetch{"curl",      "--silent", "--fail",
+                                       "--noproxy", "*",        fmt::format("http://{}:8082/", ip)};
+  EXPECT_TRUE(eventually([&] { return run_command(fetch).output.find("<html") != std::string::npos; }));
+  up->signal(SIGINT);
+  EXPECT_EQ(up->wait(60s), 0);
+  EXPECT_EQ(run_command({"ss", "--no-header", "--udp", "--tcp", "--listening", "src", ip}).output, "");
+}
+
+TEST_F(LiveUp, RefusesABadFileAndThenTakesOnAVenueAnOutputAndAMovedRouter) {
+  const std::string first = read_text_file(show);
+  reload(first + "layers = 2");
+  EXPECT_TRUE(logs("the old one stays: world/out")) << log();
+
+  reload(replaced(replaced(first, "outputs = 2", "outputs = 3"), ":7200", ":9200") +
+         fmt::format("[[venue]]\nname = \"kraków\"\ncameras = [\"grúa\"]\naddress = \"{}:9000\"", ip));
+  EXPECT_TRUE(logs("kraków has started")) << log();
+  EXPECT_TRUE(can_take("world/out3", "kraków/grúa")) << log();
+  EXPECT_TRUE(eventually([&] {
+    return !run_command({"ss", "--no-header", "--udp", "--listening", "src", ip + ":9200"}).output.empty();
+  }));
+}
+
+TEST_F(LiveUp, ASecondCopyStopsWithTheCauseAndLeavesTheFirstOnAir) {
+  const Outcome second = run_command({program, "up", show});
+  EXPECT_EQ(second.status, 2);
+  EXPECT_THAT(second.output, HasSubstr("Address already in use"));
+  EXPECT_TRUE(can_take("world/out2", "v1/cam4"));
+}
+
+}  // namespace
+}  // namespace framelock
