@@ -18,7 +18,7 @@ bool on_its_path(const Contents& contents, Path path) {
 }  // namespace
 
 void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet) {
-  const auto header = read_header(packet);
+  const auto header = read_control_header(packet);
   Peer* peer = header ? find(header->sender) : nullptr;
   if (peer == nullptr || path < peer->paths.front() || path > peer->paths.back()) {
     ++counters_.junk;

@@ -37,29 +37,29 @@ bool sane(const Fragment& fragment) {
 
 }  // namespace
 
-std::optional<PacketHeader> read_header(Bytes packet) {
-  if (packet.size() < kPacketHeaderBytes + kTagBytes) return std::nullopt;
-  return PacketHeader{Id{boost::endian::load_little_u32(&packet[kSenderAt])},
-                      boost::endian::load_little_u64(&packet[kSessionAt]),
-                      boost::endian::load_little_u64(&packet[kCounterAt])};
+std::optional<ControlHeader> read_control_header(Bytes packet) {
+  if (packet.size() < kControlHeaderBytes + kTagBytes) return std::nullopt;
+  return ControlHeader{Id{boost::endian::load_little_u32(&packet[kSenderAt])},
+                       boost::endian::load_little_u64(&packet[kSessionAt]),
+                       boost::endian::load_little_u64(&packet[kCounterAt])};
 }
 
-Buffer seal_packet(const Cipher& cipher, const PacketHeader& header, const Contents& contents) {
+Buffer seal_packet(const Cipher& cipher, const ControlHeader& header, const Contents& contents) {
   Buffer plain;
   plain.reserve(256);
   codec::write(plain, contents);
-  Buffer packet(kPacketHeaderBytes + plain.size() + kTagBytes);
+  Buffer packet(kControlHeaderBytes + plain.size() + kTagBytes);
   packet[0] = kWireVersion;
   boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
   boost::endian::store_little_u64(&packet[kSessionAt], header.session);
   boost::endian::store_little_u64(&packet[kCounterAt], header.counter);
-  cipher.seal(header.counter, Bytes(packet).first(kPacketHeaderBytes), plain, &packet[kPacketHeaderBytes]);
+  cipher.seal(header.counter, Bytes(packet).first(kControlHeaderBytes), plain, &packet[kControlHeaderBytes]);
   return packet;
 }
 
-std::optional<Buffer> open_packet(const Cipher& cipher, const PacketHeader& header, Bytes packet) {
-  Buffer plain(packet.size() - kPacketHeaderBytes - kTagBytes);
-  if (!cipher.open(header.counter, packet.first(kPacketHeaderBytes), packet.subspan(kPacketHeaderBytes),
+std::optional<Buffer> open_packet(const Cipher& cipher, const ControlHeader& header, Bytes packet) {
+  Buffer plain(packet.size() - kControlHeaderBytes - kTagBytes);
+  if (!cipher.open(header.counter, packet.first(kControlHeaderBytes), packet.subspan(kControlHeaderBytes),
                    plain.data())) {
     return std::nullopt;
   }
@@ -78,7 +78,7 @@ std::optional<Contents> read_contents(Bytes plain) {
 void pad_filler(Contents& contents, std::size_t packet_bytes) {
   Buffer& padding = std::get<Filler>(contents.body).padding;
   padding.resize(packet_bytes);
-  const std::size_t excess = kPacketHeaderBytes + encode(contents).size() + kTagBytes - packet_bytes;
+  const std::size_t excess = kControlHeaderBytes + encode(contents).size() + kTagBytes - packet_bytes;
   padding.resize(packet_bytes - excess);
 }
 

@@ -12,12 +12,12 @@ namespace framelock {
 
 /// Follows the version byte, little-endian. Every version of the wire must begin with the version and the
 /// sender, so that an alarm can name a node that speaks another.
-struct PacketHeader {
+struct ControlHeader {
   Id sender{};
   Session session = 0;
   std::uint64_t counter = 0;
 };
-inline constexpr std::size_t kPacketHeaderBytes = 21;
+inline constexpr std::size_t kControlHeaderBytes = 21;
 
 /// One moment in one run of one node. To echo it proves that a packet was made after that moment.
 struct Stamp {
@@ -75,11 +75,11 @@ struct Contents {
 inline constexpr std::size_t kFragmentOverheadBytes = 96;
 
 /// Reads the header, whatever the version. Empty if the packet is too short to be one.
-std::optional<PacketHeader> read_header(Bytes packet);
+std::optional<ControlHeader> read_control_header(Bytes packet);
 
-Buffer seal_packet(const Cipher& cipher, const PacketHeader& header, const Contents& contents);
+Buffer seal_packet(const Cipher& cipher, const ControlHeader& header, const Contents& contents);
 /// Returns the encoded contents, or nothing if the packet is not authentic.
-std::optional<Buffer> open_packet(const Cipher& cipher, const PacketHeader& header, Bytes packet);
+std::optional<Buffer> open_packet(const Cipher& cipher, const ControlHeader& header, Bytes packet);
 /// Empty unless the contents are well formed, and every value is safe to do arithmetic on.
 std::optional<Contents> read_contents(Bytes plain);
 

@@ -15,7 +15,7 @@ class Pair : public Rig {
   explicit Pair(Attention attention, const std::string& text = rig_show(), const LinkSettings& like = {})
       : Rig(text, like) {
     BareNode& router = start(kRouter);
-    (attention == Attention::kActive ? router.active : router.idle) = {id_of("v1")};
+    (attention == Attention::kActive ? router.active : router.idle).push_back(id_of("v1"));
     start("v1").idle = {id_of(kRouter)};
     world.run_for(2s);
   }
