@@ -15,7 +15,7 @@ all:
 
 demo: all
 	@rm -rf build/demo
-	build/framelock drill drills/demo.toml --out build/demo
+	build/framelock drill drills/demo.toml --out build/demo $$(test -t 0 && test -t 1 && echo --stay)
 
 test-programs:
 	@packaging/install-packages build test

@@ -25,6 +25,7 @@ void add_token(CLI::App& app);
 
 // Rehearsing.
 void add_drill(CLI::App& app);
+void add_rehearse(CLI::App& app);
 void add_emulator(CLI::App& app);
 void add_simulate(CLI::App& app);
 

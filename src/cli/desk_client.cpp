@@ -56,21 +56,26 @@ nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json&
       call({"POST", target, {{"content-type", "application/json"}}, body.dump()}).body);
 }
 
-http::Response DeskClient::call(http::Request request) const {
+std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk) const {
+  const std::string& wanted = desk_.empty() ? desk : desk_;
   const char* from_environment =
       std::getenv("FRAMELOCK_TOKEN");  // NOLINT(concurrency-mt-unsafe): one thread.
   std::string token = from_environment == nullptr ? "" : from_environment;
   if (!token_file_.empty()) token = read_token(token_file_);
 
-  const bool is_url = desk_.find("://") != std::string::npos;
+  const bool is_url = wanted.find("://") != std::string::npos;
   const ShowPtr show = is_url && !token.empty() ? nullptr : load_show(show_file_);
   if (token.empty()) token = read_token(local_token_file(show->secrets));
-  http::Remote remote = is_url ? http::Remote::parse(desk_) : remote_of(choose_desk(*show, desk_).door);
+  http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show, wanted).door);
   if (!authority_.empty()) remote.authority = authority_;
   if (!remote.tls && !names_loopback(remote.host)) {
-    throw InputError(fmt::format("{}: a token leaves this machine only over https", desk_));
+    throw InputError(fmt::format("{}: a token leaves this machine only over https", wanted));
   }
+  return {remote, token};
+}
 
+http::Response DeskClient::call(http::Request request) const {
+  const auto [remote, token] = access();
   request.headers["authorization"] = "Bearer " + token;
   http::Response response = http::fetch(remote, request, kTimeout);
   if (response.status / 100 == 2) return response;

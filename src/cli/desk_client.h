@@ -16,6 +16,10 @@ class DeskClient {
   http::Response get(const std::string& target) const { return call({.target = target}); }
   nlohmann::json post(const std::string& target, const nlohmann::json& body) const;
 
+  /// Where that desk is, by its name in the show or its URL, and the token for it. `--desk` comes first.
+  std::pair<http::Remote, std::string> access(const std::string& desk = "") const;
+  const std::string& show_file() const { return show_file_; }
+
  private:
   http::Response call(http::Request request) const;
 

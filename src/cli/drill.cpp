@@ -8,6 +8,7 @@ void add_drill(CLI::App& app) {
     std::filesystem::path file;
     std::filesystem::path out;
     drill::Overrides overrides;
+    bool stay = false;
   };
   const auto options = std::make_shared<Options>();
   auto& overrides = options->overrides;
@@ -23,9 +24,11 @@ void add_drill(CLI::App& app) {
       ->check(CLI::Range(1.0, to_ms(kMaxDelay)));
   command->add_option("--seed", overrides.seed, "Draws delays, losses, frame sizes and operators' choices")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
+  command->add_flag("--stay", options->stay,
+                    "Afterwards, keep the show on air until Ctrl-C, and print its console's address");
   command->callback([options] {
     const auto out = options->out.empty() ? "out" / options->file.stem() : options->out;
-    if (!drill::run_drill(options->file, options->overrides, out)) throw CLI::RuntimeError(1);
+    if (!drill::run_drill(options->file, options->overrides, out, options->stay)) throw CLI::RuntimeError(1);
   });
 }
 

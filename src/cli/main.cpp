@@ -28,6 +28,7 @@ int run(int argc, char** argv) {
 
   // Rehearsing.
   add_drill(app);
+  add_rehearse(app);
   add_emulator(app);
   add_simulate(app);
 

@@ -71,6 +71,7 @@ struct LinkSpec {
 
 struct OperatorsSpec {
   int count = 60;
+  std::vector<Id> desks;  ///< Over which they are spread. Empty for all.
   double per_minute = 400;
   double zipf = 1.1;
   double preview_share = 0;

@@ -131,6 +131,21 @@ LinkSpec read_link(const Setting& table, const Drill& drill) {
   return spec;
 }
 
+void read_video(const Setting& video, const Overrides& overrides, Drill& drill) {
+  drill.rate = video["fps"].rate(drill.rate);
+  drill.mbps = overrides.mbps.value_or(video["mbps"].number(kMinMbps, kMaxMbps, drill.mbps));
+  drill.size_spread = video["size_spread"].number(0, 1, drill.size_spread);
+}
+
+}  // namespace
+
+void read_heading(const Setting& file, const Overrides& overrides, Drill& drill) {
+  drill.name = file["name"].text(drill.name);
+  drill.seed = overrides.seed.value_or(file["seed"].integer(0, kMaxInteger, 1));
+  drill.duration = file["duration_s"].seconds(100ms, kMaxDuration, drill.duration);
+  if (overrides.duration_s) drill.duration = from_ms(1000 * *overrides.duration_s);
+}
+
 OperatorsSpec read_operators(const Setting& table, Duration duration) {
   OperatorsSpec spec;
   spec.count = table["count"].count(0, kMaxOperators, spec.count);
@@ -155,19 +170,6 @@ Expect read_expect(const Setting& table) {
           .min_acked_share = table["min_acked_share"].number(0, 1, usual.min_acked_share),
           .max_cut = table["max_cut_ms"].milliseconds(0ms, 1000 * kMaxDuration, usual.max_cut)};
 }
-
-void read_top(const Setting& file, const Overrides& overrides, Drill& drill) {
-  drill.name = file["name"].text(drill.name);
-  drill.seed = overrides.seed.value_or(file["seed"].integer(0, kMaxInteger, 1));
-  drill.duration = file["duration_s"].seconds(100ms, kMaxDuration, drill.duration);
-  if (overrides.duration_s) drill.duration = from_ms(1000 * *overrides.duration_s);
-  const Setting video = file["video"];
-  drill.rate = video["fps"].rate(drill.rate);
-  drill.mbps = overrides.mbps.value_or(video["mbps"].number(kMinMbps, kMaxMbps, drill.mbps));
-  drill.size_spread = video["size_spread"].number(0, 1, drill.size_spread);
-}
-
-}  // namespace
 
 std::string read_site(const Setting& setting, const Drill& drill) {
   std::string name = setting.text();
@@ -196,7 +198,8 @@ Links read_between(const Setting& table, const Drill& drill) {
 Drill parse_drill(std::string_view text, const std::filesystem::path& origin, const Overrides& overrides) {
   const Setting file = Setting::parse(text, origin);
   Drill drill{.name = origin.stem().string()};
-  read_top(file, overrides, drill);
+  read_heading(file, overrides, drill);
+  read_video(file["video"], overrides, drill);
   read_sites(file, drill);
   if (drill.venues.empty()) file["venue"].fail("is missing: a drill needs a [[venue]]");
   if (drill.hubs.empty()) file["hub"].fail("is missing: a drill needs a [[hub]]");

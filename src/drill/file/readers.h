@@ -1,7 +1,7 @@
 // What the readers of a drill file's tables share.
 #pragma once
 
-#include "drill/file/drill.h"
+#include "drill/file/drill_file.h"
 #include "show/setting.h"
 
 namespace framelock::drill {
@@ -9,6 +9,11 @@ namespace framelock::drill {
 inline constexpr Duration kMaxLinkDelay = 60s;
 inline constexpr double kMaxLossBurst = 1e6;
 inline constexpr int kMaxSwitches = 1'000'000;
+
+/// `name`, `seed` and `duration_s`.
+void read_heading(const Setting& file, const Overrides& overrides, Drill& drill);
+OperatorsSpec read_operators(const Setting& table, Duration duration);
+Expect read_expect(const Setting& table);
 
 /// A site's name, or "*".
 std::string read_site(const Setting& setting, const Drill& drill);

@@ -69,9 +69,22 @@ void check_frame(Hearing& hearing, const Switch& take) {
   }
 }
 
+/// The three things that set how soon a switch can cut.
+std::string kind_of(const Hearing& hearing, const Switch& take) {
+  const Production& production = hearing.production_of(first_output(take));
+  const auto away = [&](Id id) {
+    const NodeConfig* node = lookup(hearing.show.nodes, id);
+    return node != nullptr && node->site != production.hub;
+  };
+  return fmt::format("{} camera, routers in {}{}", take.warm ? "warm" : "cold",
+                     std::ranges::any_of(production.routers, away) ? "three hubs" : "one hub",
+                     away(take.desk) ? ", remote operator" : "");
+}
+
 void measure_cuts(Hearing& hearing) {
   std::vector<Duration> waits;
-  std::array<std::vector<Duration>, 2> cold_and_warm;
+  std::vector<Duration> cuts;
+  std::map<std::string, std::vector<Duration>> unqueued;
   const Switch* slowest = nullptr;
   Duration longest{};
   for (const Switch& take : hearing.record.switches) {
@@ -79,17 +92,15 @@ void measure_cuts(Hearing& hearing) {
     FrameNumber head = take.frame;
     while (is_taken(hearing, take, head - 1)) --head;
     const Duration cut = std::max<Duration>(0ms, hearing.due(first_output(take), head) - take.pressed);
-    cold_and_warm[take.warm ? 1 : 0].push_back(cut);
+    cuts.push_back(cut);
+    if (head == take.frame) unqueued[kind_of(hearing, take)].push_back(cut);
     waits.push_back(hearing.due(first_output(take), take.frame) - take.pressed);
     if (cut >= longest) std::tie(slowest, longest) = std::pair(&take, cut);
   }
   Verdict& verdict = hearing.verdict;
-  auto& [cold, warm] = cold_and_warm;
   verdict.wait = Spread::of(std::move(waits));
-  verdict.cold_cut = Spread::of(cold);
-  verdict.warm_cut = Spread::of(warm);
-  cold.insert(cold.end(), warm.begin(), warm.end());
-  verdict.cut = Spread::of(std::move(cold));
+  verdict.cut = Spread::of(std::move(cuts));
+  for (auto& [kind, times] : unqueued) verdict.unqueued_cuts[kind] = Spread::of(std::move(times));
   if (slowest != nullptr && verdict.cut.p99 > hearing.terms.expect.max_cut) {
     verdict.checks[kExpected].fail(
         "press to cut is {:.1f} ms at p99, over max_cut_ms = {}; the slowest took {:.1f}: {}",

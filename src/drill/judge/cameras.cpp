@@ -104,9 +104,8 @@ class Follower {
     if (earlier == shown_.end() || last_seen_ + 1 == sighting.frame) return false;
     const auto killed = std::ranges::count_if(hearing_.production_of(output_).routers, [&](Id router) {
       return std::ranges::any_of(hearing_.terms.incidents, [&](const Incident& incident) {
-        return incident.kind == EventKind::kKill &&
-               incident.span.begin < hearing_.due(output_, sighting.frame) &&
-               std::ranges::count(incident.subjects, router) > 0;
+        return incident.befalls(EventKind::kKill, router) &&
+               incident.span.begin < hearing_.due(output_, sighting.frame);
       });
     });
     if (killed >= 2) shown_.erase(earlier + 1, shown_.end());

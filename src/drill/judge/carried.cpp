@@ -48,8 +48,7 @@ bool is_excused(const Hearing& hearing, const Production& production, Id camera,
         hearing.names(incident, production.outputs.front(), std::span(&camera, 1))) {
       return true;
     }
-    if (incident.kind == EventKind::kCameraOff && incident.span.overlaps(on_its_way) &&
-        std::ranges::count(incident.subjects, camera) > 0) {
+    if (incident.befalls(EventKind::kCameraOff, camera) && incident.span.overlaps(on_its_way)) {
       return true;
     }
     const bool stops = incident.kind == EventKind::kKill || incident.kind == EventKind::kPause ||

@@ -19,21 +19,23 @@ auto identity(const Row& row) { return std::pair(row.frame, row.picture); }
 std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
                                          const Row& copy) {
   for (const Incident& incident : terms.incidents) {
-    const ShowTime killed = incident.done.value_or(incident.span.begin);
     // Either of two twins may end at any moment.
-    const bool twin = incident.kind == EventKind::kTwin;
-    const Span ending = twin ? incident.span : Span{killed, killed};
-    if ((incident.kind != EventKind::kKill && !twin) ||
-        std::ranges::count(incident.subjects, key.from) == 0 ||
-        !ending.overlaps({copy.at - kNearKill, copy.at + kNearKill})) {
-      continue;
-    }
+    const bool twin = incident.befalls(EventKind::kTwin, key.from);
+    if (!twin && !incident.befalls(EventKind::kKill, key.from)) continue;
+    const Span ending = twin ? incident.span : Span{incident.killed(), incident.killed()};
+    if (!ending.overlaps({copy.at - kNearKill, copy.at + kNearKill})) continue;
     const auto* delays =
         lookup(show.usual_delays, std::pair(show.nodes.at(key.from).site, show.nodes.at(key.receiver).site));
     const Duration quickest = delays != nullptr ? *std::min_element(delays->begin() + 1, delays->end()) : 0ms;
     return std::min(ending.end, copy.at - quickest);
   }
   return std::nullopt;
+}
+
+bool is_killed_after(const Terms& terms, Id router, ShowTime time) {
+  return std::ranges::any_of(terms.incidents, [&](const Incident& incident) {
+    return incident.befalls(EventKind::kKill, router) && time < incident.killed() + kNearKill;
+  });
 }
 
 void check_times(Hearing& hearing, const StreamKey& key, const Stream& sent) {
@@ -93,7 +95,7 @@ void check_share(Hearing& hearing, const Output& output, Id replica, const Deliv
 
 }  // namespace
 
-void join_departures(const Show& show, const Terms& terms, Record& record, Finding& finding) {
+void join_departures(const Show& show, const Terms& terms, Record& record, Verdict& verdict) {
   // An output's `sent` streams sort before its copies, and a map keeps its place as they are added.
   for (auto& [key, stream] : record.streams) {
     if (key.sent())
@@ -104,13 +106,15 @@ void join_departures(const Show& show, const Terms& terms, Record& record, Findi
       const auto after = std::ranges::upper_bound(sent, identity(copy), {}, identity);
       if (after != sent.begin() && identity(*std::prev(after)) == identity(copy)) {
         copy.at = std::prev(after)->at;
+      } else if (terms.kills_lose_records && is_killed_after(terms, key.from, copy.at)) {
+        ++verdict.untimed_copies;
       } else if (const auto latest = latest_departure(show, terms, key, copy)) {
         copy.at = *latest;
         sent.insert(after, {.frame = copy.frame, .at = copy.at, .picture = copy.picture});
       } else if (terms.judged_for(key.output).holds(copy.at)) {
-        finding.fail("{} got frame {} of {} from {}, which has no record of sending it",
-                     show.name_of(key.receiver), copy.frame, show.name_of(key.output),
-                     show.name_of(key.from));
+        verdict.checks[kOnTime].fail("{} got frame {} of {} from {}, which has no record of sending it",
+                                     show.name_of(key.receiver), copy.frame, show.name_of(key.output),
+                                     show.name_of(key.from));
       }
     }
   }

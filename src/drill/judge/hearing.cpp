@@ -45,7 +45,7 @@ Allowance::Allowance(const Hearing& hearing, Id node) {
     stalls_.push_back({stall, (stall.end - stall.begin) / hearing.show.rate.period() + 1});
   }
   for (const Incident& incident : hearing.terms.incidents) {
-    if (incident.kind == EventKind::kPause && std::ranges::count(incident.subjects, node) > 0) {
+    if (incident.befalls(EventKind::kPause, node)) {
       pauses_.push_back({incident.span, 1});
     }
   }

@@ -54,8 +54,8 @@ class Allowance {
   std::vector<Credit> pauses_;
 };
 
-/// Gives each copy the time at which it left its router. A copy with no such time is a failure of `finding`.
-void join_departures(const Show& show, const Terms& terms, Record& record, Finding& finding);
+/// Gives each copy the time at which it left its router. A copy with no such time fails.
+void join_departures(const Show& show, const Terms& terms, Record& record, Verdict& verdict);
 
 void check_playout(Hearing& hearing);
 void check_instants(Hearing& hearing);

@@ -50,7 +50,7 @@ void trim(const Show& show, const Terms& terms, Record& record) {
 Verdict judge(const Show& show, const Terms& terms, Record& record) {
   Hearing hearing{show, terms, record, AsAcked(show, terms, record.switches)};
   drop_strays(show, record, hearing.verdict.checks[kPlayout]);
-  join_departures(show, terms, record, hearing.verdict.checks[kOnTime]);
+  join_departures(show, terms, record, hearing.verdict);
   trim(show, terms, record);
 
   check_playout(hearing);

@@ -69,6 +69,7 @@ struct Held {
 struct Switch {
   std::string sender;
   std::uint64_t sequence = 0;
+  Id desk{};  ///< If it is known.
   ShowTime pressed;
   std::optional<ShowTime> answered;
   Changes changes;

@@ -19,6 +19,10 @@ struct Incident {
   std::optional<ShowTime> done;  ///< When a kill was truly carried out, if that was later than planned.
 
   static Incident of(const Event& event, ShowTime start);
+  bool befalls(EventKind what, Id subject) const {
+    return kind == what && std::ranges::count(subjects, subject) > 0;
+  }
+  ShowTime killed() const { return done.value_or(span.begin); }
   Span with_recovery() const { return {span.begin, span.end + recover}; }
 };
 
@@ -32,6 +36,8 @@ struct Terms {
   Duration patience = 15s;
   /// How far apart the clocks that stamped the record may be. Zero on one machine.
   Duration clock_tolerance{};
+  /// A kill may have been a power cut, or the end of a machine, and taken its router's record with it.
+  bool kills_lose_records = false;
 
   /// For a drill whose events happened exactly as written.
   static Terms of(const Drill& drill, Span judged);

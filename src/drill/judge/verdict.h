@@ -57,6 +57,7 @@ struct Verdict {
   std::int64_t stalled_frames = 0;
   std::vector<std::string> repeat_runs;   ///< The first few runs of `repeats`, in words.
   double least_replica_share = 1;         ///< Of the pictures due from any one replica in quiet times.
+  std::int64_t untimed_copies = 0;        ///< Those whose router's record was lost with it.
   std::map<StreamKey, Duration> playout;  ///< The median from capture to handing on.
 
   std::int64_t acked = 0;
@@ -64,8 +65,7 @@ struct Verdict {
   std::int64_t unknown = 0;
   double acked_share = 1;
   Spread cut;
-  Spread warm_cut;
-  Spread cold_cut;
+  std::map<std::string, Spread> unqueued_cuts;  ///< By their kind, in words.
   Spread wait;
 
   std::int64_t merged_frames = 0;

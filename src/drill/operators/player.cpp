@@ -8,6 +8,11 @@
 #include "io/fault_layer.h"
 
 namespace framelock::drill {
+namespace {
+
+constexpr Duration kLongestTail = 20s;
+
+}  // namespace
 
 Player::Player(Script script, std::vector<Seat> seats, Duration patience)
     : script_(std::move(script)), patience_(patience) {
@@ -51,9 +56,10 @@ std::optional<std::string> Player::absence() {
 
 void Player::play(ShowPtr show, ShowTime start) {
   show_ = std::move(show);
-  presser_ = std::jthread([this, start](const std::stop_token& stop) {
+  start_ = start;
+  presser_ = std::jthread([this](const std::stop_token& stop) {
     for (const Cue& cue : script_.cues) {
-      for (Duration left; (left = start + cue.at - true_time()) > 0ns && !stop.stop_requested();) {
+      for (Duration left; (left = start_ + cue.at - true_time()) > 0ns && !stop.stop_requested();) {
         std::this_thread::sleep_for(std::min<Duration>(left, 100ms));
       }
       if (stop.stop_requested()) return;
@@ -70,7 +76,7 @@ void Player::press(const Cue& cue) {
   // A sequence number must never come twice, and a desk may already have served an earlier rehearsal.
   nlohmann::json body{{"type", cue.preview ? "preview" : "take"},
                       {"id", cue.sequence},
-                      {"sender", fmt::format("drill-{}", entries_.front().pressed.time_since_epoch() / 1s)},
+                      {"sender", fmt::format("{}-{}", entry.sender, start_.time_since_epoch() / 1s)},
                       {"sequence", cue.sequence},
                       {"changes", changes_by_name(*show_, cue.changes)}};
   if (entry.exact) {
@@ -82,7 +88,7 @@ void Player::press(const Cue& cue) {
   line.socket->send(body.dump());
   line.waiting[cue.sequence] = entries_.size() - 1;
   ++unanswered_;
-  progress_.pressed += cue.preview ? 0 : 1;
+  takes_ += cue.preview ? 0 : 1;
 }
 
 void Player::hear(Line& line, const std::string& text) {
@@ -107,16 +113,25 @@ void Player::hear(Line& line, const std::string& text) {
   entry.result = Result::kAck;
   if (cue.preview) return;
   entry.frame = message["frame"];
-  ++progress_.acked;
-  progress_.last_due =
-      std::max(progress_.last_due, show_->productions.at(cue.production).due(show_->rate, entry.frame));
+  ++acked_;
+  const ShowTime due = show_->productions.at(cue.production).due(show_->rate, entry.frame);
+  for (const auto& [output, cameras] : cue.changes) {
+    for (const Delivery& delivery : show_->outputs.at(output).deliveries)
+      last_seen_ = std::max(last_seen_, due + delivery.window);
+  }
 }
 
-Player::Progress Player::progress() const {
+bool Player::is_over(Duration duration) const {
   const std::scoped_lock lock(mutex_);
-  Progress progress = progress_;
-  progress.done = entries_.size() == script_.cues.size() && unanswered_ == 0;
-  return progress;
+  const ShowTime now = true_time();
+  const bool all_seen =
+      entries_.size() == script_.cues.size() && unanswered_ == 0 && now > last_seen_ + show_->rate.period();
+  return now >= start_ + duration + (all_seen ? 0s : kLongestTail);
+}
+
+std::string Player::tally() const {
+  const std::scoped_lock lock(mutex_);
+  return fmt::format("{} of {} switches acknowledged", acked_, takes_);
 }
 
 void Player::finish(Record& record) {

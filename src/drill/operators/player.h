@@ -28,13 +28,10 @@ class Player {
   /// Returns at once.
   void play(ShowPtr show, ShowTime start);
 
-  struct Progress {
-    std::size_t pressed = 0;
-    std::size_t acked = 0;
-    bool done = false;  ///< All has been pressed and answered.
-    ShowTime last_due;  ///< Of the acknowledged frames.
-  };
-  Progress progress() const;
+  /// Whether `duration` has passed, and every switch has been answered and seen, or has had long enough.
+  bool is_over(Duration duration) const;
+  /// Such as "57 of 60 switches acknowledged".
+  std::string tally() const;
 
   /// Stops, and adds the takes and previews to `record`.
   void finish(Record& record);
@@ -56,12 +53,15 @@ class Player {
   const Script script_;
   const Duration patience_;
   ShowPtr show_;
+  ShowTime start_;
 
   mutable std::mutex mutex_;
   std::vector<Line> lines_;
   std::vector<Switch> entries_;  ///< One for each cue so far.
   std::size_t unanswered_ = 0;
-  Progress progress_;
+  std::size_t takes_ = 0;
+  std::size_t acked_ = 0;
+  ShowTime last_seen_;  ///< When the last acknowledged frame is handed on.
   bool stopped_ = false;
 
   http::Client client_;

@@ -54,9 +54,13 @@ class Writer {
         cameras_(show.cameras, drill.operators.zipf, dice_) {}
 
   Script write() {
-    for (int index = 0; index < drill_.operators.count; ++index) {
-      const auto& hub = drill_.hubs[index % drill_.hubs.size()].name;
-      script_.operators.push_back({"op" + std::to_string(index + 1), id_of(hub + "/desk")});
+    std::vector<Id> desks = drill_.operators.desks;
+    if (desks.empty()) {
+      std::ranges::copy_if(show_.node_order, std::back_inserter(desks),
+                           [&](Id id) { return show_.nodes.at(id).role == Role::kDesk; });
+    }
+    for (int index = 0; index < drill_.operators.count && !desks.empty(); ++index) {
+      script_.operators.push_back({"op" + std::to_string(index + 1), desks[index % desks.size()]});
     }
     if (script_.operators.empty()) return {};
     for (const auto& [at, in_burst] : draw_times()) add_switch(at, in_burst);
@@ -171,6 +175,7 @@ class Writer {
 Switch Script::entry(const Show& show, const Cue& cue, ShowTime now) const {
   Switch entry{.sender = operators[cue.by].name,
                .sequence = cue.sequence,
+               .desk = operators[cue.by].desk,
                .pressed = now,
                .changes = cue.changes,
                .warm = cue.warm};

@@ -3,6 +3,8 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "drill/report/text_file.h"
 
 namespace framelock::drill {
@@ -42,6 +44,12 @@ void write_stream(std::ostream& out, const Show& show, const StreamKey& key, con
 }
 
 }  // namespace
+
+std::string file_stem(const NodeConfig& node) {
+  std::string stem = node.name;
+  std::ranges::replace(stem, '/', '-');
+  return stem;
+}
 
 std::filesystem::path node_file(const std::filesystem::path& folder, const NodeConfig& node,
                                 std::string_view extension) {

@@ -8,6 +8,8 @@
 
 namespace framelock::drill {
 
+/// "london-r1" for london/r1.
+std::string file_stem(const NodeConfig& node);
 /// A node's file among those of all nodes: FOLDER/london/r1.record, or FOLDER/v1.record.
 std::filesystem::path node_file(const std::filesystem::path& folder, const NodeConfig& node,
                                 std::string_view extension);

@@ -32,6 +32,8 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
   for (const Span& stall : record.stalls) {
     stalls.push_back({stall.begin.time_since_epoch().count(), stall.end.time_since_epoch().count()});
   }
+  Report unqueued = Report::object();
+  for (const auto& [kind, spread] : verdict.unqueued_cuts) unqueued[kind] = spread_json(spread);
   Report playout = Report::object();
   for (const auto& [key, time] : verdict.playout)
     playout[show.name_of(key.receiver)][show.name_of(key.output)] = to_ms(time);
@@ -51,8 +53,7 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
           {"switches", {{"ack", verdict.acked}, {"refused", verdict.refused}, {"unknown", verdict.unknown}}},
           {"acked_share", verdict.acked_share},
           {"cut_ms", spread_json(verdict.cut)},
-          {"warm_cut_ms", spread_json(verdict.warm_cut)},
-          {"cold_cut_ms", spread_json(verdict.cold_cut)},
+          {"unqueued_cut_ms", unqueued},
           {"wait_ms", spread_json(verdict.wait)},
           {"playout_ms", playout},
           {"merged_frames", verdict.merged_frames}};
@@ -85,13 +86,15 @@ std::string describe(const Outcome& outcome, const Record& record) {
   }
   text += fmt::format(".\nOperators had {} switches acknowledged, {} refused and {} unknown.\n",
                       verdict.acked, verdict.refused, verdict.unknown);
-  for (const auto& [what, spread] : {std::pair("to cut, warm camera", verdict.warm_cut),
-                                     std::pair("to cut, cold camera", verdict.cold_cut),
-                                     std::pair("to air, with queueing", verdict.wait)}) {
-    if (spread.count == 0) continue;
-    text += fmt::format("Press {}: {:.0f} ms at p50, {:.0f} at p99, {:.0f} at most.\n", what,
-                        to_ms(spread.p50), to_ms(spread.p99), to_ms(spread.max));
-  }
+  const auto add_row = [&](std::string_view what, const Spread& spread) {
+    text += fmt::format("  {:<52}{:>7}{:>6.0f}{:>6.0f}{:>6.0f}\n", what, spread.count, to_ms(spread.p50),
+                        to_ms(spread.p99), to_ms(spread.max));
+  };
+  if (verdict.cut.count == 0) return text;
+  text += fmt::format("{:<54}{:>7}{:>6}{:>6}{:>6}\n", "Press to cut, in ms", "count", "p50", "p99", "max");
+  for (const auto& [kind, spread] : verdict.unqueued_cuts) add_row(kind, spread);
+  add_row("all, to the head of any queue", verdict.cut);
+  add_row("all, with the wait in the queue", verdict.wait);
   return text;
 }
 

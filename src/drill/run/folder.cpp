@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <algorithm>
-
+#include "drill/report/frame_rows.h"
 #include "drill/report/text_file.h"
 #include "show/input_error.h"
 
@@ -31,10 +30,6 @@ Folder::Folder(const std::filesystem::path& top, std::string_view drill_text)
   write_file(mark, [&](std::ostream& out) { out << drill_text; });
 }
 
-std::filesystem::path Folder::log(const NodeConfig& node) const {
-  std::string name = node.name;
-  std::ranges::replace(name, '/', '-');
-  return top_ / (name + ".log");
-}
+std::filesystem::path Folder::log(const NodeConfig& node) const { return top_ / (file_stem(node) + ".log"); }
 
 }  // namespace framelock::drill

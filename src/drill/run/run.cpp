@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
+#include <csignal>
 #include <random>
 
 #include "desk/tokens.h"
@@ -22,8 +23,6 @@ namespace {
 constexpr Duration kTick = 20ms;
 constexpr Duration kStatusEvery = 250ms;
 constexpr Duration kOnAirPatience = 20s;
-/// How long the drill runs on at most, for the last switches to be answered and seen.
-constexpr Duration kLongestTail = 20s;
 /// From the last judged moment to the nodes' stop, so that all which they saw of it has been written.
 constexpr Duration kSettling = 400ms;
 constexpr int kHistoryPoints = 60;
@@ -87,6 +86,16 @@ class Run {
     more_.update(meter.report());
     end();
     return conclude();
+  }
+
+  /// Runs the same show again, with the stores as the drill left them and nobody judging, until Ctrl-C.
+  void stay_on_air() {
+    issue_local_token(cluster_.show().secrets);
+    progress_.say("\nThe show stays on air.");
+    Child show({this_program(), "up", folder_.show_file()});
+    for (const int ending : {SIGINT, SIGTERM}) std::signal(ending, [](int) {});
+    pause();
+    show.stop();
   }
 
  private:
@@ -158,29 +167,16 @@ class Run {
           next_sample += sample_every;
         }
       }
-      if (terms_.judged.end == kEndOfTime && is_over()) terms_.judged.end = true_time();
+      if (terms_.judged.end == kEndOfTime && player_->is_over(drill_.duration))
+        terms_.judged.end = true_time();
       std::this_thread::sleep_for(std::min(kTick, next_event - elapsed()));
     }
   }
 
-  bool is_over() const {
-    if (elapsed() < drill_.duration) return false;
-    const auto operators = player_->progress();
-    Duration longest_window{};
-    for (const auto& [id, output] : show_->outputs) {
-      for (const Delivery& delivery : output.deliveries)
-        longest_window = std::max(longest_window, delivery.window);
-    }
-    return elapsed() > drill_.duration + kLongestTail ||
-           (operators.done && true_time() > operators.last_due + longest_window + show_->rate.period());
-  }
-
   void show_status() {
     monitor_.update();
-    const auto operators = player_->progress();
-    progress_.status(elapsed(), fmt::format("{} pictures, {} repeats, {} of {} switches acknowledged",
-                                            monitor_.counts.pictures, monitor_.counts.repeats,
-                                            operators.acked, operators.pressed));
+    progress_.status(elapsed(), fmt::format("{} pictures, {} repeats, {}", monitor_.counts.pictures,
+                                            monitor_.counts.repeats, player_->tally()));
   }
 
   void end() {
@@ -189,8 +185,8 @@ class Run {
     player_->finish(record_);
     cluster_.save_metrics();
     for (const std::string& end : cluster_.stop()) note(end);
-    emulator_.finish();
-    record_.stalls = stall_watch_->stalls();
+
+    record_.stalls = stall_watch_->take_stalls();
     std::erase_if(record_.stalls, [&](const Span& stall) {
       return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end;
     });
@@ -256,14 +252,17 @@ class Run {
 }  // namespace
 
 bool run_drill(const std::filesystem::path& file, const Overrides& overrides,
-               const std::filesystem::path& out) {
+               const std::filesystem::path& out, bool stay) {
   const std::string text = read_text_file(file);
   const Drill drill = parse_drill(text, file, overrides);
   const auto [addresses, claim] = claim_addresses();
   const Staging staging(drill, addresses);
   const Folder folder(out, text);
   allow_many_sockets();
-  return Run(drill, staging, folder).run();
+  Run run(drill, staging, folder);
+  const bool passed = run.run();
+  if (stay) run.stay_on_air();
+  return passed;
 }
 
 }  // namespace framelock::drill

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "io/descriptor.h"
 #include "io/fault_layer.h"
@@ -46,9 +47,9 @@ void StallWatch::watch(const std::stop_token& stop) {
   }
 }
 
-std::vector<Span> StallWatch::stalls() const {
+std::vector<Span> StallWatch::take_stalls() {
   const std::scoped_lock lock(mutex_);
-  return merged(stalls_);
+  return merged(std::exchange(stalls_, {}));
 }
 
 std::vector<Span> merged(std::vector<Span> spans) {

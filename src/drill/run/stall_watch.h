@@ -15,13 +15,14 @@ class StallWatch {
 
   /// Without the right to real-time priority, load can pass for a stall.
   bool real_time() const { return real_time_; }
-  std::vector<Span> stalls() const;
+  /// Those since the last call, merged over the cores.
+  std::vector<Span> take_stalls();
 
  private:
   void watch(const std::stop_token& stop);
 
   bool real_time_ = true;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::vector<Span> stalls_;
   std::vector<std::jthread> threads_;
 };
