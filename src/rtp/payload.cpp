@@ -20,6 +20,7 @@ bool is_h265_unit(Bytes payload) {
 std::optional<std::string_view> long_gop_name(Payloads payloads) {
   if (std::all_of(payloads.begin(), payloads.end(), is_transport_stream)) return "an MPEG transport stream";
   if (std::all_of(payloads.begin(), payloads.end(), is_h265_unit)) return "H.265";
+  if (kH264Payload.starts_frame(payloads[0])) return "H.264";
   return std::nullopt;
 }
 
@@ -53,7 +54,7 @@ Mismatch identify_stranger(Encoding expected, Payloads payloads) {
       return fmt::format("sends {}, but is set to {}", name_of(other), name_of(expected));
     }
   }
-  const auto name = kH264Payload.starts_frame(payloads[0]) ? "H.264" : long_gop_name(payloads);
+  const auto name = long_gop_name(payloads);
   if (!name) return std::nullopt;
   return fmt::format("sends {}, but is set to {}: long-GOP video cannot be cut on any frame", *name,
                      name_of(expected));

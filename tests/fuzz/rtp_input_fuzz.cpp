@@ -1,0 +1,28 @@
+// Datagrams at a venue's RTP port, for each encoding and timing. What they make must fit a receiver's output.
+#include <cstdlib>
+
+#include "fuzz/draws.h"
+#include "rtp/input.h"
+#include "rtp/streams.h"
+
+using namespace framelock;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  Draws fuzz({data, size});
+  const VideoFormat format =
+      fuzz.one_of({rtp::kXs, rtp::kJpeg, VideoFormat{Encoding::kRaw, 4, 2}, VideoFormat{Encoding::kH264}});
+  const Timing timing = fuzz.one_of({Timing::kSt2110, Timing::kNtp64, Timing::kArrival});
+  rtp::Input input("v1/cam1", rtp::Input::Use::kPicture, {.format = format, .timing = timing}, Rate{},
+                   [&](const rtp::Picture& picture) {
+                     if (format.encoding == Encoding::kH264) return;
+                     if (rtp::Recorder(format).play(picture.frame, {picture.bytes}).empty()) std::abort();
+                   });
+  MonoTime now;
+  while (!fuzz.empty()) {
+    now += fuzz.byte() * 1ms;
+    input.receive(now, {.locked = true}, fuzz.bytes(fuzz.byte()));
+  }
+  Status status;
+  input.report(now, status);
+  return 0;
+}

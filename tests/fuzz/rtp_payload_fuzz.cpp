@@ -1,0 +1,41 @@
+// Each payload format's readers: a true frame with the fuzzer's bytes laid over it, both as payloads that
+// reach a venue and as a picture that reaches a receiver.
+#include <cstdlib>
+
+#include "fuzz/draws.h"
+#include "rtp/streams.h"
+
+using namespace framelock;
+
+namespace {
+
+void damage(Draws& fuzz, Buffer& bytes) {
+  while (!bytes.empty() && fuzz.byte() % 2 != 0) {
+    const std::size_t low = fuzz.byte();
+    const std::size_t at = (low + 256 * fuzz.byte()) % bytes.size();
+    bytes[at] = fuzz.byte();
+    if (fuzz.byte() % 2 != 0) bytes = Buffer(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(at));
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  Draws fuzz({data, size});
+  const VideoFormat format = fuzz.one_of({rtp::kXs, rtp::kJpeg, VideoFormat{Encoding::kRaw, 16, 8}});
+  Buffer picture = rtp::noise_picture(format, fuzz.byte(), 1200);
+  damage(fuzz, picture);
+  rtp::Datagrams payloads = rtp::Recorder(format, {}, 1, 528).play(1, {picture});
+  for (Buffer& payload : payloads) {
+    payload = Buffer(payload.begin() + rtp::kMarkedHeaderBytes, payload.end());
+    damage(fuzz, payload);
+  }
+  const std::vector<Bytes> views(payloads.begin(), payloads.end());
+  const rtp::PayloadFormat& payload = rtp::payload_format(format.encoding);
+  if (views.empty() || !payload.starts_frame(views[0])) {
+    rtp::identify_stranger(format.encoding, views);
+  } else if (!payload.unpack(format, views, picture) && !payload.fits(format, picture)) {
+    std::abort();
+  }
+  return 0;
+}

@@ -1,0 +1,112 @@
+#include "rtp/numberer.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "rtp/media_clock.h"
+#include "rtp/streams.h"
+
+namespace framelock::rtp {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+const Rate kRate;
+
+std::uint64_t ntp_of(ShowTime time) {
+  const __int128_t ns = (time.time_since_epoch() - 37s + 2'208'988'800s).count();
+  return static_cast<std::uint64_t>((ns << 32) / std::nano::den);
+}
+
+RC_GTEST_PROP(Numberer, ReadsSt2110StampsOffTheGridAndAcrossTheirWrap, ()) {
+  const Rate rate = *rc::gen::element(Rate{50}, Rate{60'000, 1001}, Rate{24'000, 1001}, Rate{25}, Rate{120});
+  const ShowTime wrap(span_of(std::int64_t{*rc::gen::inRange(37'000, 40'000)} << 32));
+  Numberer numberer(rate, Timing::kSt2110, 0s);
+  for (FrameNumber frame = rate.frame_at(wrap) - 20; frame < rate.frame_at(wrap) + 20; ++frame) {
+    const std::uint32_t timestamp = timestamp_of(rate, frame) + *rc::gen::inRange(-150, 150);
+    const Duration latency = *rc::gen::inRange(0, 1000) * 1ms;
+    RC_ASSERT(numberer.number(timestamp, {}, rate.capture(frame) + latency).frame == frame);
+  }
+}
+
+TEST(Numberer, NamesAWrongClockAndGivesNoNumber) {
+  const ShowTime now = kRate.capture(kToday);
+  const auto stamped = [&](Duration error, Duration offset = 0s) {
+    return Numberer(kRate, Timing::kSt2110, offset).number(timestamp_at(now + error), {}, now + 5ms);
+  };
+  EXPECT_THAT(stamped(-37s).mismatch,
+              Optional(HasSubstr("37.005 s before they arrive: it takes UTC for TAI")));
+  EXPECT_THAT(stamped(3h).mismatch, Optional(HasSubstr("set timing = \"arrival\"")));
+  for (const Duration error : {-37'000ms, -2100ms, 30ms, 37'000ms})
+    EXPECT_EQ(stamped(error).frame, std::nullopt);
+  EXPECT_EQ(stamped(-37s, -37s).frame, kToday);
+}
+
+TEST(Numberer, FollowsNtpStampsThatComeOnlyNowAndThenAndAcross2036) {
+  const FrameNumber era_end = kRate.frame_at(ShowTime(4'294'967'296s - 2'208'988'800s + 37s));
+  Numberer numberer(kRate, Timing::kNtp64, 0s);
+  std::uint32_t timestamp = 0xffff'0000;
+  EXPECT_THAT(numberer.number(timestamp, {}, kRate.capture(era_end - 101)).mismatch,
+              Optional(HasSubstr("ntp-64")));
+  for (FrameNumber frame = era_end - 100; frame < era_end + 100; ++frame) {
+    const auto ntp = frame % 50 == 0 ? std::optional(ntp_of(kRate.capture(frame))) : std::nullopt;
+    ASSERT_EQ(numberer.number(timestamp += 1800, ntp, kRate.capture(frame) + 30ms).frame, frame);
+  }
+  EXPECT_EQ(numberer.number(timestamp + 450'000, {}, kRate.capture(era_end + 349)).frame, std::nullopt);
+}
+
+struct FreeRun {
+  int irregular_steps = 0;
+  Duration worst_error{};
+};
+
+/// A source whose frames reach the venue 40 ms after capture, and then queue for up to 15 ms more.
+FreeRun run_free(Duration phase, double drift, int frames) {
+  Numberer numberer(kRate, Timing::kArrival, 40ms);
+  std::mt19937 random(7);
+  FreeRun run;
+  std::optional<FrameNumber> last;
+  for (int count = 0; count < frames; ++count) {
+    const ShowTime captured = kRate.capture(kToday) + phase + from_ms(20.0 * count * (1 + drift));
+    const ShowTime arrival = captured + 40ms + random() % 15'000 * 1us;
+    const auto frame = numberer.number(0xfff0'0000 + 1800U * count, {}, arrival).frame;
+    EXPECT_TRUE(frame || count < 15);
+    if (!frame) continue;
+    run.irregular_steps += *frame != last.value_or(*frame - 1) + 1 ? 1 : 0;
+    run.worst_error = std::max(run.worst_error, std::chrono::abs(kRate.capture(*frame) - captured));
+    last = frame;
+  }
+  return run;
+}
+
+TEST(Numberer, AFreeRunningSourceNeverFlapsWhateverItsPhase) {
+  for (Duration phase = 0ms; phase < 20ms; phase += 250us) {
+    const FreeRun run = run_free(phase, 0, 3000);
+    EXPECT_EQ(run.irregular_steps, 0) << to_ms(phase);
+    EXPECT_LT(run.worst_error, 14ms);
+  }
+}
+
+TEST(Numberer, ADriftingSourceSlipsOnceForEachPeriodThatItDrifts) {
+  for (const double drift : {100e-6, -100e-6}) {
+    const FreeRun run = run_free(0ms, drift, 50'000);
+    EXPECT_EQ(run.irregular_steps, 5);
+    EXPECT_LT(run.worst_error, 15ms);
+  }
+}
+
+TEST(Numberer, AFreeRunningSourceThatPausesIsNeverGivenAnOldInstant) {
+  Numberer numberer(kRate, Timing::kArrival, 0s);
+  int numbered = 0;
+  for (int count = 0; count < 200; ++count) {
+    const FrameNumber truth = kToday + count + (count < 100 ? 0 : 20);
+    const auto frame = numberer.number(1800 * count, {}, kRate.capture(truth)).frame;
+    EXPECT_EQ(frame.value_or(truth), truth);
+    numbered += frame && count >= 100 ? 1 : 0;
+  }
+  EXPECT_GE(numbered, 60);
+}
+
+}  // namespace
+}  // namespace framelock::rtp

@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "rtp/sdp.h"
+#include "show/shows.h"
+
+namespace framelock::rtp {
+namespace {
+
+using testing::HasSubstr;
+
+std::string show_text() {
+  return "name = \"real\"\n" + hub_text("london", 1) + venue_text(1, 1) + R"(
+format = "jpeg-xs 1920x1080 4:2:2 10-bit"
+[[venue.camera]]
+name = "main"
+rtp = "239.1.1.1:5004"
+interface = "media"
+proxy = { rtp = "239.1.1.1:5006", format = "h264 640x360", timing = "arrival", offset_ms = 60 }
+[[venue.camera]]
+name = "beauty"
+rtp = "10.1.1.1:5004"
+format = "raw 1280x720 4:2:2 8-bit"
+[[production]]
+name = "world"
+[[production.output]]
+name = "split"
+layers = 2
+format = "jpeg-xs 1920x1080 4:2:2 10-bit"
+rtp = { to = ["239.2.0.1:5004", "239.2.0.2:5004"] }
+)";
+}
+
+TEST(RtpSettings, DefaultsFollowTheVenueTheCameraAndTheFormat) {
+  const ShowPtr show = parse_show(show_text(), "/shows/show.toml");
+  const auto& source = std::get<RtpSource>(show->cameras.at(id_of("v1/main")).source);
+  EXPECT_EQ(source.picture.format.to_string(), "jpeg-xs 1920x1080 4:2:2 10-bit");
+  EXPECT_EQ(source.picture.timing, Timing::kSt2110);
+  EXPECT_EQ(source.proxy->interface, "media");
+  EXPECT_EQ(source.proxy->offset, 60ms);
+  EXPECT_NEAR(show->cameras.at(id_of("v1/beauty")).mbps, 737.28, 0.01);
+  const framelock::Output& output = show->outputs.at(id_of("world/split"));
+  EXPECT_THAT(names(*show, output.initial), testing::ElementsAre("v1/main", "v1/main"));
+  EXPECT_EQ(output.deliveries[0].rtp->sdp, "/shows/sdp/london/receiver/world/split.sdp");
+}
+
+TEST(RtpSettings, AnOutputRefusesCamerasOfOtherFormats) {
+  const ShowPtr show = parse_show(show_text());
+  const auto conflict = [&](const char* camera) {
+    return format_conflict(show->outputs.at(id_of("world/split")), show->cameras.at(id_of(camera)));
+  };
+  EXPECT_EQ(conflict("v1/main"), std::nullopt);
+  EXPECT_EQ(conflict("v1/beauty"),
+            "world/split is jpeg-xs 1920x1080 4:2:2 10-bit, but v1/beauty is raw 1280x720 4:2:2 8-bit");
+  EXPECT_THAT(conflict("v1/cam1"), testing::Optional(HasSubstr("a test signal")));
+}
+
+TEST(RtpSettings, MistakesAreNamed) {
+  const std::vector<std::array<std::string, 3>> mistakes{
+      {"raw 1280x720 4:2:2 8-bit", "h264 1280x720", "long-GOP"},
+      {"raw 1280x720 4:2:2 8-bit", "hevc 1280x720", "expected a format such as"},
+      {"raw 1280x720 4:2:2 8-bit", "raw 1280x720", "a sampling and a depth"},
+      {"raw 1280x720 4:2:2 8-bit", "raw 3840x2160 4:2:2 10-bit", "the limit is"},
+      {"h264 640x360", "jpeg-xs 640x360 4:2:2 8-bit", "a proxy stream must be"},
+      {", offset_ms = 60", "", "offset_ms"},
+      {"10.1.1.1:5004", "239.1.1.1:5004", "is already named at"},
+      {"interface = \"media\"", "sender = \"::1\"", "of the same kind"},
+      {", \"239.2.0.2:5004\"", "", "an address for each layer"},
+      {"layers = 2", "layers = 2\ninitial = [\"v1/main\", \"v1/beauty\"]", "but v1/beauty is raw"},
+      {"layers = 2\nformat = \"jpeg-xs 1920", "layers = 2\nformat = \"jpeg-xs 1280", "no camera of world is"},
+      {"rtp = { to", "rtp = { receiver = \"london/r1\", to", "is not delivered to it"}};
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT(refusal([&] { parse_show(replaced(show_text(), mistake[0], mistake[1])); }),
+                testing::AllOf(HasSubstr("show.toml:"), HasSubstr(mistake[2])));
+  }
+}
+
+TEST(Sdp, DescribesEachLayerAsRfc9134Has) {
+  const ShowPtr show = parse_show(show_text());
+  const framelock::Output& output = show->outputs.at(id_of("world/split"));
+  const std::string sdp = describe(*show, output, output.deliveries[0]);
+  EXPECT_THAT(sdp, testing::StartsWith("v=0\r\no=- "));
+  EXPECT_THAT(sdp,
+              HasSubstr("m=video 5004 RTP/AVP 96\r\ni=layer 2\r\nc=IN IP4 239.2.0.2/16\r\nb=AS:318000\r\n"
+                        "a=rtpmap:96 jxsv/90000\r\na=fmtp:96 sampling=YCbCr-4:2:2; width=1920; height=1080; "
+                        "exactframerate=50; depth=10; colorimetry=BT709; TCS=SDR; packetmode=0;"));
+}
+
+}  // namespace
+}  // namespace framelock::rtp
