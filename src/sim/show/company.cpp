@@ -66,11 +66,14 @@ Company::Member& Company::add_member(const Show& show, Id node) {
   };
   machine.on_exit = [this, &member](const std::exception& error) {
     member.disk.crash();
-    const bool has_twin = std::ranges::any_of(twins_, [&](const auto& twin) {
-      return twin.second->machine.config().id == member.machine.config().id;
+    const auto twin = std::ranges::find_if(twins_, [&](const auto& entry) {
+      return entry.second->machine.config().id == member.machine.config().id;
     });
-    if (has_twin && dynamic_cast<const Replaced*>(&error) != nullptr) return;
-    exits.push_back(fmt::format("{} exited: {}", member.machine.config().name, error.what()));
+    if (twin == twins_.end() || dynamic_cast<const Replaced*>(&error) == nullptr) {
+      exits.push_back(fmt::format("{} exited: {}", member.machine.config().name, error.what()));
+    } else if (twin->second->kills > 0) {  // It has only now heard of a twin that has come and gone.
+      world_.after(0s, [this, &member] { revive(member); });
+    }
   };
   return member;
 }
@@ -93,6 +96,11 @@ void Company::start(Member& member) {
       break;
   }
   if (member.pauses > 0) machine.pause();
+}
+
+/// As an engineer would, once its twin has been removed.
+void Company::revive(Member& member) {
+  if (member.machine.node() == nullptr && member.kills == 0) start(member);
 }
 
 void Company::stop(Member& member) {
@@ -193,9 +201,9 @@ void Company::set_on_node(const drill::Event& event, bool on, Member& member) {
 
 void Company::set_twin(const drill::Event& event, bool on, Member& member) {
   if (!on) {
+    ++twins_.at(&event)->kills;
     stop(*twins_.at(&event));
-    if (member.machine.node() == nullptr && member.kills == 0) start(member);
-    return;
+    return revive(member);
   }
   drill::Lineup lineup = lineup_;
   lineup.machines.at(event.nodes.front()) = lineup_.spare_machine(drill_, event);

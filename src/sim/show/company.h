@@ -39,6 +39,7 @@ class Company {
 
   Member& add_member(const Show& show, Id node);
   void start(Member& member);
+  void revive(Member& member);
   void stop(Member& member);
   void time_rejoin(Member& member, ShowTime started);
   void restore_disk(Member& member, const Member& from, drill::Disk kind);
