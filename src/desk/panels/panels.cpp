@@ -1,0 +1,167 @@
+#include "desk/panels/panels.h"
+
+#include "desk/reports.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kAnnouncePeriod = 10ms;
+
+/// Whether each number that the two lists share still means the same thing.
+bool agree(const std::vector<Id>& was, const std::vector<Id>& now) {
+  const auto [old, fresh] = std::ranges::mismatch(was, now);
+  return old == was.end() || fresh == now.end();
+}
+
+}  // namespace
+
+Panels::Panels(Doorway& way) : way_(way) {
+  follow_show();
+  if (!config().panels.listen.is_set()) return;
+  serve_bytes(way_.thread, config().panels.listen, [this](ByteStream& stream) { return accept(stream); });
+  way_.thread.every(kAnnouncePeriod, [this] {
+    if (show_ != way_.intercom.show()) follow_show();
+    announce();
+  });
+}
+
+void Panels::follow_show() {
+  const ShowPtr old_show = std::exchange(show_, way_.intercom.show());
+  sources_.clear();
+  for (const Id camera : config().cameras) sources_.emplace(camera, sources_.size());
+  if (!old_show) return;
+  // A panel reads the names when it connects, and would go on cutting by the old numbers.
+  const DoorConfig& was = old_show->nodes.at(way_.self_id).door;
+  const bool renumbered = !agree(was.cameras, config().cameras) || !agree(was.outputs, config().outputs);
+  for (const Panel& panel : panels_) {
+    if (renumbered || !accepts(*panel.stream)) panel.stream->close();
+  }
+}
+
+bool Panels::accepts(const ByteStream& stream) const {
+  return std::ranges::count(config().panels.accept, stream.peer_ip) > 0;
+}
+
+bool Panels::accept(ByteStream& stream) {
+  if (!accepts(stream) || panels_.size() >= kMaxPanels) {
+    way_.count_refusal(accepts(stream) ? "too_many_panels" : "panel_address");
+    return false;
+  }
+  const auto panel = panels_.insert(panels_.end(), {++panels_ever_, &stream});
+  stream.on_close = [this, panel] { panels_.erase(panel); };
+  stream.on_bytes = [this, panel](Bytes bytes) {
+    for (const Buffer& data : panel->deframer.feed(bytes)) {
+      panel->stream->send(data.empty() ? swp08::kNak : swp08::kAck);
+      if (const auto request = swp08::parse(data)) {
+        serve(*panel, *request);
+      } else {
+        way_.count_refusal("panel_message");
+      }
+    }
+  };
+  return true;
+}
+
+void Panels::serve(Panel& panel, const swp08::Request& request) {
+  panel.extended |= request.extended;
+  if (request.command == swp08::Command::kConnect) return connect(panel, request);
+  if (request.command == swp08::Command::kInterrogate) return send_tally(panel, request);
+  if (request.command == swp08::Command::kList) return panel.stream->send(swp08::command_list());
+  if (request.command == swp08::Command::kDump) {
+    const Snapshot snapshot = way_.intercom.snapshot();
+    std::vector<std::optional<std::size_t>> sources(config().outputs.size());
+    for (std::size_t at = 0; at < sources.size(); ++at)
+      sources[at] = source_at(snapshot, at, request.point.level);
+    return panel.stream->send(swp08::dump(request, sources));
+  }
+  const std::vector<Id>& named =
+      request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs;
+  panel.stream->send(swp08::names(request, names_of(*show_, named)));
+}
+
+void Panels::connect(const Panel& panel, const swp08::Request& request) {
+  const auto [level, number, source] = request.point;
+  const auto refuse = [&] {
+    way_.count_refusal("panel_connect");
+    send_tally(panel, request);
+  };
+  if (number >= config().outputs.size() || source >= config().cameras.size()) return refuse();
+  const Output& output = show_->outputs.at(config().outputs[number]);
+  Destination& destination = destinations_[output.id];
+  std::vector<Id> cameras = output.initial;
+  if (cameras.size() > 1) {
+    cameras = destination.in_flight > 0 ? destination.asked : routed(way_.intercom.snapshot(), output.id);
+  }
+  if (level >= cameras.size() || in_flight_ >= kMaxConnectsInFlight ||
+      std::ranges::count(config().panels.productions, output.production) == 0) {
+    return refuse();
+  }
+
+  cameras[level] = config().cameras[source];
+  destination.asked = cameras;
+  ++destination.in_flight;
+  ++in_flight_;
+  const std::string name = "panel " + panel.stream->peer_ip;
+  Press press{.operator_name = name,
+              .sender = name + "/swp08",
+              .production = output.production,
+              .action = Take{{{output.id, cameras}}}};
+  way_.intercom.submit(std::move(press), [=, this, &destination, asker = panel.number](const Answer& answer) {
+    --destination.in_flight;
+    --in_flight_;
+    if (answer.result != Result::kAck) {
+      const auto still = std::ranges::find(panels_, asker, &Panel::number);
+      if (still != panels_.end()) send_tally(*still, request);
+    } else if (answer.frame > destination.acknowledged.frame) {
+      destination.acknowledged = {answer.frame, cameras};
+      // Panels wait to hear of their connect, even if it changed nothing.
+      if (request.point.level < destination.told.size()) destination.told[request.point.level] = Id{};
+      announce();
+    }
+  });
+}
+
+void Panels::send_tally(const Panel& panel, const swp08::Request& request) {
+  const auto [level, destination, asked] = request.point;
+  if (const auto source = source_at(way_.intercom.snapshot(), destination, level)) {
+    panel.stream->send(
+        swp08::crosspoint(swp08::Command::kTally, {level, destination, *source}, request.extended));
+  }
+}
+
+std::vector<Id> Panels::routed(const Snapshot& snapshot, Id id) {
+  const Output* output = lookup(snapshot.show->outputs, id);
+  const auto* program = output == nullptr ? nullptr : snapshot.program(*output);
+  if (program == nullptr || !snapshot.is_live(output->production)) return {};
+  const Cut& acknowledged = destinations_[id].acknowledged;
+  return acknowledged.frame > program->first ? acknowledged.cameras : program->second.cameras;
+}
+
+std::optional<std::size_t> Panels::source_at(const Snapshot& snapshot, std::size_t destination,
+                                             std::size_t level) {
+  if (destination >= config().outputs.size()) return std::nullopt;
+  const std::vector<Id> cameras = routed(snapshot, config().outputs[destination]);
+  const std::size_t* source = level < cameras.size() ? lookup(sources_, cameras[level]) : nullptr;
+  return source == nullptr ? std::nullopt : std::optional(*source);
+}
+
+void Panels::announce() {
+  way_.status->set("desk_panels", static_cast<double>(panels_.size()));
+  const Snapshot snapshot = way_.intercom.snapshot();
+  const std::vector<Id>& outputs = config().outputs;
+  for (std::size_t number = 0; number < outputs.size(); ++number) {
+    way_.intercom.follow(show_->outputs.at(outputs[number]).production);
+    const std::vector<Id> cameras = routed(snapshot, outputs[number]);
+    const std::vector<Id> told = std::exchange(destinations_[outputs[number]].told, cameras);
+    for (std::size_t level = 0; level < cameras.size(); ++level) {
+      const std::size_t* source = lookup(sources_, cameras[level]);
+      if (source == nullptr || (level < told.size() && told[level] == cameras[level])) continue;
+      for (const Panel& panel : panels_) {
+        panel.stream->send(
+            swp08::crosspoint(swp08::Command::kConnected, {level, number, *source}, panel.extended));
+      }
+    }
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+
+#include "desk/doorway.h"
+#include "desk/panels/swp08.h"
+#include "io/byte_server.h"
+#include "router/rundown.h"
+
+namespace framelock {
+
+inline constexpr std::size_t kMaxPanels = 256;
+inline constexpr std::size_t kMaxConnectsInFlight = 1024;
+
+/// Serves SW-P-08 panels, if the desk's settings name any.
+class Panels {
+ public:
+  explicit Panels(Doorway& way);
+
+ private:
+  struct Panel {
+    std::uint64_t number = 0;
+    ByteStream* stream = nullptr;
+    swp08::Deframer deframer;
+    bool extended = false;  ///< It has used an extended command, so it is told of changes that way.
+  };
+  struct Destination {
+    std::vector<Id> told;  ///< What every panel has been told.
+    /// The newest connect that was acknowledged, which the desk's view may not show yet.
+    Cut acknowledged;
+    /// What the newest connect in flight asks for. One for another layer must not undo it.
+    std::vector<Id> asked;
+    std::size_t in_flight = 0;
+  };
+
+  const DoorConfig& config() const { return show_->nodes.at(way_.self_id).door; }
+  bool accepts(const ByteStream& stream) const;
+  bool accept(ByteStream& stream);
+  void serve(Panel& panel, const swp08::Request& request);
+  void connect(const Panel& panel, const swp08::Request& request);
+  void send_tally(const Panel& panel, const swp08::Request& request);
+  /// Empty while the production is not live.
+  std::vector<Id> routed(const Snapshot& snapshot, Id output);
+  std::optional<std::size_t> source_at(const Snapshot& snapshot, std::size_t destination, std::size_t level);
+  void follow_show();
+  void announce();
+
+  Doorway& way_;
+  ShowPtr show_;
+  std::map<Id, std::size_t> sources_;
+  std::list<Panel> panels_;
+  std::uint64_t panels_ever_ = 0;
+  std::map<Id, Destination> destinations_;
+  std::size_t in_flight_ = 0;
+};
+
+}  // namespace framelock

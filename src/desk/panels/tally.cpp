@@ -1,0 +1,100 @@
+#include "desk/panels/tally.h"
+
+#include <boost/locale/encoding_utf.hpp>
+
+namespace framelock {
+namespace {
+
+constexpr Duration kUpdatePeriod = 10ms;
+constexpr std::size_t kUpdatesPerRefresh = 1s / kUpdatePeriod;
+
+void add_word(Buffer& bytes, std::size_t value) {
+  bytes.push_back(static_cast<std::uint8_t>(value));
+  bytes.push_back(static_cast<std::uint8_t>(value >> 8));
+}
+
+}  // namespace
+
+Buffer tsl_display(std::size_t index, Lamp lamp, const std::string& text) {
+  const bool is_ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+  Buffer letters;
+  if (is_ascii) {
+    letters.assign(text.begin(), text.end());
+  } else {
+    for (const char16_t unit : boost::locale::conv::utf_to_utf<char16_t>(text)) add_word(letters, unit);
+  }
+  constexpr std::size_t kFullBrightness = 3 << 6;
+  constexpr std::size_t kAllThreeLamps = 0b01'01'01;
+  Buffer bytes;
+  add_word(bytes, 10 + letters.size());
+  bytes.push_back(0);                 // The version.
+  bytes.push_back(is_ascii ? 0 : 1);  // The flag for UTF-16LE.
+  add_word(bytes, 0);                 // The screen.
+  add_word(bytes, index);
+  add_word(bytes, kFullBrightness | kAllThreeLamps * static_cast<std::size_t>(lamp));
+  add_word(bytes, letters.size());
+  bytes.insert(bytes.end(), letters.begin(), letters.end());
+  return bytes;
+}
+
+Tally::Tally(Doorway& way) : way_(way) {
+  way_.thread.every(kUpdatePeriod, [this] { update(); });
+}
+
+/// A camera is red from the moment that its take is known until its last frame has left the routers. While
+/// a production is not live its lamps stay as they were, since the camera may well still be on air.
+std::map<Id, Lamp> Tally::lit_cameras(const Snapshot& snapshot, const TallyConfig& listener) {
+  std::map<Id, Lamp> lit;
+  for (const Id production : listener.productions) {
+    way_.intercom.follow(production);
+    for (const Id id : snapshot.show->productions.at(production).outputs) {
+      const Output& output = snapshot.show->outputs.at(id);
+      const OutputView* view = snapshot.view(output);
+      if (view == nullptr) continue;
+      for (const Id camera : view->preview) lit.emplace(camera, Lamp::kGreen);
+      auto cut = view->cuts.find(snapshot.program(output)->first);
+      do {
+        for (const Id camera : cut->second.cameras) lit[camera] = Lamp::kRed;
+      } while (++cut != view->cuts.end() && cut->first <= snapshot.frame());
+    }
+  }
+  return lit;
+}
+
+void Tally::update() {
+  const DoorConfig& config = way_.self().door;
+  if (config.tally.empty()) return;
+  const Snapshot snapshot = way_.intercom.snapshot();
+  // A desk that has just started must not put out lamps of which it knows nothing yet.
+  const auto is_known = [&](Id production) {
+    const Watched* watched = lookup(*snapshot.views, production);
+    return snapshot.time && watched != nullptr && watched->view->changed != 0;
+  };
+  ++updates_;
+  for (const TallyConfig& listener : config.tally) {
+    const std::map<Id, Lamp> lit = lit_cameras(snapshot, listener);
+    const bool knows_all = std::ranges::all_of(listener.productions, is_known);
+    std::vector<Lamp>& told = told_[listener.to];
+    told.resize(config.cameras.size());
+    for (std::size_t index = 0; index < told.size(); ++index) {
+      const Lamp* found = lookup(lit, config.cameras[index]);
+      const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
+      if (!knows_all && lamp != Lamp::kRed && told[index] == Lamp::kOff) continue;
+      if (std::exchange(told[index], lamp) == lamp && (updates_ + index) % kUpdatesPerRefresh != 0) continue;
+      const bool sent =
+          send(listener.to, tsl_display(index, lamp, snapshot.show->name_of(config.cameras[index])));
+      way_.status->count("desk_tally_packets_total", "result", sent ? "sent" : "failed");
+    }
+  }
+}
+
+bool Tally::send(const Address& to, Bytes datagram) {
+  try {
+    const UdpSocket& socket = sockets_.try_emplace(to.v6, Address{.v6 = to.v6}).first->second;
+    return socket.send({.peer = to, .bytes = datagram, .packet_bytes = datagram.size()});
+  } catch (const std::system_error&) {  // The machine has no such kind of address, or no descriptor left.
+    return false;
+  }
+}
+
+}  // namespace framelock
