@@ -26,6 +26,8 @@ target_include_directories(core PUBLIC src)
 target_link_libraries(core PUBLIC Boost::headers OpenSSL::SSL SQLite::SQLite3 Threads::Threads
   nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::system IPSec_MB)
 
+include(cmake/embed.cmake)
+
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(framelock ${cli_sources})
 target_link_libraries(framelock PRIVATE core CLI11::CLI11)

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "desk/files.h"
 #include "desk/reports.h"
 
 namespace framelock {
@@ -72,6 +73,7 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
       {"GET", "/v1/events", 10, &Api::open_socket},
   });
   const std::string path = request.path();
+  if (auto file = built_in_file(path); file && request.method == "GET") return reply(std::move(*file));
   const auto* route = std::ranges::find(kRoutes, path, &Route::path);
   if (route == kRoutes.end())
     throw ApiError(404, "bad_request", path.substr(0, 200) + ": there is no such path");

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include "desk/api.h"
+#include "desk/panels/panels.h"
+#include "desk/panels/tally.h"
 
 namespace framelock {
 namespace {
@@ -32,7 +34,8 @@ auto version_of(const std::filesystem::path& file) {
 }  // namespace
 
 struct Door::Parts {
-  Parts(Desk& desk, FaultLayer clock) : way(desk, std::move(clock)), secrets(desk.show().secrets) {
+  Parts(Desk& desk, FaultLayer clock)
+      : way(desk, std::move(clock)), secrets(desk.show().secrets), viewers(way, desk) {
     way.guard.set_grants(read_grants(secrets));
     const DoorConfig& config = desk.self().door;
     http::serve(way.thread, {config.listen, config.certificate, config.private_key, protective_headers()},
@@ -64,8 +67,11 @@ struct Door::Parts {
   Doorway way;
   std::filesystem::path secrets;
   decltype(version_of({})) tokens_version = version_of(token_file(secrets));
-  Streams streams{way};
+  Viewers viewers;
+  Streams streams{way, viewers};
   Api api{way, streams};
+  Panels panels{way};
+  Tally tally{way};
   ServiceThread files;  ///< A slow disk must not hold up a take.
 };
 

@@ -3,16 +3,10 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "plan/budget.h"
+
 namespace framelock {
 namespace {
-
-template <class Ids>
-std::vector<std::string> names(const Show& show, const Ids& ids) {
-  std::vector<std::string> list;
-  list.reserve(ids.size());
-  for (const Id id : ids) list.push_back(show.name_of(id));
-  return list;
-}
 
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
@@ -20,7 +14,7 @@ Json report_cut(const Show& show, FrameNumber frame, const Switch& cut) {
   Json report;
   report["frame"] = frame;
   report["timecode"] = show.rate.timecode(frame);
-  report["cameras"] = names(show, cut.cameras);
+  report["cameras"] = names_of(show, cut.cameras);
   report["operator"] = text_or_null(cut.operator_name);
   report["sender"] = text_or_null(cut.id.sender);
   report["sequence"] = cut.id.sequence;
@@ -32,22 +26,28 @@ Json describe_output(const Show& show, const Output& output) {
   const Production& production = show.productions.at(output.production);
   Json playout_ms = Json::object();
   for (const Delivery& delivery : output.deliveries) {
-    playout_ms[show.name_of(delivery.receiver)] = to_ms(production.delay + delivery.window);
+    playout_ms[show.name_of(delivery.receiver)] = to_ms(production.final_delay() + delivery.window);
   }
   return {{"name", output.name},
           {"layers", output.initial.size()},
-          {"replicas", names(show, output.replicas)},
+          {"replicas", names_of(show, output.replicas)},
           {"playout_ms", playout_ms}};
 }
 
 Json describe_production(const Show& show, const Production& production) {
   Json outputs = Json::array();
   for (const Id id : production.outputs) outputs.push_back(describe_output(show, show.outputs.at(id)));
+  Json on_sight_ms = Json::object();
+  for (const Id hub : show.hub_order) {
+    if (show.sites.at(hub).desks.empty()) continue;
+    on_sight_ms[show.name_of(hub)] = to_ms(delay_to_cut_on_sight(show, production, hub));
+  }
   return {{"name", production.name},
+          {"on_sight_delay_ms", std::move(on_sight_ms)},
           {"hub", show.name_of(production.hub)},
-          {"delay_ms", to_ms(production.delay)},
-          {"routers", names(show, production.routers)},
-          {"venues", names(show, production.venues)},
+          {"delay_ms", to_ms(production.final_delay())},
+          {"routers", names_of(show, production.routers)},
+          {"venues", names_of(show, production.venues)},
           {"outputs", std::move(outputs)}};
 }
 
@@ -98,6 +98,13 @@ std::string utc_date(const Show& show, FrameNumber frame) {
 
 }  // namespace
 
+std::vector<std::string> names_of(const Show& show, std::span<const Id> ids) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const Id id : ids) names.push_back(show.name_of(id));
+  return names;
+}
+
 Json report_answer(const Show& show, bool is_take, const Answer& answer) {
   const bool has_frame = is_take && answer.result == Result::kAck;
   Json report;
@@ -128,6 +135,7 @@ Json report_show(const Show& show, const NodeConfig& desk) {
   }
   return {{"name", show.name},
           {"desk", desk.name},
+          {"hub", show.name_of(desk.site)},
           {"rate", {{"frames", show.rate.frames}, {"seconds", show.rate.seconds}}},
           {"paths", show.paths},
           {"cameras", std::move(cameras)},
@@ -160,8 +168,8 @@ Json report_output(const Snapshot& snapshot, const Output& output) {
   if (view == nullptr) return report;
 
   const auto& [since, program] = *snapshot.program(output);
-  report["program"] = names(show, program.cameras);
-  report["preview"] = names(show, view->preview);
+  report["program"] = names_of(show, program.cameras);
+  report["preview"] = names_of(show, view->preview);
   report["locked_by"] = text_or_null(view->locked_by);
   for (auto cut = view->cuts.find(since); cut != view->cuts.end(); ++cut) {
     report["cuts"].push_back(report_cut(show, cut->first, cut->second));
@@ -218,7 +226,7 @@ std::string as_run_csv(const Show& show, const std::vector<AsRun>& log) {
   for (const auto& [frame, output, cut] : log) {
     text += fmt::format("{},{},{},{},{},{},{},{},{:d}\r\n", frame, utc_date(show, frame),
                         show.rate.timecode(frame), csv_cell(show.name_of(output)),
-                        csv_cell(fmt::to_string(fmt::join(names(show, cut.cameras), "+"))),
+                        csv_cell(fmt::to_string(fmt::join(names_of(show, cut.cameras), "+"))),
                         csv_cell(cut.operator_name), csv_cell(cut.id.sender), cut.id.sequence, cut.exact);
   }
   return text;

@@ -6,6 +6,8 @@
 
 namespace framelock {
 
+std::vector<std::string> names_of(const Show& show, std::span<const Id> ids);
+
 Json report_answer(const Show& show, bool is_take, const Answer& answer);
 Json report_grant(const Grant& grant);
 Json report_show(const Show& show, const NodeConfig& desk);

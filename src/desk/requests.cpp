@@ -75,6 +75,15 @@ std::string full_sender(const Grant& grant, Fields& fields) {
   return is_full ? sender : grant.name + "/" + sender;
 }
 
+std::vector<Id> read_cameras(const Show& show, const Json& names, const std::string& place) {
+  if (!names.is_array() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
+    reject(place, "a list of cameras' names is needed");
+  }
+  std::vector<Id> cameras;
+  for (const Json& name : names) cameras.push_back(find_named(show.cameras, "camera", name, place).id);
+  return cameras;
+}
+
 Changes read_changes(const Show& show, Fields& fields, Id& production) {
   const Json& given = fields.required("changes", Json::value_t::object);
   if (given.empty() || given.size() > kMaxSalvoOutputs) {
@@ -88,12 +97,7 @@ Changes read_changes(const Show& show, Fields& fields, Id& production) {
       reject(place, "the outputs of a salvo must be of one production");
     }
     production = output.production;
-    const Json& names = item.value();
-    if (!names.is_array() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
-      reject(place, "a list of cameras' names is needed, one for each layer");
-    }
-    std::vector<Id>& cameras = changes[output.id];
-    for (const Json& name : names) cameras.push_back(find_named(show.cameras, "camera", name, place).id);
+    changes[output.id] = read_cameras(show, item.value(), place);
   }
   return changes;
 }
@@ -143,7 +147,7 @@ Action read_action(const Show& show, const Grant& grant, std::string_view type, 
     press.production = read_production(show, fields);
     return read_cancel(grant, fields);
   }
-  if (type != "lock") fields.fail("type", "it must be take, preview, cancel or lock");
+  if (type != "lock") fields.fail("type", "it must be take, preview, cancel, lock or watch");
   const Output& output = find_named(show.outputs, "output", fields.text("output"), "output");
   press.production = output.production;
   const bool force = fields.find("force") != nullptr && fields.flag("force");
@@ -208,6 +212,13 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
   require_production(show, grant, press.production);
   if (const auto mistake = find_mistake(show, press.production, press.action)) reject(type, *mistake);
   return press;
+}
+
+std::vector<Id> read_watch(const Show& show, const Json& body) {
+  Fields fields(body, "");
+  const Json& names = fields.required("cameras", Json::value_t::array);
+  fields.reject_unknown_keys();
+  return read_cameras(show, names, "cameras");
 }
 
 Id read_start(const Show& show, const Grant& grant, const Json& body) {

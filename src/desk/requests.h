@@ -28,6 +28,7 @@ Json parse_object(std::string_view text);
 
 /// `type` is "take", "preview", "cancel" or "lock".
 Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body);
+std::vector<Id> read_watch(const Show& show, const Json& body);
 /// The production that a supervisor orders to start.
 Id read_start(const Show& show, const Grant& grant, const Json& body);
 

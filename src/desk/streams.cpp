@@ -18,7 +18,7 @@ http::Socket::Message event(const char* type, Json body) {
 
 }  // namespace
 
-Streams::Streams(Doorway& way) : way_(way), show_(way.intercom.show()) {
+Streams::Streams(Doorway& way, Viewers& viewers) : way_(way), viewers_(viewers), show_(way.intercom.show()) {
   way_.thread.every(kAnnouncePeriod, [this] { announce(); });
 }
 
@@ -34,9 +34,11 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
           [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
             const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash, following});
             greet(*client);
-            return http::SocketEvents{
-                [this, client](const std::string& text) { on_message(*client, text); },
-                [this, client](const std::string& /*reason*/) { clients_.erase(client); }};
+            return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
+                                      [this, client](const std::string& /*reason*/) {
+                                        viewers_.watch(client->socket, {});
+                                        clients_.erase(client);
+                                      }};
           }};
 }
 
@@ -71,6 +73,7 @@ void Streams::on_message(const Client& client, const std::string& text) {
     body.erase("id");
     body.erase("type");
     const Grant& grant = way_.guard.admit(way_.intercom.now(), client.token_hash, 1);
+    if (type == "watch") return viewers_.watch(client.socket, read_watch(*way_.intercom.show(), body));
     way_.command(grant, type, body, [id, weak = std::weak_ptr(client.socket)](Json answer) {
       answer["id"] = id;
       if (const auto socket = weak.lock()) socket->send(event("answer", std::move(answer)));

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "desk/doorway.h"
+#include "desk/pictures/viewers.h"
 
 namespace framelock {
 
@@ -22,7 +22,7 @@ struct Following {
 /// The desk's WebSockets: commands in, and answers and changes out.
 class Streams {
  public:
-  explicit Streams(Doorway& way);
+  Streams(Doorway& way, Viewers& viewers);
 
   http::Upgrade upgrade(const http::Request& request, std::string token_hash, Following following);
   void close_withdrawn();
@@ -46,6 +46,7 @@ class Streams {
   void announce(const Snapshot& snapshot, const Production& production);
 
   Doorway& way_;
+  Viewers& viewers_;
   std::list<Client> clients_;
   ShowPtr show_;
   std::map<Id, Told> told_;

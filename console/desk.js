@@ -1,0 +1,146 @@
+/** @import {Answer, Cut, DeskEvent, Grant, Output, Show} from "./types.js" */
+import { Socket, STALE_AFTER_MS } from "./socket.js";
+
+/** Longer than the desk waits for routers, and shorter than they keep an answer. */
+const ANSWER_TIMEOUT_MS = 12_000;
+const PAST_CUTS_KEPT = 16;
+
+/** What the desk has said of the show, and the way to send it commands. */
+export class Desk {
+  /** @type {Grant | null} */
+  grant = null;
+  /** @type {Show | null} */
+  show = null;
+  /** @type {Map<string, Output>} */
+  outputs = new Map();
+  /** @type {Set<string>} */
+  liveProductions = new Set();
+  sender = `console-${crypto.randomUUID().slice(0, 8)}`;
+
+  onChange = () => {};
+  /** Another sender's take has been acknowledged. @type {(output: Output, cut: Cut) => void} */
+  onCut = () => {};
+  /** @type {(cause: string) => void} */
+  onDenied = () => {};
+
+  #socket;
+  #sequence = 0;
+  /** @type {Map<number, {message: {type: string}, settle: (answer: Answer) => void}>} */
+  #pending = new Map();
+  /** Show time less this page's, by the quickest event so far. */
+  #offsetMs = -Infinity;
+  /** When the newest event would have come, had it been as quick. */
+  #heardAt = -Infinity;
+
+  /** @param {string} token */
+  constructor(token) {
+    this.token = token;
+    this.#socket = new Socket("/v1/events", token, {
+      open: () => this.#retryTakes(),
+      message: (data) => this.#receive(JSON.parse(String(data))),
+      lost: () => this.#lose(),
+    });
+  }
+
+  /** False also when events still come, but have been held up on the way. */
+  get connected() {
+    return performance.now() - this.#heardAt < STALE_AFTER_MS;
+  }
+
+  get periodMs() {
+    return this.show ? (1000 * this.show.rate.seconds) / this.show.rate.frames : NaN;
+  }
+
+  /** The frame that the cameras are capturing, less the way from the desk. */
+  get frame() {
+    return Math.floor((performance.now() + this.#offsetMs) / this.periodMs);
+  }
+
+  /** @param {string} path */
+  async get(path) {
+    const headers = { authorization: `Bearer ${this.token}` };
+    const response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS) });
+    if (response.ok) return response;
+    const { error } = await response.json();
+    if (response.status === 401) {
+      this.#socket.close();
+      this.onDenied(error);
+    }
+    throw new Error(error);
+  }
+
+  /** @param {string} type @param {object} fields @returns {Promise<Answer>} */
+  command(type, fields) {
+    const id = ++this.#sequence;
+    const message = { type, id, sender: this.sender, sequence: id, pressed_frame: this.frame, ...fields };
+    return new Promise((resolve) => {
+      if (!this.connected || !Number.isFinite(this.frame) || !this.#socket.send(message)) {
+        resolve({ result: "refused", reason: "the desk cannot be reached, so nothing was sent" });
+        return;
+      }
+      /** @param {Answer} answer */
+      const settle = (answer) => this.#pending.delete(id) && resolve(answer);
+      this.#pending.set(id, { message, settle });
+      setTimeout(settle, ANSWER_TIMEOUT_MS, { result: "unknown", reason: "the desk has not answered" });
+    });
+  }
+
+  /** A take names its sender, sequence and press, so a second copy gets the first one's answer. */
+  #retryTakes() {
+    for (const { message } of this.#pending.values()) {
+      if (message.type === "take") this.#socket.send(message);
+    }
+  }
+
+  #lose() {
+    this.#heardAt = this.#offsetMs = -Infinity;
+    this.liveProductions.clear();
+    this.onChange();
+    // A browser does not say why a WebSocket was turned away. A plain request does.
+    this.get("/v1/show").catch(() => {});
+  }
+
+  /** @param {DeskEvent} event */
+  #receive(event) {
+    if (event.type === "answer") {
+      this.#pending.get(event.id)?.settle(event);
+    } else if (event.type === "error") {
+      this.#pending.get(event.id ?? 0)?.settle({ result: "refused", reason: event.error });
+    } else if (event.type === "hello") {
+      this.grant = event;
+    } else if (event.type === "show") {
+      this.show = event;
+    } else {
+      this.#setClock(event.frame);
+    }
+    if (event.type === "outputs") {
+      for (const { name, live } of event.productions) this.liveProductions[live ? "add" : "delete"](name);
+      for (const output of event.outputs) this.#update(output);
+    }
+    this.onChange();
+  }
+
+  /** @param {number | null | undefined} frame */
+  #setClock(frame) {
+    const now = performance.now();
+    this.#heardAt = now;
+    if (typeof frame !== "number") {
+      this.#offsetMs = -Infinity;
+      return;
+    }
+    // The offset sinks a little each time, so that it follows a clock that drifts.
+    this.#offsetMs = Math.max(this.#offsetMs - 0.1, frame * this.periodMs - now);
+    this.#heardAt = frame * this.periodMs - this.#offsetMs;
+  }
+
+  /** Pictures may be older than what is on air, so the last few cuts are kept. @param {Output} output */
+  #update(output) {
+    const before = this.outputs.get(output.name)?.cuts ?? [];
+    for (const cut of before.length > 0 ? output.cuts : []) {
+      const isNew = !before.some(({ frame }) => frame === cut.frame);
+      if (isNew && cut.operator && !cut.sender?.endsWith(`/${this.sender}`)) this.onCut(output, cut);
+    }
+    const past = before.filter(({ frame }) => frame < output.cuts[0]?.frame).slice(-PAST_CUTS_KEPT);
+    this.outputs.set(output.name, { ...output, cuts: [...past, ...output.cuts] });
+  }
+}

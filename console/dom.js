@@ -1,0 +1,55 @@
+// The console builds its page only from elements and text nodes, so that names stay text.
+
+/**
+ * @template {HTMLElement} [T=HTMLElement]
+ * @param {string} id
+ * @param {new () => T} [type]
+ * @returns {T}
+ */
+export function byId(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof (type ?? HTMLElement))) throw new Error(`the page has no #${id}`);
+  return /** @type {T} */ (found);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {(Node | string)[]} children
+ */
+export function make(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} className @param {string} text */
+export const styled = (className, text) => make("span", { className }, text);
+
+/**
+ * Leaves the element alone unless `facts` have changed. A button that is replaced in mid-click loses it.
+ * @param {HTMLElement} element
+ * @param {unknown} facts
+ * @param {() => (Node | string)[]} build
+ */
+export function refill(element, facts, build) {
+  const text = JSON.stringify(facts);
+  if (filledFrom.get(element) === text) return;
+  filledFrom.set(element, text);
+  element.replaceChildren(...build());
+}
+
+/** @type {WeakMap<HTMLElement, string>} */
+const filledFrom = new WeakMap();
+
+/** @param {string} id @param {string} text */
+export const setText = (id, text) => refill(byId(id), text, () => [text]);
+
+/** @param {HTMLSelectElement} select @param {string[]} names @param {string} chosen */
+export function setOptions(select, names, chosen) {
+  refill(select, [names, chosen], () => names.map((name) => new Option(name, name, false, name === chosen)));
+}
+
+/** @param {HTMLCanvasElement} canvas */
+export const contextOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));

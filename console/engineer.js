@@ -1,0 +1,193 @@
+// The engineer's page. It asks for the whole show's status, and only while it is open.
+
+/** @import {Sample} from "./charts.js" */
+/** @import {Desk} from "./desk.js" */
+/** @import {Cut, Status} from "./types.js" */
+import { HISTORY_MS, pathChart } from "./charts.js";
+import { byId, make, setOptions, styled } from "./dom.js";
+
+const POLL_MS = 1000;
+const STALE_AFTER_MS = 4000;
+
+/** By the kind that a receiver counts. @type {Record<string, string>} */
+const REPEAT_CAUSES = {
+  marked: "a camera's frame did not reach the replicas in time",
+  incomplete: "packets were lost between the replicas and the receiver",
+  silent: "nothing came from either replica",
+  skipped: "the receiver was held up",
+};
+
+export class Engineer {
+  #desk;
+  /** By node, peer and path. @type {Map<string, Sample[]>} */
+  #history = new Map();
+  #updatedAt = -Infinity;
+  #askedAt = -Infinity;
+  #isAsking = false;
+
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.#desk = desk;
+    byId("path-node").onchange = () => this.#listPaths();
+    byId("download").onclick = async () => {
+      const file = await (await desk.get("/v1/as-run.csv?limit=200000")).blob();
+      const link = make("a", { href: URL.createObjectURL(file), download: "as-run.csv" });
+      link.click();
+      URL.revokeObjectURL(link.href);
+    };
+  }
+
+  async update() {
+    const page = byId("engineer");
+    page.classList.toggle("stale", performance.now() - this.#updatedAt > STALE_AFTER_MS);
+    if (page.hidden || this.#isAsking || performance.now() - this.#askedAt < POLL_MS) return;
+    this.#askedAt = performance.now();
+    this.#isAsking = true;
+    this.#listDelays();
+    // A failure leaves the page to go grey. Status must not wait for the log, which needs routers.
+    this.#listAsRun();
+    /** @type {Status | null} */
+    const status = await this.#desk
+      .get("/v1/status")
+      .then((response) => response.json())
+      .catch(() => null);
+    this.#isAsking = false;
+    if (status) this.#show(status);
+  }
+
+  /** @param {Status} status */
+  #show(status) {
+    const at = (this.#updatedAt = performance.now());
+    for (const path of status.paths) {
+      const key = [path.node, path.peer, path.path].join();
+      const kept = (this.#history.get(key) ?? []).filter((sample) => at - sample.at < HISTORY_MS);
+      this.#history.set(key, [...kept, { ...path, at }]);
+    }
+    this.#listPaths();
+    const alarms = status.alarms.map(({ kind, node, subject, text }) => [
+      styled("bad", kind),
+      node,
+      subject,
+      text,
+    ]);
+    fillTable("alarms", ["Alarm", "Node", "Subject", "Cause"], alarms);
+    fillTable("clocks", ["Node", "Role", "Clock", "Error", "Host clock"], status.nodes.map(describeClock));
+    fillTable("slack", ["Of", "At", "In hand", "Clean delay, last minute", "Last hour"], listSlack(status));
+    fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
+  }
+
+  #listPaths() {
+    const current = [...this.#history.values()].filter((samples) => samples.at(-1)?.at === this.#updatedAt);
+    const nodes = [...new Set(current.map(([{ node }]) => node))];
+    const select = byId("path-node", HTMLSelectElement);
+    const chosen = nodes.includes(select.value)
+      ? select.value
+      : (nodes.find((name) => name.includes("/")) ?? nodes[0]);
+    setOptions(select, nodes, chosen);
+    const own = current.filter(([{ node }]) => node === chosen);
+    const numbers = [...new Set(own.map(([{ path }]) => path))].sort((a, b) => a - b);
+    const rows = [...new Set(own.map(([{ peer }]) => peer))].map((peer) => {
+      const paths = own.filter(([first]) => first.peer === peer);
+      const topMs = 1.2 * Math.max(1, ...paths.flat().map((sample) => sample.delay_ms + sample.jitter_ms));
+      const cells = numbers.map((number) => paths.find(([{ path }]) => path === number));
+      return [peer, ...cells.map((samples) => (samples ? pathChart(samples, topMs) : ""))];
+    });
+    fillTable("paths", ["To", ...numbers.map((number) => (number === 0 ? "LAN" : `Path ${number}`))], rows);
+  }
+
+  #listDelays() {
+    const rows = (this.#desk.show?.productions ?? []).map((production) => {
+      const playoutsMs = production.outputs.flatMap((output) => Object.values(output.playout_ms));
+      const sights = Object.entries(production.on_sight_delay_ms).map(([hub, neededMs]) =>
+        styled(neededMs > production.delay_ms ? "warning" : "good", `${hub} ${ms(neededMs, 0)}. `),
+      );
+      const playout = playoutsMs.length > 0 ? ms(Math.max(...playoutsMs), 0) : "";
+      return [production.name, ms(production.delay_ms, 0), playout, make("div", {}, ...sights)];
+    });
+    fillTable("delays", ["Production", "Delay", "Capture to playout", "To cut on the frame seen"], rows);
+  }
+
+  async #listAsRun() {
+    try {
+      /** @type {{cuts: (Cut & {output: string})[]}} */
+      const { cuts } = await (await this.#desk.get("/v1/as-run?limit=50")).json();
+      const rows = cuts
+        .reverse()
+        .map(({ timecode, frame, output, cameras, operator }) => [
+          timecode,
+          String(frame),
+          output,
+          cameras.join(" + "),
+          operator ?? "",
+        ]);
+      fillTable("as-run", ["Timecode", "Frame", "Output", "Cameras", "Operator"], rows);
+    } catch (error) {
+      byId("as-run").replaceChildren(styled("warning", String(error)));
+    }
+  }
+}
+
+/** @param {number | null | undefined} value */
+const ms = (value, digits = 1) =>
+  typeof value === "number" && isFinite(value) ? `${value.toFixed(digits)} ms` : "";
+
+/** @param {string} id @param {string[]} headings @param {(Node | string)[][]} rows */
+function fillTable(id, headings, rows) {
+  const table = make(
+    "table",
+    {},
+    make("tr", {}, ...headings.map((heading) => make("th", {}, heading))),
+    ...rows.map((cells) => make("tr", {}, ...cells.map((cell) => make("td", {}, cell)))),
+  );
+  byId(id).replaceChildren(rows.length > 0 ? table : styled("note", "None."));
+}
+
+/** @param {Status["nodes"][0]} node */
+function describeClock({ name, role, up, clock, metrics }) {
+  const hostOffset = metrics.find((metric) => metric.name === "clock_host_offset_seconds")?.value ?? NaN;
+  const state = clock.locked ? styled("good", "locked") : styled("bad", up ? "not locked" : "node silent");
+  return [name, role, state, ms(clock.error_ms, 3), ms(hostOffset * 1000)];
+}
+
+/** The tightest first. @param {Status} status */
+function listSlack({ nodes }) {
+  const rows = nodes.flatMap(({ name: node, metrics }) =>
+    metrics
+      .filter(({ name }) => name === "slack_seconds")
+      .map(({ labels, value }) => {
+        const clean = metrics.filter(
+          (other) =>
+            other.name === "clean_delay_seconds" &&
+            Object.entries(labels).every(([key, label]) => other.labels[key] === label),
+        );
+        const cleanMs = ["minute", "hour"].map(
+          (span) => 1000 * (clean.find((other) => other.labels.window === span)?.value ?? NaN),
+        );
+        return { subject: Object.values(labels).join(", "), node, slackMs: value * 1000, cleanMs };
+      }),
+  );
+  return rows
+    .sort((a, b) => Math.round(a.slackMs / 10) - Math.round(b.slackMs / 10))
+    .map(({ subject, node, slackMs, cleanMs }) => [
+      subject,
+      node,
+      styled(slackMs < 10 ? "bad" : "good", ms(slackMs)),
+      ...cleanMs.map((each) => ms(each, 0)),
+    ]);
+}
+
+/** @param {Status} status */
+function listRepeats({ nodes }) {
+  return nodes.flatMap(({ name: node, metrics }) =>
+    metrics
+      .filter(
+        ({ name, labels, value }) => name === "output_frames_total" && labels.kind !== "picture" && value > 0,
+      )
+      .map(({ labels, value }) => [
+        labels.output,
+        node,
+        String(value),
+        REPEAT_CAUSES[labels.kind] ?? labels.kind,
+      ]),
+  );
+}

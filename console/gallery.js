@@ -1,0 +1,156 @@
+// The director's page: it joins the desk, the pictures and the operator's keys.
+
+/** @import {Desk} from "./desk.js" */
+import { byId, make, refill, setOptions, setText } from "./dom.js";
+import { Multiviewer } from "./multiviewer.js";
+import { Pictures } from "./pictures.js";
+import { listOutputs, logAnswer, logCut } from "./sidebar.js";
+import { STALE_AFTER_MS } from "./socket.js";
+import { programAt, Switcher } from "./switcher.js";
+
+export class Gallery {
+  #desk;
+  #pictures;
+  #multiviewer = new Multiviewer((camera, direct) => this.switcher.press(camera, this.#seen, direct));
+  /** The frame that is on screen. @type {number | undefined} */
+  #seen;
+  #isDrawDue = false;
+
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.#desk = desk;
+    this.#pictures = new Pictures(desk.token, () => this.#drawSoon());
+    this.switcher = new Switcher(desk);
+    this.switcher.onAnswer = logAnswer;
+    desk.onCut = (output, cut) => output.production === this.switcher.production?.name && logCut(output, cut);
+
+    const select = byId("production", HTMLSelectElement);
+    select.onchange = () => {
+      this.switcher.choose({ production: select.value });
+      select.blur();
+    };
+    byId("take").onpointerdown = (event) => event.button === 0 && this.switcher.take(this.#seen);
+    addEventListener("keydown", (event) => this.#onKey(event));
+  }
+
+  update() {
+    const { production, output, pages, page } = this.switcher;
+    const cameras = pages[page] ?? [];
+    const names = this.#desk.show?.productions.map(({ name }) => name) ?? [];
+    setOptions(byId("production", HTMLSelectElement), names, production?.name ?? "");
+    listOutputs(this.switcher);
+    this.#listChoices();
+    this.#describeTake();
+    this.#multiviewer.arrange(cameras);
+
+    const monitored = output
+      ? [output.program, programAt(output, this.#desk.frame), this.switcher.previewOf(output)]
+      : [];
+    const isWatched = !byId("gallery").hidden && !document.hidden;
+    this.#pictures.watch(isWatched ? [...new Set([...cameras, ...monitored.flat().sort()])] : []);
+    this.#drawSoon();
+  }
+
+  #drawSoon() {
+    if (this.#isDrawDue) return;
+    this.#isDrawDue = true;
+    requestAnimationFrame(() => {
+      this.#isDrawDue = false;
+      this.#draw();
+    });
+  }
+
+  #draw() {
+    const newest = this.#pictures.instant;
+    const ageMs = (this.#desk.frame - (newest?.frame ?? NaN)) * this.#desk.periodMs;
+    const instant = Math.abs(ageMs) < STALE_AFTER_MS ? newest : null;
+    const { output, outputs } = this.switcher;
+    this.#seen = instant?.frame;
+    this.#multiviewer.draw(instant, {
+      program: output ? programAt(output, this.#seen) : [],
+      preview: output ? this.switcher.previewOf(output) : [],
+      elsewhere: outputs.flatMap((other) => programAt(other, this.#seen)),
+    });
+  }
+
+  #listChoices() {
+    const { pages, page, layer, output } = this.switcher;
+    /** @param {string} text @param {boolean} pressed @param {() => unknown} onclick */
+    const button = (text, pressed, onclick) =>
+      make("button", { onclick, ariaPressed: String(pressed) }, text);
+    refill(byId("pages"), [pages, page], () =>
+      pages.map((cameras, at) =>
+        button(nameOfPage(cameras), at === page, () => this.switcher.choose({ page: at })),
+      ),
+    );
+    const layers = output && output.program.length > 1 ? output.program : [];
+    refill(byId("layers"), [layers.length, layer], () =>
+      layers.map((_, at) => button(`Layer ${at + 1}`, at === layer, () => (this.switcher.layer = at))),
+    );
+  }
+
+  #describeTake() {
+    const { production, output, armed, mayCut } = this.switcher;
+    const isSalvo = Object.keys(armed).some((name) => this.switcher.salvo.has(name));
+    setText("output-name", output?.name ?? "");
+    setText("take", isSalvo ? `Salvo of ${Object.keys(armed).length}` : "Take");
+    byId("take", HTMLButtonElement).disabled = !mayCut;
+    if (!production || !this.#desk.show) return;
+    const { hub } = this.#desk.show;
+    const neededMs = Math.ceil(production.on_sight_delay_ms[hub]);
+    setText(
+      "sight",
+      `Delay ${production.delay_ms} ms. From ${hub}, cutting on the frame you see needs ${neededMs} ms.`,
+    );
+    byId("sight").classList.toggle("warning", production.delay_ms < neededMs);
+  }
+
+  /** @param {KeyboardEvent} event */
+  #onKey(event) {
+    const isForOthers =
+      event.ctrlKey || event.altKey || event.metaKey || event.target instanceof HTMLInputElement;
+    const action = isForOthers || byId("gallery").hidden ? undefined : this.#actionFor(event);
+    if (!action) return;
+    event.preventDefault();
+    // Space must not also click the button that was clicked last.
+    if (document.activeElement instanceof HTMLElement) document.activeElement.blur();
+    // A key that is held down would otherwise cut back and forth.
+    if (!event.repeat || event.key.startsWith("Arrow")) action();
+  }
+
+  /** @param {KeyboardEvent} event @returns {(() => unknown) | undefined} */
+  #actionFor({ code, key, shiftKey }) {
+    const switcher = this.switcher;
+    const { output, outputs, pages, page } = switcher;
+    if (!output) return undefined;
+    const cameras = pages[page] ?? [];
+    /** @param {number} place @param {boolean} direct */
+    const press = (place, direct) => cameras[place] && switcher.press(cameras[place], this.#seen, direct);
+    const digit = /^(?:Digit|Numpad)(\d)$/.exec(code);
+    if (digit) return () => press((Number(digit[1]) + 9) % 10, shiftKey);
+
+    const previewed = cameras.indexOf(switcher.previewOf(output)[switcher.layer]);
+    /** @param {number} step */
+    const stepOutput = (step) =>
+      switcher.choose({ output: (outputs[outputs.indexOf(output) + step] ?? output).name });
+    return {
+      " ": () => switcher.take(this.#seen),
+      enter: () => switcher.take(this.#seen),
+      arrowleft: () => press(Math.max(previewed - 1, 0), false),
+      arrowright: () => press(previewed + 1, false),
+      arrowup: () => stepOutput(-1),
+      arrowdown: () => stepOutput(1),
+      pageup: () => switcher.choose({ page: Math.max(page - 1, 0) }),
+      pagedown: () => switcher.choose({ page: page + 1 }),
+      s: () => switcher.toggleSalvo(output),
+      escape: () => switcher.salvo.clear(),
+      l: () => switcher.toggleLock(output),
+      y: () => (switcher.layer = (switcher.layer + 1) % output.program.length),
+    }[key.toLowerCase()];
+  }
+}
+
+/** @param {string[]} cameras */
+function nameOfPage(cameras) {
+  return [...new Set(cameras.map((camera) => camera.split("/")[0]))].join(" · ");
+}

@@ -1,0 +1,87 @@
+/** @import {Instant} from "./pictures.js" */
+import { byId, contextOf, make, refill, setText } from "./dom.js";
+
+/** Draws one instant on every tile and monitor, in one go. */
+export class Multiviewer {
+  /** @type {Map<string, {button: HTMLElement, canvas: HTMLCanvasElement}>} */
+  #tiles = new Map();
+  #onPress;
+
+  /** @param {(camera: string, direct: boolean) => void} onPress */
+  constructor(onPress) {
+    this.#onPress = onPress;
+  }
+
+  /** @param {string[]} cameras */
+  arrange(cameras) {
+    const grid = byId("tiles");
+    refill(grid, cameras, () => {
+      this.#tiles = new Map(cameras.map((camera, place) => [camera, this.#makeTile(camera, place)]));
+      grid.style.setProperty("--columns", String(Math.ceil(Math.sqrt(cameras.length * 1.5))));
+      return [...this.#tiles.values()].map(({ button }) => button);
+    });
+  }
+
+  /**
+   * @param {Instant | null} instant
+   * @param {{program: string[], preview: string[], elsewhere: string[]}} tally
+   */
+  draw(instant, tally) {
+    for (const [camera, { button, canvas }] of this.#tiles) {
+      paint(canvas, instant, [camera]);
+      const isProgram = tally.program.includes(camera);
+      button.classList.toggle("missing", !instant?.tiles.has(camera));
+      button.classList.toggle("program", isProgram);
+      button.classList.toggle("preview", tally.preview.includes(camera));
+      button.classList.toggle("elsewhere", !isProgram && tally.elsewhere.includes(camera));
+    }
+    for (const bus of /** @type {const} */ (["program", "preview"])) {
+      paint(byId(`${bus}-monitor`, HTMLCanvasElement), instant, tally[bus]);
+      setText(`${bus}-name`, tally[bus].join(" + "));
+    }
+    setText("timecode", instant?.timecode ?? "--:--:--:--");
+    byId("timecode").dataset.frame = String(instant?.frame ?? "");
+  }
+
+  /** @param {string} camera @param {number} place */
+  #makeTile(camera, place) {
+    const canvas = make("canvas", { width: 320, height: 180 });
+    const key = make("kbd", {}, place < 10 ? String((place + 1) % 10) : "");
+    const button = make(
+      "button",
+      { className: "tile", ariaLabel: camera, tabIndex: -1 },
+      canvas,
+      make("div", { className: "caption" }, make("span", {}, camera), key),
+    );
+    // A switcher acts when the button goes down, not when it comes up again.
+    button.onpointerdown = (event) => event.button === 0 && this.#onPress(camera, event.shiftKey);
+    return { button, canvas };
+  }
+}
+
+/**
+ * Layers stand side by side. An old picture is never left in the place of a missing one.
+ * @param {HTMLCanvasElement} canvas
+ * @param {Instant | null} instant
+ * @param {string[]} cameras
+ */
+function paint(canvas, instant, cameras) {
+  const context = contextOf(canvas);
+  const columns = Math.ceil(Math.sqrt(cameras.length));
+  const [width, height] = [canvas.width / columns, canvas.height / columns];
+  const top = (canvas.height - height * Math.ceil(cameras.length / columns)) / 2;
+  if (cameras.length !== 1) context.clearRect(0, 0, canvas.width, canvas.height);
+  cameras.forEach((camera, layer) => {
+    const [x, y] = [(layer % columns) * width, top + Math.floor(layer / columns) * height];
+    const tile = instant?.tiles.get(camera);
+    if (tile) return context.drawImage(tile, x, y, width, height);
+    Object.assign(context, {
+      fillStyle: "#1b1608",
+      textAlign: "center",
+      font: `bold ${height / 7}px sans-serif`,
+    });
+    context.fillRect(x, y, width, height);
+    context.fillStyle = "#ffb02e";
+    context.fillText(instant ? "MISSING" : "NO PICTURE", x + width / 2, y + height * 0.55);
+  });
+}

@@ -1,0 +1,97 @@
+// The parts of docs/openapi.json that the console reads.
+
+export interface Grant {
+  operator: string;
+  productions: string[];
+  supervisor: boolean;
+}
+
+export interface Show {
+  name: string;
+  desk: string;
+  hub: string;
+  rate: { frames: number; seconds: number };
+  cameras: { name: string; venue: string }[];
+  productions: Production[];
+}
+
+export interface Production {
+  name: string;
+  delay_ms: number;
+  on_sight_delay_ms: Record<string, number>;
+  venues: string[];
+  outputs: { name: string; layers: number; playout_ms: Record<string, number> }[];
+}
+
+export interface Cut {
+  frame: number;
+  timecode: string;
+  cameras: string[];
+  operator: string | null;
+  sender: string | null;
+  sequence: number;
+}
+
+export interface Output {
+  name: string;
+  production: string;
+  live: boolean;
+  program: string[];
+  preview: string[];
+  cuts: Cut[];
+  bookings: Cut[];
+  locked_by: string | null;
+}
+
+export type Changes = Record<string, string[]>;
+
+export interface Answer {
+  result: "ack" | "refused" | "unknown";
+  frame?: number | null;
+  timecode?: string | null;
+  reason?: string;
+  warnings?: string[];
+}
+
+export type DeskEvent = { frame?: number | null } & (
+  | ({ type: "hello" } & Grant)
+  | ({ type: "show" } & Show)
+  | { type: "clock" }
+  | { type: "outputs"; productions: { name: string; live: boolean }[]; outputs: Output[] }
+  | ({ type: "answer"; id: number } & Answer)
+  | { type: "error"; id: number | null; error: string }
+);
+
+export interface InstantHeader {
+  frame: number;
+  timecode: string;
+  tiles: { camera: string; bytes: number }[];
+}
+
+export interface Path {
+  node: string;
+  peer: string;
+  path: number;
+  up: boolean;
+  delay_ms: number;
+  jitter_ms: number;
+  loss: number;
+}
+
+export interface Metric {
+  name: string;
+  labels: Record<string, string>;
+  value: number;
+}
+
+export interface Status {
+  nodes: {
+    name: string;
+    role: string;
+    up: boolean;
+    clock: { locked: boolean; error_ms: number | null };
+    metrics: Metric[];
+  }[];
+  paths: Path[];
+  alarms: { node: string; kind: string; subject: string; text: string }[];
+}
