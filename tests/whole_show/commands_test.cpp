@@ -1,0 +1,234 @@
+// One command at a time, through real desks and routers on simulated machines.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "drill/file/drill_file.h"
+#include "sim/show/company.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+const Id kHome = id_of("home");
+const Id kOutput = id_of("home/out1");
+
+Changes to(int camera) { return {{kOutput, {id_of(fmt::format("v1/cam{}", camera))}}}; }
+
+/// A production in hub a, with a venue and a second desk 40 ms away. Its output starts on camera 1.
+struct Studio {
+  drill::Drill drill;
+  drill::Staging staging{drill};
+  ShowPtr show = staging.whole_show(staging.opening());
+  World world{staging.network()};
+  drill::Record record;
+  Company company{drill, staging, world, record};
+
+  explicit Studio(const std::string& events = "")
+      : drill(drill::parse_drill(R"(
+          video = { mbps = 0.1 }
+          venue = [{ name = "v1", cameras = 4 }]
+          hub = [{ name = "a" }, { name = "b", routers = 0 }]
+          production = [{ name = "home", outputs = 1 }]
+          network = { delay_ms = 40, loss = 0 }
+          event = [)" + events + "]")) {
+    spdlog::set_level(spdlog::level::off);
+    world.run_for(2s);
+    company.start_events();
+  }
+
+  Desk& desk(const std::string& hub = "a") const { return *company.desk(id_of(hub + "/desk")); }
+  FrameNumber leaving_in(Duration wait) const {
+    return show->productions.at(kHome).first_due_from(show->rate, world.now() + wait);
+  }
+
+  /// Makes a call on a desk's control thread, and runs the world until its callback.
+  template <class Reply, class Call>
+  Reply ask(const std::string& hub, Call call) {
+    std::optional<Reply> reply;
+    desk(hub).post(
+        [&](MonoTime now) { call(desk(hub), now, [&](const Reply& given) { reply.emplace(given); }); });
+    world.run_until([&] { return reply.has_value(); }, 1min);
+    return reply.value();
+  }
+  Answer submit(const Press& press, const std::string& hub = "a") {
+    return ask<Answer>(hub, [&](Desk& desk, MonoTime now, auto done) { desk.submit(now, press, done); });
+  }
+  Answer press(Action action, const std::string& name = "anna") {
+    return submit({.operator_name = name, .sender = name, .production = kHome, .action = std::move(action)});
+  }
+  Watched view(const std::string& hub = "a") {
+    return ask<Views>(hub, [](Desk& desk, MonoTime now, auto done) { desk.watch_all(now, done); }).at(kHome);
+  }
+  Statuses statuses() {
+    return ask<Statuses>("a", [](Desk& desk, MonoTime now, auto done) { desk.gather_status(now, done); });
+  }
+  std::optional<std::vector<AsRun>> as_run(FrameNumber from, std::size_t most) {
+    return ask<std::optional<std::vector<AsRun>>>(
+        "b", [&](Desk& desk, MonoTime now, auto done) { desk.fetch_as_run(now, kHome, from, most, done); });
+  }
+
+  /// What the receiver hands on as this frame.
+  std::string shown(FrameNumber frame) {
+    world.run_until(show->productions.at(kHome).due(show->rate, frame) + 100ms);
+    const drill::Stream& stream = record.streams.at({kOutput, id_of("a/receiver")});
+    const auto row = std::ranges::find(stream.rows, frame, &drill::Row::frame);
+    return row != stream.rows.end() && row->picture ? show->name_of(stream.layers_of(*row)[0].camera)
+                                                    : "nothing";
+  }
+};
+
+TEST(Commands, PreviewedTakeLandsOnTheFrameThatWasOnScreen) {
+  Studio studio;
+  studio.press(Preview{to(2)});
+  studio.world.run_for(500ms);
+  const FrameNumber on_screen = studio.show->rate.frame_at(studio.world.now() - 120ms);
+  EXPECT_EQ(studio.press(Take{to(2), on_screen}).frame, on_screen);
+  EXPECT_EQ(studio.shown(on_screen - 1), "v1/cam1");
+  EXPECT_EQ(studio.shown(on_screen), "v1/cam2");
+}
+
+TEST(Commands, ColdTakeWaitsOnlyForTheWayToTheVenueAndTheDelay) {
+  Studio studio;
+  const FrameNumber latest = studio.leaving_in(45ms + 200ms);
+  const Answer answer = studio.press(Take{to(3)});
+  EXPECT_LE(answer.frame, latest);
+  EXPECT_FALSE(answer.no_signal);
+  EXPECT_EQ(studio.shown(answer.frame), "v1/cam3");
+}
+
+TEST(Commands, CutToACameraWithNoSignalIsObeyedWithAWarning) {
+  Studio studio(R"({ at_s = 0, do = "camera_off", camera = "v1/cam3" })");
+  studio.world.run_for(2s);
+  const Answer answer = studio.press(Take{to(3)});
+  EXPECT_EQ(answer.result, Result::kAck);
+  EXPECT_TRUE(answer.no_signal);
+  EXPECT_EQ(studio.shown(answer.frame), "nothing");
+}
+
+TEST(Commands, PressThatWasStuckIsRefusedAndNotAired) {
+  Studio studio;
+  const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now() - 1500ms);
+  EXPECT_EQ(studio.submit({"anna", "anna", 1, pressed, 1s, kHome, Take{to(2)}}).reason, Reason::kTooLate);
+  EXPECT_EQ(studio.submit({"anna", "anna", 2, pressed + 1000, 1s, kHome, Take{to(2)}}).reason,
+            Reason::kPressedInFuture);
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+}
+
+TEST(Commands, CancelledBookingLeavesNoGapInTheCameraBeforeIt) {
+  Studio studio;
+  // Each try is later than the last, down to the last moment at which one is obeyed.
+  for (FrameNumber ahead = 20;; --ahead) {
+    const FrameNumber next = studio.leaving_in(2s);
+    const Answer later = studio.press(Take{to(3), next, next, true});
+    studio.world.run_until(studio.show->productions.at(kHome).due(studio.show->rate, next - ahead));
+    const Answer answer = studio.press(Cancel{later.key.id});
+    ASSERT_EQ(studio.shown(next), answer.result == Result::kAck ? "v1/cam1" : "v1/cam3");
+    if (answer.result == Result::kAck) continue;
+    EXPECT_EQ(answer.reason, Reason::kTooLate);
+    EXPECT_LT(ahead, 20);
+    break;
+  }
+}
+
+TEST(Commands, AnswerWaitsForTwoDisksButThePictureForNone) {
+  Studio studio(R"({ at_s = 0, for_s = 12, do = "full_disk", node = "a/r1" },
+                   { at_s = 1, for_s = 11, do = "full_disk", node = "a/r2" })");
+  const ShowTime start = studio.world.now();
+  EXPECT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
+  EXPECT_LT(studio.world.now() - start, 60ms);
+
+  studio.world.run_for(1s);
+  const Press press{"ben", "ben", 1, studio.show->rate.frame_at(studio.world.now()), 1s, kHome, Take{to(3)}};
+  EXPECT_EQ(studio.submit(press).reason, Reason::kNoAnswer);
+  EXPECT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam3");
+  const Answer retry = studio.submit(press, "b");
+  ASSERT_EQ(retry.result, Result::kAck);
+  EXPECT_EQ(studio.shown(retry.frame - 1), "v1/cam2");
+  EXPECT_EQ(studio.shown(retry.frame), "v1/cam3");
+}
+
+TEST(Commands, BookingsLocksAndTheLogOutliveAPowerCut) {
+  Studio studio(R"({ at_s = 8, for_s = 10, do = "kill", node = "a" })");
+  const FrameNumber first = studio.press(Take{to(2)}).frame;
+  const FrameNumber dark = studio.leaving_in(10s);
+  const FrameNumber after = studio.leaving_in(25s);
+  studio.press(Take{to(3), dark, dark, true});
+  studio.press(Take{to(4), after, after, true});
+  studio.world.run_for(7s);
+  studio.press(Lock{kOutput});
+  EXPECT_EQ(studio.shown(after - 1), "v1/cam3");
+  EXPECT_EQ(studio.shown(after), "v1/cam4");
+  EXPECT_EQ(studio.press(Take{to(1)}, "ben").reason, Reason::kLocked);
+
+  const auto log = studio.as_run(0, 100).value();
+  ASSERT_EQ(log.size(), 3);
+  EXPECT_EQ(log[0].frame, first);
+  EXPECT_EQ(log[0].cut.operator_name, "anna");
+  EXPECT_EQ(studio.as_run(0, 1).value().at(0).frame, after);
+  EXPECT_EQ(studio.as_run(first + 1, 100).value().size(), 2);
+}
+
+TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
+  Studio studio(R"({ at_s = 1, for_s = 1, do = "kill", node = ["a/r1", "a/r2"], disk = "empty" },
+                   { at_s = 1, for_s = 1, do = "kill", node = "a/r3" })");
+  studio.press(Take{to(2)});
+  EXPECT_EQ(studio.shown(studio.leaving_in(8s)), "nothing");
+  EXPECT_THAT(studio.statuses().at(id_of("a/r3")).value().alarms,
+              testing::Contains(testing::Field(&Alarm::kind, "start_needs_order")));
+  studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
+  EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
+}
+
+TEST(Views, ShowOthersWorkAndOnlyWhileSomeoneAsks) {
+  Studio studio;
+  EXPECT_TRUE(studio.desk("b").shared_views().get()->empty());
+  ASSERT_TRUE(studio.view("b").live);
+  const FrameNumber frame = studio.press(Take{to(2)}).frame;
+  studio.press(Preview{to(3)});
+  studio.press(Lock{kOutput});
+  studio.world.run_for(100ms);
+  const OutputView output = studio.desk("b").shared_views().get()->at(kHome).view->outputs.at(kOutput);
+  EXPECT_EQ(output.cut_at(frame - 1).second.cameras, to(1).at(kOutput));
+  EXPECT_EQ(output.cut_at(frame).second.operator_name, "anna");
+  EXPECT_EQ(output.preview, to(3).at(kOutput));
+  EXPECT_EQ(output.locked_by, "anna");
+  studio.world.run_for(61s);
+  EXPECT_TRUE(studio.desk("b").shared_views().get()->empty());
+  EXPECT_TRUE(studio.desk("a").shared_views().get()->at(kHome).live);
+}
+
+TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
+  Studio studio(
+      R"({ at_s = 1, for_s = 6, do = "kill", node = "a/r1" }, { at_s = 3, for_s = 4, do = "pause", node = "a/r2" })");
+  int lapses = 0;
+  studio.desk().on_views_changed(
+      [&] { lapses += studio.desk().shared_views().get()->at(kHome).live ? 0 : 1; });
+  studio.world.run_for(3s);
+  EXPECT_EQ(lapses, 0);
+  studio.world.run_for(1300ms);
+  EXPECT_FALSE(studio.view().live);
+  const Statuses statuses = studio.statuses();
+  EXPECT_FALSE(statuses.at(id_of("a/r1")));
+  EXPECT_TRUE(statuses.at(id_of("v1")));
+  EXPECT_THAT(statuses.at(id_of("a/r3")).value().alarms,
+              testing::Contains(testing::Field(&Alarm::kind, "schedule_stalled")));
+  studio.world.run_for(5s);
+  EXPECT_TRUE(studio.view().live);
+}
+
+TEST(Desk, NamesAMistakeAndSendsNothing) {
+  Studio studio;
+  const auto mistake = [&](const Action& action) { return find_mistake(*studio.show, kHome, action); };
+  EXPECT_THAT(mistake(Take{to(9)}), Optional(HasSubstr("home/out1: there is no camera")));
+  EXPECT_THAT(mistake(Take{{{kOutput, {}}}}), Optional(HasSubstr("one for each layer")));
+  EXPECT_THAT(mistake(Take{to(2), 9, 8}), Optional(HasSubstr("before not_before")));
+  EXPECT_THAT(mistake(Lock{kHome}), Optional(HasSubstr("no such output")));
+  EXPECT_EQ(mistake(Preview{{{kOutput, {}}}}), std::nullopt);
+  EXPECT_EQ(studio.press(Take{to(9)}).reason, Reason::kMalformed);
+  EXPECT_EQ(studio.press(Take{to(2)}, std::string(kMaxSenderBytes + 1, 'x')).reason, Reason::kMalformed);
+}
+
+}  // namespace
+}  // namespace framelock::sim

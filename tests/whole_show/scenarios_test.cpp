@@ -1,0 +1,65 @@
+// CI's share of the random drills. `framelock simulate` runs any number more.
+#include "sim/show/scenarios.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "drill/file/drill_file.h"
+#include "sim/show/play.h"
+
+namespace framelock::sim {
+namespace {
+
+constexpr int kSeedsInShard = 10;
+
+Outcome play_seed(const std::string& scenario, std::uint64_t seed) {
+  spdlog::set_level(spdlog::level::off);
+  return play(drill::parse_drill(draw_drill(kScenarios.at(scenario), seed)));
+}
+
+class RandomDrills : public testing::TestWithParam<std::tuple<std::string, int>> {};
+
+TEST_P(RandomDrills, KeepEveryPromise) {
+  const auto& [scenario, shard] = GetParam();
+  for (int seed = shard * kSeedsInShard + 1; seed <= (shard + 1) * kSeedsInShard; ++seed) {
+    SCOPED_TRACE(fmt::format("framelock simulate {} --seed {}", scenario, seed));
+    const Outcome outcome = play_seed(scenario, seed);
+    EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+    EXPECT_GT(outcome.verdict.pictures, 0);
+    // In a storm, a router may have nobody to rejoin.
+    EXPECT_TRUE(scenario == "storm" || outcome.longest_rejoin <= 3s)
+        << to_ms(outcome.longest_rejoin) << " ms";
+  }
+}
+
+auto shards(const std::string& scenario, int count) {
+  return testing::Combine(testing::Values(scenario), testing::Range(0, count));
+}
+
+INSTANTIATE_TEST_SUITE_P(Single, RandomDrills, shards("single", 6));
+INSTANTIATE_TEST_SUITE_P(Storm, RandomDrills, shards("storm", 3));
+INSTANTIATE_TEST_SUITE_P(FarHubs, RandomDrills, shards("far-hubs", 10));
+INSTANTIATE_TEST_SUITE_P(PowerCut, RandomDrills, shards("power-cut", 2));
+
+TEST(Simulator, SeedFixesTheWholeRun) {
+  const Outcome one = play_seed("storm", 7);
+  const Outcome other = play_seed("storm", 7);
+  EXPECT_EQ(one.to_string(), other.to_string());
+  EXPECT_EQ(one.verdict.wait.max, other.verdict.wait.max);
+  EXPECT_NE(one.to_string(), play_seed("storm", 8).to_string());
+}
+
+TEST(Simulator, FailsADrillThatNoSystemCouldPass) {
+  const Outcome outcome = play(drill::parse_drill(R"(
+    duration_s = 2
+    video = { mbps = 0.1 }
+    venue = [{ name = "v1", cameras = 2 }]
+    hub = [{ name = "a" }]
+    production = [{ name = "home", outputs = 1 }]
+    event = [{ at_s = 0.5, for_s = 1, do = "cut", site = "v1" }])"));
+  EXPECT_FALSE(outcome.passed());
+  EXPECT_GE(outcome.verdict.repeats, 40);
+}
+
+}  // namespace
+}  // namespace framelock::sim
