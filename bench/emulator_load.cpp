@@ -217,4 +217,4 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace framelock::bench
 
-int main(int argc, char** argv) { return framelock::bench::run(argc, argv); }
+int main(int argc, char** argv) { return framelock::bench::guarded(framelock::bench::run, argc, argv); }

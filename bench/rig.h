@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <iostream>
 
 #include "drill/emulator/process.h"
 #include "io/fault_layer.h"
@@ -58,5 +59,15 @@ class CoreMeter {
   ShowTime start_ = true_time();
   Duration used_at_start_{};
 };
+
+/// Runs a program's body, and prints what it throws.
+inline int guarded(int (*body)(int, char**), int argc, char** argv) {
+  try {
+    return body(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << argv[0] << ": " << error.what() << '\n';
+    return 2;
+  }
+}
 
 }  // namespace framelock::bench

@@ -80,6 +80,7 @@ def measure_cost(bench: Bench) -> None:
         row(f"{name}: cores", [run[name]["cores"] for run in rounds])
         row(f"{name}: bytes on the wire for each carried", [run[name]["wire_ratio"] for run in rounds])
         row(f"{name}: frames lost of {rounds[0][name]['frames']}", [run[name]["lost"] for run in rounds])
+        row(f"{name}: frames whole but late", [run[name]["late"] for run in rounds])
     for name, share in (("framelock", 0.1), ("framelock --no-gro", 0.25)):
         row(f"{name}: share of RIST's cores", [run[name]["cores"] / run["rist"]["cores"] for run in rounds], share)
 
@@ -93,7 +94,9 @@ def measure_delay(bench: Bench) -> None:
     ):
 
         def is_clean(delay_ms: int, name: str = name) -> bool:
-            return bool(bench.one_camera(f"{name} --paths 1", delay_ms)["lost"] == 0)
+            report = bench.one_camera(f"{name} --paths 1", delay_ms)
+            # The peers hand frames on at the last moment, so any stall of the machine makes one late.
+            return bool(report["lost"] == 0 and (report["late"] == 0 or name != "framelock"))
 
         row(name, [smallest_clean(is_clean, delays_ms) for _ in range(bench.runs)], target)
 

@@ -30,7 +30,7 @@ struct Options {
   bool duplicate = false;
 };
 
-/// The network of drills/floor.toml: the last of paths of 50, 60, 70 and 80 ms.
+/// The network of drills/floor.toml: paths of 50, 60, 70 and 80 ms, or the slowest of them.
 EmulatorPlan plan_of(const Options& options, const Course& course) {
   EmulatorPlan plan{.nodes = {course.sender, course.receiver}, .gso = !options.no_gro};
   plan.nodes.back().inbound_mbps = kCameraMbps * options.paths;
@@ -79,8 +79,8 @@ nlohmann::json measure(const Options& options) {
   return {{"cores", cores},
           {"wire_ratio", static_cast<double>(wire_bytes) / static_cast<double>(frames * kFrameBytes)},
           {"frames", frames},
-          {"lost", frames - in_time},
-          {"lost_by_lateness", whole - in_time},
+          {"lost", frames - whole},
+          {"late", whole - in_time},
           {"median_delay_ms", whole > 0 ? to_ms(whole_after[static_cast<std::size_t>(whole / 2)]) : 0},
           {"emulator_dropped", report.emulator_dropped}};
 }
@@ -95,7 +95,7 @@ int run(int argc, char** argv) {
   app.add_option("carrier", name)->required()->check(CLI::IsMember(carriers));
   app.add_option("--paths", options.paths)->check(CLI::Range(1, 4));
   app.add_option("--loss", options.loss, "On each path, in runs of 4")->check(CLI::Range(0.0, 1.0));
-  app.add_option("--delay-ms", options.delay_ms, "A frame that is not whole this long after capture is lost");
+  app.add_option("--delay-ms", options.delay_ms, "From capture to a whole frame");
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_flag("--no-gro", options.no_gro, "Deliver each packet on its own");
   app.add_flag("--duplicate", options.duplicate, "Have framelock send every packet on every path");
@@ -125,4 +125,4 @@ void move_to(End end) {
 
 }  // namespace framelock::bench
 
-int main(int argc, char** argv) { return framelock::bench::run(argc, argv); }
+int main(int argc, char** argv) { return framelock::bench::guarded(framelock::bench::run, argc, argv); }

@@ -1,6 +1,7 @@
 // A network as a drill describes it: its links, and what happens to them.
 #pragma once
 
+#include <compare>
 #include <optional>
 #include <vector>
 
@@ -19,7 +20,7 @@ struct LinkName {
   Id to{};
   Path path = 1;
 
-  auto operator<=>(const LinkName&) const = default;
+  std::strong_ordering operator<=>(const LinkName&) const = default;
 };
 
 struct LinkSettings {

@@ -8,7 +8,7 @@
 namespace framelock {
 namespace {
 
-constexpr Duration kLongestNap = 1ms;
+constexpr Duration kLongestNap = 4ms;
 constexpr Duration kLongestWait = 50ms;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;

@@ -11,6 +11,8 @@ namespace {
 constexpr double kBatchedMbps = 10'500;
 constexpr double kScatteredMbps = 2'200;
 constexpr double kSinglyMbps = 1'600;
+/// Media this light holds up nothing, and a thread of its own would mostly add wake-ups.
+constexpr double kLightMediaThreads = 0.1;
 constexpr std::size_t kControlFronts = 100;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
@@ -74,11 +76,16 @@ Load load_of(const Front& front, const Inflow& inflow, bool gso) {
   return load;
 }
 
+double threads_for(const std::vector<Load>& loads) {
+  double threads = 0;
+  for (const Load& load : loads) threads += load.threads;
+  return threads;
+}
+
 /// Lays the loads end to end and cuts them into equal shares. The paths of a node's thread thus mostly stay
 /// together: waking a thread costs as much as copying a batch, and it is then woken once a tick.
 void deal(const std::vector<Load>& loads, int most_threads, std::vector<Share>& shares) {
-  double needed = 0;
-  for (const Load& load : loads) needed += load.threads;
+  const double needed = threads_for(loads);
   std::vector<Load> dealt(static_cast<std::size_t>(std::min<double>(std::ceil(needed), most_threads)));
   double before = 0;
   for (const Load& load : loads) {
@@ -103,6 +110,10 @@ std::vector<Share> share_out(const Wiring& wiring, int cores) {
   for (const Front& front : wiring.fronts()) {
     (front.lane() == kControlLane ? control : media)
         .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan().gso));
+  }
+  if (threads_for(media) < kLightMediaThreads) {
+    control.insert(control.end(), media.begin(), media.end());
+    media.clear();
   }
   std::vector<Share> shares;
   deal(control, std::max(cores / 4, 1), shares);

@@ -11,7 +11,7 @@ struct Share {
   Duration shortest_delay = Duration::max();
 };
 
-/// Control ports get threads of their own, so that a clock's probe never waits behind the emulator's media.
+/// Under load, control ports get threads of their own, so that a clock's probe never waits behind media.
 std::vector<Share> share_out(const Wiring& wiring, int cores);
 
 }  // namespace framelock
