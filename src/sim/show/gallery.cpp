@@ -20,7 +20,7 @@ Gallery::Gallery(const drill::Drill& drill, const Show& show, World& world, Comp
       start_(world.now()),
       chance_(drill.seed) {
   for (const drill::Cue& cue : script_.cues) {
-    if (!cue.preview) takes_.push_back(script_.entry(show, cue, start_ + cue.at));
+    (cue.preview ? previews_ : takes_).push_back(script_.entry(show, cue, start_ + cue.at));
   }
   if (!script_.cues.empty()) world_.at(start_ + script_.cues.front().at, [this] { press(0, 0); });
 }
@@ -35,8 +35,8 @@ void Gallery::press(std::size_t cue_index, std::size_t take_index) {
               .patience = drill_.operators.patience,
               .production = cue.production,
               .action = Preview{cue.changes}};
-  drill::Switch* entry = cue.preview ? nullptr : &takes_[take_index++];
-  if (entry != nullptr) {
+  drill::Switch* entry = cue.preview ? &previews_[cue_index - take_index] : &takes_[take_index++];
+  if (!cue.preview) {
     press.action = entry->exact ? Take{cue.changes, *entry->exact, *entry->exact, true} : Take{cue.changes};
     if (chance_.happens(kRetriedShare)) {
       const Id desk = script_.operators[chance_.below(script_.operators.size())].desk;
@@ -56,9 +56,7 @@ void Gallery::send(Id desk_id, const Press& press, drill::Switch* entry) {
   ++waiting_;
   const std::shared_ptr<void> wait(nullptr, [&waiting = waiting_](void* /*none*/) { --waiting; });
   desk->post([=, this](MonoTime now) {
-    desk->submit(now, press, [this, entry, wait](const Answer& answer) {
-      if (entry != nullptr) note(*entry, answer);
-    });
+    desk->submit(now, press, [this, entry, wait](const Answer& answer) { note(*entry, answer); });
   });
 }
 
@@ -70,8 +68,8 @@ void Gallery::note(drill::Switch& entry, const Answer& answer) {
     entry.frame = frame;
     entry.reason = explain(answer.reason);
   } else if (answer.result != Result::kUnknown && (answer.result != entry.result || frame != entry.frame)) {
-    faults.push_back(fmt::format("{} was answered {} {}, and then {} {}", entry.id(), to_string(entry.result),
-                                 entry.frame, to_string(answer.result), frame));
+    mishaps.push_back(fmt::format("{} was answered {} {}, and then {} {}", entry.id(),
+                                  to_string(entry.result), entry.frame, to_string(answer.result), frame));
   }
 }
 
@@ -85,7 +83,7 @@ void Gallery::audit() {
       --*left;
       for (const auto& [id, watched] : views) {
         if (!watched.live)
-          faults.push_back(fmt::format("the view of {} is not live at the end", show_.name_of(id)));
+          mishaps.push_back(fmt::format("the view of {} is not live at the end", show_.name_of(id)));
       }
     });
     for (const auto& production : show_.productions) {
@@ -110,9 +108,9 @@ void Gallery::audit_log(Id production, const std::vector<AsRun>& log, FrameNumbe
       const bool owed = take.result == Result::kAck && take.frame >= from && take.frame <= until &&
                         std::ranges::count(company_.lineup().outputs, show_.name_of(output)) > 0;
       if (frame == nullptr ? owed : take.result != Result::kUnknown && *frame != take.frame) {
-        faults.push_back(fmt::format("{} was answered {} {}, but the as-run log has it {}", take.id(),
-                                     to_string(take.result), take.frame,
-                                     frame == nullptr ? "nowhere" : fmt::format("at {}", *frame)));
+        mishaps.push_back(fmt::format("{} was answered {} {}, but the as-run log has it {}", take.id(),
+                                      to_string(take.result), take.frame,
+                                      frame == nullptr ? "nowhere" : fmt::format("at {}", *frame)));
       }
     }
   }

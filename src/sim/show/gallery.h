@@ -14,16 +14,17 @@ class Gallery {
 
   /// All of the script's takes, in order, including those that are still to be pressed.
   const std::vector<drill::Switch>& takes() const { return takes_; }
+  const std::vector<drill::Switch>& previews() const { return previews_; }
   bool all_answered() const { return waiting_ == 0; }
 
   /// Asks a desk for each production's view and as-run log, and holds them to the answers. It runs the world.
   void audit();
 
   /// What the judge cannot see: answers that contradict each other, a view or the log.
-  std::vector<std::string> faults;
+  std::vector<std::string> mishaps;
 
  private:
-  void press(std::size_t cue, std::size_t take);
+  void press(std::size_t cue_index, std::size_t take_index);
   void send(Id desk, const Press& press, drill::Switch* entry);
   void note(drill::Switch& entry, const Answer& answer);
   void audit_log(Id production, const std::vector<AsRun>& log, FrameNumber until);
@@ -36,6 +37,7 @@ class Gallery {
   ShowTime start_;
   Chance chance_;
   std::vector<drill::Switch> takes_;
+  std::vector<drill::Switch> previews_;
   std::int64_t waiting_ = 0;
 };
 

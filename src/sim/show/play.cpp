@@ -1,6 +1,6 @@
 #include "sim/show/play.h"
 
-#include "drill/judge/judge.h"
+#include "drill/judge/needed_bytes.h"
 #include "show/show_file.h"
 #include "sim/show/gallery.h"
 
@@ -24,6 +24,10 @@ bool is_on_air(const Show& show, const drill::Record& record) {
     }
   }
   return true;
+}
+
+bool is_venue_media(const NodeConfig& sender, const Address& from, Path path) {
+  return sender.role == Role::kVenue && from != sender.paths.at(path).address;
 }
 
 Duration dark_after(const drill::Terms& terms, const drill::Record& record) {
@@ -57,13 +61,16 @@ void forget_before(drill::Record& record, ShowTime time, Rate rate) {
 }
 
 void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::Record record,
-                const std::vector<drill::Switch>& takes, Outcome& outcome) {
+                const Gallery& gallery, Outcome& outcome) {
   terms.judged = part;
   std::erase_if(terms.incidents, [&](const drill::Incident& incident) {
     return incident.excuses.empty() && !incident.span.overlaps({part.begin - kOverlap, part.end + kOverlap});
   });
+  const auto& takes = gallery.takes();
   record.switches.assign(takes.begin(),
                          std::ranges::upper_bound(takes, part.end, {}, &drill::Switch::pressed));
+  record.previews = gallery.previews();
+  outcome.needed_bytes = drill::needed_bytes(show, terms, record, part);
   outcome.verdict = drill::judge(show, terms, record);
   outcome.dark_after_events = dark_after(terms, record);
 }
@@ -71,11 +78,9 @@ void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::R
 }  // namespace
 
 std::string Outcome::to_string() const {
-  std::string text = verdict.to_string();
-  for (std::size_t index = 0; index < std::min(faults.size(), drill::Finding::kMaxExamples); ++index) {
-    text += fmt::format("FAILED: {}\n", faults[index]);
-  }
-  return text;
+  return drill::describe(*this, {}) +
+         fmt::format("Venues sent {:.3f} times the bytes that were needed, control packets apart.\n",
+                     static_cast<double>(media_bytes) / std::max(1.0, static_cast<double>(needed_bytes)));
 }
 
 Outcome play(const drill::Drill& drill, const std::function<void(Duration, const Outcome&)>& on_part) {
@@ -89,8 +94,8 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
   const ShowPtr opening = parse_show(staging.show_text(staging.opening()), "the drill's show");
   outcome.to_air = world.run_until([&] { return is_on_air(*opening, record); }, kLongestStart);
   if (outcome.to_air >= kLongestStart) {
-    outcome.faults = company.exits;
-    outcome.faults.emplace_back("the show never came on air");
+    outcome.mishaps = company.exits;
+    outcome.mishaps.emplace_back("the show never came on air");
     return outcome;
   }
 
@@ -103,14 +108,22 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
   gallery.emplace(drill, *fullest, world, company);
   for (ShowTime begin = whole.begin; begin < whole.end && outcome.passed(); begin += kJudgedPart) {
     const drill::Span part{begin, std::min(begin + kJudgedPart, whole.end)};
+    outcome.media_bytes = 0;
+    world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
+      if (is_venue_media(sender.config(), from, batch.path) && part.holds(world.now())) {
+        batch.for_each_packet(
+            [&](Bytes packet) { outcome.media_bytes += packet.size() + kIpUdpHeaderBytes; });
+      }
+      return true;
+    };
     world.run_until(part.end + kRunOut);
     world.run_until([&] { return gallery->all_answered(); }, kAnswerTimeout);
     if (part.end == whole.end) gallery->audit();
     const ShowPtr show =
         company.lineup().delay_changes.empty() ? fullest : staging.whole_show(company.lineup());
-    judge_part(*show, terms, part, record, gallery->takes(), outcome);
-    outcome.faults = company.exits;
-    outcome.faults.insert(outcome.faults.end(), gallery->faults.begin(), gallery->faults.end());
+    judge_part(*show, terms, part, record, *gallery, outcome);
+    outcome.mishaps = company.exits;
+    outcome.mishaps.insert(outcome.mishaps.end(), gallery->mishaps.begin(), gallery->mishaps.end());
     outcome.longest_rejoin = company.longest_rejoin;
     forget_before(record, part.end - kOverlap, drill.rate);
     if (on_part) on_part(part.end - whole.begin, outcome);

@@ -4,22 +4,22 @@
 #include <functional>
 
 #include "drill/file/drill.h"
-#include "drill/judge/verdict.h"
+#include "drill/report/report.h"
 
 namespace framelock::sim {
 
 /// A long drill is judged in parts of this length, so that its record need not be kept.
 inline constexpr Duration kJudgedPart = 20min;
 
-struct Outcome {
-  /// Of the first part that failed, or else the last. Its figures for switches are for all parts so far.
-  drill::Verdict verdict;
-  std::vector<std::string> faults;  ///< Beyond the judge's checks.
-  Duration to_air{};                ///< From the first node's start until every output had a picture.
-  Duration longest_rejoin{};        ///< From a router's restart until it voted again.
-  Duration dark_after_events{};     ///< From the undoing of the last event until the last repeat.
+/// The verdict is that of the first part that failed, or else the last, with the switches of all parts so
+/// far.
+struct Outcome : drill::Outcome {
+  std::uint64_t media_bytes = 0;  ///< From venues to hubs in that part, headers included.
+  std::uint64_t needed_bytes = 0;
+  Duration to_air{};             ///< From the first node's start until every output had a picture.
+  Duration longest_rejoin{};     ///< From a router's restart until it voted again.
+  Duration dark_after_events{};  ///< From the undoing of the last event until the last repeat.
 
-  bool passed() const { return verdict.passed() && faults.empty(); }
   std::string to_string() const;
 };
 
