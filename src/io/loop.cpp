@@ -8,6 +8,14 @@
 
 namespace framelock {
 
+namespace {
+
+/// Work that is due goes on for this long before descriptors are looked at, which is about as long as they
+/// may take in their turn. So neither sending nor receiving can starve the other.
+constexpr Duration kTurn = 500us;
+
+}  // namespace
+
 Loop::Loop(FaultLayer clock)
     : clock_(std::move(clock)),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
@@ -28,10 +36,14 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
   thread_ = std::jthread([this, name = std::move(name), poll = std::move(poll)](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
     for (MonoTime due = kNever; !stop.stop_requested();) {
-      const MonoTime now = clock_.now();
+      MonoTime now = clock_.now();
       if (now > due && (now - due).count() > worst_lag_ns_) worst_lag_ns_ = (now - due).count();
-      due = std::max(now, poll(now));
-      wait(std::clamp<Duration>(due - clock_.now(), 0s, 500ms));
+      const MonoTime turn_ends = now + kTurn;
+      do {
+        due = std::max(now, poll(now));
+        now = clock_.now();
+      } while (due <= now && now < turn_ends);
+      wait(std::clamp<Duration>(due - now, 0s, 500ms));
     }
   });
 }
