@@ -78,6 +78,7 @@ std::vector<std::string> ports_of(const NodeConfig& node) {
     runs.back().second += 1 + node.workers;
   }
   std::vector<std::string> ports;
+  ports.reserve(runs.size());
   for (const auto& [first, count] : runs)
     ports.push_back(fmt::format("udp {}-{}", first.to_string(), first.port + count - 1));
   if (ports.empty()) ports.emplace_back("dials out");

@@ -40,7 +40,7 @@ Id Draft::claim(const std::string& name, const Setting& place) {
   if (fresh) return id;
   const auto& [other, other_place] = claim->second;
   if (other == name) place.fail(fmt::format("\"{}\" is already named at {}", name, other_place.place()));
-  place.fail(fmt::format("\"{}\" and \"{}\" happen to hash to the same id; rename one", name, other));
+  place.fail(fmt::format(R"("{}" and "{}" happen to hash to the same id; rename one)", name, other));
 }
 
 NodeConfig& Draft::add_node(Id id, const std::string& name, Role role, Id site, const Setting& table) {

@@ -86,7 +86,8 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
   }
   if (missing.empty()) return {};
   // With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
-  std::ranges::stable_partition(missing, [](const NodeConfig* node) { return node->circle() == kHubCircle; });
+  std::stable_partition(missing.begin(), missing.end(),
+                        [](const NodeConfig* node) { return node->circle() == kHubCircle; });
   const Bundle root = find_or_make_root(show);
   std::vector<fs::path> written;
   for (const NodeConfig* node : missing) {

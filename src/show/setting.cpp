@@ -40,6 +40,13 @@ bool resembles(std::string_view a, std::string_view b) {
   return lacks_unit || row.back() <= (std::min(a.size(), b.size()) < 4 ? 1U : 2U);
 }
 
+/// U+0300 to U+036F, in text that is known to be UTF-8.
+bool has_combining_accent(std::string_view text) {
+  return std::ranges::adjacent_find(text, [](unsigned char lead, unsigned char next) {
+           return lead == 0xcc || (lead == 0xcd && next <= 0xaf);
+         }) != text.end();
+}
+
 using Keys = std::set<std::string, std::less<>>;
 
 std::string hint(std::string_view unknown, const Keys& known) {
@@ -216,6 +223,11 @@ std::string Setting::name(std::optional<std::string> fallback) const {
         fmt::format("a name of 1 to {} bytes, without / , + * or control characters, "
                     "a space at either end, or a leading . or -",
                     kMaxNameBytes));
+  }
+  if (has_combining_accent(name)) {
+    fail(
+        "has an accent typed apart from its letter, which would make a second name that looks the same; "
+        "retype it, or save the file in Unicode's composed form (NFC)");
   }
   return name;
 }

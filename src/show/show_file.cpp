@@ -10,7 +10,7 @@ namespace framelock {
 ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin) {
   const Setting file = Setting::parse(text, origin);
   Draft draft;
-  draft.show.name = file["name"].name();
+  draft.show.name = file["name"].text();
   draft.show.secrets = file["secrets"].path("secrets");
   draft.show.rate = file["video"]["fps"].rate(Rate{});
   read_venues(draft, file);
