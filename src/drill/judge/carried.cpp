@@ -22,7 +22,7 @@ Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& prod
 
 std::vector<bool> arrivals(const Hearing& hearing, Id camera, Id hub, Range<FrameNumber> frames) {
   const auto count = static_cast<std::size_t>(std::max<FrameNumber>(0, frames.high - frames.low + 1));
-  std::vector<int> shares(count);
+  std::vector<std::int64_t> shares(count);
   std::vector<bool> arrived(count);
   const auto* held = lookup(hearing.record.held, std::pair(camera, hub));
   if (held == nullptr) return arrived;

@@ -18,6 +18,11 @@ std::optional<Duration> window_of(const Show& show, const StreamKey& key) {
 }
 
 void drop_strays(const Show& show, Record& record, Finding& finding) {
+  const FrameNumber last = show.rate.frame_at(kEndOfTime);
+  for (auto& [key, stream] : record.streams) {
+    if (std::erase_if(stream.rows, [&](const Row& row) { return row.frame > last; }) == 0) continue;
+    finding.fail("{} has frame numbers that belong to no time", show.name_of(key.output));
+  }
   std::erase_if(record.streams, [&](const auto& entry) {
     const StreamKey& key = entry.first;
     if (window_of(show, key)) return false;
@@ -39,8 +44,9 @@ void trim(const Show& show, const Terms& terms, Record& record) {
     const Span span = terms.judged_for(key.output);
     std::erase_if(entry.second.rows, [&](const Row& row) {
       if (frames.low <= row.frame && row.frame <= frames.high) return false;
-      const Duration off = std::chrono::abs(row.at - production.due(show.rate, row.frame));
-      return !span.holds(row.at) || off <= window + 2 * show.rate.period() + terms.clock_tolerance;
+      if (!span.holds(row.at)) return true;
+      const FrameNumber off = std::abs(row.frame - production.first_due_from(show.rate, row.at));
+      return off <= 2 + show.rate.frames_in(window + terms.clock_tolerance);
     });
   }
 }

@@ -73,7 +73,8 @@ class Viewer {
       ++missing;
     }
     if (first_missing)
-      finding_.fail("{} was never handed on ({} missing there)", place(*first_missing), missing);
+      finding_.fail("{} was never handed on ({} missing there){}", place(*first_missing), missing,
+                    spent_stall(*first_missing));
   }
 
   /// Returns whether the frame was late, and excused for it.
@@ -105,11 +106,20 @@ class Viewer {
 
   void end_run() {
     if (run_ && verdict_.repeat_runs.size() < Finding::kMaxExamples) {
-      verdict_.repeat_runs.push_back(
-          fmt::format("{}: {} repeated, on {}", place(run_->low), run_->high - run_->low + 1,
-                      hearing_.name_list(hearing_.acked.at(key_.output, run_->low).cameras)));
+      verdict_.repeat_runs.push_back(fmt::format(
+          "{}: {} repeated, on {}{}", place(run_->low), run_->high - run_->low + 1,
+          hearing_.name_list(hearing_.acked.at(key_.output, run_->low).cameras), spent_stall(run_->low)));
     }
     run_.reset();
+  }
+
+  /// It excuses nothing more, but it tells where to look.
+  std::string spent_stall(FrameNumber frame) const {
+    Duration longest{};
+    for (const Span& stall : hearing_.record.stalls) {
+      if (stall.overlaps(way(frame, playout(frame)))) longest = std::max(longest, stall.end - stall.begin);
+    }
+    return longest == 0ms ? "" : fmt::format(", beyond what a stall of {:.0f} ms excuses", to_ms(longest));
   }
 
   bool receiver_excused(Span on_its_way) const {

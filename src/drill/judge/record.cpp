@@ -5,6 +5,10 @@
 namespace framelock::drill {
 namespace {
 
+/// Larger numbers would overflow the judge's arithmetic.
+constexpr std::int64_t kLastNanosecond = Duration::max().count() / 2;
+constexpr std::int64_t kMaxShare = 1'000'000;
+
 /// Cuts a line into fields. A field that is missing or is not a number spoils the whole line.
 class Fields {
  public:
@@ -19,15 +23,15 @@ class Fields {
     return field;
   }
 
-  std::int64_t number() {
+  std::int64_t number(std::int64_t most = kForever) {
     const auto field = text();
     std::int64_t value = 0;
     const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
-    sound_ &= error == std::errc{} && end == field.end() && value >= 0;
-    return value;
+    sound_ &= error == std::errc{} && end == field.end() && value >= 0 && value <= most;
+    return sound_ ? value : 0;
   }
 
-  ShowTime time(Duration ahead) { return ShowTime(Duration(number())) - ahead; }
+  ShowTime time(Duration ahead) { return ShowTime(Duration(number(kLastNanosecond))) - ahead; }
 
   bool picture() {
     const auto kind = text();
@@ -82,7 +86,7 @@ bool add_sent(Record& record, Id router, Fields& fields, Duration ahead) {
 
 bool add_held(Record& record, Id hub, Fields& fields) {
   const Id camera = id_of(fields.text());
-  const Held held{fields.number(), static_cast<int>(fields.number()), fields.number() == 1};
+  const Held held{fields.number(), static_cast<int>(fields.number(kMaxShare)), fields.number() == 1};
   if (fields.all_read()) record.held[{camera, hub}].push_back(held);
   return fields.all_read();
 }
