@@ -5,13 +5,10 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
-#include <sys/resource.h>
 
 namespace framelock {
 namespace {
 
-/// A busy worker's socket fills this in about 60 ms, which is the longest that a shared machine stops a core.
-constexpr int kMediaBufferBytes = 32 << 20;
 constexpr int kControlBufferBytes = 4 << 20;
 constexpr int kLeastBufferBytes = 4 << 20;
 
@@ -22,11 +19,10 @@ std::string buffer_advice(int granted_bytes) {
       granted_bytes, kMediaBufferBytes);
 }
 
-/// Control goes ahead of media, and media ahead of other programs, as far as the process has the right.
+/// Control goes ahead of media, and media ahead of other programs, if the process has the right.
 void raise_priority(int lane) {
-  const sched_param lowest_real_time{1};
-  if (lane == kControlLane) sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
-  setpriority(PRIO_PROCESS, gettid(), -10);
+  const sched_param priority{lane == kControlLane ? 2 : 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
 }
 
 }  // namespace

@@ -9,6 +9,9 @@
 
 namespace framelock {
 
+/// A busy worker's socket fills this in about 60 ms, which is the longest that a shared machine stops a core.
+inline constexpr int kMediaBufferBytes = 32 << 20;
+
 class ProcessHost final : public Host {
  public:
   /// Opens the node's sockets, and the record file if one is named.

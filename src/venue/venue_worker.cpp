@@ -72,7 +72,10 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
 void VenueWorker::capture_synthetic(MonoTime now) {
   const Show& show = *plan_->show;
   const ShowTime time = timebase_.show(now);
-  const Duration clock_error = time - host_.true_time();
+  // A thread that is held up between the two clocks reads the error too low, so the last reading counts too.
+  const Duration reading = time - host_.true_time();
+  const Duration clock_error = next_capture_ == 0 ? reading : std::max(reading, last_error_reading_);
+  last_error_reading_ = reading;
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {

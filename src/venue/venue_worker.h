@@ -50,6 +50,7 @@ class VenueWorker final : public MediaWorker {
   Sender sender_;
   std::map<Id, std::deque<Captured>> history_;
   FrameNumber next_capture_ = 0;
+  Duration last_error_reading_{};
   double resend_credit_packets_ = 0;
 };
 
