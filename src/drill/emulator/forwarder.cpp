@@ -72,7 +72,7 @@ void Forwarder::run(const std::stop_token& stop) {
 
 void Forwarder::send_due() {
   const MonoTime now = emulator_time();
-  while (timetable_.next_tick() <= now) timetable_.send_next_tick();
+  timetable_.send_due(now);
   store_.expire(now);
 }
 

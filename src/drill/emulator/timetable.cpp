@@ -40,9 +40,13 @@ MonoTime Timetable::add(const Parcel& packet, bool at_once) {
   return tick;
 }
 
-void Timetable::send_next_tick() {
-  std::vector<Parcel> parcels = std::move(ticks_.extract(ticks_.begin()).mapped());
-  latest_ = nullptr;
+void Timetable::send_due(MonoTime now) {
+  std::vector<Parcel> parcels;
+  for (; next_tick() <= now; ticks_.erase(ticks_.begin())) {
+    const std::vector<Parcel>& tick = ticks_.begin()->second;
+    parcels.insert(parcels.end(), tick.begin(), tick.end());
+    latest_ = nullptr;
+  }
   std::stable_sort(parcels.begin(), parcels.end(), [](const Parcel& left, const Parcel& right) {
     return std::tie(left.from, left.to) < std::tie(right.from, right.to);
   });
@@ -50,8 +54,8 @@ void Timetable::send_next_tick() {
     const auto last =
         std::find_if(first, parcels.end(), [&](const Parcel& next) { return next.from != first->from; });
     send({first, last});
-    const MonoTime now = emulator_time();
-    for (; first != last; ++first) lateness_.add(now - first->due, first->packets());
+    const MonoTime sent = emulator_time();
+    for (; first != last; ++first) lateness_.add(sent - first->due, first->packets());
   }
 }
 

@@ -42,7 +42,8 @@ class Timetable {
   /// Adds one packet, and returns when it will leave. One that is not to be delayed at all waits for no tick.
   MonoTime add(const Parcel& packet, bool at_once);
   MonoTime next_tick() const { return ticks_.empty() ? kNever : ticks_.begin()->first; }
-  void send_next_tick();
+  /// Ticks that were missed leave as one, so that the further behind it is, the larger its batches.
+  void send_due(MonoTime now);
 
   const Lateness& lateness() const { return lateness_; }
   /// Packets that the kernel would not take.
