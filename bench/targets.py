@@ -50,11 +50,11 @@ def drill_text(name: str) -> str:
 
 
 def heading(title: str) -> None:
-    print(f"\n{title}\n{'':54}{'each run':>30}{'at most':>10}", flush=True)
+    print(f"\n{title}\n{'':64}{'each run':>30}{'at most':>10}", flush=True)
 
 
 def row(what: str, values: Sequence[float], at_most: float | None = None) -> None:
-    line = f"  {what:52}{'  '.join(f'{value:.4g}' for value in values):>30}"
+    line = f"  {what:62}{'  '.join(f'{value:.4g}' for value in values):>30}"
     if at_most is not None:
         line += f"{at_most:>10.4g}  {'held' if max(values) <= at_most else 'MISSED'}"
     print(line, flush=True)
@@ -109,41 +109,44 @@ FIGURES: dict[str, Callable[[Report], Any]] = {
     "wan_bytes / needed_bytes": lambda report: report["wan_bytes"] / max(report["needed_bytes"], 1),
     "cores of all nodes": lambda report: sum(used for role, used in report["cores"].items() if role != "emulator"),
     "MB of the largest node": lambda report: max(mb for role, mb in report["peak_rss_mb"].items() if role != "emulator"),
-    "warm cut, p99 ms": lambda report: report["warm_cut_ms"]["p99"],
-    "cold cut, p99 ms": lambda report: report["cold_cut_ms"]["p99"],
     "wait with queueing, p99 ms": lambda report: report["wait_ms"]["p99"],
     "share of switches acknowledged": lambda report: report["acked_share"],
 }
 
-# A cold cut may take the slowest path, the delay and 40 ms. Kestrel's figures mix all its productions, so they get
-# the bounds of the slowest: 220 ms of lead over three hubs, and an operator 80 ms away.
-TARGETS: dict[str, dict[str, float]] = {
-    "every-camera": {"wan_bytes / needed_bytes": 2.3, "warm cut, p99 ms": 60},
-    "floor": {"warm cut, p99 ms": 60, "cold cut, p99 ms": 80 + 120 + 40},
-    "congested-venue": {},
-    "768-flows": {},
-    "kestrel": {
-        "wan_bytes / needed_bytes": 2.3,
-        "cores of all nodes": 12,
-        "MB of the largest node": 4000,
-        "warm cut, p99 ms": 220 + 60 + 80,
-        "cold cut, p99 ms": 80 + 200 + 40 + 80,
-    },
+LEAN = {"wan_bytes / needed_bytes": 2.3}
+# Each drill's targets, and its fixed delay in ms where its cuts have targets too.
+DRILLS: dict[str, tuple[dict[str, float], int | None]] = {
+    "every-camera": (LEAN, 200),
+    "floor": ({}, 120),
+    "congested-venue": ({}, None),
+    "768-flows": ({}, None),
+    "kestrel": ({**LEAN, "cores of all nodes": 12, "MB of the largest node": 4000}, 200),
 }
 
 
-def show_drill(bench: Bench, title: str, text: str, targets: dict[str, float]) -> None:
+def cut_target_ms(kind: str, delay_ms: int) -> int:
+    """For one of the report's kinds of cut. No path of these drills is over 80 ms, and no lead over 220."""
+    warm_ms = 60 + (220 if "three hubs" in kind else 0)
+    at_home_ms = warm_ms if "warm" in kind else max(warm_ms, 80 + delay_ms + 40)
+    return at_home_ms + (80 if "remote" in kind else 0)
+
+
+def show_drill(bench: Bench, title: str, text: str, targets: dict[str, float], delay_ms: int | None) -> None:
     heading(title)
     reports = [bench.drill(text) for _ in range(bench.runs)]
     for name, figure in FIGURES.items():
         row(name, [figure(report) if report else NEVER for report in reports], targets.get(name))
+    cuts = [report["unqueued_cut_ms"] for report in reports if report]
+    for kind in sorted({kind for run in cuts for kind in run}):
+        target_ms = cut_target_ms(kind, delay_ms) if delay_ms else None
+        row(f"p99 ms, {kind}", [run[kind]["p99"] for run in cuts if kind in run], target_ms)
 
 
 def measure_drills(bench: Bench) -> None:
-    for name, targets in TARGETS.items():
-        show_drill(bench, f"drills/{name}.toml", drill_text(name), {"failed": 0, **targets})
+    for name, (targets, delay_ms) in DRILLS.items():
+        show_drill(bench, f"drills/{name}.toml", drill_text(name), {"failed": 0, **targets}, delay_ms)
     impatient = re.sub(r"(?m)^\[operators\]$", "[operators]\npatience_ms = 1000", drill_text("kestrel"))
-    show_drill(bench, "drills/kestrel.toml with patience_ms = 1000, which refuses part of a burst", impatient, {})
+    show_drill(bench, "drills/kestrel.toml with patience_ms = 1000, too little for a burst", impatient, {}, None)
 
 
 def measure_floor(bench: Bench) -> None:
