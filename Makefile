@@ -28,7 +28,7 @@ test: test-programs
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all
 	@packaging/install-packages bench
-	$(BUILD) --target one_camera emulator_load
+	$(BUILD) --target one_camera emulator_load rtp_load
 	bench/targets.py $(BENCH)
 
 package: all

@@ -5,7 +5,10 @@ file(GLOB one_camera_sources CONFIGURE_DEPENDS one_camera/*.cpp)
 add_executable(one_camera ${one_camera_sources})
 target_link_libraries(one_camera PRIVATE rist srt)
 
-foreach(program IN ITEMS emulator_load one_camera)
+add_executable(rtp_load rtp_load.cpp)
+target_include_directories(rtp_load PRIVATE ../tests)
+
+foreach(program IN ITEMS emulator_load one_camera rtp_load)
   target_include_directories(${program} PRIVATE .)
   target_link_libraries(${program} PRIVATE core CLI11::CLI11)
   target_compile_definitions(${program} PRIVATE FRAMELOCK_PROGRAM="$<TARGET_FILE:framelock>")

@@ -50,8 +50,7 @@ using Cuts = std::map<FrameNumber, std::vector<std::string>>;
 class LivePictures : public testing::Test {
  protected:
   void SetUp() override {
-    const auto file = patch_.folder / "show.toml";
-    std::ofstream(file) << show_text();
+    const auto file = patch_.folder.write("show.toml", show_text());
     show_ = load_show(file);
     write_missing_bundles(*show_);
     token_ = issue_local_token(show_->secrets);
