@@ -149,6 +149,17 @@ def measure_drills(bench: Bench) -> None:
     show_drill(bench, "drills/kestrel.toml with patience_ms = 1000, too little for a burst", impatient, {}, None)
 
 
+def measure_rtp(bench: Bench) -> None:
+    for options in ([], ["--no-gro"]):
+        heading(" ".join(["24 JPEG XS cameras in at one venue over RTP, and 10 out at one receiver", *options]))
+        command = [str(bench.build / "bench/rtp_load"), f"--seconds={bench.seconds}", *options]
+        runs = [json.loads(subprocess.check_output(command)) for _ in range(bench.runs)]
+        row(f"frames lost on the way in, of {runs[0]['frames_in']}", [run["rtp_in_dropped_frames_total"] for run in runs], 0)
+        row(f"frames lost on the way out, of {runs[0]['frames_out']}", [run["lost_out"] for run in runs], 0)
+        row("cores of the venue", [run["cores"]["v"] for run in runs])
+        row("cores of the receiver", [run["cores"]["hub/receiver"] for run in runs])
+
+
 def measure_floor(bench: Bench) -> None:
     heading("The smallest delay in ms at which drills/floor.toml passes")
 
@@ -169,6 +180,7 @@ PARTS = {
     "cost": measure_cost,
     "delay": measure_delay,
     "drills": measure_drills,
+    "rtp": measure_rtp,
     "floor": measure_floor,
     "emulator": measure_emulator,
 }

@@ -24,9 +24,7 @@ std::optional<VideoFormat> source_format(const Camera& camera) {
   return source != nullptr ? std::optional(source->proxy.value_or(source->picture).format) : std::nullopt;
 }
 
-}  // namespace
-
-class Proxies::Maker final : public rtp::GatewayThread {
+class Maker final : public rtp::GatewayThread {
  public:
   struct Job {
     Id camera{};
@@ -36,8 +34,8 @@ class Proxies::Maker final : public rtp::GatewayThread {
     rtp::SequenceRange packets;
   };
 
-  Maker(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase, int index, int count)
-      : GatewayThread(setup), intake_(intake), timebase_(timebase), index_(index), count_(count) {}
+  Maker(const rtp::Setup& setup, rtp::Gateway& gateway, Intake& intake, const Latest<Timebase>& timebase)
+      : GatewayThread(setup, gateway), intake_(intake), timebase_(timebase) {}
 
   void post(Id camera, const VideoFormat& format, const rtp::Picture& picture) {
     // JPEG XS gets a card, which needs only the number.
@@ -67,7 +65,7 @@ class Proxies::Maker final : public rtp::GatewayThread {
     setpriority(PRIO_PROCESS, gettid(), kNiceness);
     std::map<Id, Stream> kept;
     for (const Id id : show().sites.at(self()).cameras) {
-      if (static_cast<int>(static_cast<std::uint32_t>(id) % count_) != index_) continue;
+      if (!serves(id)) continue;
       const Camera& camera = show().cameras.at(id);
       Stream& stream = kept[id] = std::move(streams_[id]);
       if (const auto format = source_format(camera); format != stream.format) {
@@ -95,7 +93,7 @@ class Proxies::Maker final : public rtp::GatewayThread {
   }
 
   void on_status(MonoTime /*now*/, Status& status) override {
-    const Labels labels{{"thread", std::to_string(index_)}};
+    const Labels labels{{"thread", std::to_string(index())}};
     status.add("proxy_frames_total", labels, static_cast<double>(made_));
     status.add("proxy_skipped_frames_total", labels, static_cast<double>(skipped_));
     status.add("proxy_undecodable_frames_total", labels, static_cast<double>(undecodable_));
@@ -148,8 +146,7 @@ class Proxies::Maker final : public rtp::GatewayThread {
 
   Intake& intake_;
   const Latest<Timebase>& timebase_;
-  int index_;
-  int count_;
+
   std::map<Id, Stream> streams_;
   JpegEncoder encoder_;
   std::uint32_t lock_ = 0;
@@ -161,6 +158,8 @@ class Proxies::Maker final : public rtp::GatewayThread {
   std::deque<Job> jobs_;
 };
 
+}  // namespace
+
 Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase)
     : intake_(intake) {
   const std::vector<Id>& cameras = setup.show->sites.at(setup.self).cameras;
@@ -168,9 +167,7 @@ Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>
     return source_format(setup.show->cameras.at(id)).has_value();
   });
   const int count = std::min(1 + static_cast<int>(real) / kCamerasPerThread, kMaxThreads);
-  for (int index = 0; index < count; ++index) {
-    makers_.push_back(&add_thread<Maker>("proxy", setup, intake, timebase, index, count));
-  }
+  start<Maker>("proxy", count, setup, intake, timebase);
 }
 
 void Proxies::offer(const Camera& camera, const rtp::Picture& picture) {
@@ -179,7 +176,7 @@ void Proxies::offer(const Camera& camera, const rtp::Picture& picture) {
   if (format.encoding == Encoding::kJpeg && format.width <= kWidestProxy) {
     intake_.deliver(camera.proxy, picture.frame, picture.bytes);
   } else {
-    makers_[static_cast<std::uint32_t>(camera.id) % makers_.size()]->post(camera.id, format, picture);
+    static_cast<Maker&>(thread_for(camera.id)).post(camera.id, format, picture);
   }
 }
 

@@ -16,10 +16,7 @@ class Proxies : public rtp::Gateway {
   void offer(const Camera& camera, const rtp::Picture& picture);
 
  private:
-  class Maker;
-
   Intake& intake_;
-  std::vector<Maker*> makers_;
 };
 
 }  // namespace framelock::proxy

@@ -21,11 +21,9 @@ void replace_file(const std::filesystem::path& file, const std::string& text) {
   std::filesystem::rename(draft, file);
 }
 
-}  // namespace
-
-class Egress::Sender final : public GatewayThread {
+class Sender final : public GatewayThread {
  public:
-  Sender(const Setup& setup, int index) : GatewayThread(setup), index_(index) {}
+  using GatewayThread::GatewayThread;
 
   void post(const Playout& playout) {
     const std::scoped_lock lock(mutex_);
@@ -50,8 +48,7 @@ class Egress::Sender final : public GatewayThread {
     std::map<Id, Stream> kept;
     for (const auto& [id, output] : show().outputs) {
       for (const Delivery& delivery : output.deliveries) {
-        if (delivery.receiver != self() || !delivery.rtp || show().nodes.at(self()).worker_for(id) != index_)
-          continue;
+        if (delivery.receiver != self() || !delivery.rtp || !serves(id)) continue;
         const Stream* const old = lookup(streams_, id);
         if (old != nullptr && old->setting == delivery.rtp && old->format == output.format) {
           kept.insert(streams_.extract(id));
@@ -119,20 +116,20 @@ class Egress::Sender final : public GatewayThread {
     }
   }
 
-  int index_;
   std::map<Id, Stream> streams_;
   std::array<Buffer, kMaxLayers> copies_;
   std::mutex mutex_;
   std::map<Id, std::deque<Playout>> waiting_;
 };
 
-Egress::Egress(const Setup& setup) : receiver_(setup.show->nodes.at(setup.self)) {
-  for (int index = 0; index < receiver_.workers; ++index)
-    senders_.push_back(&add_thread<Sender>("rtp out", setup, index));
+}  // namespace
+
+Egress::Egress(const Setup& setup) {
+  start<Sender>("rtp out", setup.show->nodes.at(setup.self).workers, setup);
 }
 
 void Egress::hand_on(const Playout& playout) {
-  senders_[receiver_.worker_for(playout.output)]->post(playout);
+  static_cast<Sender&>(thread_for(playout.output)).post(playout);
 }
 
 }  // namespace framelock::rtp

@@ -12,12 +12,6 @@ class Egress : public Gateway, public Outlet {
   explicit Egress(const Setup& setup);
 
   void hand_on(const Playout& playout) override;
-
- private:
-  class Sender;
-
-  NodeConfig receiver_;
-  std::vector<Sender*> senders_;
 };
 
 }  // namespace framelock::rtp

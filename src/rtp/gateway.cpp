@@ -7,10 +7,16 @@ constexpr Duration kStatusInterval = 250ms;
 
 }  // namespace
 
-GatewayThread::GatewayThread(const Setup& setup)
-    : self_(setup.self), clock_(setup.clock), loop_(setup.clock) {
+GatewayThread::GatewayThread(const Setup& setup, Gateway& gateway)
+    : gateway_(gateway),
+      index_(gateway.threads_.size()),
+      self_(setup.self),
+      clock_(setup.clock),
+      loop_(setup.clock) {
   reloads_.post(setup.show);
 }
+
+bool GatewayThread::serves(Id subject) const { return &gateway_.thread_for(subject) == this; }
 
 MonoTime GatewayThread::poll(MonoTime now) {
   for (ShowPtr& show : reloads_.take()) {
@@ -31,9 +37,9 @@ Gateway::~Gateway() {
   for (const auto& thread : threads_) thread->loop_.stop();
 }
 
-void Gateway::start(const std::string& name, std::unique_ptr<GatewayThread> thread) {
-  GatewayThread& started = *threads_.emplace_back(std::move(thread));
-  started.loop_.start(name, [&started](MonoTime now) { return started.poll(now); });
+GatewayThread& Gateway::thread_for(Id subject) {
+  const std::scoped_lock lock(mutex_);
+  return *threads_[turns_.try_emplace(subject, turns_.size()).first->second % threads_.size()];
 }
 
 void Gateway::reload(const ShowPtr& show) {

@@ -14,10 +14,12 @@ struct Setup {
   FaultLayer clock;
 };
 
+class Gateway;
+
 /// One thread, which follows the show and says how it is doing without ever holding up the control thread.
 class GatewayThread {
  public:
-  explicit GatewayThread(const Setup& setup);
+  GatewayThread(const Setup& setup, Gateway& gateway);
   virtual ~GatewayThread() = default;
 
  protected:
@@ -26,6 +28,9 @@ class GatewayThread {
   virtual MonoTime on_poll(MonoTime now) = 0;
   virtual void on_status(MonoTime now, Status& status) = 0;
 
+  /// Whether a camera or output is this thread's.
+  bool serves(Id subject) const;
+  std::size_t index() const { return index_; }
   const Show& show() const { return *show_; }
   Id self() const { return self_; }
   const FaultLayer& clock() const { return clock_; }
@@ -36,6 +41,8 @@ class GatewayThread {
 
   MonoTime poll(MonoTime now);
 
+  Gateway& gateway_;
+  std::size_t index_;
   Id self_;
   FaultLayer clock_;
   ShowPtr show_;
@@ -58,19 +65,24 @@ class Gateway {
   Gateway() = default;
   ~Gateway();
 
-  /// Makes a GatewayThread and starts its thread.
-  template <class Kind, class... Arguments>
-  Kind& add_thread(const std::string& name, Arguments&&... arguments) {
-    auto thread = std::make_unique<Kind>(std::forward<Arguments>(arguments)...);
-    Kind& added = *thread;
-    start(name, std::move(thread));
-    return added;
+  template <class Thread, class... Arguments>
+  void start(const std::string& name, int count, const Setup& setup, Arguments&... arguments) {
+    while (std::ssize(threads_) < count)
+      threads_.push_back(std::make_unique<Thread>(setup, *this, arguments...));
+    for (const auto& thread : threads_) {
+      thread->loop_.start(name, std::bind_front(&GatewayThread::poll, thread.get()));
+    }
   }
 
+  /// Cameras and outputs are dealt out in turn, which is more even than a hash, and a reload moves none.
+  GatewayThread& thread_for(Id subject);
+
  private:
-  void start(const std::string& name, std::unique_ptr<GatewayThread> thread);
+  friend class GatewayThread;
 
   std::vector<std::unique_ptr<GatewayThread>> threads_;
+  std::mutex mutex_;
+  std::map<Id, std::size_t> turns_;
 };
 
 }  // namespace framelock::rtp

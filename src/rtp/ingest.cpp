@@ -11,12 +11,14 @@ namespace {
 constexpr Duration kReadInterval = 1ms;
 /// For each socket in turn, so that a flood at one cannot starve the others.
 constexpr int kMaxReads = 16;
+/// Without GRO, reading a camera costs more than sending it on.
+constexpr int kThreadsPerWorker = 2;
 
 class Reader final : public GatewayThread {
  public:
-  Reader(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, Ingest::ProxyTap tap,
-         int index)
-      : GatewayThread(setup), intake_(intake), timebase_(timebase), tap_(std::move(tap)), index_(index) {}
+  Reader(const Setup& setup, Gateway& gateway, Intake& intake, const Latest<Timebase>& timebase,
+         Ingest::ProxyTap tap)
+      : GatewayThread(setup, gateway), intake_(intake), timebase_(timebase), tap_(std::move(tap)) {}
 
  private:
   using Key = std::pair<Id, Input::Use>;
@@ -34,7 +36,7 @@ class Reader final : public GatewayThread {
     std::map<Key, RtpInput> wanted;
     for (const Id id : show().sites.at(self()).cameras) {
       const auto* const source = std::get_if<RtpSource>(&show().cameras.at(id).source);
-      if (source == nullptr || show().nodes.at(self()).worker_for(id) != index_) continue;
+      if (source == nullptr || !serves(id)) continue;
       wanted[{id, Input::Use::kPicture}] = source->picture;
       if (source->proxy) wanted[{id, Input::Use::kProxy}] = *source->proxy;
     }
@@ -123,7 +125,7 @@ class Reader final : public GatewayThread {
   Intake& intake_;
   const Latest<Timebase>& timebase_;
   Ingest::ProxyTap tap_;
-  int index_;
+
   std::map<Key, Stream> streams_;
   ReceiveSpace space_;
   bool has_read_ = false;
@@ -134,9 +136,8 @@ class Reader final : public GatewayThread {
 }  // namespace
 
 Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap) {
-  for (int index = 0; index < setup.show->nodes.at(setup.self).workers; ++index) {
-    add_thread<Reader>("rtp in", setup, intake, timebase, tap, index);
-  }
+  start<Reader>("rtp in", kThreadsPerWorker * setup.show->nodes.at(setup.self).workers, setup, intake,
+                timebase, tap);
 }
 
 }  // namespace framelock::rtp

@@ -7,7 +7,6 @@
 
 namespace framelock::rtp {
 
-/// It has a thread for each of the venue's workers.
 class Ingest : public Gateway {
  public:
   /// Is given the pictures that a camera's proxy is made from: its second stream's, or else its own.
