@@ -4,6 +4,10 @@ namespace framelock {
 namespace {
 
 constexpr Duration kQuickestProbing = 40ms;
+/// The drift is learnt in the first seconds, so that the clock can coast from then on.
+constexpr Duration kQuickFor = 4s;
+/// It also probes quickly while a source is known less well than this.
+constexpr double kUnsure = 0.6e-3;
 constexpr Duration kSettledProbing = 500ms;
 /// A source that has been silent for this long is not heeded.
 constexpr Duration kSourceLife = 2s;
@@ -25,6 +29,9 @@ constexpr Duration kWrongFor = 1s;
 
 Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
 
+/// The largest error with which a node goes on air. A burst of jitter is waited out, but not for ever.
+double fit_to_lock(Duration waited) { return 2e-3 * std::exp2(std::max(to_seconds(waited) - 2, 0.0)); }
+
 /// Timekeepers give the time to all. A timekeeper may also take it from routers and desks that stayed on air.
 bool gives_time(const NodeConfig& from, const NodeConfig& to) {
   return from.timekeeper || (to.timekeeper && from.circle() == kHubCircle);
@@ -44,9 +51,19 @@ void Clock::set_show(ShowPtr show) {
   std::erase_if(sources_, [&](const auto& source) { return !show_->nodes.contains(source.first); });
 }
 
-Duration Clock::probe_interval(MonoTime now) const {
-  if (!timebase_.locked) return kQuickestProbing;
-  return std::clamp((now - *changed_at_) / 40, kQuickestProbing, kSettledProbing);
+std::map<Id, Duration> Clock::probing(MonoTime now) const {
+  std::map<Id, Duration> paces;
+  for (const Id id : timebase_.locked ? other_timekeepers_ : first_sources_) {
+    const Source* source = lookup(sources_, id);
+    const Duration settled =
+        source != nullptr ? source->clock.settled_for(now) : now - changed_at_.value_or(now);
+    const bool unsure =
+        source != nullptr && now - source->heard < kSourceLife && source->clock.error(now) > kUnsure;
+    paces[id] = timebase_.locked && !unsure
+                    ? std::clamp((settled - kQuickFor) / 20, kQuickestProbing, kSettledProbing)
+                    : kQuickestProbing;
+  }
+  return paces;
 }
 
 std::optional<ClockReport> Clock::report(MonoTime now, ShowTime host, const NodeConfig& peer) const {
@@ -78,7 +95,7 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
     if (now - source.heard > kSourceLife) continue;
     const auto& on_air = source.report.on_air;
     const PeerClock& clock = source.clock;
-    if (!clock.ready()) {
+    if (!clock.ready() || (!timebase_.locked && clock.error(now) > fit_to_lock(now - *changed_at_))) {
       found.more_to_come |= on_air.has_value();
       continue;
     }
@@ -128,7 +145,10 @@ std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
 
   std::vector<Opinion> hosts = survey.hosts;
   hosts.resize(other_timekeepers_.size() + 1, present);
-  return Target{median(hosts, present), Reference::kHosts};
+  const Opinion middle = median(hosts, present);
+  // Its own host is read exactly, so it stands for the median whenever the probes cannot tell them apart.
+  const bool same = std::abs(middle.offset - survey.own_host.offset) <= middle.error;
+  return Target{same ? survey.own_host : middle, Reference::kHosts};
 }
 
 std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& survey,

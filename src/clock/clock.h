@@ -35,8 +35,7 @@ class Clock {
   void set_show(ShowPtr show);
 
   /// The peers to probe, and how often.
-  const std::vector<Id>& sources() const { return timebase_.locked ? other_timekeepers_ : first_sources_; }
-  Duration probe_interval(MonoTime now) const;
+  std::map<Id, Duration> probing(MonoTime now) const;
 
   /// Empty unless `peer` may take time from this node.
   std::optional<ClockReport> report(MonoTime now, ShowTime host, const NodeConfig& peer) const;
@@ -63,7 +62,7 @@ class Clock {
     std::vector<Opinion> others;       ///< Other nodes on air, heeded only by a timekeeper that is starting.
     std::vector<Opinion> hosts;        ///< The timekeepers' host clocks, this node's included.
     Opinion own_host;
-    bool more_to_come = false;  ///< A node on air has been heard, but not yet measured.
+    bool more_to_come = false;  ///< A node on air has been heard, but not yet measured well.
   };
   struct Target {
     Opinion time;

@@ -9,6 +9,12 @@ namespace {
 /// steers the monotonic clock too.
 constexpr double kWander = squared(0.5e-6);
 constexpr double kSurprisingDeviations = 4;
+constexpr double kSteeredDrift = 10e-6;
+
+/// Of a normal distribution about zero, less its constant factor.
+double density(double value, double variance) {
+  return std::exp(-squared(value) / variance / 2) / std::sqrt(variance);
+}
 
 }  // namespace
 
@@ -18,21 +24,21 @@ double DriftFilter::variance_at(double time) const {
          kWander * squared(span) * std::abs(span) / 3;
 }
 
-void DriftFilter::measure(double time, double offset, double variance) {
-  const double span = std::max(time - time_, 0.0);
-  offset_ = offset_at(time_ + span);
+bool DriftFilter::measure(double time, double offset, double variance) {
+  const double span = std::max(time - time_, 1e-6);
+  offset_ += drift_ * span;
   offset_variance_ = variance_at(time_ + span);
   covariance_ += span * drift_variance_ + kWander * squared(span) / 2;
   drift_variance_ += kWander * span;
   time_ += span;
 
-  // One surprise is an outlier, and two are a step. If they go on after that, the drift has changed.
+  // Either the offset has stepped or the drift has changed, and the next measurements will show which.
   const double miss = offset - offset_;
-  const bool surprising = squared(miss) > squared(kSurprisingDeviations) * (offset_variance_ + variance);
-  surprises_ = surprising ? surprises_ + 1 : 0;
-  if (surprises_ == 1) return;
-  if (surprises_ >= 2) offset_variance_ += squared(miss);
-  if (surprises_ >= 3) drift_variance_ += squared(kUnknownDrift);
+  const bool surprised = squared(miss) > squared(kSurprisingDeviations) * (offset_variance_ + variance);
+  if (surprised) {
+    offset_variance_ += squared(miss);
+    drift_variance_ += std::min(squared(miss / span), squared(kUnknownDrift));
+  }
 
   const double total = offset_variance_ + variance;
   offset_ += miss * offset_variance_ / total;
@@ -40,6 +46,15 @@ void DriftFilter::measure(double time, double offset, double variance) {
   drift_variance_ -= squared(covariance_) / total;
   covariance_ *= variance / total;
   offset_variance_ *= variance / total;
+
+  // Two hosts that both run a time daemon hardly drift. Until the measurements can tell whether these two do,
+  // the estimate is weighed by the odds, from an even start.
+  const double if_free = density(drift_, drift_variance_ + squared(kUnknownDrift));
+  const double if_steered = density(drift_, drift_variance_ + squared(kSteeredDrift));
+  const double steered_share = squared(kSteeredDrift) / (drift_variance_ + squared(kSteeredDrift));
+  likely_drift_ =
+      drift_ * std::lerp(1, steered_share, if_steered > 0 ? if_steered / (if_steered + if_free) : 0);
+  return surprised;
 }
 
 }  // namespace framelock

@@ -7,11 +7,12 @@ namespace framelock {
 /// A Kalman filter for the offset between two free-running clocks, and its drift. Times are in seconds.
 class DriftFilter {
  public:
-  double offset_at(double time) const { return offset_ + drift_ * (time - time_); }
+  double offset_at(double time) const { return offset_ + likely_drift_ * (time - time_); }
   double variance_at(double time) const;
-  double drift() const { return drift_; }
+  double drift() const { return likely_drift_; }
 
-  void measure(double time, double offset, double variance);
+  /// Returns whether the measurement was a surprise.
+  bool measure(double time, double offset, double variance);
 
  private:
   /// Two crystals that are each 200 ppm out are within one and a half of this.
@@ -20,10 +21,10 @@ class DriftFilter {
   double time_ = 0;
   double offset_ = 0;
   double drift_ = 0;
+  double likely_drift_ = 0;
   double offset_variance_ = 1;
   double covariance_ = 0;
   double drift_variance_ = squared(kUnknownDrift);
-  int surprises_ = 0;  ///< Measurements in a row that the filter could not explain.
 };
 
 }  // namespace framelock

@@ -1,7 +1,7 @@
 #include "clock/path_reader.h"
 
+#include <array>
 #include <cmath>
-#include <utility>
 
 #include "clock/statistics.h"
 
@@ -9,6 +9,8 @@ namespace framelock {
 namespace {
 
 constexpr std::size_t kFewestProbes = 4;
+/// Only the quickest probes are looked at, so that a burst in part of a run spoils nothing.
+constexpr std::size_t kMostGaps = 8;
 /// No timestamp taken in software is better than this.
 constexpr double kLeastNoise = 20e-6;
 /// The share of a round trip by which its two ways are expected to differ. It makes short paths count most.
@@ -16,74 +18,96 @@ constexpr double kUsualLopsidedness = 0.005;
 /// Coasting for longer than this is worse than taking a new route to be symmetric.
 constexpr double kLongestCoast = 300;
 
-/// The delay of a probe that meets no queue.
-struct Floor {
-  double delay = 0;
-  double noise = 0;
-  double spread = 0;  ///< From the quickest probe to the median.
-};
-
-/// The quickest of n probes is above the floor by about the gap between one probe and the next quickest.
-/// Taking that off makes long and short runs agree.
-Floor floor_of(std::vector<double>& delays) {
-  const std::size_t middle = delays.size() / 2;
-  std::ranges::sort(delays);
-  const double spread = delays[middle] - delays.front();
-  const double gap = spread / static_cast<double>(middle);
-  return {delays.front() - gap, gap + kLeastNoise, spread};
-}
+// A story's cost is in squared standard deviations.
+constexpr double kCostOfSlowing = 2;
+constexpr double kCostOfNewStory = 5;
+constexpr double kCostOfCoasting = 16;
 
 }  // namespace
 
-void PathReader::add(double out, double back) {
-  out_.push_back(out);
-  back_.push_back(back);
+void PathReader::add(const Exchange& exchange, double out, double back) {
+  // A peer that has had nothing newer answers one probe twice, which would look like a way with no jitter.
+  if (exchange.sent > last_sent_) out_.delays.push_back(out);
+  last_sent_ = std::max(last_sent_, exchange.sent);
+  back_.delays.push_back(back);
 }
 
-double PathReader::excess_of(double round_trip, double variance) {
-  const double tolerance = 3 * std::sqrt(variance + usual_variance_);
-  if (!usual_ || round_trip < *usual_ - tolerance) {
-    usual_ = round_trip;
-    usual_variance_ = variance;
-  } else if (round_trip > *usual_ + tolerance) {
-    return round_trip - *usual_;
-  } else {
-    const double gain = usual_variance_ / (usual_variance_ + variance);
-    *usual_ += gain * (round_trip - *usual_);
-    usual_variance_ = std::max(usual_variance_ * (1 - gain), squared(2 * kLeastNoise));
-  }
-  return 0;
+/// The quickest of n probes is above the floor by about the gap between one probe and the next quickest.
+/// Taking that off makes long and short runs agree.
+PathReader::Floor PathReader::Way::floor() {
+  std::ranges::sort(delays);
+  const auto mean_gap = [&](std::size_t most) {
+    const std::size_t gaps = std::min(most, kMostGaps);
+    return (delays[gaps] - delays.front()) / static_cast<double>(gaps);
+  };
+  const double gap = mean_gap(delays.size() / 2);
+  // A few probes can bunch by chance, and must not then be taken for exact.
+  const auto probes = static_cast<double>(delays.size());
+  const double spread = std::max(gap, mean_gap(delays.size() - 1)) * probes;
+  usual_spread = usual_spread == 0 ? spread : std::min(std::lerp(usual_spread, spread, 0.3), 4 * spread);
+  return {delays.front() - gap, std::max(spread, usual_spread) / probes + kLeastNoise, usual_spread};
+}
+
+void PathReader::learn(double round_trip, double variance) {
+  const double gain = usual_variance_ / (usual_variance_ + variance);
+  *usual_ += gain * (round_trip - *usual_);
+  usual_variance_ = std::max(usual_variance_ * (1 - gain), squared(2 * kLeastNoise));
 }
 
 std::optional<PathReading> PathReader::read(double now, double prediction_error) {
-  std::vector<double> outs = std::exchange(out_, {});
-  std::vector<double> backs = std::exchange(back_, {});
   round_trip_.reset();
-  if (outs.size() < kFewestProbes) return std::nullopt;
-  const Floor out = floor_of(outs);
-  const Floor back = floor_of(backs);
-  round_trip_ = std::max(outs.front() + backs.front(), 0.0);
+  std::optional<PathReading> reading;
+  if (out_.delays.size() >= kFewestProbes)
+    reading = explain(now, out_.floor(), back_.floor(), prediction_error);
+  out_.delays.clear();
+  back_.delays.clear();
+  return reading;
+}
 
-  if (now - explained_at_ > kLongestCoast) usual_.reset();
+/// When a queue or a new route slows one way, the other still tells the time, as in NTP's huff-n'-puff
+/// filter. Which way it was shows from the prediction. If no story fits that, the clock coasts.
+std::optional<PathReading> PathReader::explain(double now, const Floor& out, const Floor& back,
+                                               double prediction_error) {
+  round_trip_ = std::max(out_.delays.front() + back_.delays.front(), 0.0);
+  const double round_trip = out.delay + back.delay;
   const double variance = squared(out.noise) + squared(back.noise);
-  const double excess = excess_of(out.delay + back.delay, variance);
-  double offset = (out.delay - back.delay) / 2;
-  double noise = std::sqrt(variance) / 2;
-  if (excess > 0) {
-    // A queue or a new route has slowed one way, or both alike. If one of those three stories fits the
-    // prediction, the path still tells the time. If none does, the clock coasts.
-    const double if_out_slowed = offset - excess / 2;
-    const double if_back_slowed = offset + excess / 2;
-    offset = std::ranges::min({if_out_slowed, offset, if_back_slowed}, {}, squared);
-    noise = std::sqrt(variance + usual_variance_ / 4);
-    const bool prediction_possible = if_out_slowed < 0 && if_back_slowed > 0;
-    if (prediction_possible && std::abs(offset) > 3 * (noise + prediction_error)) return std::nullopt;
+  if (!usual_ || now - explained_at_ > kLongestCoast ||
+      round_trip < *usual_ - 4 * std::sqrt(variance + usual_variance_)) {
+    usual_ = round_trip;
+    usual_variance_ = 1;
   }
+  const double excess = std::max(round_trip - *usual_, 0.0);
+  const double middle = (out.delay - back.delay) / 2;
+
+  struct Telling {
+    Story story;
+    double offset;
+    double variance;
+    double cost;
+  };
+  std::array<Telling, 4> tellings{{
+      {Story::kAsUsual, middle, variance / 4, squared(excess) / (variance + usual_variance_)},
+      {Story::kOutSlowed, middle - excess / 2, squared(back.noise) + usual_variance_ / 4, kCostOfSlowing},
+      {Story::kBackSlowed, middle + excess / 2, squared(out.noise) + usual_variance_ / 4, kCostOfSlowing},
+      {Story::kBothSlowed, middle, variance / 4, 2 * kCostOfSlowing},
+  }};
+  // Even if the prediction is outside what the probes allow, it shows which story is nearest.
+  const double outside = std::max(std::abs(middle) - excess / 2, 0.0);
+  for (Telling& telling : tellings) {
+    telling.cost += squared(std::abs(telling.offset) - outside) / (variance / 2 + squared(prediction_error));
+    if (telling.story != story_ && telling.story != Story::kAsUsual) telling.cost += kCostOfNewStory;
+  }
+  const Telling best = std::ranges::min(tellings, {}, &Telling::cost);
+  if (best.cost > kCostOfCoasting) return std::nullopt;
+  story_ = best.story;
+  if (story_ == Story::kAsUsual) learn(round_trip, variance);
+  const double noise = std::sqrt(best.variance);
   explained_at_ = now;
   // Ways that jitter differently are loaded differently, and the load may hide the floor of one.
-  const double doubt = squared(noise) + squared(*round_trip_ * kUsualLopsidedness) + squared(excess / 4) +
-                       squared((out.spread - back.spread) / 2);
-  return PathReading{offset, noise, 1 / doubt};
+  const double doubt = squared(noise) + squared(*round_trip_ * kUsualLopsidedness) +
+                       squared(story_ == Story::kAsUsual ? 0 : excess / 4) +
+                       squared((out.spread - back.spread) / 4);
+  return PathReading{best.offset, noise, 1 / doubt};
 }
 
 }  // namespace framelock

@@ -1,8 +1,11 @@
 // Turns a run of probes on one path into one reading of a peer's clock. Times are in seconds.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <vector>
+
+#include "clock/exchange.h"
 
 namespace framelock {
 
@@ -14,9 +17,9 @@ struct PathReading {
 
 class PathReader {
  public:
-  /// Each argument is how long a probe took, by the predicted offset.
-  void add(double out, double back);
-  std::size_t probes() const { return out_.size(); }
+  /// `out` and `back` are how long the two probes took, by the predicted offset.
+  void add(const Exchange& exchange, double out, double back);
+  std::size_t probes() const { return back_.delays.size(); }
   /// Of the last reading. Half of it is the only hard bound on the error.
   std::optional<double> round_trip() const { return round_trip_; }
 
@@ -24,11 +27,29 @@ class PathReader {
   std::optional<PathReading> read(double now, double prediction_error);
 
  private:
-  /// Learns from a round trip, and returns how much longer than usual it is: zero if noise explains it.
-  double excess_of(double round_trip, double variance);
+  /// The delay of a probe that meets no queue.
+  struct Floor {
+    double delay = 0;
+    double noise = 0;
+    double spread = 0;  ///< Of the jitter, if all of it were as dense as its low end.
+  };
+  struct Way {
+    std::vector<double> delays;
+    double usual_spread = 0;
 
-  std::vector<double> out_;
-  std::vector<double> back_;
+    Floor floor();
+  };
+  /// Why a round trip is as long as it is.
+  enum class Story : std::uint8_t { kAsUsual, kOutSlowed, kBackSlowed, kBothSlowed };
+
+  std::optional<PathReading> explain(double now, const Floor& out, const Floor& back,
+                                     double prediction_error);
+  void learn(double round_trip, double variance);
+
+  MonoTime last_sent_ = MonoTime::min();
+  Way out_;
+  Way back_;
+  Story story_ = Story::kAsUsual;
   std::optional<double> round_trip_;
   std::optional<double> usual_;  ///< The round trip with no queue, on the quickest route seen.
   double usual_variance_ = 0;

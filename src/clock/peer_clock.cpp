@@ -7,7 +7,8 @@ namespace {
 // find the floor of the jitter better, and short ones lock sooner.
 constexpr std::size_t kRunProbes = 8;
 constexpr std::size_t kMaxRunProbes = 64;
-constexpr double kRunShareOfAge = 0.25;
+constexpr double kRunShareOfAge = 0.55;
+constexpr double kLongestRun = 2;
 
 constexpr double kImpossibleDelay = -20e-3;
 /// Paths that differ by less than this, noise apart, are averaged. Of others, the median is believed.
@@ -40,8 +41,8 @@ void PeerClock::add(Path path, const Exchange& exchange) {
   run_middle_ += (now - run_middle_) / run_probes_;
 
   PathReader& reader = paths_.at(path);
-  reader.add(out_delay(exchange), back_delay(exchange));
-  const bool long_enough = now - run_start_ >= std::min(now * kRunShareOfAge, 2.0);
+  reader.add(exchange, out_delay(exchange), back_delay(exchange));
+  const bool long_enough = now - run_start_ >= std::min((now - upset_at_) * kRunShareOfAge, kLongestRun);
   if (reader.probes() >= (long_enough ? kRunProbes : kMaxRunProbes)) read_paths(now);
 }
 
@@ -69,7 +70,9 @@ void PeerClock::read_paths(double now) {
     offset += reading.weight * reading.offset;
     variance += squared(reading.weight * reading.noise);
   }
-  filter_.measure(run_middle_, filter_.offset_at(run_middle_) + offset / weight, variance / squared(weight));
+  if (filter_.measure(run_middle_, filter_.offset_at(run_middle_) + offset / weight,
+                      variance / squared(weight)))
+    upset_at_ = now;
   doubt_ = std::lerp(doubt_.value_or(1 / weight), 1 / weight, 0.25);
 }
 

@@ -21,6 +21,8 @@ class PeerClock {
   void add(Path path, const Exchange& exchange);
 
   bool ready() const { return doubt_.has_value(); }
+  /// How long it is since the first probe, or the last surprise.
+  Duration settled_for(MonoTime now) const { return now - origin_ - from_ms(upset_at_ * 1e3); }
   MonoTime peer_time(MonoTime now) const;
   /// The peer's clock runs at 1 + drift times this node's.
   double drift() const { return filter_.drift(); }
@@ -46,6 +48,7 @@ class PeerClock {
   double run_middle_ = 0;
   std::optional<double> doubt_;
   double bound_ = 0;
+  double upset_at_ = 0;
 };
 
 }  // namespace framelock

@@ -88,14 +88,14 @@ void Mesh::keep_active(MonoTime now, Id id) {
   if (Peer* peer = find(id)) want(now, *peer, [&] { peer->active_until = now + kActiveFor; });
 }
 
-void Mesh::keep_for_clock(MonoTime now, const std::vector<Id>& ids, Duration pace) {
-  for (const Id id : clock_peers_) {
+void Mesh::keep_for_clock(MonoTime now, std::map<Id, Duration> paces) {
+  for (const auto& [id, pace] : clock_paces_) {
     Peer* peer = lookup(peers_, id);
-    if (peer != nullptr && std::ranges::count(ids, id) == 0) peer->clock_pace.reset();
+    if (peer != nullptr && !paces.contains(id)) peer->clock_pace.reset();
   }
-  clock_peers_ = ids;
-  for (const Id id : ids) {
-    if (Peer* peer = find(id)) want(now, *peer, [&] { peer->clock_pace = pace; });
+  clock_paces_ = std::move(paces);
+  for (const auto& kept : clock_paces_) {
+    if (Peer* peer = find(kept.first)) want(now, *peer, [&] { peer->clock_pace = kept.second; });
   }
 }
 

@@ -32,8 +32,8 @@ class Mesh {
 
   void keep_idle(MonoTime now, Id id);
   void keep_active(MonoTime now, Id id);
-  /// Probes these peers at this pace, in place of those of the last call.
-  void keep_for_clock(MonoTime now, const std::vector<Id>& ids, Duration pace);
+  /// Probes these peers at these paces, in place of those of the last call.
+  void keep_for_clock(MonoTime now, std::map<Id, Duration> paces);
 
   void send(MonoTime now, Id to, Topic topic, Bytes body);
   const LinkHealth& health(MonoTime now, Id id);
@@ -80,7 +80,7 @@ class Mesh {
   ShowPtr show_;
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
-  std::vector<Id> clock_peers_;
+  std::map<Id, Duration> clock_paces_;
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;
   std::minstd_rand dice_;

@@ -52,13 +52,13 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
   }
   // Other nodes do not rest on their host clocks, so only a gross error is worth an engineer's time.
   const bool host_matters = self.timekeeper || self.clock == ClockSource::kHost;
-  const Duration host_error = state.host_error.value_or(state.host_offset);
+  const bool followed = state.reference == Reference::kOwnHost;
+  const Duration host_error = followed ? state.host_error.value_or(0s) : state.host_offset;
   if (std::chrono::abs(host_error) > (host_matters ? tolerance : 500ms)) {
     status.alarm(
         "host_clock", self.name,
-        fmt::format("The host clock is {} the timekeepers, and is {}.{}", ahead_or_behind(host_error),
-                    state.reference == Reference::kOwnHost ? "still followed" : "not followed",
-                    likely_cause(host_error)));
+        fmt::format("The host clock is {} the timekeepers' time, and is {}.{}", ahead_or_behind(host_error),
+                    followed ? "still followed" : "not followed", likely_cause(host_error)));
   }
 }
 

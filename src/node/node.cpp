@@ -48,7 +48,7 @@ struct Node::Parts final : Mesh::Owner {
     if (now < clock_at) return;
     clock_at = clock.update(now, setup.host.wall(now));
     timebase.publish(clock.timebase());
-    mesh.keep_for_clock(now, clock.sources(), clock.probe_interval(now));
+    mesh.keep_for_clock(now, clock.probing(now));
   }
 
   Node& node;

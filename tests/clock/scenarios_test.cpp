@@ -1,0 +1,263 @@
+// One short scenario for each way in which time goes wrong. Every link has a drill's jitter and loss.
+// London and Madrid have two timekeepers each (r1 and r2), and Oslo has one.
+#include "clock/clock_rig.h"
+
+namespace framelock {
+namespace {
+
+using Kind = NetworkEvent::Kind;
+using testing::HasSubstr;
+
+std::string with_host_clock_at_v1() {
+  return replaced(rig_show(), "name = \"v1\"", "name = \"v1\"\nclock = \"host\"");
+}
+
+TEST(Clock, PowerReturnsEverywhere) {
+  ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "80"));
+  rig.start_site();
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
+  EXPECT_EQ(rig.alarms("v1") + rig.alarms("london/r1"), "");
+}
+
+TEST(Clock, HostsAreAMinuteOffAndDrift) {
+  ClockRig rig;
+  rig.set_clocks("london", -60s, 200);
+  rig.set_clocks("v1", 60s, -200);
+  rig.set_clocks("v2", -2500ms, 100);
+  rig.start_site();
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(60s), StaysWithin(1ms));
+  EXPECT_THAT(rig.alarms("london/r1", "host_clock"),
+              HasSubstr("behind the timekeepers' time, and is not followed"));
+}
+
+TEST(Clock, OneHubIsMissingAtTheStart) {
+  ClockRig rig;
+  for (const auto* site : {"madrid", "oslo", "v1"}) rig.start_site(site);
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(5s), StaysWithin(1ms));
+}
+
+TEST(Clock, AHubStartsAlone) {
+  ClockRig rig;
+  rig.start_site("oslo");
+  EXPECT_LT(rig.lock(), 3500ms);
+  EXPECT_THAT(rig.watch(5s), StaysWithin(1ms));
+}
+
+TEST(Clock, NoTimekeeperMeansNoLock) {
+  ClockRig rig;
+  for (const auto* name : {"v1", "london/r3", "london/desk", "london/receiver"}) rig.start(name);
+  rig.world.run_for(10s);
+  for (const auto* name : {"v1", "london/r3", "london/desk", "london/receiver"}) {
+    EXPECT_THAT(rig.alarms(name, "clock_unlocked"), HasSubstr("off the air"));
+  }
+}
+
+TEST(Clock, AHubIsLostAndComesBackWithAWrongClock) {
+  for (const auto* hub : {"london", "madrid", "oslo"}) {
+    ClockRig rig;
+    rig.settle();
+    for (sim::Machine* each : rig.machines(hub)) each->kill();
+    EXPECT_THAT(rig.watch(20s), StaysWithin(1ms)) << hub;
+    rig.set_clocks(hub, -1h, 200);
+    rig.start_site(hub);
+    EXPECT_LT(rig.lock(), 1s);
+    EXPECT_THAT(rig.watch(20s), StaysWithin(1ms)) << hub;
+  }
+}
+
+TEST(Clock, ATrueHubIsLostWhileAnotherIsWrong) {
+  ClockRig rig;
+  rig.set_clocks("madrid", 60s, 200);
+  rig.settle(60s);
+  for (sim::Machine* each : rig.machines("london")) each->kill();
+  EXPECT_THAT(rig.watch(60s), StaysWithin(1ms));
+}
+
+TEST(Clock, EveryTimekeeperRestartsWhileDesksStayOnAir) {
+  ClockRig rig;
+  rig.settle();
+  for (sim::Machine* each : rig.machines()) {
+    if (each->config().role != Role::kRouter) continue;
+    each->step_clock(10s);
+    each->start<BareNode>(rig.show);
+  }
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(3s), StaysWithin(1ms));
+}
+
+TEST(Clock, AHostClockStepsOnAir) {
+  ClockRig rig;
+  rig.settle();
+  rig.set_clocks("v1", 900ms);
+  rig.set_clocks("london", -5s);
+  EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
+}
+
+TEST(Clock, AHostTakesUtcForTai) {
+  ClockRig rig(with_host_clock_at_v1());
+  rig.set_clocks("v1", -37s);
+  rig.start_site();
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(5s), StaysWithin(1ms));
+  EXPECT_THAT(rig.alarms("v1", "host_clock"), HasSubstr("UTC may have been taken for TAI"));
+}
+
+TEST(Clock, EveryHostStepsALeapSecond) {
+  ClockRig rig;
+  rig.settle();
+  rig.set_clocks("", -1s);
+  EXPECT_THAT(rig.watch(60s, "", "london/r1"), StaysWithin(1ms));
+  EXPECT_NEAR(rig.error_ms(rig.machine("v1")), -6, 1) << "it steers at 100 ppm";
+  EXPECT_THAT(rig.alarms("london/r1", "host_clock"), HasSubstr("leap second"));
+}
+
+TEST(Clock, MostHostsSmearALeapSecond) {
+  ClockRig rig;
+  rig.settle();
+  rig.set_clocks("london", 0s, -11.6);
+  rig.set_clocks("madrid", 0s, -11.6);
+  EXPECT_THAT(rig.watch(300s, "", "london/r1"), StaysWithin(1ms));
+  EXPECT_NEAR(rig.error_ms(rig.machine("v1")), -3.48, 0.5);
+}
+
+TEST(Clock, ADriftChangesSuddenly) {
+  ClockRig rig;
+  rig.settle(60s);
+  rig.set_clocks("v1", 0s, 200);
+  EXPECT_THAT(rig.watch(30s), StaysWithin(4ms));
+  EXPECT_THAT(rig.watch(30s), StaysWithin(1ms));
+}
+
+TEST(Clock, OneDirectionGetsSlowerForGood) {
+  ClockRig rig;
+  rig.set_clocks("v1", 0s, 100);
+  rig.settle(5s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 60ms});
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("oslo"), .one_way = true, .extra = 60ms});
+  EXPECT_THAT(rig.watch(600s), StaysWithin(1ms));
+}
+
+TEST(Clock, BothDirectionsGetSlowerByDifferentAmounts) {
+  ClockRig rig;
+  rig.set_clocks("v1", 0s, 100);
+  rig.settle(60s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .extra = 10ms});
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 30ms});
+  EXPECT_THAT(rig.watch(60s), StaysWithin(1ms));
+}
+
+TEST(Clock, MediaKeepsOneDirectionAtTheTopOfItsJitter) {
+  ClockRig rig;
+  rig.set_clocks("v1", 0s, 200);
+  rig.settle(1500ms);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 4500us});
+  EXPECT_THAT(rig.watch(120s), StaysWithin(1ms));
+}
+
+TEST(Clock, JitterBurstsOnEveryPath) {
+  ClockRig rig;
+  rig.set_clocks("v1", 0s, 200);
+  rig.settle(5s);
+  for (const auto* site : {"v1", "madrid"}) {
+    rig.world.impair({.kind = Kind::kJitter, .lasts = 20s, .site = id_of(site), .extra = 150ms});
+  }
+  EXPECT_THAT(rig.watch(40s), StaysWithin(1ms));
+}
+
+TEST(Clock, ANodeStartsDuringABurstAndWaitsItOut) {
+  ClockRig rig;
+  rig.settle(10s);
+  rig.world.impair(
+      {.kind = Kind::kJitter, .lasts = 1s, .site = id_of("v1"), .one_way = true, .extra = 130ms});
+  rig.start("v1");
+  EXPECT_LT(rig.lock(), 2500ms);
+  EXPECT_THAT(rig.watch(10s), StaysWithin(2ms));
+}
+
+TEST(Clock, OnePathIsLopsidedFromTheStart) {
+  ClockRig rig(rig_show() +
+               "[[link]]\nbetween = [\"v1\", \"*\"]\npaths = 3\ndelay_ms = 75\nreturn_delay_ms = 45\n");
+  rig.settle(1s);
+  EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
+}
+
+TEST(Clock, EveryPathIsLopsidedSoTheErrorIsHalfOfThatAndWithinTheBound) {
+  ClockRig rig(rig_show() + "[[link]]\nbetween = [\"v1\", \"*\"]\ndelay_ms = 75\nreturn_delay_ms = 60\n");
+  rig.settle();
+  EXPECT_NEAR(rig.error_ms(rig.machine("v1")), 7.5, 0.5);
+  EXPECT_NEAR(rig.metric("v1", "clock_bound_seconds"), 0.0675, 0.003);
+}
+
+TEST(Clock, AReceiverAgreesWithItsOwnHubHoweverLopsidedTheRest) {
+  ClockRig rig(rig_show() + "[[link]]\nbetween = [\"madrid\", \"*\"]\ndelay_ms = 75\nreturn_delay_ms = 60\n");
+  rig.settle();
+  EXPECT_THAT(rig.watch(20s, "madrid", "madrid/r1"), StaysWithin(300us));
+}
+
+TEST(Clock, ANodeIsCutOffAndCoasts) {
+  ClockRig rig;
+  rig.set_clocks("v1", 0s, 200);
+  rig.settle(60s);
+  rig.world.impair({.kind = Kind::kCut, .lasts = 60s, .site = id_of("v1")});
+  EXPECT_THAT(rig.watch(59s), StaysWithin(1ms));
+  EXPECT_THAT(rig.alarms("v1", "clock_coasting"), HasSubstr("No timekeeper has been heard"));
+  EXPECT_GT(rig.metric("v1", "clock_error_seconds") * 1e3, std::abs(rig.error_ms(rig.machine("v1"))));
+  EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
+  EXPECT_EQ(rig.alarms("v1"), "");
+}
+
+TEST(Clock, ProcessesAreFrozen) {
+  ClockRig rig;
+  rig.set_clocks("london", 0s, 200);
+  rig.settle(10s);
+  for (const Duration frozen : {100ms, 1000ms, 5000ms}) {
+    for (const auto* name : {"london/r1", "oslo/r1", "v1"}) rig.machine(name).pause();
+    rig.world.after(frozen, [&] {
+      for (sim::Machine* each : rig.machines()) each->resume();
+    });
+    EXPECT_THAT(rig.watch(10s), StaysWithin(1ms));
+  }
+}
+
+TEST(Clock, AHubThatStartedAloneOnAWrongClockRejoins) {
+  ClockRig rig;
+  rig.set_clocks("london", -60s);
+  rig.world.impair({.kind = Kind::kCut, .lasts = 10s, .site = id_of("london")});
+  rig.settle(10s);
+  ASSERT_NEAR(rig.error_ms(rig.machine("london/receiver")), -60'000, 1);
+
+  EXPECT_THAT(rig.watch(10s, "v1"), StaysWithin(1ms));
+  EXPECT_THAT(rig.watch(5s), StaysWithin(2ms));
+  EXPECT_EQ(rig.metric("london/receiver", "clock_locks_total"), 2);
+  EXPECT_EQ(rig.metric("madrid/r1", "clock_locks_total"), 1);
+}
+
+TEST(HostClock, IsFollowedOverLopsidedPathsWithAnAlarm) {
+  ClockRig rig(with_host_clock_at_v1() +
+               "[[link]]\nbetween = [\"v1\", \"*\"]\ndelay_ms = 80\nreturn_delay_ms = 40\n");
+  rig.settle(1s);
+  EXPECT_THAT(rig.watch(10s, "v1"), StaysWithin(10us));
+  EXPECT_THAT(rig.alarms("v1", "host_clock"), HasSubstr("still followed"));
+}
+
+TEST(HostClock, IsDroppedOnceTheProbesProveItWrong) {
+  ClockRig rig(with_host_clock_at_v1());
+  rig.settle();
+  rig.set_clocks("v1", 900ms);
+  EXPECT_THAT(rig.watch(10s), StaysWithin(1ms));
+  EXPECT_THAT(rig.alarms("v1", "host_clock"), HasSubstr("not followed"));
+}
+
+TEST(HostClock, NeedsNoTimekeeperButDoesNotStep) {
+  ClockRig rig(with_host_clock_at_v1());
+  rig.start("v1");
+  EXPECT_LT(rig.lock(), 3500ms);
+  rig.set_clocks("v1", 900ms);
+  EXPECT_THAT(rig.watch(10s), StaysWithin(10us));
+}
+
+}  // namespace
+}  // namespace framelock
