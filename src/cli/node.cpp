@@ -68,7 +68,9 @@ class NodeProcess {
   void reload(Node& node) {
     try {
       ShowPtr next = load_show(options_.show_file);
-      check_reload(*show_, *next, &config_);
+      const Timebase timebase = *node.shared_timebase().get();
+      check_reload(*show_, *next, &config_,
+                   timebase.locked ? std::optional(timebase.show(faults_.now())) : std::nullopt);
       show_ = std::move(next);
       node.reload(show_);
       for (rtp::Gateway* gateway : gateways_) gateway->reload(show_);

@@ -48,7 +48,9 @@ double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node
   double streams = 0;
   for (const auto& [id, output] : show.outputs) {
     const auto layers = static_cast<double>(output.initial.size());
-    const bool makes = std::ranges::count(output.replicas, node.id) > 0;
+    const bool makes = std::ranges::any_of(show.productions.at(output.production).outputs, [&](Id sibling) {
+      return std::ranges::count(show.outputs.at(sibling).replicas, node.id) > 0;
+    });
     const bool takes = std::ranges::count(output.deliveries, node.id, &Delivery::receiver) > 0;
     const auto remote =
         std::ranges::count_if(output.replicas, [&](Id id) { return show.nodes.at(id).site != node.site; });
