@@ -5,9 +5,9 @@
 namespace framelock {
 namespace {
 
-/// The lead rises as soon as the delays call for it, and falls only once they have stayed lower.
+/// The lead rises as soon as the delays call for it, and falls only to the most that they have lately asked.
 constexpr Duration kLeadStep = 4ms;
-constexpr Duration kLeadSettles = 5s;
+constexpr Duration kLeadSettles = 3s;
 /// Sealing that is further behind the air than this counts as stopped.
 constexpr Duration kStalledAfter = 200ms;
 
@@ -103,9 +103,12 @@ CommandBatch ProductionSeat::batch_for(FrameNumber tick) {
 std::optional<Duration> ProductionSeat::better_lead() {
   const Duration wanted = std::min(seat_.wanted_lead(), kMaxLead);
   const Duration in_force = seat_.state().lead;
-  if (wanted > in_force - kLeadStep) lead_needed_ = now_;
-  const bool change = wanted > in_force + kLeadStep || now_ >= lead_needed_ + kLeadSettles;
-  return change ? std::optional(wanted) : std::nullopt;
+  lead_peak_ = std::max(lead_peak_, wanted);
+  if (wanted > in_force + kLeadStep) return wanted;
+  if (now_ < next_lead_review_) return std::nullopt;
+  next_lead_review_ = now_ + kLeadSettles;
+  const Duration peak = std::exchange(lead_peak_, wanted);
+  return peak < in_force - kLeadStep ? std::optional(peak) : std::nullopt;
 }
 
 void ProductionSeat::update_rundown(bool standby_changed) {

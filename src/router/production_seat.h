@@ -50,7 +50,8 @@ class ProductionSeat {
   MonoTime now_;  ///< Of the poll that is under way.
   FrameNumber settings_offered_ =
       schedule::kNoTick;  ///< The last tick in which it put a lead or a declaration.
-  MonoTime lead_needed_;  ///< When the lead in force was last not too long.
+  Duration lead_peak_{};  ///< The longest lead wanted since the last review.
+  MonoTime next_lead_review_;
 
   Rundown rundown_{.outputs = std::make_shared<const std::map<Id, OutputRundown>>()};
   FrameNumber rundown_changed_ = 0;
