@@ -7,7 +7,9 @@
 namespace framelock::sim {
 namespace {
 
-constexpr double kRetriedShare = 0.1;
+constexpr double kRetriedShare = 0.3;
+/// Some retries come after a cold start.
+constexpr double kRetryWithinMs = 5000;
 
 }  // namespace
 
@@ -40,7 +42,8 @@ void Gallery::press(std::size_t cue_index, std::size_t take_index) {
     press.action = entry->exact ? Take{cue.changes, *entry->exact, *entry->exact, true} : Take{cue.changes};
     if (chance_.happens(kRetriedShare)) {
       const Id desk = script_.operators[chance_.below(script_.operators.size())].desk;
-      world_.after(200ms + from_ms(2000 * chance_.share()), [=, this] { send(desk, press, entry); });
+      world_.after(200ms + from_ms(kRetryWithinMs * chance_.share()),
+                   [=, this] { send(desk, press, entry); });
     }
   }
   send(by.desk, press, entry);

@@ -58,6 +58,11 @@ class Playwright {
   void power_cut() {
     const double at = between(0.5, 2);
     burst(at);
+    if (dice_.happens(0.5)) {  // So that switches are on air, and on no disk, when the power goes.
+      event(at - 0.5, 0.5,
+            fmt::format("do = \"slow_disk\"\nnode = {}\nextra_ms = {:.0f}\n", list(cast_.routers),
+                        between(50, 500)));
+    }
     std::vector<std::string> nodes = cast_.venues;
     for (const auto* more : {&cast_.routers, &cast_.receivers, &cast_.desks})
       nodes.insert(nodes.end(), more->begin(), more->end());
