@@ -17,7 +17,13 @@ demo: all
 	@rm -rf build/demo
 	build/framelock drill drills/demo.toml --out build/demo $$(test -t 0 && test -t 1 && echo --stay)
 
-test-programs:
+# Outside clients and linters. Some builds of Node.js bring their own npm, and conflict with Debian's.
+node_modules: package-lock.json
+	@command -v npm >/dev/null || packaging/install-packages node
+	npm ci --ignore-scripts --no-audit --no-fund
+	@touch $@
+
+test-programs: node_modules
 	@packaging/install-packages build test
 	@cmake --preset release -DBUILD_TESTING=ON --log-level=WARNING
 	$(BUILD)
@@ -26,7 +32,7 @@ test: test-programs
 	$(CTEST) --test-dir build
 
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
-bench: all
+bench: all node_modules
 	@packaging/install-packages bench
 	$(BUILD) --target one_camera emulator_load rtp_load
 	bench/targets.py $(BENCH)
@@ -40,7 +46,7 @@ lint: test-programs
 	.ci/lint $(JOBS)
 
 # Tests named Live* hold real processes to real deadlines, which no instrumented build can meet.
-asan tsan:
+asan tsan: node_modules
 	@packaging/install-packages build test sanitize
 	@cmake --preset $@ --log-level=WARNING
 	cmake --build build/$@ -j $(JOBS)

@@ -9,7 +9,6 @@ export default [
     rules: {
       eqeqeq: "error",
       "prefer-const": "error",
-      "max-len": ["error", { code: 110 }],
       // Names come from users, and must stay text.
       "no-restricted-properties": [
         "error",

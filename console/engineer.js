@@ -85,7 +85,10 @@ export class Engineer {
       : (nodes.find((name) => name.includes("/")) ?? nodes[0]);
     setOptions(select, nodes, chosen);
     const own = current.filter(([{ node }]) => node === chosen);
-    const numbers = [...new Set(own.map(([{ path }]) => path))].sort((a, b) => a - b);
+    own.sort(([a], [b]) => Number(a.path === 0) - Number(b.path === 0));
+    const numbers = [...new Set(own.map(([{ path }]) => path))].sort(
+      (a, b) => (a || Infinity) - (b || Infinity),
+    );
     const rows = [...new Set(own.map(([{ peer }]) => peer))].map((peer) => {
       const paths = own.filter(([first]) => first.peer === peer);
       const topMs = 1.2 * Math.max(1, ...paths.flat().map((sample) => sample.delay_ms + sample.jitter_ms));

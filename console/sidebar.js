@@ -36,19 +36,23 @@ function describeOutput(switcher, output) {
   const button = (text, pressed, onclick) =>
     make("button", { onclick, ariaPressed: String(pressed), disabled: !switcher.mayCut }, text);
   return [
-    make("b", {}, name.slice(name.indexOf("/") + 1), styled("warning", holder ? ` · ${holder}` : "")),
     make(
       "div",
-      { className: "switches" },
+      {},
+      make("b", {}, name.slice(name.indexOf("/") + 1), styled("warning", holder ? ` · ${holder}` : "")),
       button("Salvo", switcher.salvo.has(name), () => switcher.toggleSalvo(output)),
       button("Lock", Boolean(holder), () => switcher.toggleLock(output)),
     ),
     styled("bad", output.program.join(" + ")),
     styled("good", switcher.previewOf(output).join(" + ")),
-    ...output.bookings.flatMap((booking) => [
-      styled("note", `${booking.timecode} ${booking.cameras.join(" + ")}`),
-      button("Cancel", false, () => switcher.cancel(output, booking)),
-    ]),
+    ...output.bookings.map((booking) =>
+      make(
+        "div",
+        {},
+        styled("note", `${booking.timecode} ${booking.cameras.join(" + ")}`),
+        button("Cancel", false, () => switcher.cancel(output, booking)),
+      ),
+    ),
   ];
 }
 

@@ -76,6 +76,7 @@ class EndpointReader {
     }
     take_tcp(node, node.metrics, "metrics", table);
     if (node.role == Role::kDesk) take_tcp(node, node.door.listen, "listen", table);
+    take_tcp(node, node.door.panels.listen, "swp08", table);
   }
 
  private:

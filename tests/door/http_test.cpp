@@ -1,0 +1,94 @@
+// The server's limits that a test of a whole desk cannot reach cheaply.
+#include <gtest/gtest.h>
+
+#include <future>
+#include <random>
+
+#include "io/descriptor.h"
+#include "io/http_client.h"
+#include "io/http_server.h"
+#include "io/udp.h"
+
+namespace framelock::http {
+namespace {
+
+class HttpServer : public testing::Test, public Handler {
+ protected:
+  HttpServer() {
+    std::random_device random;
+    std::generate_n(&address.ip[1], 3, [&] { return 1 + random() % 250; });
+    serve(thread, {.listen = address, .max_connections = 4, .request_time = 10min}, *this);
+    thread.start();
+  }
+  ~HttpServer() override { thread.stop(); }
+
+  void handle(const Request& request, Reply reply) override {
+    if (request.target == "/") return reply(Response{.body = "served"});
+    reply(
+        Upgrade{"", [this](const std::shared_ptr<Socket>& socket) {
+                  on_open(*socket);
+                  return SocketEvents{[](const auto&) {}, [this](const auto& why) { closed.set_value(why); }};
+                }});
+  }
+  void count_refusal(std::string_view /*cause*/) override { ++refusals; }
+
+  Remote remote() const { return {address.ip_string(), address.port}; }
+  Descriptor connect_and_idle() const {
+    Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_storage to = to_sockaddr(address);
+    checked(connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), "connect");
+    return socket;
+  }
+
+  Address address{.ip = {127}, .port = 8080};
+  std::function<void(Socket&)> on_open;
+  std::promise<std::string> closed;
+  std::atomic<int> refusals = 0;
+  ServiceThread thread;
+};
+
+TEST_F(HttpServer, IdleStrangersCannotKeepAClientOut) {
+  std::vector<Descriptor> idle(20);
+  for (Descriptor& socket : idle) socket = connect_and_idle();
+  EXPECT_EQ(fetch(remote(), {.target = "/"}, 1min).body, "served");
+  EXPECT_EQ(refusals, 17);
+}
+
+TEST_F(HttpServer, TextKeepsItsOrderAndOnlyTheNewestPictureWaits) {
+  on_open = [](Socket& socket) {
+    for (const char* word : {"1", "2", "3"}) {
+      socket.send_newest(std::make_shared<const std::string>(std::string("picture") + word));
+      socket.send(word);
+    }
+  };
+  std::string heard;
+  std::promise<void> done;
+  Client client;
+  const auto hear = [&](const std::string& message) {
+    heard += message + " ";
+    if (message.starts_with("picture")) done.set_value();
+  };
+  client.open(remote(), {.target = "/socket"}, {hear, [](const auto&) {}});
+  done.get_future().wait();
+  EXPECT_EQ(heard, "1 2 3 picture3 ");
+}
+
+TEST_F(HttpServer, AClientThatDoesNotReadIsDropped) {
+  std::promise<Socket*> opened;
+  on_open = [&](Socket& socket) { opened.set_value(&socket); };
+  const Descriptor deaf = connect_and_idle();
+  const std::string_view upgrade =
+      "GET /socket HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"
+      "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+  checked(write(deaf.get(), upgrade.data(), upgrade.size()), "write");
+  char first = 0;
+  checked(read(deaf.get(), &first, 1), "read");
+  thread.post([socket = opened.get_future().get()] {
+    const auto megabyte = std::make_shared<const std::string>(1 << 20, 'x');
+    for (int count = 0; count < 64; ++count) socket->send(megabyte);
+  });
+  EXPECT_EQ(closed.get_future().get(), "the peer reads too slowly");
+}
+
+}  // namespace
+}  // namespace framelock::http

@@ -1,0 +1,17 @@
+#include <cstdlib>
+
+#include "desk/tokens.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  framelock::Grants grants;
+  try {
+    grants = framelock::parse_grants(std::string(data, data + size));
+  } catch (const std::exception&) {
+    return 0;
+  }
+  // With a slash in a name, one operator's senders could be another's.
+  for (const auto& [hash, grant] : grants) {
+    if (grant.name.empty() || grant.name.find('/') != std::string::npos) std::abort();
+  }
+  return 0;
+}

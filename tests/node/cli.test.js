@@ -1,0 +1,72 @@
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { eventually, Show } from "./show.js";
+
+const show = new Show();
+const PATIENT = ["--patience-ms", "20000"];
+
+/** @param {string[]} words @param {number} status @param {RegExp} message */
+function assertFails(words, status, message) {
+  const result = show.run(...words);
+  assert.match(result.stdout + result.stderr, message);
+  assert.equal(result.status, status);
+}
+
+describe("the command line", () => {
+  before(() => {
+    const productions = `[[production]]\nname = "São Paulo"\noutputs = 2\nlayers = 2`;
+    return show.write({ productions }).up();
+  });
+  after(() => show.down());
+
+  test("takes a salvo of layers, which status and as-run then show", async () => {
+    const said = show.succeed(
+      "take",
+      "São Paulo/out1",
+      "v1/cam4+v1/cam1",
+      "São Paulo/out2",
+      "v1/cam2+v1/cam2",
+      ...PATIENT,
+    );
+    const [, frame, timecode] =
+      /^cut on frame (\d+) at (\d\d:\d\d:\d\d:\d\d)$/.exec(said) ?? assert.fail(said);
+    await eventually(() => /São Paulo\/out1 +live +v1\/cam4\+v1\/cam1/.test(show.succeed("status")));
+    const row = new RegExp(`^${frame},.*,${timecode},"São Paulo/out2","v1/cam2\\+v1/cam2","engineer"`, "m");
+    assert.match(show.succeed("as-run", "--production", "São Paulo"), row);
+    assert.match(show.succeed("status"), /london\/r2 +router +up +locked.*EACH PATH.* ms /s);
+  });
+
+  test("books, cancels, previews and locks", async () => {
+    const { frame } = JSON.parse(show.succeed("status", "--json"));
+    const said = show.succeed("take", "São Paulo/out1", "v1/cam1+v1/cam1", "--frame", String(frame + 90_000));
+    const booking = said.split("\nbooking ")[1].split(" ");
+    assert.equal(show.succeed("cancel", "São Paulo", ...booking), "cancelled");
+    assertFails(["cancel", "São Paulo", ...booking], 1, /^refused: /);
+    assert.equal(show.succeed("preview", "São Paulo/out1", "v1/cam3+v1/cam2"), "on preview");
+    assert.equal(show.succeed("lock", "São Paulo/out1"), "locked");
+    await eventually(() => /v1\/cam3\+v1\/cam2 +engineer/.test(show.succeed("status")));
+    show.succeed("preview", "São Paulo/out1", "none");
+    assert.equal(show.succeed("unlock", "São Paulo/out1"), "unlocked");
+    await eventually(() => /out1 +live +\S+ +- +-/.test(show.succeed("status")));
+  });
+
+  test("says why a take is refused, or cannot be sent", () => {
+    assertFails(["take", "São Paulo/out1", "v1/cam1+v1/cam1", "--frame", "5"], 1, /^refused: \w/);
+    assertFails(["take", "São Paulo/out1", "v1/cam9+v1/cam1"], 2, /the show has no camera "v1\/cam9"/);
+    assertFails(["take", "São Paulo/out1", "v1/cam1"], 2, /needs 2 camera/);
+    assertFails(["take", "São Paulo/out1"], 2, /a camera must follow it/);
+    assertFails(["status", "--desk", `http://${show.ip}:8081`], 2, /8081: Connection refused/);
+    assertFails(["status", "--desk", "ftp://desk"], 2, /is not an address such as/);
+  });
+
+  test("adds, lists and withdraws tokens", () => {
+    show.addToken("Zoë", "--view-only");
+    assertFails(["token", "add", "Zoë", "-p", "*"], 2, /has a token already/);
+    assertFails(["token", "add", "a/b", "-p", "*"], 2, /no slash/);
+    assertFails(["token", "add", "ben", "-p", "nowhere"], 2, /no production "nowhere"/);
+    assertFails(["token", "add", "ben"], 2, /--production/);
+    assert.match(show.succeed("token", "list"), /^Zoë +view only\nengineer +cuts \* \(supervisor\)$/);
+    show.succeed("token", "withdraw", "Zoë");
+    assertFails(["token", "withdraw", "Zoë"], 2, /has no token/);
+  });
+});

@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import fs from "node:fs";
+import { after, before, describe, test } from "node:test";
+import { eventually, ROOT, Show } from "./show.js";
+
+const show = new Show();
+const AWKWARD_NAME = 'Estádio "A\\B" {x}';
+
+/** @param {string[]} words @param {string} [input] */
+function promtool(words, input) {
+  const { status, stdout, stderr } = spawnSync("promtool", words, { cwd: ROOT, input, encoding: "utf8" });
+  assert.equal(status, 0, stdout + stderr);
+}
+
+describe("monitoring", () => {
+  before(() => show.write({ venues: { [AWKWARD_NAME]: "cameras = 2" } }).up());
+  after(() => show.down());
+
+  test("promtool accepts every node's metrics, and the alert rules use only those", async () => {
+    await eventually(() => show.metric("london/receiver", 'output_frames_total{kind="picture"'));
+    let all = "";
+    for (const name of show.roles.keys()) {
+      const text = await (await show.scrape(name)).text();
+      promtool(["check", "metrics"], text);
+      all += text;
+    }
+    assert.ok(all.includes(String.raw`peer="Estádio \"A\\B\" {x}"`));
+    const rules = fs.readFileSync(`${ROOT}/packaging/alerts.yml`, "utf8");
+    for (const [name] of rules.matchAll(/framelock_(?!alarm\b)\w+/g))
+      assert.ok(all.includes(`\n${name}{`), name);
+  });
+
+  test("promtool accepts the alert rules, and they fire when they should", () => {
+    promtool(["check", "rules", "packaging/alerts.yml"]);
+    promtool(["test", "rules", "tests/node/alerts.test.yml"]);
+  });
+
+  test("the health check fails while an alarm stands, and names it", async () => {
+    const health = () => show.scrape("london/r1", "/health");
+    await show.stop("london/r2");
+    await eventually(async () =>
+      /"kind":"peer_down","subject":"london\/r2"/.test(await (await health()).text()),
+    );
+    assert.equal((await health()).status, 503);
+    promtool(["check", "metrics"], await (await show.scrape("london/r1")).text());
+    show.start("london/r2");
+    await eventually(async () => (await show.scrape("london/desk", "/health")).status === 200);
+  });
+});
