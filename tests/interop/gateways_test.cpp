@@ -35,6 +35,9 @@ class FakeVenue : public Intake {
     return frames_[id_of(stream)];
   }
 
+  /// Holds up any thread that delivers.
+  std::unique_lock<std::mutex> stall() { return std::unique_lock(mutex_); }
+
   std::atomic<bool> watched = true;
 
  private:
@@ -203,6 +206,34 @@ TEST_F(LiveGateways, AReloadAddsRemovesAndRetimesCamerasAndCostsTheOthersNothing
             static_cast<std::uint32_t>(retimed.rbegin()->first + 2));
   const Frames kept = venue_.frames("v1/steady");
   EXPECT_EQ(std::ssize(kept), kept.rbegin()->first - kept.begin()->first + 1);
+}
+
+TEST_F(LiveGateways, AFullSocketIsNamedAndAStrangerIsIgnored) {
+  const Address at = patch_.port();
+  start_venue(camera("xs", at, rtp::kXs.to_string(), fmt::format("sender = \"{}\"", at.ip_string())));
+  const UdpSocket encoder(patch_.port());
+  const UdpSocket stranger(patch_.addresses.door(0));
+  const auto send = [&](const UdpSocket& from, std::uint64_t seed) {
+    const FrameNumber frame = Rate{kFps}.frame_at(true_time());
+    for (const Buffer& packet :
+         rtp::Recorder(rtp::kXs, {kFps}).play(frame, {rtp::noise_picture(rtp::kXs, seed, 200'000)})) {
+      from.send({.peer = at, .bytes = packet, .packet_bytes = packet.size()});
+    }
+  };
+  EXPECT_TRUE(eventually([&] {
+    send(stranger, 1);
+    send(encoder, 2);
+    return venue_.frames("v1/xs").size() >= 3;
+  }));
+  for (const auto& [frame, picture] : frames("v1/xs", 3))
+    EXPECT_EQ(picture, rtp::noise_picture(rtp::kXs, 2, 200'000));
+
+  {
+    const auto stall = venue_.stall();
+    std::this_thread::sleep_for(2 * Rate{kFps}.period());
+    for (int copy = 0; copy < 100; ++copy) send(encoder, 2);
+  }
+  expect_alarm("the kernel is dropping v1/xs's packets");
 }
 
 TEST_F(LiveGateways, JpegXsGoesOutToAGroupAndComesInFromIt) {
