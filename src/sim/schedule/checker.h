@@ -1,0 +1,75 @@
+// Judges a simulated production from the outside: by what its routers send, air and answer.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <set>
+#include <stdexcept>
+
+#include "schedule/seat.h"
+
+namespace framelock::schedule::sim {
+
+/// Its text starts with the name of the invariant.
+struct Violation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class Checker {
+ public:
+  /// With two wrong clocks, a generation may begin on frames that the last one aired.
+  explicit Checker(bool clocks_mostly_true) : clocks_mostly_true_(clocks_mostly_true) {}
+
+  /// Agreement: a slot has one value in a generation.
+  void sent(const Report& report);
+  /// Agreement: so has the state after each tick. `changed` says whether it differs from this router's last.
+  void sealed(const Ledger& ledger, bool changed);
+  void aired(const Ledger& ledger, FrameNumber frame);
+  /// Promise 4: a command has one answer, and an acknowledged frame is one that it allowed.
+  /// Returns whether the answer is new.
+  bool released(const Ledger& ledger, const Command& command, const CommandKey& key,
+                const Remembered& answer);
+
+  std::size_t answers() const { return answers_.size(); }
+  /// Durability: the ledger has the first `count` answers to have been released.
+  void require_answers(const Ledger& ledger, std::size_t count) const;
+  /// Promise 3: every frame aired so far shows what the answers say.
+  void require_honest_airings() const;
+
+ private:
+  /// Which ticks are known to be empty, and a hash of what the others hold.
+  struct History {
+    boost::icl::interval_set<FrameNumber> empty;
+    std::map<FrameNumber, std::uint64_t> filled;
+
+    void add_empty(TickRange ticks);
+    void add_filled(FrameNumber tick, std::uint64_t hash);
+  };
+  struct Histories {
+    PerSeat<History> lanes;
+    PerSeat<History> offered;
+    History states;
+  };
+  struct Released {
+    Generation generation;
+    CommandKey key;
+    Changes changes;
+    Remembered answer;
+  };
+  struct Airing {
+    Id output{};
+    FrameNumber frame = 0;
+    Generation generation;
+    FrameNumber cut_frame = 0;
+    std::uint64_t sequence = 0;  ///< Of the take that made the cut. Each command in a run has its own.
+
+    auto operator<=>(const Airing&) const = default;
+  };
+
+  bool clocks_mostly_true_;
+  std::map<Generation, Histories> generations_;
+  std::vector<Released> answers_;
+  std::map<std::uint64_t, std::size_t> answer_index_;  ///< By sequence number.
+  std::set<Airing> airings_;
+};
+
+}  // namespace framelock::schedule::sim

@@ -1,0 +1,201 @@
+#include "sim/schedule/cluster.h"
+
+#include <fmt/core.h>
+
+#include "wire/codec.h"
+
+namespace framelock::schedule::sim {
+namespace {
+
+constexpr std::uint32_t kOutputs = 12;
+constexpr std::size_t kPastDisks = 24;
+/// After a leap, the last frames stand for all.
+constexpr FrameNumber kFramesAired = 4;
+
+const Changes& declared_outputs() {
+  static const Changes outputs = [] {
+    Changes made;
+    for (std::uint32_t output = 0; output < kOutputs; ++output) made[Id{output}] = {Id{0}};
+    return made;
+  }();
+  return outputs;
+}
+
+void add(SeatCounters& sum, const SeatCounters& more) {
+  sum.bad_reports += more.bad_reports;
+  sum.joins += more.joins;
+  sum.freezes += more.freezes;
+  sum.ledgers_loaded += more.ledgers_loaded;
+}
+
+}  // namespace
+
+Cluster::Cluster(const ClusterSetup& setup, Chance& chance)
+    : setup_(setup), chance_(chance), checker_(setup.clocks_mostly_true) {
+  for (int seat = 0; seat < kSeats; ++seat) {
+    homes_[seat].disk = start(seat, std::make_shared<Stored>())->disk;
+    past_disks_[seat].emplace_back();
+  }
+}
+
+void Cluster::pass(Duration span, bool show_time_too) {
+  now_ += span;
+  if (show_time_too) show_time_ += span;
+}
+
+ProcessPtr Cluster::start(int seat, Disk disk) {
+  const ProcessPtr& process = processes_.emplace_back(std::make_shared<Process>());
+  process->seat = seat;
+  process->disk = std::move(disk);
+  process->owed = checker_.answers();
+  process->logic.emplace(SeatSetup{.seat = seat,
+                                   .random = [this] { return chance_.below(UINT32_MAX); },
+                                   .batch_for = [this, self = process.get()](
+                                                    FrameNumber tick) { return batch_for(*self, tick); }},
+                         *process->disk);
+  ++milestones_;
+  return process;
+}
+
+void Cluster::kill(const ProcessPtr& process) {
+  add(of_the_dead_, process->logic->counters());
+  process->alive = false;
+  processes_.erase(std::ranges::find(processes_, process));
+}
+
+std::vector<Packet> Cluster::poll(Process& process) {
+  const auto [one, other] = peers_of(process.seat);
+  const Timebase timebase{
+      .locked = process.clock_locked, .mono_origin = now_, .show_origin = show_time_ + process.clock_error};
+  Conditions conditions{timebase, setup_.rate, production_, setup_.lead + process.extra_lead};
+  conditions.delays[one] = setup_.hops[other];
+  conditions.delays[other] = setup_.hops[one];
+  Effects effects = process.logic->poll(now_, conditions);
+  if (effects.wake <= now_) throw Violation("progress: a router asks to be woken in the past");
+  process.wake = effects.wake;
+  observe(process);
+  if (effects.save) {
+    process.saving_joined = effects.save->snapshot ? process.joined : std::nullopt;
+    process.saving = std::move(effects.save);
+  }
+  std::vector<Packet> packets;
+  for (const Report& report : effects.reports) {
+    checker_.sent(report);
+    packets.push_back({process.seat, report.to, ++step_, !report.ledger.empty(), encode(report)});
+  }
+  return packets;
+}
+
+void Cluster::deliver(const Packet& packet, Process& process) {
+  const Report report = decode<Report>(packet.bytes).value();
+  process.logic->receive(now_, packet.from, report);
+  if (process.logic->counters().bad_reports > 0) throw Violation("progress: a true report was taken for bad");
+  if (packet.has_ledger && report.standing.firm && report.standing.roster == process.logic->roster()) {
+    process.replied[packet.from] = packet.sent;
+  }
+  observe(process);
+}
+
+void Cluster::finish_save(Process& process) {
+  if (!process.saving) return;
+  process.disk->add(*std::exchange(process.saving, std::nullopt));
+  process.logic->saved();
+  if (process.saving_joined) settle(process, *process.saving_joined);
+  std::vector<Stored>& past = past_disks_[process.seat];
+  (past.size() < kPastDisks ? past.emplace_back() : past[1 + chance_.below(kPastDisks - 1)]) = *process.disk;
+}
+
+void Cluster::settle(const Process& process, Step joined) {
+  if (joined <= homes_[process.seat].joined) return;
+  homes_[process.seat] = {joined, process.disk};
+  ++milestones_;
+}
+
+void Cluster::observe(Process& process) {
+  const Seat& logic = *process.logic;
+  if (std::exchange(process.joins, logic.counters().joins) != process.joins) {
+    process.joined = std::ranges::max(process.replied);
+    process.seen_changed = process.seen_sealed = process.seen_durable = kNoTick;
+    checker_.require_answers(logic.ledger(), process.owed);
+    ++milestones_;
+  }
+  if (logic.joined() && process.seen_sealed != logic.sealed()) {
+    checker_.sealed(logic.ledger(), process.seen_changed != logic.state().changed);
+    const TickRange frames =
+        logic.airable().from(std::max(process.seen_sealed, logic.sealed() - kFramesAired) + 1);
+    for (FrameNumber frame = frames.first; frame <= frames.last; ++frame)
+      checker_.aired(logic.ledger(), frame);
+    process.seen_changed = logic.state().changed;
+    process.seen_sealed = logic.sealed();
+  }
+  if (process.seen_durable != logic.durable()) release_answers(process);
+}
+
+void Cluster::release_answers(Process& process) {
+  const Seat& logic = *process.logic;
+  const TickRange ticks{std::exchange(process.seen_durable, logic.durable()) + 1, logic.durable()};
+  for (const auto& [key, answer] : logic.state().answers) {
+    Press& press = presses_[key.id.sequence - 1];
+    if (!ticks.contains(answer.tick) || !checker_.released(logic.ledger(), press.command, key, answer))
+      continue;
+    press.answered = show_time_;
+    press.answer = answer;
+    ++milestones_;
+  }
+}
+
+std::uint64_t Cluster::press() {
+  const auto draw_id = [&](std::uint32_t count) {
+    return Id{static_cast<std::uint32_t>(chance_.below(count))};
+  };
+  const std::uint64_t sequence = presses_.size() + 1;
+  Take take{.not_after = next_due() + setup_.rate.frames_in(15s), .exact = chance_.happens(0.2)};
+  if (take.exact) take.not_before = take.not_after = next_due() + static_cast<FrameNumber>(chance_.below(20));
+  do {
+    take.changes[draw_id(kOutputs)] = {draw_id(100)};
+  } while (chance_.happens(0.1));
+  const Command command{{"operator", sequence}, "operator", next_due(), take};
+  presses_.push_back({command, key_of(command), show_time_});
+  return sequence;
+}
+
+CommandBatch Cluster::batch_for(Process& process, FrameNumber tick) const {
+  const ScheduleState& state = process.logic->state();
+  CommandBatch batch;
+  if (state.outputs.empty()) batch.declaration = {declared_outputs()};
+  std::erase_if(process.inbox, [&](Process::Pending& pending) {
+    const Press& press = pressed(pending.sequence);
+    if (state.answers.contains(press.key)) return true;
+    if (pending.offered > process.logic->sealed()) return false;
+    pending.offered = tick;
+    batch.commands.push_back({press.command});
+    return press.command.pressed < state.remembers;  // The machine is to answer it `unknown`.
+  });
+  return batch;
+}
+
+std::string Cluster::describe() const {
+  const auto name = [](const Roster& roster) {
+    std::string text;
+    for (const Incarnation& life : roster)
+      text += fmt::format(" {}.{}.{}", life.number, life.tag % 100, life.freezes);
+    return text;
+  };
+  std::string text;
+  for (const ProcessPtr& process : processes_) {
+    const Seat& logic = *process->logic;
+    text += fmt::format(
+        "\n  seat {}: joined {}, votes {}, needs an order {}, sealed {:+} from now, roster{}, generation{}",
+        process->seat, logic.joined(), logic.votes(), logic.needs_order(), logic.sealed() - next_due(),
+        name(logic.roster()), name(logic.ledger().generation));
+  }
+  return text;
+}
+
+SeatCounters Cluster::counters() const {
+  SeatCounters sum = of_the_dead_;
+  for (const ProcessPtr& process : processes_) add(sum, process->logic->counters());
+  return sum;
+}
+
+}  // namespace framelock::schedule::sim

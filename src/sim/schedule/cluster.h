@@ -1,0 +1,132 @@
+// The processes and disks of one simulated production. What happens when is left to the caller.
+#pragma once
+
+#include "impairment/chance.h"
+#include "sim/schedule/checker.h"
+
+namespace framelock::schedule::sim {
+
+using Disk = std::shared_ptr<Stored>;
+/// Orders what happens in a run, whatever the clocks say.
+using Step = std::int64_t;
+
+struct Packet {
+  int from = 0;
+  int to = 0;
+  Step sent = 0;
+  bool has_ledger = false;
+  Buffer bytes;
+};
+
+/// One life of one router: the production's seat, and the least of a router around it.
+struct Process {
+  struct Pending {
+    std::uint64_t sequence = 0;
+    FrameNumber offered = kNoTick;
+  };
+
+  int seat = 0;
+  Disk disk;
+  std::optional<Seat> logic;
+  bool alive = true;
+  Duration clock_error{};
+  bool clock_locked = true;
+  Duration extra_lead{};  ///< As when it has learned of a new lead, and the others have not.
+  std::optional<Save> saving;
+  std::vector<Pending> inbox;
+  MonoTime wake;
+
+  // For the checker.
+  std::size_t owed = 0;        ///< The answers that had been released when it started.
+  std::optional<Step> joined;  ///< When the replies that let it in were sent.
+  std::optional<Step> saving_joined;
+  PerSeat<Step> replied{};
+  std::uint64_t joins = 0;
+  FrameNumber seen_changed = kNoTick;
+  FrameNumber seen_sealed = kNoTick;
+  FrameNumber seen_durable = kNoTick;
+};
+using ProcessPtr = std::shared_ptr<Process>;
+
+struct ClusterSetup {
+  Rate rate;
+  Hops hops{};  ///< As the routers measure them.
+  Duration lead = kLeastLead;
+  bool clocks_mostly_true = true;
+};
+
+struct Press {
+  Command command;
+  CommandKey key;
+  ShowTime time;
+  std::optional<ShowTime> answered;
+  Remembered answer;
+};
+
+class Cluster {
+ public:
+  /// Three routers start on empty disks.
+  Cluster(const ClusterSetup& setup, Chance& chance);
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+
+  /// Stories stop show time, so that routers can talk without a slot closing.
+  void pass(Duration span, bool show_time_too = true);
+  MonoTime now() const { return now_; }
+  ShowTime show_time() const { return show_time_; }
+  ShowTime due(FrameNumber frame) const { return production_.due(setup_.rate, frame); }
+  FrameNumber next_due() const { return production_.first_due_from(setup_.rate, show_time_); }
+  const ClusterSetup& setup() const { return setup_; }
+
+  const std::vector<ProcessPtr>& processes() const { return processes_; }
+  ProcessPtr start(int seat, Disk disk);
+  /// A save that was under way is lost.
+  void kill(const ProcessPtr& process);
+  std::vector<Packet> poll(Process& process);
+  void deliver(const Packet& packet, Process& process);
+  void finish_save(Process& process);
+
+  /// Makes up a take, and returns its sequence number.
+  std::uint64_t press();
+  static void submit(std::uint64_t sequence, Process& process) { process.inbox.push_back({sequence}); }
+  const Press& pressed(std::uint64_t sequence) const { return presses_[sequence - 1]; }
+  const std::vector<Press>& presses() const { return presses_; }
+
+  /// The disk of the seat's last process to have joined and saved, and when it joined.
+  struct Home {
+    Step joined = -1;
+    Disk disk;
+  };
+  const Home& home(int seat) const { return homes_[seat]; }
+  /// Some of what the seat's disks have held, from empty on.
+  const std::vector<Stored>& past_disks(int seat) const { return past_disks_[seat]; }
+  /// Counts starts, joins, first saves and answers: the moments at which a fault does the most harm.
+  std::uint64_t milestones() const { return milestones_; }
+  const Checker& checker() const { return checker_; }
+  /// Over every process so far.
+  SeatCounters counters() const;
+  /// A line for each process, to go with a failure.
+  std::string describe() const;
+
+ private:
+  CommandBatch batch_for(Process& process, FrameNumber tick) const;
+  void observe(Process& process);
+  void release_answers(Process& process);
+  void settle(const Process& process, Step joined);
+
+  ClusterSetup setup_;
+  Chance& chance_;
+  Production production_{.delay = 200ms};
+  Checker checker_;
+  MonoTime now_{1h};
+  ShowTime show_time_{1'800'000'000s};
+  Step step_ = 0;
+  std::uint64_t milestones_ = 0;
+  std::vector<ProcessPtr> processes_;
+  SeatCounters of_the_dead_;
+  PerSeat<Home> homes_;
+  PerSeat<std::vector<Stored>> past_disks_;
+  std::vector<Press> presses_;
+};
+
+}  // namespace framelock::schedule::sim

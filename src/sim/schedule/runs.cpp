@@ -1,0 +1,20 @@
+#include "sim/schedule/runs.h"
+
+namespace framelock::schedule::sim {
+
+Tally Tally::of(const Cluster& cluster) {
+  const SeatCounters counters = cluster.counters();
+  return {cluster.checker().answers(), counters.joins, counters.freezes, counters.ledgers_loaded};
+}
+
+void Tally::add(const Tally& other) {
+  answers += other.answers;
+  joins += other.joins;
+  freezes += other.freezes;
+  ledgers_loaded += other.ledgers_loaded;
+  least_slack = std::min(least_slack, other.least_slack);
+  longest_return = std::max(longest_return, other.longest_return);
+  latest_answer = std::max(latest_answer, other.latest_answer);
+}
+
+}  // namespace framelock::schedule::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "sim/schedule/cluster.h"
+
+namespace framelock::schedule::sim {
+
+inline constexpr std::size_t kMostProcesses = 6;
+
+enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
+
+/// Does to a cluster all that the design says it survives. Its one restraint is one bad disk at a time.
+class Saboteur {
+ public:
+  /// With `restarts_replaced`, a supervisor starts a router again even when it left because it was replaced.
+  Saboteur(Cluster& cluster, Chance& chance, bool restarts_replaced)
+      : cluster_(cluster), chance_(chance), restarts_replaced_(restarts_replaced) {}
+
+  void cause(Mishap mishap, const ProcessPtr& victim);
+  /// It is restarted anyway if its seat or its disk cannot be spared.
+  void crash(const ProcessPtr& victim, bool restart);
+  /// Whether the other two seats' disks are good.
+  bool may_spoil(int seat) const;
+
+  /// Delivers it if the process is alive and in the right seat, and lets a replaced process exit.
+  void deliver(const Packet& packet, const ProcessPtr& process);
+  /// The group's disks finish, and its members poll and talk, with no loss but of `miser`'s ledgers.
+  void converse(const std::vector<ProcessPtr>& group, const ProcessPtr& miser = nullptr);
+
+  /// Ends all faults. All three seats must then vote and answer, hold every answer, and be rid of zombies.
+  void require_recovery();
+
+ private:
+  /// The seat's processes, less the zombies that a settled one has replaced.
+  std::vector<ProcessPtr> contenders(int seat) const;
+  void alarm(Process& victim);
+  Disk spoiled_disk(int seat);
+  bool has_recovered(std::size_t first_fresh_press) const;
+
+  Cluster& cluster_;
+  Chance& chance_;
+  bool restarts_replaced_;
+};
+
+template <class Items>
+auto pick(Chance& chance, const Items& items) {
+  return std::data(items)[chance.below(std::size(items))];
+}
+template <class T>
+T pick(Chance& chance, std::initializer_list<T> items) {
+  return pick<std::initializer_list<T>>(chance, items);
+}
+
+}  // namespace framelock::schedule::sim

@@ -1,0 +1,88 @@
+#include <sstream>
+
+#include "sim/schedule/runs.h"
+#include "sim/schedule/saboteur.h"
+
+namespace framelock::schedule::sim {
+namespace {
+
+// `A` is a seat's newest process, and `a` its oldest.
+//   AB    they talk and save, while show time stands still
+//   AB+   they also close slots, with commands in them
+//   AB?   the ledgers that A sends are lost
+//   !A    restarts                      -a   dies
+//   0A    starts on an empty disk       ^A   starts on the seat's first disk
+//   *A    takes a long lead             >A   its clock jumps ahead
+constexpr std::array kStories = {
+    // A zombie lets in a router that never heard of its replacement.
+    "ABC 0A AB !B aBC aBC+ AC aB+ BC AC aB+ AC+",
+    // A zombie turns up as the survivor of a cold start.
+    "ABC 0A ABC ABC+ AB+ !A 0B -b !C aBC",
+    // A disk comes back from two cold starts that nobody else finished.
+    "ABC !A !B !C ABC? !A !B !C ABC? 0A -a !B !C ABC ABC+ ^A -a !B !C ABC",
+    // A router uses a ceiling long after the one that granted it has gone.
+    "*C ABC ABC+ !C ABC ABC+ >B B !B ABC ABC+ ABC+",
+};
+
+constexpr int kLeapTicks = 40;
+
+class Story {
+ public:
+  explicit Story(std::uint64_t seed) : chance_(seed) {}
+
+  Tally tell(const std::string& text) {
+    std::istringstream scenes(text);
+    for (std::string scene; scenes >> scene;) play(scene);
+    saboteur_.require_recovery();
+    return Tally::of(cluster_);
+  }
+
+ private:
+  std::vector<ProcessPtr> cast_of(const std::string& scene) const {
+    std::vector<ProcessPtr> cast;
+    for (const char letter : scene) {
+      ProcessPtr found;
+      for (const ProcessPtr& process : cluster_.processes()) {
+        if (letter == 'A' + process->seat || (letter == 'a' + process->seat && !found)) found = process;
+      }
+      if (found) cast.push_back(found);
+    }
+    return cast;
+  }
+
+  void play(const std::string& scene) {
+    const std::vector<ProcessPtr> cast = cast_of(scene);
+    const int seat = cast.front()->seat;
+    if (scene[0] == '0' || scene[0] == '^') {
+      if (!saboteur_.may_spoil(seat)) throw Violation("story: it would spoil a second disk");
+      cluster_.start(seat, scene[0] == '0' ? std::make_shared<Stored>() : first_disks_[seat]);
+    } else if (scene[0] == '!' || scene[0] == '-') {
+      saboteur_.crash(cast.front(), scene[0] == '!');
+    } else if (scene[0] == '*') {
+      cast.front()->extra_lead = kLeapTicks * cluster_.setup().rate.period();
+    } else if (scene[0] == '>') {
+      cast.front()->clock_error = kLeapTicks * cluster_.setup().rate.period();
+    } else {
+      talk(cast, scene.ends_with('+'), scene.ends_with('?') ? cast.front() : nullptr);
+    }
+  }
+
+  void talk(const std::vector<ProcessPtr>& cast, bool sealing, const ProcessPtr& miser) {
+    for (int round = 0; round < 32; ++round) {
+      if (sealing && round % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, cast));
+      cluster_.pass(cluster_.setup().rate.period() / 4, sealing);
+      saboteur_.converse(cast, miser);
+    }
+  }
+
+  Chance chance_;
+  Cluster cluster_{{.rate = {pick(chance_, {1, 2, 4})}}, chance_};
+  Saboteur saboteur_{cluster_, chance_, false};
+  PerSeat<Disk> first_disks_{cluster_.home(0).disk, cluster_.home(1).disk, cluster_.home(2).disk};
+};
+
+}  // namespace
+
+Tally run_story(std::uint64_t seed) { return Story(seed).tell(kStories[seed % kStories.size()]); }
+
+}  // namespace framelock::schedule::sim

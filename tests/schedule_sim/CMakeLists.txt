@@ -1,0 +1,9 @@
+add_executable(schedule_sim main.cpp)
+target_link_libraries(schedule_sim PRIVATE core)
+
+foreach(share "storm;2000" "story;300" "match;150")
+  list(GET share 0 kind)
+  list(GET share 1 runs)
+  add_test(NAME schedule_sim.${kind} COMMAND schedule_sim ${kind} ${runs})
+  set_tests_properties(schedule_sim.${kind} PROPERTIES LABELS schedule_sim)
+endforeach()
