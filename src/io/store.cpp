@@ -28,32 +28,33 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, FaultLayer faul
       faults_(std::move(faults)),
       lock_(lock_directory(directory)) {
   try {
-    open();
+    contents_ = file_.emplace(path_).read();
   } catch (const CorruptStore& error) {
-    corruption_ = fmt::format(
-        "The store was corrupt ({}), so the router started from an empty one. The old "
-        "file is {}: delete it to clear this alarm.",
-        error.what(), corrupt_path_.string());
-    spdlog::error("{}", corruption_);
-    set_aside();
+    set_aside(error);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
   }
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
-void SqliteStore::open() { contents_ = file_.emplace(path_).read(); }
-
-void SqliteStore::set_aside() {
+void SqliteStore::set_aside(const CorruptStore& error) {
   file_.reset();
-  std::filesystem::remove(path_.string() + "-wal");
-  std::filesystem::rename(path_, corrupt_path_);
-  open();
+  std::error_code ignored;  // If the file stays, the next write finds it corrupt again.
+  std::filesystem::remove(path_.string() + "-wal", ignored);
+  std::filesystem::rename(path_, corrupt_path_, ignored);
+  rewrite_ = true;
+  const std::scoped_lock lock(mutex_);
+  corruption_ = fmt::format(
+      "The store was corrupt ({}), so the router began a new one. The old file is {}: delete it to clear "
+      "this alarm.",
+      error.what(), corrupt_path_.string());
+  spdlog::error("{}", corruption_);
 }
 
 schedule::Stored SqliteStore::load(Id production) {
   const std::scoped_lock lock(mutex_);
-  return contents_[production];
+  const auto found = contents_.find(production);
+  return found == contents_.end() ? schedule::Stored{} : found->second;
 }
 
 void SqliteStore::save(Id production, schedule::Save save, std::function<void()> done) {
@@ -92,21 +93,31 @@ void SqliteStore::run(const std::stop_token& stop) {
 
 std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
   if (faults_.faults().disk_full) return "database or disk is full";
+  if (!file_) file_.emplace(path_);
   file_->begin();
+  if (rewrite_) {
+    for (const auto& [production, stored] : contents_) {
+      file_->add(production, {stored.roster, stored.snapshot, stored.ticks});
+    }
+  }
   for (const Waiting& waiting : saves) file_->add(waiting.production, *waiting.save);
   faults_.delay_sync();
   file_->commit();
+  rewrite_ = false;
   return {};
+} catch (const CorruptStore& error) {
+  set_aside(error);
+  return error.what();
 } catch (const std::runtime_error& error) {
   return error.what();
 }
 
 void SqliteStore::add_status(Status& status) const {
+  const std::scoped_lock lock(mutex_);
   std::error_code ignored;
   if (!corruption_.empty() && std::filesystem::exists(corrupt_path_, ignored)) {
     status.alarm("store_corrupt", path_.string(), corruption_);
   }
-  const std::scoped_lock lock(mutex_);
   status.add("store_syncs_total", {}, static_cast<double>(syncs_));
   status.add("store_failures_total", {}, static_cast<double>(failures_));
   status.add("store_sync_seconds", {}, to_seconds(last_sync_));

@@ -16,7 +16,7 @@ namespace framelock {
 class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
-  /// file is set aside, and counts as an empty disk.
+  /// file is set aside: at the start it counts as an empty disk, and later it is written again from memory.
   SqliteStore(const std::filesystem::path& directory, FaultLayer faults);
 
   schedule::Stored load(Id production) override;
@@ -30,8 +30,7 @@ class SqliteStore final : public schedule::Store {
     std::function<void()> done;
   };
 
-  void open();
-  void set_aside();
+  void set_aside(const CorruptStore& error);
   void run(const std::stop_token& stop);
   /// Returns why it failed, or nothing.
   std::string write(const std::deque<Waiting>& saves);
@@ -41,16 +40,18 @@ class SqliteStore final : public schedule::Store {
   FaultLayer faults_;
   Descriptor lock_;
   std::optional<StoreFile> file_;
+  bool rewrite_ = false;  ///< The file is new, and lacks `contents_`.
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::map<Id, schedule::Stored> contents_;  ///< As on disk, so that a load never waits for a sync.
+  std::map<Id, schedule::Stored>
+      contents_;  ///< As on disk, so a load never waits. Only the writer changes it.
   std::deque<Waiting> waiting_;
   std::string failure_;
   std::uint64_t syncs_ = 0;
   std::uint64_t failures_ = 0;
   Duration last_sync_{};
-  std::string corruption_;  ///< What was wrong with the file that this process found.
+  std::string corruption_;  ///< What this process found wrong with a file.
 
   std::jthread writer_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include "wire/codec.h"
 
@@ -73,6 +74,9 @@ StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sql
         fmt::format("it has format version {}, and this framelock reads only version {}. Run the framelock "
                     "that wrote it, or remove it and let the router rejoin from its peers",
                     version, kStoreVersion));
+  }
+  if (sqlite3_db_readonly(opened, "main") == 1 && access(path.c_str(), W_OK) == 0) {
+    throw CorruptStore("its header forbids writing");
   }
   has_table_ = number_from(opened, "PRAGMA schema_version") != 0 || version != 0;
 }

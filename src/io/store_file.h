@@ -11,7 +11,8 @@ struct sqlite3;
 
 namespace framelock {
 
-/// Covers the table, and the encoding of rosters, ledgers and ticks. tests/io/fixtures has a store of each.
+/// Covers the table, and the encoding of rosters, ledgers and ticks. tests/store/fixtures has a store of
+/// each.
 inline constexpr int kStoreVersion = 1;
 
 struct CorruptStore : std::runtime_error {

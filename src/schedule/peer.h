@@ -13,7 +13,9 @@ struct Peer {
 
   Standing told;
   MonoTime report_due = MonoTime::min();
-  MonoTime ledger_due = MonoTime::min();  ///< A ledger or a long log is not sent again before this.
+  /// A ledger or a long log is not sent again before this time, unless the peer has got as far as that tick.
+  MonoTime catch_up_due = MonoTime::min();
+  FrameNumber catch_up_to = kForever;
 };
 
 }  // namespace framelock::schedule

@@ -90,6 +90,7 @@ class Seat {
 
   // seat_votes.cpp
   MonoTime vote(MonoTime now, const Conditions& conditions);
+  Conditions lenient_conditions(MonoTime now, Conditions conditions);
   void close(FrameNumber closing, const Conditions& conditions);
   MonoTime give_up(int owner, MonoTime now, const Conditions& conditions);
   MonoTime contest(MonoTime now, const Conditions& conditions);
@@ -113,6 +114,9 @@ class Seat {
   FrameNumber ceiling_ = kNoTick;
   FrameNumber high_ = kNoTick;
   std::optional<FrameNumber> closing_;
+
+  Duration settled_lead_{};
+  MonoTime lead_settles_ = kNever;
 
   /// Classic ballots that have not sealed `tick` by `retry` are started afresh.
   struct Contest {

@@ -35,7 +35,8 @@ std::optional<Report> Seat::report_to(int peer, MonoTime now, const Conditions& 
   const Duration round_trip = 2 * hops_[third_of(self_, peer)] + kConfirmTime;
   const FrameNumber recent = ledger_.next - conditions.rate.frames_in(round_trip);
 
-  const bool may_catch_up = now >= other.ledger_due && is_heard(peer, now, conditions);
+  const bool may_catch_up =
+      (now >= other.catch_up_due || other.next >= other.catch_up_to) && is_heard(peer, now, conditions);
   const bool asked = may_catch_up && other.standing.wants_ledger && other.standing.roster == mine.roster &&
                      mine.firm && (joined() || mine.first);
   const bool behind = may_catch_up && joined() && is_member(peer) && other.next < recent;
@@ -55,7 +56,10 @@ std::optional<Report> Seat::report_to(int peer, MonoTime now, const Conditions& 
     if (needs_ledger) report.ledger = encode(ledger_);
   }
   if (asked) report.ledger = encode(ledger_);
-  if (asked || behind) other.ledger_due = now + round_trip;
+  if (asked || behind) {
+    other.catch_up_due = now + round_trip;
+    other.catch_up_to = behind ? ledger_.next : kForever;
+  }
   report.standing = other.told = standing();
   other.report_due = now + conditions.rate.period() + kPatience;
   return report;

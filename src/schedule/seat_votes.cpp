@@ -14,21 +14,38 @@ MonoTime Seat::vote(MonoTime now, const Conditions& conditions) {
   // Following the others needs no clock, and may decide a slot that would otherwise be given up.
   slots_.follow(franchise());
   if (conditions.timebase.locked) {
+    const Conditions lenient = lenient_conditions(now, conditions);
     const FrameNumber closing = conditions.closed_by(now);
     closing_ = closing;
     close(closing, conditions);
     wake = conditions.closes(closing + 1);
-    for (const int owner : peers_of(self_)) wake = std::min(wake, give_up(owner, now, conditions));
+    for (const int owner : peers_of(self_)) wake = std::min(wake, give_up(owner, now, lenient));
     slots_.follow(franchise());
     seal();
-    wake = std::min(wake, contest(now, conditions));
+    wake = std::min(wake, contest(now, lenient));
   }
   seal();
   return wake;
 }
 
+/// When the lead rises, many slots close at once, but only as each owner seals the change. Until they have
+/// had time to be decided, lateness is judged by the old lead.
+Conditions Seat::lenient_conditions(MonoTime now, Conditions conditions) {
+  if (conditions.lead <= settled_lead_ || settled_lead_ == 0ns || now > lead_settles_) {
+    settled_lead_ = conditions.lead;
+    lead_settles_ = kNever;
+  } else if (lead_settles_ == kNever) {
+    lead_settles_ = now + 2 * (decision_time(hops_) + kLeadMargin);
+  }
+  conditions.lead = settled_lead_;
+  return conditions;
+}
+
 void Seat::close(FrameNumber closing, const Conditions& conditions) {
-  if (franchise().contains(closing) && slots_.is_open(closing) &&
+  // While its slots are being given up, a batch would only be lost, and an empty slot needs no ballot.
+  const bool on_time =
+      slots_.last_passed_over() < closing - conditions.rate.frames_in(2 * std::ranges::max(hops_));
+  if (franchise().contains(closing) && on_time && slots_.is_open(closing) &&
       closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
     if (const CommandBatch batch = setup_.batch_for(closing); !batch.empty()) {
       slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));

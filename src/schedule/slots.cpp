@@ -42,6 +42,8 @@ void Slots::hear(int peer, const Report& report) {
       first += run.ticks;
       if (run.stance.is_blank()) continue;
       if (lane.runs() >= kMaxLaneRuns && ticks.first >= lane.start_of_last(1)) break;
+      if (owner == self_ && run.stance.gave_up())
+        gave_up_on_us_[peer] = std::max(gave_up_on_us_[peer], ticks.last);
       change(owner, ticks, [&](Slot& slot) {
         if (run.stance.names_batch() && !slot.batch) {
           if (run.batch.empty()) return;
@@ -80,6 +82,11 @@ void Slots::forget_peer(int peer) {
 }
 
 bool Slots::is_open(FrameNumber tick) const { return lanes_[self_].at(tick) == Slot{}; }
+
+FrameNumber Slots::last_passed_over() const {
+  const auto [one, other] = peers_of(self_);
+  return std::min(gave_up_on_us_[one], gave_up_on_us_[other]);
+}
 
 void Slots::close(TickRange ticks, const BatchBytes& batch) {
   change(self_, ticks, [&](Slot& slot) { slot.close(self_, batch); });

@@ -27,6 +27,8 @@ class Slots {
 
   /// Whether a batch in this router's own slot could still be chosen.
   bool is_open(FrameNumber tick) const;
+  /// The latest tick at which both peers had given up on this router's slots.
+  FrameNumber last_passed_over() const;
   void close(TickRange ticks, const BatchBytes& batch);
   void give_up(int owner, TickRange ticks);
   void follow(TickRange ticks);
@@ -47,6 +49,7 @@ class Slots {
   int self_;
   PerSeat<Lane> lanes_;
   PerSeat<bool> news_{};
+  PerSeat<FrameNumber> gave_up_on_us_{kNoTick, kNoTick, kNoTick};  ///< The last tick at which each peer did.
 };
 
 }  // namespace framelock::schedule

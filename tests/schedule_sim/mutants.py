@@ -4,6 +4,7 @@ misses one. Only the edited files are compiled. They are linked ahead of the bui
 
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -16,7 +17,7 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 SOURCE = HERE.parents[1] / "src"
 MUTANTS: dict[str, Any] = tomllib.loads((HERE / "mutants.toml").read_text())
-SEARCHES = (("story", 120), ("storm", 500), ("match", 20), ("storm", 40_000))
+SEARCHES = (("story", 0, 120), ("storm", 0, 300), ("match", 0, 60), ("storm", 300, 20_000))
 
 
 def edited_files(name: str) -> dict[str, str]:
@@ -39,6 +40,21 @@ def compiler(build: Path) -> tuple[list[str], Path]:
     return [*words[:output], "-w", "-O1", "-g0"], Path(entry["directory"]) / words[output + 1]
 
 
+def search(program: Path, invariants: str) -> str | None:
+    """The first failure of one of these invariants. Others are passed over, since they may be accidents."""
+    for kind, seed, end in SEARCHES:
+        while seed < end:
+            run = subprocess.run([program, kind, str(end - seed), str(seed)], capture_output=True, text=True)
+            failure = re.match(r"\w+ seed (\d+) fails: ([\w ]+):.*", run.stdout)
+            if not failure:
+                run.check_returncode()
+                break
+            if re.fullmatch(invariants, failure[2]):
+                return failure[0]
+            seed = int(failure[1]) + 1
+    return None
+
+
 def hunt(name: str, build: Path) -> bool:
     command, main = compiler(build)
     with tempfile.TemporaryDirectory() as folder:
@@ -48,17 +64,12 @@ def hunt(name: str, build: Path) -> bool:
             sources[-1].write_text(text)
         program = Path(folder, "mutant")
         subprocess.run([*command, *sources, main, build / "libcore.a", "-lfmt", "-lxxhash", "-o", program], check=True)
-        for kind, runs in SEARCHES:
-            run = subprocess.run([program, kind, str(runs)], capture_output=True, text=True, check=False)
-            if run.returncode == 1:
-                print(f"{name}: {run.stdout.splitlines()[0]}", flush=True)
-                return True
-            run.check_returncode()
-    print(f"{name}: NOT CAUGHT", flush=True)
-    return False
+        failure = search(program, MUTANTS[name].get("breaks", "agreement|durability"))
+    print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
+    return failure is not None
 
 
 if __name__ == "__main__":
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
         caught = list(pool.map(lambda name: hunt(name, Path(sys.argv[1])), sys.argv[2:] or MUTANTS))
     sys.exit(0 if all(caught) else 1)

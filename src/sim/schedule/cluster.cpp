@@ -75,13 +75,16 @@ std::vector<Packet> Cluster::poll(Process& process) {
   process.wake = effects.wake;
   observe(process);
   if (effects.save) {
+    traffic_.saved_bytes += encode(*effects.save).size();
     process.saving_joined = effects.save->snapshot ? process.joined : std::nullopt;
     process.saving = std::move(effects.save);
   }
   std::vector<Packet> packets;
   for (const Report& report : effects.reports) {
     checker_.sent(report);
-    packets.push_back({process.seat, report.to, ++step_, !report.ledger.empty(), encode(report)});
+    packets.push_back({process.seat, report.to, ++step_, encode(report)});
+    ++traffic_.reports;
+    traffic_.report_bytes += packets.back().bytes.size();
   }
   return packets;
 }
@@ -90,7 +93,7 @@ void Cluster::deliver(const Packet& packet, Process& process) {
   const Report report = decode<Report>(packet.bytes).value();
   process.logic->receive(now_, packet.from, report);
   if (process.logic->counters().bad_reports > 0) throw Violation("progress: a true report was taken for bad");
-  if (packet.has_ledger && report.standing.firm && report.standing.roster == process.logic->roster()) {
+  if (!report.ledger.empty() && report.standing.firm && report.standing.roster == process.logic->roster()) {
     process.replied[packet.from] = packet.sent;
   }
   observe(process);

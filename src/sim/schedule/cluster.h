@@ -14,7 +14,6 @@ struct Packet {
   int from = 0;
   int to = 0;
   Step sent = 0;
-  bool has_ledger = false;
   Buffer bytes;
 };
 
@@ -63,6 +62,13 @@ struct Press {
   Remembered answer;
 };
 
+/// What all the routers have sent and saved.
+struct Traffic {
+  std::size_t reports = 0;
+  std::size_t report_bytes = 0;
+  std::size_t saved_bytes = 0;
+};
+
 class Cluster {
  public:
   /// Three routers start on empty disks.
@@ -103,6 +109,7 @@ class Cluster {
   /// Counts starts, joins, first saves and answers: the moments at which a fault does the most harm.
   std::uint64_t milestones() const { return milestones_; }
   const Checker& checker() const { return checker_; }
+  const Traffic& traffic() const { return traffic_; }
   /// Over every process so far.
   SeatCounters counters() const;
   /// A line for each process, to go with a failure.
@@ -124,6 +131,7 @@ class Cluster {
   std::uint64_t milestones_ = 0;
   std::vector<ProcessPtr> processes_;
   SeatCounters of_the_dead_;
+  Traffic traffic_;
   PerSeat<Home> homes_;
   PerSeat<std::vector<Stored>> past_disks_;
   std::vector<Press> presses_;

@@ -23,6 +23,7 @@ enum class Fault : std::uint8_t {
   kSlowDisk,
   kWrongClock,
   kLostClock,
+  kLongerLead,  ///< Each router learns of it at a different time.
   kTwin,  ///< A second machine claims the seat, and a supervisor restarts whichever of the two is replaced.
   kPowerCut,
 };
@@ -118,6 +119,12 @@ class Match {
     faulty_ = true;
     began_ = cluster_.now();
     for (const ProcessPtr& process : std::vector(cluster_.processes())) {
+      if (fault_ == Fault::kLongerLead) {
+        after(draw(2 * hops_[process->seat]), [=, this] {
+          process->extra_lead = 300ms;
+          wake(process);
+        });
+      }
       if (process->seat != victim_ && fault_ != Fault::kPowerCut) continue;
       if (fault_ <= Fault::kKillEmptyDisk || fault_ == Fault::kPowerCut) cluster_.kill(process);
       if (fault_ == Fault::kWrongClock)
@@ -156,7 +163,8 @@ class Match {
   bool must_keep_time(int seat) const {
     if (cluster_.now() < began_) return true;
     if (fault_ == Fault::kPowerCut) return cluster_.now() - ended_ > kLongestColdStart;
-    return seat != victim_ || fault_ == Fault::kSlowDisk || fault_ == Fault::kCutOneWay;
+    return seat != victim_ || fault_ == Fault::kSlowDisk || fault_ == Fault::kCutOneWay ||
+           fault_ == Fault::kLongerLead;
   }
 
   void note_progress(const Process& process, FrameNumber was_sealed) {

@@ -1,9 +1,17 @@
 #include "sim/schedule/saboteur.h"
 
+#include "wire/codec.h"
+
 namespace framelock::schedule::sim {
 namespace {
 
 constexpr int kRecoveryTicks = 150;
+
+void lose_ledger(Packet& packet) {
+  Report report = decode<Report>(packet.bytes).value();
+  report.ledger.clear();
+  packet.bytes = encode(report);
+}
 
 }  // namespace
 
@@ -80,8 +88,8 @@ void Saboteur::converse(const std::vector<ProcessPtr>& group, const ProcessPtr& 
   for (const ProcessPtr& sender : group) {
     if (!sender->alive) continue;
     cluster_.finish_save(*sender);
-    for (const Packet& packet : cluster_.poll(*sender)) {
-      if (sender == miser && packet.has_ledger) continue;
+    for (Packet& packet : cluster_.poll(*sender)) {
+      if (sender == miser) lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }
   }

@@ -59,9 +59,9 @@ class Story {
     } else if (scene[0] == '!' || scene[0] == '-') {
       saboteur_.crash(cast.front(), scene[0] == '!');
     } else if (scene[0] == '*') {
-      cast.front()->extra_lead = kLeapTicks * cluster_.setup().rate.period();
+      cast.front()->extra_lead = kLeapTicks * rate_.period();
     } else if (scene[0] == '>') {
-      cast.front()->clock_error = kLeapTicks * cluster_.setup().rate.period();
+      cast.front()->clock_error = kLeapTicks * rate_.period();
     } else {
       talk(cast, scene.ends_with('+'), scene.ends_with('?') ? cast.front() : nullptr);
     }
@@ -70,13 +70,15 @@ class Story {
   void talk(const std::vector<ProcessPtr>& cast, bool sealing, const ProcessPtr& miser) {
     for (int round = 0; round < 32; ++round) {
       if (sealing && round % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, cast));
-      cluster_.pass(cluster_.setup().rate.period() / 4, sealing);
+      cluster_.pass(hop_, sealing);
       saboteur_.converse(cast, miser);
     }
   }
 
   Chance chance_;
-  Cluster cluster_{{.rate = {pick(chance_, {1, 2, 4})}}, chance_};
+  Rate rate_{pick(chance_, {1, 2, 4})};
+  Duration hop_ = rate_.period() / 4;
+  Cluster cluster_{{.rate = rate_, .hops = {hop_, hop_, hop_}}, chance_};
   Saboteur saboteur_{cluster_, chance_, false};
   PerSeat<Disk> first_disks_{cluster_.home(0).disk, cluster_.home(1).disk, cluster_.home(2).disk};
 };

@@ -1,0 +1,184 @@
+#include <gtest/gtest.h>
+
+#include "sim/schedule/saboteur.h"
+#include "wire/codec.h"
+
+namespace framelock::schedule::sim {
+namespace {
+
+class SeatTest : public testing::Test {
+ protected:
+  SeatTest() { run(200ms); }
+
+  ProcessPtr process(int seat) const { return *std::ranges::find(cluster.processes(), seat, &Process::seat); }
+  Seat& logic(int seat) const { return *process(seat)->logic; }
+
+  /// These seats run and talk, with a turn each every 2 ms, and the rest are cut off.
+  void run(Duration span, std::initializer_list<int> seats = {0, 1, 2}) {
+    std::vector<ProcessPtr> group;
+    for (const int seat : seats) group.push_back(process(seat));
+    for (; span > 0ns; span -= 2ms) {
+      cluster.pass(2ms);
+      saboteur.converse(group);
+    }
+  }
+
+  /// Only seat 0's saves finish.
+  void run_with_one_disk(Duration span) {
+    for (; span > 0ns; span -= 2ms) {
+      cluster.pass(2ms);
+      cluster.finish_save(*process(0));
+      for (const ProcessPtr& sender : cluster.processes()) {
+        for (const Packet& packet : cluster.poll(*sender)) cluster.deliver(packet, *process(packet.to));
+      }
+    }
+  }
+
+  std::uint64_t press() {
+    const std::uint64_t sequence = cluster.press();
+    for (const ProcessPtr& each : cluster.processes()) Cluster::submit(sequence, *each);
+    return sequence;
+  }
+
+  void replace(int seat, const Stored& disk) {
+    cluster.kill(process(seat));
+    cluster.start(seat, std::make_shared<Stored>(disk));
+  }
+
+  bool on_time(int seat) const { return logic(seat).airable().contains(cluster.next_due()); }
+
+  /// From a peer in the same generation that has nothing to say.
+  Report report_from(int seat) const {
+    return {.from = static_cast<std::uint8_t>(seat),
+            .standing = {
+                .roster = logic(0).roster(), .starting = false, .generation = logic(0).ledger().generation}};
+  }
+
+  Chance chance{1};
+  Cluster cluster{{}, chance};
+  Saboteur saboteur{cluster, chance, false};
+};
+
+TEST_F(SeatTest, AQuietProductionSendsOneSmallReportATickAndSavesNothing) {
+  const Traffic before = cluster.traffic();
+  run(2s);
+  const std::size_t reports = cluster.traffic().reports - before.reports;
+  EXPECT_EQ(reports, 100 * kSeats * 2);
+  EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 150);
+  EXPECT_EQ(cluster.traffic().saved_bytes, before.saved_bytes);
+}
+
+TEST_F(SeatTest, ALongBurstKeepsTheStoreAndItsWritesSmall) {
+  constexpr std::size_t kPresses = 4000;
+  const Traffic before = cluster.traffic();
+  for (std::size_t count = 0; count < kPresses; count += 8) {
+    for (int each = 0; each < 8; ++each) press();
+    run(20ms);
+    const Stored& disk = *process(0)->disk;
+    ASSERT_LT(encode(disk.ticks).size(), 1.1 * std::max(kLeastLogBytes, disk.snapshot.size()));
+  }
+  run(40ms);
+  EXPECT_EQ(cluster.checker().answers(), kPresses);
+  EXPECT_LT((cluster.traffic().saved_bytes - before.saved_bytes) / kSeats / kPresses, 500);
+  EXPECT_EQ(encode(Ledger::restore(*process(0)->disk).state), encode(logic(0).state()));
+}
+
+TEST_F(SeatTest, AnIsolatedRouterCatchesUpAtOnceByLedger) {
+  for (int count = 0; count < 600; ++count) {
+    press();
+    run(40ms, {0, 1});
+    ASSERT_TRUE(on_time(0) || count == 0);
+  }
+  EXPECT_FALSE(on_time(2));
+  run(60ms);
+  EXPECT_TRUE(on_time(2) && logic(2).votes());
+  EXPECT_EQ(logic(2).counters().ledgers_loaded, 1);
+}
+
+TEST_F(SeatTest, ADayWithoutAMajorityIsSealedAtOnce) {
+  cluster.pass(24h);
+  run(60ms, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1));
+}
+
+TEST_F(SeatTest, ANewcomerAirsAtOnceAndVotesAboveItsFloor) {
+  replace(2, {});
+  run(60ms);
+  EXPECT_TRUE(on_time(2));
+  EXPECT_FALSE(logic(2).votes());
+  run(600ms);
+  EXPECT_TRUE(logic(2).votes());
+}
+
+TEST_F(SeatTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
+  const std::uint64_t take = press();
+  run(100ms);
+  ASSERT_TRUE(cluster.pressed(take).answered);
+  logic(1).give_order();  // Too early to count.
+  replace(0, {});
+  replace(2, {});
+  run(2s);
+  for (int seat = 0; seat < kSeats; ++seat) {
+    EXPECT_TRUE(logic(seat).needs_order());
+    EXPECT_TRUE(logic(seat).airable().empty());
+  }
+  logic(2).give_order();
+  run(400ms);
+  for (int seat = 0; seat < kSeats; ++seat) {
+    EXPECT_TRUE(on_time(seat) && !logic(seat).needs_order());
+    EXPECT_TRUE(logic(seat).state().answers.contains(cluster.pressed(take).key));
+  }
+}
+
+TEST_F(SeatTest, AnAnswerWaitsForASecondDisk) {
+  const std::uint64_t take = press();
+  run_with_one_disk(200ms);
+  EXPECT_TRUE(logic(0).state().answers.contains(cluster.pressed(take).key));
+  EXPECT_TRUE(on_time(0) && on_time(1) && on_time(2));
+  EXPECT_FALSE(cluster.pressed(take).answered);
+  run(4ms, {0, 1});
+  EXPECT_TRUE(cluster.pressed(take).answered);
+}
+
+// That disk may be replaced next, by one that gets only what this router has.
+TEST_F(SeatTest, APeersDiskCountsOnlyForTicksSealedWhenItsReportCame) {
+  Report early = report_from(2);
+  early.standing.saved = logic(0).sealed() + 1000;
+  logic(0).receive(cluster.now(), 2, early);
+  const std::uint64_t take = press();
+  run_with_one_disk(200ms);
+  EXPECT_TRUE(logic(0).state().answers.contains(cluster.pressed(take).key));
+  EXPECT_FALSE(cluster.pressed(take).answered);
+}
+
+TEST_F(SeatTest, AReplacedRouterStopsAtOnce) {
+  const ProcessPtr old = process(0);
+  const ProcessPtr fresh = cluster.start(0, std::make_shared<Stored>());
+  for (int round = 0; round < 30; ++round) {
+    cluster.pass(2ms);
+    saboteur.converse(std::vector(cluster.processes()));
+  }
+  EXPECT_TRUE(old->logic->replaced());
+  EXPECT_TRUE(old->logic->airable().empty());
+  EXPECT_EQ(old->logic->durable(), kNoTick);
+  EXPECT_TRUE(fresh->logic->joined());
+}
+
+TEST_F(SeatTest, ReportsThatMakeNoSenseAreCounted) {
+  const auto rejected = [&](auto&& spoil) {
+    Report report = report_from(1);
+    spoil(report);
+    const std::uint64_t before = logic(0).counters().bad_reports;
+    logic(0).receive(cluster.now(), 1, report);
+    return logic(0).counters().bad_reports > before;
+  };
+  EXPECT_FALSE(rejected([](Report&) {}));
+  EXPECT_TRUE(rejected([](Report& report) { report.from = 2; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.to = 2; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.ceiling = kForever; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.lanes[0].push_back({.ticks = 0}); }));
+  EXPECT_TRUE(rejected([](Report& report) { report.lanes[0].push_back({.stance = {.voted = 3}}); }));
+}
+
+}  // namespace
+}  // namespace framelock::schedule::sim

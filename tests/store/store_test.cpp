@@ -1,0 +1,213 @@
+#include "io/store.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+#include <sqlite3.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "support/scratch.h"
+
+namespace framelock {
+namespace {
+
+using schedule::Save;
+using schedule::Stored;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr Id kWorld{0xfffffff0};
+constexpr Id kOther{7};
+
+Save save_of(std::uint8_t mark, bool snapshot) {
+  Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(100, mark), Buffer{mark}}};
+  if (snapshot) save.snapshot = Buffer(20'000, mark);
+  return save;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  void reopen() {
+    store.reset();
+    store.emplace(directory, faults);
+  }
+
+  std::future<void> begin_save(Id production, const Save& save) {
+    const auto done = std::make_shared<std::promise<void>>();
+    store->save(production, save, [done] { done->set_value(); });
+    expected[production].add(save);
+    return done->get_future();
+  }
+  void save(Id production, const Save& save) { begin_save(production, save).get(); }
+
+  std::vector<std::string> alarms() const {
+    Status status;
+    store->add_status(status);
+    std::vector<std::string> kinds;
+    for (const Alarm& alarm : status.alarms) kinds.push_back(alarm.kind);
+    return kinds;
+  }
+
+  void await_alarm() const {
+    while (alarms().empty()) std::this_thread::sleep_for(1ms);
+  }
+
+  void edit(const char* sql) {
+    store.reset();
+    sqlite3* database = nullptr;
+    ASSERT_EQ(sqlite3_open(file.c_str(), &database), SQLITE_OK);
+    EXPECT_EQ(sqlite3_exec(database, sql, nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(database);
+  }
+
+  Scratch scratch;
+  std::filesystem::path directory = scratch.path() / "london" / "r1";
+  std::filesystem::path file = directory / "schedule.db";
+  FaultLayer faults;
+  std::optional<SqliteStore> store{std::in_place, directory, faults};
+  std::map<Id, Stored> expected;
+};
+
+TEST_F(StoreTest, KeepsEachProductionsSavesOverARestart) {
+  EXPECT_EQ(store->load(kWorld), Stored{});
+  save(kWorld, {.roster = {{{1, 1, 0}}}});
+  save(kOther, save_of(1, true));
+  for (std::uint8_t mark = 2; mark < 9; ++mark) save(kWorld, save_of(mark, mark % 4 == 2));
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+  EXPECT_EQ(store->load(kOther), expected[kOther]);
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
+TEST_F(StoreTest, RefusesASecondRouter) {
+  EXPECT_THAT([&] { SqliteStore second(directory, faults); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("another router is using this store")));
+}
+
+TEST_F(StoreTest, RefusesAnUnknownVersionAndLeavesItAlone) {
+  save(kWorld, save_of(1, true));
+  edit("PRAGMA user_version = 99");
+  EXPECT_THAT([&] { reopen(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("schedule.db: it has format version 99")));
+  edit("PRAGMA user_version = 1");
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, AMissingRecordMakesItAnEmptyDiskWithAnAlarm) {
+  save(kWorld, save_of(1, true));
+  edit("DELETE FROM records WHERE position = 2");
+  reopen();
+  EXPECT_EQ(store->load(kWorld), Stored{});
+  EXPECT_THAT(alarms(), ElementsAre("store_corrupt"));
+  save(kWorld, save_of(2, true));
+  std::filesystem::remove(directory / "schedule.db.corrupt");
+  EXPECT_THAT(alarms(), IsEmpty());
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {
+  save(kWorld, save_of(1, true));
+  store.reset();
+  std::ifstream in(file, std::ios::binary);
+  const std::string whole(std::istreambuf_iterator<char>(in), {});
+  constexpr std::size_t kHeaderBytes = 100;
+  constexpr std::size_t kVersionField = 60;
+  int set_aside = 0;
+  spdlog::set_level(spdlog::level::off);
+  for (std::size_t at = 0; at < whole.size(); at += at < kHeaderBytes ? 1 : at / 512 == 7 ? 7 : 149) {
+    if (at / 4 == kVersionField / 4) continue;
+    for (const bool truncated : {false, true}) {
+      std::string damaged = whole.substr(0, truncated ? at : whole.size());
+      if (!truncated) damaged[at] = static_cast<char>(~damaged[at]);
+      store.reset();
+      std::ofstream(file, std::ios::binary) << damaged;
+      reopen();
+      const Stored loaded = store->load(kWorld);
+      ASSERT_TRUE(loaded == Stored{} || loaded == expected[kWorld]) << "at byte " << at;
+      set_aside += alarms().empty() ? 0 : 1;
+      if (at >= kHeaderBytes) continue;
+      // Some damage shows only when it is written to.
+      save(kOther, {});
+      reopen();
+      ASSERT_EQ(store->load(kWorld), loaded) << "at byte " << at;
+    }
+  }
+  EXPECT_GT(set_aside, 400);
+}
+
+TEST_F(StoreTest, AFullDiskRaisesAnAlarmAndIsTriedAgain) {
+  faults.faults().disk_full = true;
+  auto saved = begin_save(kWorld, save_of(1, true));
+  await_alarm();
+  EXPECT_THAT(alarms(), ElementsAre("store_failing"));
+  EXPECT_EQ(saved.wait_for(0s), std::future_status::timeout);
+  faults.faults().disk_full = false;
+  saved.get();
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
+TEST_F(StoreTest, AWriteThatTheKernelCutsShortIsTriedAgainWhole) {
+  save(kWorld, save_of(1, true));
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit tight{100'000, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  auto saved = begin_save(kWorld, {.ticks = {Buffer(50'000, 1), Buffer(500'000, 2)}});
+  await_alarm();
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+  saved.get();
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, AKillAtAnyMomentLeavesAWholeSaveNoOlderThanTheLastConfirmed) {
+  store.reset();
+  for (int round = 0; round < 10; ++round) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    const Descriptor confirmations(ends[0]);
+    const pid_t child = fork();
+    if (child == 0) {
+      reopen();
+      for (std::uint8_t mark = 1; mark < 255; ++mark) {
+        save(kWorld, save_of(mark, mark % 3 == 1));
+        if (write(ends[1], &mark, 1) != 1) break;
+      }
+      _exit(0);
+    }
+    close(ends[1]);
+    std::uint8_t confirmed = 0;
+    for (int count = 0; count <= round; ++count) ASSERT_EQ(read(confirmations.get(), &confirmed, 1), 1);
+    std::this_thread::sleep_for(round * 100us);
+    kill(child, SIGKILL);
+    waitpid(child, nullptr, 0);
+
+    const Stored found = SqliteStore(directory, faults).load(kWorld);
+    ASSERT_GE(found.roster[0].number, confirmed);
+    Stored whole;
+    for (std::uint8_t mark = 1; mark <= found.roster[0].number; ++mark)
+      whole.add(save_of(mark, mark % 3 == 1));
+    ASSERT_EQ(found, whole);
+  }
+}
+
+TEST_F(StoreTest, DoesNotGrow) {
+  for (int count = 0; count < 100; ++count) save(kWorld, {.snapshot = Buffer(300'000, count)});
+  std::uintmax_t bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) bytes += entry.file_size();
+  EXPECT_LT(bytes, 6 << 20);
+}
+
+}  // namespace
+}  // namespace framelock
