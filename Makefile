@@ -45,12 +45,11 @@ lint: test-programs
 	@packaging/install-packages lint bench
 	.ci/lint $(JOBS)
 
-# Tests named Live* hold real processes to real deadlines, which no instrumented build can meet.
 asan tsan: node_modules
 	@packaging/install-packages build test sanitize
 	@cmake --preset $@ --log-level=WARNING
 	cmake --build build/$@ -j $(JOBS)
-	$(CTEST) --test-dir build/$@ -E '^Live' --progress
+	.ci/sanitize build/$@ $(JOBS)
 
 fuzz:
 	@packaging/install-packages build test sanitize

@@ -4,7 +4,7 @@
 
 #include "cli/commands.h"
 #include "io/fault_layer.h"
-#include "io/udp.h"
+#include "io/process_host.h"
 #include "plan/findings.h"
 #include "plan/needs.h"
 #include "show/reload.h"
@@ -24,13 +24,12 @@ struct CheckOptions {
 
 void print_kernel_settings() {
   fmt::print("\nKernel settings, on every node's machine\n");
-  const int needed = UdpOptions{}.buffer_bytes;
   for (const std::string name : {"rmem_max", "wmem_max"}) {
     std::int64_t here = 0;
     std::ifstream("/proc/sys/net/core/" + name) >> here;
-    fmt::print(
-        "  sysctl -w net.core.{}={}  ({})\n", name, needed,
-        here >= needed ? "this machine has enough" : fmt::format("raise it: this machine has {}", here));
+    fmt::print("  sysctl -w net.core.{}={}  ({})\n", name, kMediaBufferBytes,
+               here >= kMediaBufferBytes ? "this machine has enough"
+                                         : fmt::format("raise it: this machine has {}", here));
   }
 }
 

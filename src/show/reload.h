@@ -7,8 +7,7 @@ namespace framelock {
 /// Throws an InputError with the cause, unless `next` may replace `running` on air.
 /// `self` is the node that would reload, or null to ask for the show as a whole. `now` is empty for
 /// a node that has not locked: it is not on air, so its delays may jump.
-void check_reload(const Show& running, const Show& next, const NodeConfig* self,
-                  std::optional<ShowTime> now = {});
+void check_reload(const Show& running, const Show& next, const NodeConfig* self, std::optional<ShowTime> now);
 
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
 std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next);
