@@ -84,12 +84,12 @@ void Saboteur::deliver(const Packet& packet, const ProcessPtr& process) {
   if (process->logic->replaced()) crash(process, restarts_replaced_);
 }
 
-void Saboteur::converse(const std::vector<ProcessPtr>& group, const ProcessPtr& miser) {
+void Saboteur::converse(const std::vector<ProcessPtr>& group, Hitch hitch) {
   for (const ProcessPtr& sender : group) {
     if (!sender->alive) continue;
-    cluster_.finish_save(*sender);
+    if (hitch != Hitch::kDisksStalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
-      if (sender == miser) lose_ledger(packet);
+      if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }
   }

@@ -8,6 +8,8 @@ inline constexpr std::size_t kMostProcesses = 6;
 
 enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
 
+enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kDisksStalled };
+
 /// Does to a cluster all that the design says it survives. Its one restraint is one bad disk at a time.
 class Saboteur {
  public:
@@ -23,8 +25,8 @@ class Saboteur {
 
   /// Delivers it if the process is alive and in the right seat, and lets a replaced process exit.
   void deliver(const Packet& packet, const ProcessPtr& process);
-  /// The group's disks finish, and its members poll and talk, with no loss but of `miser`'s ledgers.
-  void converse(const std::vector<ProcessPtr>& group, const ProcessPtr& miser = nullptr);
+  /// Each member of the group finishes its save, polls, and is heard by the rest.
+  void converse(const std::vector<ProcessPtr>& group, Hitch hitch = Hitch::kNone);
 
   /// Ends all faults. All three seats must then vote and answer, hold every answer, and be rid of zombies.
   void require_recovery();

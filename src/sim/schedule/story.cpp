@@ -10,6 +10,7 @@ namespace {
 //   AB    they talk and save, while show time stands still
 //   AB+   they also close slots, with commands in them
 //   AB?   the ledgers that A sends are lost
+//   AB~   no save finishes
 //   !A    restarts                      -a   dies
 //   0A    starts on an empty disk       ^A   starts on the seat's first disk
 //   *A    takes a long lead             >A   its clock jumps ahead
@@ -22,6 +23,8 @@ constexpr std::array kStories = {
     "ABC !A !B !C ABC? !A !B !C ABC? 0A -a !B !C ABC ABC+ ^A -a !B !C ABC",
     // A router uses a ceiling long after the one that granted it has gone.
     "*C ABC ABC+ !C ABC ABC+ >B B !B ABC ABC+ ABC+",
+    // A second disk is lost just as the first one's router has joined, if that is allowed.
+    "ABC AB+ 0A -a AB AC ABC~ 0B -b !A !C ABC",
 };
 
 constexpr int kLeapTicks = 40;
@@ -54,7 +57,7 @@ class Story {
     const std::vector<ProcessPtr> cast = cast_of(scene);
     const int seat = cast.front()->seat;
     if (scene[0] == '0' || scene[0] == '^') {
-      if (!saboteur_.may_spoil(seat)) throw Violation("story: it would spoil a second disk");
+      if (!saboteur_.may_spoil(seat)) return;
       cluster_.start(seat, scene[0] == '0' ? std::make_shared<Stored>() : first_disks_[seat]);
     } else if (scene[0] == '!' || scene[0] == '-') {
       saboteur_.crash(cast.front(), scene[0] == '!');
@@ -63,15 +66,19 @@ class Story {
     } else if (scene[0] == '>') {
       cast.front()->clock_error = kLeapTicks * rate_.period();
     } else {
-      talk(cast, scene.ends_with('+'), scene.ends_with('?') ? cast.front() : nullptr);
+      talk(cast, scene.back());
     }
   }
 
-  void talk(const std::vector<ProcessPtr>& cast, bool sealing, const ProcessPtr& miser) {
+  void talk(const std::vector<ProcessPtr>& cast, char manner) {
+    const bool sealing = manner == '+';
+    Hitch hitch = Hitch::kNone;
+    if (manner == '?') hitch = Hitch::kFirstsLedgersLost;
+    if (manner == '~') hitch = Hitch::kDisksStalled;
     for (int round = 0; round < 32; ++round) {
       if (sealing && round % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, cast));
       cluster_.pass(hop_, sealing);
-      saboteur_.converse(cast, miser);
+      saboteur_.converse(cast, hitch);
     }
   }
 
