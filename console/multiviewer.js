@@ -1,6 +1,9 @@
 /** @import {Instant} from "./pictures.js" */
 import { byId, contextOf, make, refill, setText } from "./dom.js";
 
+/** What each canvas holds. @type {WeakMap<HTMLCanvasElement, string>} */
+const painted = new WeakMap();
+
 /** Draws one instant on every tile and monitor, in one go. */
 export class Multiviewer {
   /** @type {Map<string, {button: HTMLElement, canvas: HTMLCanvasElement}>} */
@@ -66,6 +69,9 @@ export class Multiviewer {
  * @param {string[]} cameras
  */
 function paint(canvas, instant, cameras) {
+  const contents = [instant?.frame, ...cameras].join();
+  if (painted.get(canvas) === contents) return;
+  painted.set(canvas, contents);
   const context = contextOf(canvas);
   const columns = Math.ceil(Math.sqrt(cameras.length));
   const [width, height] = [canvas.width / columns, canvas.height / columns];

@@ -1,5 +1,5 @@
 /** @import {Desk} from "./desk.js" */
-/** @import {Answer, Changes, Cut, Output} from "./types.js" */
+/** @import {Answer, Changes, Cut, Output, Production, Show} from "./types.js" */
 
 const TILES_PER_PAGE = 24;
 
@@ -15,6 +15,8 @@ export class Switcher {
   #chosen = { production: localStorage.getItem("production"), output: "", page: 0 };
   /** Previews that the desk has yet to confirm. A quick take must use them. @type {Map<string, string[]>} */
   #previewing = new Map();
+  /** @type {{production?: Production, pages: string[][]}} */
+  #paged = { pages: [] };
   #desk;
 
   /** @param {Desk} desk */
@@ -47,20 +49,12 @@ export class Switcher {
     return this.#isGranted(this.production?.name ?? "");
   }
 
-  /** The production's cameras, a screenful at a time. A venue is split only if it fills more than one. */
   get pages() {
-    /** @type {string[][]} */
-    const pages = [];
-    for (const venue of this.production?.venues ?? []) {
-      const cameras = (this.#desk.show?.cameras ?? []).filter((camera) => camera.venue === venue);
-      while (cameras.length > 0) {
-        const some = cameras.splice(0, TILES_PER_PAGE).map(({ name }) => name);
-        const last = pages.at(-1);
-        if (last && last.length + some.length <= TILES_PER_PAGE) last.push(...some);
-        else pages.push(some);
-      }
+    const { production } = this;
+    if (production !== this.#paged.production) {
+      this.#paged = { production, pages: paginate(this.#desk.show?.cameras ?? [], production?.venues ?? []) };
     }
-    return pages;
+    return this.#paged.pages;
   }
 
   get page() {
@@ -152,6 +146,26 @@ export class Switcher {
   #isGranted(production) {
     return this.#desk.grant?.productions.some((own) => own === "*" || own === production) ?? false;
   }
+}
+
+/**
+ * Cameras, a screenful at a time. A venue is split only if it fills more than one.
+ * @param {Show["cameras"]} all
+ * @param {string[]} venues
+ */
+function paginate(all, venues) {
+  /** @type {string[][]} */
+  const pages = [];
+  for (const venue of venues) {
+    const cameras = all.filter((camera) => camera.venue === venue).map(({ name }) => name);
+    while (cameras.length > 0) {
+      const some = cameras.splice(0, TILES_PER_PAGE);
+      const last = pages.at(-1);
+      if (last && last.length + some.length <= TILES_PER_PAGE) last.push(...some);
+      else pages.push(some);
+    }
+  }
+  return pages;
 }
 
 /** The cameras that an output has at a frame, or else now. @param {Output} output @param {number} [frame] */

@@ -11,12 +11,17 @@ namespace {
 using nlohmann::json;
 using Row = std::vector<std::string>;
 
+/// In characters, which is how fmt pads.
+std::size_t width_of(const std::string& text) {
+  return std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xc0) != 0x80; });
+}
+
 /// The first row is the heading, and a table with no other is left out.
 void print_table(const std::vector<Row>& rows) {
   if (rows.size() < 2) return;
   std::vector<std::size_t> widths(rows.front().size());
   for (const Row& row : rows) {
-    for (std::size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], row[at].size());
+    for (std::size_t at = 0; at < row.size(); ++at) widths[at] = std::max(widths[at], width_of(row[at]));
   }
   fmt::print("\n");
   for (const Row& row : rows) {
@@ -29,7 +34,9 @@ void print_table(const std::vector<Row>& rows) {
 std::string text(const json& value) {
   if (value.is_null()) return "-";
   if (value.is_array()) return value.empty() ? "-" : fmt::to_string(fmt::join(value.get<Row>(), "+"));
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  // Some of it comes from venues, which must not be able to drive an engineer's terminal.
+  const bool is_plain = value.is_string() && !has_control_character(value.get<std::string>());
+  return is_plain ? value.get<std::string>() : value.dump(-1, ' ', true);
 }
 
 void print_outputs(const json& status) {
@@ -65,7 +72,7 @@ void print_paths(const json& status, bool all) {
   std::set<std::pair<std::string, std::string>> seen_sites;
   for (const json& path : status["paths"]) {
     if (path["path"] == 0 && path["up"] && !all) continue;
-    links[{path["node"], path["peer"]}][path["path"]] =
+    links[{text(path["node"]), text(path["peer"])}][path["path"]] =
         path["up"] ? fmt::format("{:.1f}+{:.1f} ms {:.1f}%", path.value("delay_ms", 0.0),
                                  path.value("jitter_ms", 0.0), 100 * path.value("loss", 0.0))
                    : "DOWN";

@@ -83,7 +83,9 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
     return reply(std::move(response));
   }
   const std::string hash = Guard::token_hash(request);
-  (this->*route->serve)({request, hash, way_.guard.admit(way_.intercom.now(), hash, route->cost), reply});
+  (this->*route->serve)(
+      {request, hash, way_.guard.admit(way_.intercom.now(), hash, route->cost + cost_of_size(request.body)),
+       reply});
 }
 
 void Api::post_command(const Call& call) {

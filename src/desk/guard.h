@@ -5,9 +5,11 @@
 
 namespace framelock {
 
-/// Each operator's allowance of requests. A command costs one.
+/// Each operator's allowance of requests. A command costs one, and one more for each whole KiB in it.
 inline constexpr double kRequestBurst = 5000;
 inline constexpr double kRequestsPerSecond = 1000;
+
+inline double cost_of_size(std::string_view body) { return static_cast<double>(body.size() >> 10); }
 
 /// Decides who gets in, and how often. Each refusal throws an ApiError.
 class Guard {

@@ -57,6 +57,7 @@ void report_metrics(const Status& status, Json& node, Json& all_paths) {
   node["metrics"] = Json::array();
   std::map<Labels, Json> paths;
   for (const auto& [name, labels, value] : status.metrics) {
+    if (!std::isfinite(value * 1000)) continue;  // JSON has no such numbers.
     if (name == "clock_locked") {
       node["clock"]["locked"] = value != 0;
     } else if (name == "clock_error_seconds") {
@@ -75,6 +76,8 @@ void report_metrics(const Status& status, Json& node, Json& all_paths) {
   }
   for (auto& [labels, path] : paths) {
     Labels named = labels;
+    path.emplace("up", false);
+    for (const char* figure : {"delay_ms", "jitter_ms", "loss"}) path.emplace(figure, 0);
     path["node"] = node["name"];
     path["peer"] = named["peer"];
     path["path"] = std::strtol(named["path"].c_str(), nullptr, 10);

@@ -12,6 +12,8 @@ namespace {
 constexpr std::int64_t kMaxJsonInteger = (std::int64_t{1} << 53) - 1;
 constexpr std::int64_t kMaxPatienceMs = 60'000;
 constexpr int kMaxJsonDepth = 8;
+/// With a callback, the library takes time that is quadratic in the number of objects.
+constexpr int kMaxJsonObjects = 16;
 constexpr std::size_t kMaxOwnSenderBytes = 40;
 
 /// A JSON object of which every key must be asked for.
@@ -180,10 +182,13 @@ void reject(std::string_view place, std::string_view cause) {
 Json parse_object(std::string_view text) {
   // JSON leaves open which of two equal keys counts, and a cut must not rest on a guess.
   std::vector<std::set<std::string>> keys;
+  int objects = 0;
   const auto check = [&](int depth, Json::parse_event_t event, const Json& parsed) {
     if (depth > kMaxJsonDepth) reject("body", "it is nested too deeply");
     if (event == Json::parse_event_t::object_start) keys.emplace_back();
     if (event == Json::parse_event_t::object_end) keys.pop_back();
+    if (event == Json::parse_event_t::object_end && ++objects > kMaxJsonObjects)
+      reject("body", "it has too many objects");
     if (event == Json::parse_event_t::key && !keys.back().insert(parsed).second) {
       reject(parsed.get<std::string>().substr(0, 200), "it is given twice");
     }

@@ -67,6 +67,8 @@ void Streams::greet(const Client& client) {
 void Streams::on_message(const Client& client, const std::string& text) {
   Json id;
   try {
+    // Reading is paid for first, so that long messages cannot take up the thread even to be refused.
+    way_.guard.admit(way_.intercom.now(), client.token_hash, cost_of_size(text));
     Json body = parse_object(text);
     id = body["id"];
     const std::string type = body["type"].is_string() ? body["type"] : "";

@@ -1,5 +1,7 @@
 #include "desk/requests.h"
 
+#include <fmt/format.h>
+
 #include "desk/guard.h"
 #include "show/shows.h"
 
@@ -47,6 +49,8 @@ TEST_F(Requests, EachMistakeNamesItsPlaceAndCause) {
       {"[]", "body: a JSON object is needed"},
       {"{}", "changes: a JSON object is needed"},
       {std::string(100'000, '['), "body: it is nested too deeply"},
+      {fmt::format("[{}]", fmt::join(std::vector<std::string>(80'000, "{}"), ",")),
+       "body: it has too many objects"},
       {R"({"changes": {}})", "changes: 1 to 64 outputs"},
       {R"({"changes": {"world/out1": "v1/cam1"}})", "changes.world/out1: a list"},
       {R"({"changes": {"world/out1": []}})", "it needs 1 camera"},
