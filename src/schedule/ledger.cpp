@@ -6,9 +6,10 @@ namespace framelock::schedule {
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
   auto ledger = decode<Ledger>(bytes);
-  if (ledger && (ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick))
-    ledger.reset();
-  return ledger;
+  if (!ledger || ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick)
+    return std::nullopt;
+  const auto has_cuts = [](const auto& output) { return !output.second.cuts.empty(); };
+  return std::ranges::all_of(ledger->state.outputs, has_cuts) ? std::move(ledger) : std::nullopt;
 }
 
 Ledger Ledger::restore(const Stored& stored) {
