@@ -13,7 +13,7 @@ void Archive::reset() {
 void Archive::add(const SealedTick& sealed) {
   if (needs_snapshot_) return;
   log_bytes_ += unsaved_.emplace_back(encode(sealed)).size();
-  need_snapshot();
+  if (log_bytes_ > std::max(kLeastLogBytes, snapshot_bytes_)) need_snapshot();
 }
 
 void Archive::need_snapshot() {

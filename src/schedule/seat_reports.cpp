@@ -21,10 +21,10 @@ auto urgent_part(const Standing& standing) {
 
 FrameNumber Seat::grant(int peer, const Conditions& conditions) {
   // The slower of two clocks, so that one wrong clock cannot push a restarted router's floor out of reach.
-  [[maybe_unused]] const FrameNumber present =
+  const FrameNumber present =
       std::min(closing_.value_or(kNoTick), peers_[peer].standing.closing.value_or(kNoTick));
   const FrameNumber ceiling =
-      ledger_.next + conditions.rate.frames_in(kReach + conditions.lead);
+      std::max(present, ledger_.next) + conditions.rate.frames_in(kReach + conditions.lead);
   high_ = std::max(high_, ceiling);
   return ceiling;
 }

@@ -8,7 +8,8 @@ namespace {
 bool is_news(const PerSeat<Stance>& before, const PerSeat<Stance>& after, int self, int peer) {
   if (after[peer].is_decided()) return false;
   if (after[self].promised != before[self].promised || after[self].voted != before[self].voted) return true;
-  return after[self].is_decided() && (!before[self].is_decided() || after[peer] != before[peer]);
+  return after[self].is_decided() && !after[peer].is_blank() &&
+         (!before[self].is_decided() || after[peer] != before[peer]);
 }
 
 void append(std::vector<StanceRun>& lane, StanceRun run) {
