@@ -65,7 +65,7 @@ struct Held {
   bool whole = false;
 };
 
-/// A take or a preview. One that was never answered is `kUnknown`, with no `answered`.
+/// A take or a preview. One that was never answered is `kUnknown`.
 struct Switch {
   std::string sender;
   std::uint64_t sequence = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "drill/report/switch_lines.h"
 #include "io/fault_layer.h"
@@ -11,6 +12,16 @@ namespace framelock::drill {
 namespace {
 
 constexpr Duration kLongestTail = 20s;
+
+/// When the last receiver hands on that frame.
+ShowTime last_playout(const Show& show, FrameNumber frame) {
+  ShowTime last;
+  for (const auto& [id, output] : show.outputs) {
+    const ShowTime due = show.productions.at(output.production).due(show.rate, frame);
+    for (const Delivery& delivery : output.deliveries) last = std::max(last, due + delivery.window);
+  }
+  return last;
+}
 
 }  // namespace
 
@@ -26,15 +37,25 @@ void Player::stop() {
   presser_ = {};
   const std::scoped_lock lock(mutex_);
   stopped_ = true;
-  for (Line& line : lines_) line.socket.reset();
+  for (Line& line : lines_) {
+    give_up(line, "there was no answer by the end");
+    line.socket.reset();
+  }
+}
+
+void Player::give_up(Line& line, const std::string& reason) {
+  for (const auto& [sequence, index] : std::exchange(line.waiting, {})) {
+    entries_[index].answered = true_time();
+    entries_[index].reason = reason;
+    --unanswered_;
+  }
 }
 
 void Player::connect(Line& line) {
   const auto on_close = [this, &line](const std::string& reason) {
     const std::scoped_lock lock(mutex_);
     if (stopped_) return;
-    for (const auto& [sequence, index] : line.waiting) entries_[index].reason = "the desk hung up: " + reason;
-    unanswered_ -= line.waiting.size();
+    give_up(line, "the desk hung up: " + reason);
     line = {.seat = std::move(line.seat), .trouble = reason};
   };
   line.socket = client_.open(
@@ -114,19 +135,16 @@ void Player::hear(Line& line, const std::string& text) {
   if (cue.preview) return;
   entry.frame = message["frame"];
   ++acked_;
-  const ShowTime due = show_->productions.at(cue.production).due(show_->rate, entry.frame);
-  for (const auto& [output, cameras] : cue.changes) {
-    for (const Delivery& delivery : show_->outputs.at(output).deliveries)
-      last_seen_ = std::max(last_seen_, due + delivery.window);
-  }
+  last_frame_ = std::max(last_frame_, entry.frame);
 }
 
 bool Player::is_over(Duration duration) const {
   const std::scoped_lock lock(mutex_);
   const ShowTime now = true_time();
-  const bool all_seen =
-      entries_.size() == script_.cues.size() && unanswered_ == 0 && now > last_seen_ + show_->rate.period();
-  return now >= start_ + duration + (all_seen ? 0s : kLongestTail);
+  if (now < start_ + duration) return false;
+  if (now > start_ + duration + kLongestTail) return true;
+  const FrameNumber last = std::max(last_frame_, show_->rate.frame_from(start_ + duration));
+  return entries_.size() == script_.cues.size() && unanswered_ == 0 && now > last_playout(*show_, last + 1);
 }
 
 std::string Player::tally() const {

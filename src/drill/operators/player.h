@@ -28,7 +28,7 @@ class Player {
   /// Returns at once.
   void play(ShowPtr show, ShowTime start);
 
-  /// Whether `duration` has passed, and every switch has been answered and seen, or has had long enough.
+  /// Whether all that was captured in `duration`, and every switch, has been seen or has had long enough.
   bool is_over(Duration duration) const;
   /// Such as "57 of 60 switches acknowledged".
   std::string tally() const;
@@ -46,6 +46,7 @@ class Player {
   };
 
   void stop();
+  void give_up(Line& line, const std::string& reason);
   void connect(Line& line);
   void press(const Cue& cue);
   void hear(Line& line, const std::string& text);
@@ -61,7 +62,7 @@ class Player {
   std::size_t unanswered_ = 0;
   std::size_t takes_ = 0;
   std::size_t acked_ = 0;
-  ShowTime last_seen_;  ///< When the last acknowledged frame is handed on.
+  FrameNumber last_frame_ = 0;  ///< That was acknowledged.
   bool stopped_ = false;
 
   http::Client client_;

@@ -133,7 +133,8 @@ void Cluster::save_metrics() {
       write_file(node_file(folder_.nodes(), node, "metrics"),
                  [&](std::ostream& out) { out << response.body; });
     } catch (const std::exception& error) {
-      spdlog::warn("No metrics from {}: {}", node.name, error.what());
+      // On a machine that is swamped, each of the others would keep us waiting too.
+      return spdlog::warn("No metrics from {}, or any node after it: {}", node.name, error.what());
     }
   }
 }
