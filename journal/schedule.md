@@ -1,0 +1,66 @@
+# The schedule: consensus on every frame, with no leader
+
+## The problem
+A router that airs a frame without knowing every switch up to it may show the wrong camera. So agreement has to
+advance once a frame, and through the death of any router, with a budget of 60 ms from press to cut. A leader cannot
+do that: etcd, tuned for a 160 ms round trip, was measured to stop for 1.7 s when its leader died, which is 86 frames.
+Each router therefore owns a slot in every tick, and a dead owner's slots are emptied by the other two in the same
+three delays that the lead already allows. docs/schedule.md has the rules. This entry has the choices that turning
+them into code called for.
+
+## Stances, not events
+The rules were first modelled with a growing set of facts (gave up, promised, voted). On the wire a router sends only
+its present stance on a slot: promised ballot, last vote, decision. A stance only moves forward, so the newest report
+makes up for every lost one, and there are no acknowledgements, sequence numbers or resend timers. That it loses
+nothing that safety needs is checked on the real `Slot`: 579,237 states, with two classic ballots, and none decides
+two values.
+
+Slots are kept as runs of equal neighbours, and every step acts on a run. So "ballots over ranges" needed no second
+mechanism, and a day of unsealed ticks costs what one does.
+
+## Three plain choices that lost
+Commit 263c8e0 has all three. The figures are simulated, with three routers 1 ms or 85 ms apart and 5 ms saves. The
+burst is 400 switches a second for 10 s.
+
+| choice | plain | kept |
+| --- | --- | --- |
+| Pass every decision on at once, or let hearsay wait for the next tick's report unless the peer shows that it lacks it | 2 reports a tick to each peer when quiet | 1, of 112 bytes |
+| Count a ceiling from the sealed tick, or from the slower of two clocks. Time to seal a 5 minute gap, 1 ms and 85 ms apart | 1.1 s and 81 s | 4 ms and 256 ms |
+| Save a snapshot each time, or save ticks until they outweigh the snapshot. Bytes written for each switch | 15,178 | 268 |
+
+Waiting costs no time that matters, because a peer that lacks a slot gives up on it, and that is answered at once:
+the least slack in 300 matches was 15.9 ms, against 15.3 ms for the plain version.
+
+A ceiling from the granter's clock alone would let one clock that is a day fast put a restarted router's floor a day
+away. Hence the slower of two.
+
+In that burst, reports between hubs are about 5 kB, four a tick, since a batch is repeated for a whole round trip.
+That is 1 MB/s to a peer on each path, under 3% of one camera, so it was left.
+
+## The first tick is a median
+The starting design took the latest of the three routers' first ticks, each fixed when its router started. One fast
+clock then darkens the show for as long as it is fast (the mutant `latest-first-tick`). A median of those would be no
+better: two routers may have waited an hour for the third, and their offers be long past. So an offer is fixed for each
+roster, not each incarnation. All three are then made after the last router started, and their median is safe from any
+one clock.
+
+## The lead
+Inside a hub the lead is 30 ms: with up to 20 ms of waiting for the next slot, that leaves 10 ms of the 60 for the
+desk. Between hubs it is the formula plus 22 ms: 6 ms of patience, and 16 ms to send the frame. These follow from the
+budget, and were not tuned. An owner that is known to be silent or below its floor is not waited for at all, so only
+the first few ticks after a crash use the whole lead.
+
+## What we got wrong
+- **A short report breaks the two-disk rule.** In the model a message carries its sender's whole state, so hearing
+  "I have saved tick 10" implies having tick 10. A real report does not. A router could count a peer's disk for a tick,
+  then hand that peer's replacement a state without it. A peer's disk now counts only for ticks that were sealed here
+  when its report came. This was found by reasoning: 40,000 storms missed the mutant, so a scripted test holds it.
+- **A rise in the lead made every peer look late.** The whole-show simulator found it, when one hop got 250 ms slower:
+  17 ticks closed at once, and whoever sealed the new lead first contested slots whose owners had not heard of it. It
+  cost up to 5 frames. Lateness is now judged by the old lead until everyone can have learned the new one.
+- **Catching up was throttled by time alone**, so a router that had taken one catch-up waited 100 ms for the next.
+
+## What is left
+A router that dies just as a second is more than 6 ms late with a batch leaves that slot to a classic ballot. Inside a
+hub that fits in the lead. Between distant hubs it costs frames. The exposure lasts about 60 ms, after which the
+survivors know that the third is silent, and wait for each other.
