@@ -28,27 +28,30 @@ struct Options {
 };
 
 constexpr Rate kRate;
+constexpr int kVenueMachine = 0;
+constexpr int kReceiverMachine = 4;
 constexpr int kCamerasPerThread = 3;
 constexpr Duration kWarmUp = 5s;
 
 Address address(int machine, int port) {
   return emulated_node(machine, {}, false, 1, 0).paths[kLan].real.plus(port);
 }
-Address camera_address(int camera) { return address(0, 1000 + camera); }
+Address camera_address(int camera) { return address(kVenueMachine, 1000 + camera); }
 Address output_address(int output) { return address(9, output); }
-Address metrics_address() { return address(0, 999); }
+Address metrics_address(int machine) { return address(machine, 999); }
 
 std::string show_text(const Options& options) {
   const auto node = [](const char* table, int machine) {
     return fmt::format("[[{}]]\naddress = \"{}\"\n", table, address(machine, 0).to_string());
   };
-  std::string text =
-      fmt::format("name = \"rtp\"\nvideo.mbps = {}\n{}name = \"v\"\nformat = \"{}\"\nmetrics = \"{}\"\n",
-                  options.mbps, node("venue", 0), rtp::kXs.to_string(), metrics_address().to_string());
+  std::string text = fmt::format(
+      "name = \"rtp\"\nvideo.mbps = {}\n{}name = \"v\"\nformat = \"{}\"\nmetrics = \"{}\"\n", options.mbps,
+      node("venue", kVenueMachine), rtp::kXs.to_string(), metrics_address(kVenueMachine).to_string());
   for (int i = 0; i < options.cameras; ++i)
     text += fmt::format("[[venue.camera]]\nname = \"c{}\"\nrtp = \"{}\"\n", i, camera_address(i).to_string());
   text += "[[hub]]\nname = \"hub\"\n" + node("hub.router", 1) + node("hub.router", 2) +
-          node("hub.router", 3) + node("hub.receiver", 4);
+          node("hub.router", 3) + node("hub.receiver", kReceiverMachine);
+  text += fmt::format("metrics = \"{}\"\n", metrics_address(kReceiverMachine).to_string());
   text += fmt::format("[[production]]\nname = \"p\"\nformat = \"{}\"\n", rtp::kXs.to_string());
   for (int i = 0; i < options.outputs; ++i) {
     text += fmt::format("[[production.output]]\nname = \"o{0}\"\ninitial = \"v/c{0}\"\nrtp.to = \"{1}\"\n", i,
@@ -90,6 +93,9 @@ class Encoders {
     }
     loop_.start("encoders", [this](MonoTime now) { return poll(now); });
   }
+
+  /// The longest that the machine has held this thread up since the last call.
+  Duration take_worst_stall() { return loop_.take_worst_lag(); }
 
  private:
   MonoTime poll(MonoTime now) {
@@ -140,10 +146,10 @@ class Monitor {
   Loop loop_;
 };
 
-/// The sum of the venue's series of that name.
-double venue_count(const std::string& name) {
-  const std::string text =
-      http::fetch({metrics_address().ip_string(), metrics_address().port}, {.target = "/metrics"}).body;
+/// The sum of the series of that name, at the venue or the receiver.
+double total(const std::string& name) {
+  const Address node = metrics_address(name.starts_with("rtp_in") ? kVenueMachine : kReceiverMachine);
+  const std::string text = http::fetch({node.ip_string(), node.port}, {.target = "/metrics"}).body;
   const std::regex series("\nframelock_" + name + R"(\{.*\} (\S+))");
   double sum = 0;
   for (std::sregex_iterator match(text.begin(), text.end(), series), end; match != end; ++match)
@@ -171,8 +177,10 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
 
   std::this_thread::sleep_for(kRate.capture(first) - true_time());
   std::map<std::string, double> counts;
-  for (const char* name : {"rtp_in_frames_total", "rtp_in_dropped_frames_total", "rtp_in_kernel_drops_total"})
-    counts[name] = venue_count(name);
+  for (const char* name : {"rtp_in_dropped_frames_total", "rtp_in_kernel_drops_total",
+                           "rtp_out_repeats_total", "rtp_out_skipped_frames_total"})
+    counts[name] = total(name);
+  for (Encoders& some : encoders) some.take_worst_stall();
   std::map<std::string, CoreMeter> meters;
   for (const auto& [name, node] : nodes) meters.try_emplace(name, node.pid());
   std::this_thread::sleep_for(kRate.capture(end) - true_time());
@@ -180,7 +188,10 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
   nlohmann::json report{{"frames_in", (end - first) * options.cameras},
                         {"frames_out", (end - first) * options.outputs}};
   for (const auto& [name, meter] : meters) report["cores"][name] = meter.cores();
-  for (const auto& [name, before] : counts) report[name] = venue_count(name) - before;
+  for (const auto& [name, before] : counts) report[name] = total(name) - before;
+  Duration stall{};
+  for (Encoders& some : encoders) stall = std::max(stall, some.take_worst_stall());
+  report["camera_stall_ms"] = to_ms(stall);
   std::this_thread::sleep_for(500ms);
   FrameNumber lost = 0;
   for (const Monitor& monitor : monitors) lost += end - first - monitor.right;

@@ -156,6 +156,10 @@ def measure_rtp(bench: Bench) -> None:
         runs = [json.loads(subprocess.check_output(command)) for _ in range(bench.runs)]
         row(f"frames lost on the way in, of {runs[0]['frames_in']}", [run["rtp_in_dropped_frames_total"] for run in runs], 0)
         row(f"frames lost on the way out, of {runs[0]['frames_out']}", [run["lost_out"] for run in runs], 0)
+        row("packets dropped at the venue's sockets", [run["rtp_in_kernel_drops_total"] for run in runs], 0)
+        row("longest stall of a camera's thread, ms", [run["camera_stall_ms"] for run in runs])
+        row("repeats", [run["rtp_out_repeats_total"] for run in runs])
+        row("frames skipped by a receiver that was held up", [run["rtp_out_skipped_frames_total"] for run in runs])
         row("cores of the venue", [run["cores"]["v"] for run in runs])
         row("cores of the receiver", [run["cores"]["hub/receiver"] for run in runs])
 

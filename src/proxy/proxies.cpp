@@ -1,7 +1,5 @@
 #include "proxy/proxies.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <deque>
 
@@ -11,7 +9,6 @@
 namespace framelock::proxy {
 namespace {
 
-constexpr int kNiceness = 5;
 constexpr int kCamerasPerThread = 4;
 constexpr int kMaxThreads = 8;
 /// For each camera. A thread that falls further behind drops the oldest.
@@ -62,7 +59,6 @@ class Maker final : public rtp::GatewayThread {
   };
 
   void on_show() override {
-    setpriority(PRIO_PROCESS, gettid(), kNiceness);
     std::map<Id, Stream> kept;
     for (const Id id : show().sites.at(self()).cameras) {
       if (!serves(id)) continue;
@@ -167,7 +163,7 @@ Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>
     return source_format(setup.show->cameras.at(id)).has_value();
   });
   const int count = std::min(1 + static_cast<int>(real) / kCamerasPerThread, kMaxThreads);
-  start<Maker>("proxy", count, setup, intake, timebase);
+  start<Maker>("proxy", rtp::Priority::kBackground, count, setup, intake, timebase);
 }
 
 void Proxies::offer(const Camera& camera, const rtp::Picture& picture) {

@@ -125,7 +125,7 @@ class Sender final : public GatewayThread {
 }  // namespace
 
 Egress::Egress(const Setup& setup) {
-  start<Sender>("rtp out", setup.show->nodes.at(setup.self).workers, setup);
+  start<Sender>("rtp out", Priority::kMedia, setup.show->nodes.at(setup.self).workers, setup);
 }
 
 void Egress::hand_on(const Playout& playout) {

@@ -1,9 +1,22 @@
 #include "rtp/gateway.h"
 
+#include <sched.h>
+#include <sys/resource.h>
+
 namespace framelock::rtp {
 namespace {
 
 constexpr Duration kStatusInterval = 250ms;
+constexpr int kBackgroundNiceness = 5;
+
+void take_priority(Priority priority) {
+  if (priority == Priority::kMedia) {
+    const sched_param lowest{1};
+    sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest);
+  } else {
+    setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceness);
+  }
+}
 
 }  // namespace
 
@@ -18,7 +31,8 @@ GatewayThread::GatewayThread(const Setup& setup, Gateway& gateway)
 
 bool GatewayThread::serves(Id subject) const { return &gateway_.thread_for(subject) == this; }
 
-MonoTime GatewayThread::poll(MonoTime now) {
+MonoTime GatewayThread::poll(Priority priority, MonoTime now) {
+  if (!show_) take_priority(priority);
   for (ShowPtr& show : reloads_.take()) {
     show_.swap(show);  // The old one lives until the new one is in use.
     on_show();

@@ -14,6 +14,11 @@ struct Setup {
   FaultLayer clock;
 };
 
+enum class Priority : std::uint8_t {
+  kMedia,  ///< That of the node's own media threads: ahead of other programs, if the process has the right.
+  kBackground,  ///< Behind other programs.
+};
+
 class Gateway;
 
 /// One thread, which follows the show and says how it is doing without ever holding up the control thread.
@@ -39,7 +44,7 @@ class GatewayThread {
  private:
   friend class Gateway;
 
-  MonoTime poll(MonoTime now);
+  MonoTime poll(Priority priority, MonoTime now);
 
   Gateway& gateway_;
   std::size_t index_;
@@ -66,11 +71,12 @@ class Gateway {
   ~Gateway();
 
   template <class Thread, class... Arguments>
-  void start(const std::string& name, int count, const Setup& setup, Arguments&... arguments) {
+  void start(const std::string& name, Priority priority, int count, const Setup& setup,
+             Arguments&... arguments) {
     while (std::ssize(threads_) < count)
       threads_.push_back(std::make_unique<Thread>(setup, *this, arguments...));
     for (const auto& thread : threads_) {
-      thread->loop_.start(name, std::bind_front(&GatewayThread::poll, thread.get()));
+      thread->loop_.start(name, std::bind_front(&GatewayThread::poll, thread.get(), priority));
     }
   }
 

@@ -136,8 +136,8 @@ class Reader final : public GatewayThread {
 }  // namespace
 
 Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap) {
-  start<Reader>("rtp in", kThreadsPerWorker * setup.show->nodes.at(setup.self).workers, setup, intake,
-                timebase, tap);
+  start<Reader>("rtp in", Priority::kMedia, kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
+                setup, intake, timebase, tap);
 }
 
 }  // namespace framelock::rtp

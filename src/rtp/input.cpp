@@ -42,11 +42,9 @@ void Input::receive(MonoTime now, const Timebase& timebase, Bytes datagram) {
   if (!packet) {
     ++counters_.dropped_packets["not_rtp"];
     if (!has_frames(now)) hold_alarm("rtp_format", "sends UDP that is not RTP");
-  } else if (packet->is_rtcp()) {
-    ++counters_.dropped_packets["spare"];
-  } else if (!follow_sender(packet->ssrc)) {
+  } else if (!packet->is_rtcp() && !follow_sender(packet->ssrc)) {
     ++counters_.dropped_packets["other_sender"];
-  } else if (!assembler_.add(now, *packet)) {
+  } else if (packet->is_rtcp() || !assembler_.add(now, *packet)) {
     ++counters_.dropped_packets["spare"];
   }
 }

@@ -72,8 +72,9 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
   }
   if (in_place && fits(format, picture)) return std::nullopt;
   return fmt::format("sends {} lines of {} bytes{}, but is set to {}, which has {} lines of {} bytes", lines,
-                     picture.size() / lines, fits(format, picture) ? " in another layout" : "",
-                     format.to_string(), format.height, line_bytes);
+                     picture.size() / std::max<std::size_t>(lines, 1),
+                     fits(format, picture) ? " in another layout" : "", format.to_string(), format.height,
+                     line_bytes);
 }
 
 /// Each packet is an even share of one line, or a few whole lines. So packets are of one size, which lets the
