@@ -7,7 +7,8 @@ constexpr Duration kQuickestProbing = 40ms;
 /// The drift is learnt in the first seconds, so that the clock can coast from then on.
 constexpr Duration kQuickFor = 4s;
 /// It also probes quickly while a source is known less well than this.
-constexpr double kUnsure = 0.6e-3;
+constexpr double kSureWithin = 0.6e-3;
+
 constexpr Duration kSettledProbing = 500ms;
 /// A source that has been silent for this long is not heeded.
 constexpr Duration kSourceLife = 2s;
@@ -51,17 +52,21 @@ void Clock::set_show(ShowPtr show) {
   std::erase_if(sources_, [&](const auto& source) { return !show_->nodes.contains(source.first); });
 }
 
+/// A node with a timekeeper in its own hub keeps the others in reserve, and never hurries with them.
 std::map<Id, Duration> Clock::probing(MonoTime now) const {
+  const auto heard = [&](Id id) {
+    return sources_.contains(id) && now - sources_.at(id).heard < kSourceLife;
+  };
+  const auto next_door = [&](Id id) { return show_->nodes.at(id).site == self().site && heard(id); };
+  const bool served = !self().timekeeper && std::ranges::any_of(other_timekeepers_, next_door);
   std::map<Id, Duration> paces;
   for (const Id id : timebase_.locked ? other_timekeepers_ : first_sources_) {
-    const Source* source = lookup(sources_, id);
-    const Duration settled =
-        source != nullptr ? source->clock.settled_for(now) : now - changed_at_.value_or(now);
-    const bool unsure =
-        source != nullptr && now - source->heard < kSourceLife && source->clock.error(now) > kUnsure;
-    paces[id] = timebase_.locked && !unsure
-                    ? std::clamp((settled - kQuickFor) / 20, kQuickestProbing, kSettledProbing)
-                    : kQuickestProbing;
+    Duration& pace = paces[id] = kSettledProbing;
+    if (!(served ? next_door(id) : heard(id))) continue;
+    const PeerClock& clock = sources_.at(id).clock;
+    const bool sure = timebase_.locked && clock.error(now) < kSureWithin;
+    pace =
+        std::clamp(sure ? (clock.settled_for(now) - kQuickFor) / 20 : 0s, kQuickestProbing, kSettledProbing);
   }
   return paces;
 }
@@ -77,7 +82,13 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
   if (!gives_time(peer, self()) || (timebase_.locked && !peer.timekeeper)) return;
   Source* source = lookup(sources_, peer.id);
   if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
-    const Source fresh{session, PeerClock(exchange), report, exchange.peer_sent};
+    Source fresh{session, PeerClock(exchange), report, exchange.peer_sent};
+    if (timebase_.locked && source != nullptr) {
+      // It has restarted, perhaps while a queue hides the offset. Once on air, it should keep this node's
+      // time.
+      if (!report.on_air) return;
+      fresh.clock.carry_on(source->clock, exchange, timebase_.mono(report.on_air->time));
+    }
     source = &sources_.insert_or_assign(peer.id, fresh).first->second;
   }
   source->clock.add(path, exchange);

@@ -81,7 +81,7 @@ class Clock {
   Id self_;
   ShowPtr show_;
   std::vector<Id> other_timekeepers_;
-  std::vector<Id> first_sources_;
+  std::vector<Id> first_sources_;  ///< Those, and whoever else may give it its first time.
   std::map<Id, Source> sources_;
 
   Timebase timebase_;

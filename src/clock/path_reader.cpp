@@ -25,6 +25,12 @@ constexpr double kCostOfCoasting = 16;
 
 }  // namespace
 
+void PathReader::carry_on(const PathReader& earlier) {
+  story_ = earlier.story_;
+  usual_ = earlier.usual_;
+  usual_variance_ = earlier.usual_variance_;
+}
+
 void PathReader::add(const Exchange& exchange, double out, double back) {
   // A peer that has had nothing newer answers one probe twice, which would look like a way with no jitter.
   if (exchange.sent > last_sent_) out_.delays.push_back(out);

@@ -17,6 +17,8 @@ struct PathReading {
 
 class PathReader {
  public:
+  /// Takes over the usual round trip, and why it is longer now.
+  void carry_on(const PathReader& earlier);
   /// `out` and `back` are how long the two probes took, by the predicted offset.
   void add(const Exchange& exchange, double out, double back);
   std::size_t probes() const { return back_.delays.size(); }

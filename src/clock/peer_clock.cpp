@@ -10,6 +10,8 @@ constexpr std::size_t kMaxRunProbes = 64;
 constexpr double kRunShareOfAge = 0.55;
 constexpr double kLongestRun = 2;
 
+/// How far two nodes on air usually differ.
+constexpr double kShowTimeError = 0.5e-3;
 constexpr double kImpossibleDelay = -20e-3;
 /// Paths that differ by less than this, noise apart, are averaged. Of others, the median is believed.
 constexpr double kAgreement = 0.3e-3;
@@ -18,6 +20,13 @@ constexpr double kAgreement = 0.3e-3;
 
 PeerClock::PeerClock(const Exchange& first)
     : origin_(first.received), first_offset_(first.peer_sent - first.received + first.round_trip() / 2) {}
+
+void PeerClock::carry_on(const PeerClock& earlier, const Exchange& first, MonoTime expected) {
+  if (expected < first.sent || expected > first.received + 1ms) return;
+  first_offset_ = first.peer_sent - expected;
+  filter_.measure(0, 0, squared(kShowTimeError));
+  for (Path path = 0; path <= kMaxPaths; ++path) paths_.at(path).carry_on(earlier.paths_.at(path));
+}
 
 MonoTime PeerClock::peer_time(MonoTime now) const {
   return now + first_offset_ + from_ms(filter_.offset_at(age(now)) * 1e3);

@@ -16,6 +16,10 @@ class PeerClock {
  public:
   explicit PeerClock(const Exchange& first);
 
+  /// Keeps what an earlier clock learnt of the paths, and expects that the peer sent `first` at this time of
+  /// ours.
+  void carry_on(const PeerClock& earlier, const Exchange& first, MonoTime expected);
+
   /// Whether a probe arrived well before it was sent, as happens after either machine has been suspended.
   bool contradicted_by(const Exchange& exchange) const;
   void add(Path path, const Exchange& exchange);

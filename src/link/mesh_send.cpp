@@ -37,7 +37,8 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
     }
   }
   // Nodes that start together find each other quickly.
-  peer.hello_at = now + std::clamp((now - peer.wanted_since) / 2, kActivePace, std::min<Duration>(*pace, 1s));
+  peer.hello_at = now + std::clamp((now - peer.wanted_since) / 2, std::max(kActivePace, *pace / 8),
+                                   std::min<Duration>(*pace, 1s));
   if (run != nullptr) peer.hello_at = now + 1s;
   return peer.hello_at;
 }

@@ -18,7 +18,7 @@ constexpr Duration kMostJitterAllowedFor = 200ms;
 constexpr int kNoticesOfSlowing = 4;
 
 constexpr Duration kFillerPace = 1s;
-constexpr int kProbesPerFiller = 4;
+constexpr int kProbesPerFiller = 6;
 constexpr std::uint8_t kFillersMissedIfNarrow = 5;
 
 constexpr double kLossGain = 1.0 / 128;
@@ -56,9 +56,13 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   heard_by_peer_ = exchange.has_value();
   if (heard_by_peer_) reached_at_ = now;
   loss_out_ = probe.loss / kLossScale;
+  const int missed_before = fillers_missed_in_ + fillers_missed_out_;
   fillers_missed_out_ = probe.fillers_missed;
   // The filler, if it came, has just set this to 0. So 1 means that none was missed.
   if (probe.follows_filler && fillers_missed_in_ <= kFillersMissedIfNarrow) ++fillers_missed_in_;
+  // On a slow link, the ends take turns at once until a missed filler is explained.
+  const bool suspect = fillers_missed_in_ > 1 || fillers_missed_out_ > 0;
+  owed_ |= suspect && pace > kDoubtfulPace && fillers_missed_in_ + fillers_missed_out_ > missed_before;
   return true;
 }
 

@@ -157,6 +157,16 @@ TEST(Clock, MediaKeepsOneDirectionAtTheTopOfItsJitter) {
   EXPECT_THAT(rig.watch(120s), StaysWithin(1ms));
 }
 
+TEST(Clock, EveryTimekeeperRestartsInTurnBehindAQueue) {
+  ClockRig rig;
+  rig.settle();
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 30ms});
+  for (const auto* name : {"london/r1", "madrid/r1", "oslo/r1", "london/r2", "madrid/r2"}) {
+    rig.start(name);
+    EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(1ms)) << name;
+  }
+}
+
 TEST(Clock, JitterBurstsOnEveryPath) {
   ClockRig rig;
   rig.set_clocks("v1", 0s, 200);
