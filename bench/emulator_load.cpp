@@ -182,7 +182,7 @@ void measure(const Options& options) {
   }
   const EmulatorReport report = emulator->finish();
   std::uint64_t lost_by_plan = 0;
-  for (const LinkCounters& link : report.links) lost_by_plan += link.count(Drop::kLoss);
+  for (const TrafficCounters& link : report.links) lost_by_plan += link.count(Drop::kLoss);
   fmt::print(
       "{:.1f} Gbit/s, {:.2f} million packets a second: {:.2f} cores on {} threads, {} dropped, {} missing\n",
       static_cast<double>(report.wan_bytes) * 8e-9 / options.seconds,

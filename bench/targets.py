@@ -150,7 +150,7 @@ def measure_drills(bench: Bench) -> None:
 
 
 def measure_rtp(bench: Bench) -> None:
-    for options in ([], ["--no-gro"]):
+    for options in (list[str](), ["--no-gro"]):
         heading(" ".join(["24 JPEG XS cameras in at one venue over RTP, and 10 out at one receiver", *options]))
         command = [str(bench.build / "bench/rtp_load"), f"--seconds={bench.seconds}", *options]
         runs = [json.loads(subprocess.check_output(command)) for _ in range(bench.runs)]

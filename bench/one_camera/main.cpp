@@ -75,7 +75,7 @@ nlohmann::json measure(const Options& options) {
       std::upper_bound(whole_after.begin(), whole_after.end(), course.delay) - whole_after.begin();
   const auto whole = frames - std::count(whole_after.begin(), whole_after.end(), Duration::max());
   std::uint64_t wire_bytes = 0;
-  for (const LinkCounters& link : report.links) wire_bytes += link.bytes;
+  for (const TrafficCounters& link : report.links) wire_bytes += link.bytes;
   return {{"cores", cores},
           {"wire_ratio", static_cast<double>(wire_bytes) / static_cast<double>(frames * kFrameBytes)},
           {"frames", frames},

@@ -129,9 +129,9 @@ class EmulatorTest : public testing::Test {
   }
 
   /// The only used link's counters, once all that was sent has reached the emulator.
-  LinkCounters settled(std::uint64_t sent) {
+  TrafficCounters settled(std::uint64_t sent) {
     for (const MonoTime deadline = emulator_time() + 10s; emulator_time() < deadline; poll(nullptr, 0, 5)) {
-      for (const LinkCounters& link : emulator->report().links) {
+      for (const TrafficCounters& link : emulator->report().links) {
         if (std::accumulate(link.packets.begin(), link.packets.end(), std::uint64_t{}) == sent) return link;
       }
     }
@@ -156,7 +156,7 @@ bool in_order(const std::vector<Heard>& heard) {
 TEST_F(EmulatorTest, DeliversInOrderNeverEarlyAndCountsExactlyWhatItDid) {
   start({.delay = 30ms, .jitter = 5ms, .loss = 0.1, .loss_burst = 4});
   venue.send_numbers(kRouter, 1000);
-  const LinkCounters link = settled(1000);
+  const TrafficCounters link = settled(1000);
   const auto heard = router.hear(link.count(Drop::kNone));
   EXPECT_EQ(heard.size(), link.count(Drop::kNone));
   EXPECT_EQ(heard.size(), 1000 - link.count(Drop::kLoss));
@@ -211,7 +211,7 @@ TEST_F(EmulatorTest, ReordersAndDuplicatesPacketsInsideABatch) {
   start({}, {{.kind = Kind::kJitter, .site = kHubSite, .extra = 100ms},
              {.kind = Kind::kDuplicate, .site = kHubSite, .share = 0.2}});
   venue.send_numbers(kRouter, 100);
-  const LinkCounters link = settled(100);
+  const TrafficCounters link = settled(100);
   const auto heard = router.hear(100 + link.duplicated);
   EXPECT_GT(link.duplicated, 0);
   EXPECT_EQ(heard.size(), 100 + link.duplicated);

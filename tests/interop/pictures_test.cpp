@@ -274,7 +274,7 @@ TEST_F(LivePictures, EveryCutIsOnItsFrameWhileAPathARouterAndAReceiverAreLost) {
   EXPECT_EQ(after.repeats, before.repeats);
   EXPECT_GT(after.packets[0] - at_kill.packets[0], 10 * (after.packets[1] - at_kill.packets[1]));
   EXPECT_TRUE(std::ranges::any_of(emulator_->finish().links,
-                                  [](const LinkCounters& link) { return link.count(Drop::kCut) > 100; }));
+                                  [](const TrafficCounters& link) { return link.count(Drop::kCut) > 100; }));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr Duration kLongestWait = 50ms;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
 
-void tally(LinkCounters& counters, const Fate& fate, std::size_t payload_bytes) {
+void tally(TrafficCounters& counters, const Fate& fate, std::size_t payload_bytes) {
   counters.bytes += payload_bytes + kIpUdpHeaderBytes;
   counters.packets[static_cast<std::size_t>(fate.drop)] += 1;
   counters.duplicated += fate.copies > 1 ? 1 : 0;
@@ -85,7 +85,7 @@ bool Forwarder::read(const Front& to) {
     if (from != nullptr && !room.empty()) {
       carry(*from, to, *arrival);
     } else {
-      const Parcel lost{.bytes = arrival->bytes, .packet_bytes = arrival->packet_bytes};
+      const HeldParcel lost{.bytes = arrival->bytes, .packet_bytes = arrival->packet_bytes};
       (from == nullptr ? strays_ : dropped_) += lost.packets();
     }
   }
@@ -111,7 +111,7 @@ void Forwarder::carry(const Front& from, const Front& to, const Front::Arrival& 
     if (link != nullptr && arrival.at >= zero) tally(link->counters, fate, packet.size());
     if (fate.corrupt_mask != 0) packet[fate.corrupt_at] ^= fate.corrupt_mask;
     for (const MonoTime due : std::span(fate.arrivals).first(fate.copies)) {
-      const Parcel parcel{&from, &to, packet, arrival.packet_bytes, due};
+      const HeldParcel parcel{&from, &to, packet, arrival.packet_bytes, due};
       last_leaves = std::max(last_leaves, timetable_.add(parcel, link == nullptr));
       if (!meddlings.empty()) passed_.push_back(parcel);
     }
@@ -123,11 +123,11 @@ void Forwarder::carry(const Front& from, const Front& to, const Front::Arrival& 
     const auto& nodes = meddling.nodes;
     if (!in_force(meddling, arrival.at, zero) || std::count(nodes.begin(), nodes.end(), to.node().id) == 0)
       continue;
-    for (const Parcel& parcel : passed_) meddle(meddling, parcel);
+    for (const HeldParcel& parcel : passed_) meddle(meddling, parcel);
   }
 }
 
-void Forwarder::meddle(const Meddling& meddling, Parcel original) {
+void Forwarder::meddle(const Meddling& meddling, HeldParcel original) {
   if (original.bytes.empty() || !chance_.happens(meddling.share)) return;
   MutableBytes copy = store_.room(original.bytes.size());
   if (copy.empty()) {
@@ -136,7 +136,7 @@ void Forwarder::meddle(const Meddling& meddling, Parcel original) {
   }
   std::copy(original.bytes.begin(), original.bytes.end(), copy.begin());
   if (meddling.kind == Meddling::Kind::kForge) forge(copy, chance_);
-  const Parcel extra{original.from, original.to, copy, copy.size(), original.due + meddling.extra};
+  const HeldParcel extra{original.from, original.to, copy, copy.size(), original.due + meddling.extra};
   store_.keep(copy.size(), timetable_.add(extra, false));
   meddled_ += 1;
 }

@@ -24,7 +24,7 @@ class Forwarder {
   /// Returns whether more may be waiting.
   bool read(const Front& to);
   void carry(const Front& from, const Front& to, const Front::Arrival& arrival);
-  void meddle(const Meddling& meddling, Parcel original);
+  void meddle(const Meddling& meddling, HeldParcel original);
 
   Wiring& wiring_;
   PacketStore store_;
@@ -32,7 +32,7 @@ class Forwarder {
   Chance chance_;
   Duration nap_;  ///< The longest that it leaves its fronts unread.
   Descriptor epoll_;
-  std::vector<Parcel> passed_;  ///< Of the batch in hand, while someone meddles.
+  std::vector<HeldParcel> passed_;  ///< Of the batch in hand, while someone meddles.
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
   std::atomic<std::uint64_t> meddled_ = 0;

@@ -46,7 +46,7 @@ struct EmulatorPlan {
 };
 
 /// Packets that were sent into a link from the events' zero on.
-struct LinkCounters {
+struct TrafficCounters {
   LinkName name;
   std::uint64_t bytes = 0;                          ///< Of them all, with IP and UDP headers.
   std::array<std::uint64_t, kDropKinds> packets{};  ///< Indexed by Drop, so the first is those that passed.
@@ -57,9 +57,9 @@ struct LinkCounters {
 };
 
 struct EmulatorReport {
-  std::uint64_t wan_bytes = 0;      ///< Sent by venues to hubs from the events' zero on, lost or not.
-  std::uint64_t hub_bytes = 0;      ///< The same, from hubs to other hubs.
-  std::vector<LinkCounters> links;  ///< Those that were used.
+  std::uint64_t wan_bytes = 0;         ///< Sent by venues to hubs from the events' zero on, lost or not.
+  std::uint64_t hub_bytes = 0;         ///< The same, from hubs to other hubs.
+  std::vector<TrafficCounters> links;  ///< Those that were used.
 
   /// Lost by being too slow: out of memory, refused by the kernel, or dropped at a full front socket, where
   /// the kernel may count a whole batch as one.

@@ -12,7 +12,7 @@ bool within_limits(std::size_t bytes, std::size_t packets) {
 }
 
 /// Whether `packet` lies just behind `parcel` in memory, and so came in the same batch.
-bool continues(const Parcel& parcel, const Parcel& packet) {
+bool continues(const HeldParcel& parcel, const HeldParcel& packet) {
   return parcel.bytes.data() + parcel.bytes.size() == packet.bytes.data() && parcel.from == packet.from &&
          parcel.to == packet.to && parcel.packet_bytes == packet.packet_bytes && !parcel.bytes.empty() &&
          parcel.bytes.size() % parcel.packet_bytes == 0 &&
@@ -27,7 +27,7 @@ void Lateness::add(Duration late, std::size_t count) {
   if (late > worst.load()) worst = late;
 }
 
-MonoTime Timetable::add(const Parcel& packet, bool at_once) {
+MonoTime Timetable::add(const HeldParcel& packet, bool at_once) {
   const MonoTime rounded = at_once ? packet.due : packet.due + kTick - 1ns;
   const MonoTime tick = rounded - rounded.time_since_epoch() % kTick;
   if (latest_ == nullptr || tick != latest_tick_) latest_ = &ticks_[latest_tick_ = tick];
@@ -41,36 +41,36 @@ MonoTime Timetable::add(const Parcel& packet, bool at_once) {
 }
 
 void Timetable::send_due(MonoTime now) {
-  std::vector<Parcel> parcels;
+  std::vector<HeldParcel> parcels;
   for (; next_tick() <= now; ticks_.erase(ticks_.begin())) {
-    const std::vector<Parcel>& tick = ticks_.begin()->second;
+    const std::vector<HeldParcel>& tick = ticks_.begin()->second;
     parcels.insert(parcels.end(), tick.begin(), tick.end());
     latest_ = nullptr;
   }
-  std::stable_sort(parcels.begin(), parcels.end(), [](const Parcel& left, const Parcel& right) {
+  std::stable_sort(parcels.begin(), parcels.end(), [](const HeldParcel& left, const HeldParcel& right) {
     return std::tie(left.from, left.to) < std::tie(right.from, right.to);
   });
   for (auto first = parcels.begin(); first != parcels.end();) {
     const auto last =
-        std::find_if(first, parcels.end(), [&](const Parcel& next) { return next.from != first->from; });
+        std::find_if(first, parcels.end(), [&](const HeldParcel& next) { return next.from != first->from; });
     send({first, last});
     const MonoTime sent = emulator_time();
     for (; first != last; ++first) lateness_.add(sent - first->due, first->packets());
   }
 }
 
-bool Timetable::Message::has_room_for(const Parcel& parcel) const {
+bool Timetable::Message::has_room_for(const HeldParcel& parcel) const {
   // GSO cuts at equal steps, so only a message's last packet may be short.
   return to == parcel.to && packet_bytes == parcel.packet_bytes && bytes > 0 &&
          bytes == packets * packet_bytes &&
          within_limits(bytes + parcel.bytes.size(), packets + parcel.packets());
 }
 
-void Timetable::send(std::span<const Parcel> from_one_front) {
+void Timetable::send(std::span<const HeldParcel> from_one_front) {
   messages_.clear();
   pieces_.clear();
   headers_.clear();
-  for (const Parcel& parcel : from_one_front) {
+  for (const HeldParcel& parcel : from_one_front) {
     if (!gso_ || messages_.empty() || !messages_.back().has_room_for(parcel)) {
       messages_.push_back(
           {.to = parcel.to, .first_piece = pieces_.size(), .packet_bytes = parcel.packet_bytes});

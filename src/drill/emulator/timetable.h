@@ -11,7 +11,7 @@
 namespace framelock {
 
 /// Packets laid end to end, as in a Batch, that are all due within one tick.
-struct Parcel {
+struct HeldParcel {
   const Front* from = nullptr;
   const Front* to = nullptr;
   MutableBytes bytes;
@@ -40,7 +40,7 @@ class Timetable {
   explicit Timetable(bool gso) : gso_(gso) {}
 
   /// Adds one packet, and returns when it will leave. One that is not to be delayed at all waits for no tick.
-  MonoTime add(const Parcel& packet, bool at_once);
+  MonoTime add(const HeldParcel& packet, bool at_once);
   MonoTime next_tick() const { return ticks_.empty() ? kNever : ticks_.begin()->first; }
   /// Ticks that were missed leave as one, so that the further behind it is, the larger its batches.
   void send_due(MonoTime now);
@@ -60,15 +60,16 @@ class Timetable {
     std::size_t packets = 0;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control{};
 
-    bool has_room_for(const Parcel& parcel) const;
+    bool has_room_for(const HeldParcel& parcel) const;
   };
 
-  void send(std::span<const Parcel> from_one_front);
+  void send(std::span<const HeldParcel> from_one_front);
   mmsghdr header_of(Message& message);
 
   bool gso_;
-  std::map<MonoTime, std::vector<Parcel>> ticks_;
-  std::vector<Parcel>* latest_ = nullptr;  ///< The tick last added to, which a batch's packets usually share.
+  std::map<MonoTime, std::vector<HeldParcel>> ticks_;
+  std::vector<HeldParcel>* latest_ =
+      nullptr;  ///< The tick last added to, which a batch's packets usually share.
   MonoTime latest_tick_;
   std::vector<Message> messages_;
   std::vector<iovec> pieces_;

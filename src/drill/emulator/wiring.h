@@ -15,7 +15,7 @@ namespace framelock {
 struct alignas(64) SharedLink {
   std::mutex turn;
   LinkModel* model = nullptr;
-  LinkCounters counters;
+  TrafficCounters counters;
 };
 
 class Wiring {
