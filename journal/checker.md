@@ -44,16 +44,16 @@ frames a second excuses three.
 The first guess was that this covers any stall. It covers a stopped core, but not a stopped machine, which a busy host
 does to a virtual machine: runs failed at stalls of 68, 81 and 128 ms, in which the emulator too was late by about that much.
 To see why, every process of a drill was frozen at once with SIGSTOP. These are frames lost on one output at a 200 ms delay,
-one run each, at `1cd54bf`:
+one run each, at `8694e09`:
 
 | frozen, ms | excused | replicas in the receiver's hub | one replica in another hub |
 | --- | --- | --- | --- |
-| 15 | 1 | 0 | 0 |
-| 30 | 2 | 2 | 1 |
-| 50 | 3 | 3 | 2 |
-| 65 | 4 | 3 | 2 |
-| 85 | 5 | 5 | 4 |
-| 130 | 7 | 8 | 10 |
+| 16 | 1 | 0 | 0 |
+| 31 | 2 | 2 | 2 |
+| 51 | 3 | 3 | 3 |
+| 66 | 4 | 4 | 6 |
+| 86 | 5 | 5 | 8 |
+| 130 | 7 | 9 | 11 |
 
 The receiver skips the frames that it should have handed on during the freeze. The routers miss those that they should have
 sent, which are different frames, a window later. And frames captured early in the freeze no longer have time to cross the

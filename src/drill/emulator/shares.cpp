@@ -11,6 +11,8 @@ namespace {
 constexpr double kBatchedMbps = 10'500;
 constexpr double kScatteredMbps = 2'200;
 constexpr double kSinglyMbps = 1'600;
+/// At a low rate it is the calls that count: one thread fell behind at 56,000 a second.
+constexpr double kBatchesPerSecond = 20'000;
 /// Media this light holds up nothing, and a thread of its own would mostly add wake-ups.
 constexpr double kLightMediaThreads = 0.1;
 constexpr std::size_t kControlFronts = 100;
@@ -73,6 +75,7 @@ Load load_of(const Front& front, const Inflow& inflow, bool gso) {
   const double scattered = inflow.scattered_links / std::max<double>(inflow.links, 1);
   load.threads =
       load.mbps * (gso ? scattered / kScatteredMbps + (1 - scattered) / kBatchedMbps : 1 / kSinglyMbps);
+  load.threads = std::max(load.threads, node.inbound_frames_per_second / node.workers / kBatchesPerSecond);
   return load;
 }
 

@@ -43,8 +43,8 @@ bool meddles(const Event& event) {
   return event.kind == EventKind::kReplay || event.kind == EventKind::kForge;
 }
 
-/// A guess at what comes to a node from other sites, at the worst protection.
-double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node) {
+/// A guess at how many streams come to a node from other sites.
+double inbound_streams(const Show& show, const NodeConfig& node) {
   double streams = 0;
   for (const auto& [id, output] : show.outputs) {
     const auto layers = static_cast<double>(output.initial.size());
@@ -62,7 +62,7 @@ double inbound_mbps(const Drill& drill, const Show& show, const NodeConfig& node
     if (std::ranges::count(production.routers, node.id) == 0) continue;
     streams = std::max(streams, static_cast<double>(production.carried.size()) / static_cast<double>(here));
   }
-  return streams * drill.mbps * (show.protection == Protection::kCoded ? 2 : show.paths);
+  return streams;
 }
 
 }  // namespace
@@ -168,8 +168,15 @@ EmulatorPlan Staging::emulator_plan() const {
   EmulatorPlan plan{.network = network_, .gso = drill_.network.gso};
   const auto add = [&](const std::string& name, int machine) {
     const NodeConfig& node = show->nodes.at(id_of(name));
-    EmulatedNode emulated{node.id,      node.site, node.role != Role::kVenue,
-                          node.workers, {},        inbound_mbps(drill_, *show, node)};
+    const double streams = inbound_streams(*show, node);
+    const int copies = show->protection == Protection::kCoded ? 2 : show->paths;
+    EmulatedNode emulated{node.id,
+                          node.site,
+                          node.role != Role::kVenue,
+                          node.workers,
+                          {},
+                          streams * drill_.mbps * copies,
+                          streams * drill_.rate.per_second()};
     for (Path path = 0; path <= show->paths; ++path)
       emulated.paths.push_back(endpoint(machine, node.site, path));
     plan.nodes.push_back(std::move(emulated));

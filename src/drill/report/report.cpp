@@ -7,6 +7,8 @@
 namespace framelock::drill {
 namespace {
 
+constexpr double kNotableLatenessMs = 5;
+
 Report spread_json(const Spread& spread) {
   return {{"p50", to_ms(spread.p50)}, {"p99", to_ms(spread.p99)}, {"max", to_ms(spread.max)}};
 }
@@ -114,6 +116,11 @@ std::string describe_costs(const Report& report) {
     text += fmt::format(
         "The link emulator was too slow for {} packets: this machine may be too small for the drill.\n",
         report["emulator_dropped"].dump());
+  }
+  if (const double late_ms = report["emulator_late_ms"]["p99"]; late_ms > kNotableLatenessMs) {
+    text += fmt::format(
+        "The link emulator ran {:.0f} ms late at p99: this machine may be too small for the drill.\n",
+        late_ms);
   }
   if (report["real_time"] == false)
     text += "Without the right to real-time priority, load may have passed for stalls.\n";
