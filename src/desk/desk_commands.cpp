@@ -22,11 +22,14 @@ Duration quickest_path(const LinkHealth& link) {
 Duration spread(Node& node, MonoTime now, const Production& production, Id router) {
   const Show& show = node.show();
   Duration last{};
-  for (const Id output : production.outputs) {
-    for (const Id replica : show.outputs.at(output).replicas) {
-      if (show.nodes.at(replica).site == show.nodes.at(router).site) continue;
-      if (const LinkHealth& link = node.link(now, replica); link.up) last = std::max(last, link.delay);
-    }
+  for (const Id other : production.routers) {
+    const auto is_made_there = [&](Id output) {
+      return std::ranges::count(show.outputs.at(output).replicas, other) > 0;
+    };
+    if (show.nodes.at(other).site == show.nodes.at(router).site ||
+        std::ranges::none_of(production.outputs, is_made_there))
+      continue;
+    if (const LinkHealth& link = node.link(now, other); link.up) last = std::max(last, link.delay);
   }
   return std::max(0ns, last - quickest_path(node.link(now, router)));
 }

@@ -60,7 +60,7 @@ struct Step {
   Reason operator()(const Cancel& cancel) {
     std::map<Id, FrameNumber> booked;
     for (const auto& [id, output] : state.outputs) {
-      for (auto cut = output.cuts.begin(); cut != output.cuts.end(); ++cut) {
+      for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
         if (!cut->second.exact || cut->second.id != cancel.booking) continue;
         if (const Reason reason = check(id); reason != Reason::kNone) return reason;
         // The cameras before it would stay on, but nobody has asked for their frames from the booking on.

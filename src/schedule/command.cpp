@@ -12,7 +12,6 @@ namespace framelock {
 namespace {
 
 bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxSenderBytes; }
-bool is_frame(FrameNumber frame) { return frame >= 0 && frame <= kForever; }
 
 }  // namespace
 

@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, an
 inline constexpr std::size_t kMaxSalvoOutputs = 64;
 inline constexpr std::size_t kMaxSlotBytes = 32 << 10;  ///< An owner adds no command to a batch this large.
 
+constexpr bool is_frame(FrameNumber number) { return number >= 0 && number <= kForever; }
+
 /// For each output, a camera for each layer.
 using Changes = std::map<Id, std::vector<Id>>;
 

@@ -6,10 +6,10 @@ namespace framelock::schedule {
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
   auto ledger = decode<Ledger>(bytes);
-  if (!ledger || ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick)
-    return std::nullopt;
-  const auto has_cuts = [](const auto& output) { return !output.second.cuts.empty(); };
-  return std::ranges::all_of(ledger->state.outputs, has_cuts) ? std::move(ledger) : std::nullopt;
+  if (ledger && (ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick ||
+                 !is_well_formed(ledger->state)))
+    ledger.reset();
+  return ledger;
 }
 
 Ledger Ledger::restore(const Stored& stored) {

@@ -78,6 +78,19 @@ Answer answer(ScheduleState& state, FrameNumber tick, const Judged& judged) {
 
 }  // namespace
 
+bool is_well_formed(const ScheduleState& state) {
+  const auto is_sound = [](const auto& entry) {
+    const OutputState& output = entry.second;
+    return !output.cuts.empty() && is_frame(output.cuts.begin()->first) &&
+           is_frame(output.cuts.rbegin()->first) &&
+           std::ranges::all_of(output.last_takes,
+                               [](const auto& last) { return is_frame(last.second.frame); });
+  };
+  return state.lead >= 0ns && state.lead <= kMaxLead && std::ranges::all_of(state.outputs, is_sound) &&
+         std::ranges::all_of(state.answers,
+                             [](const auto& answer) { return is_frame(answer.second.pressed); });
+}
+
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
   if (batch.empty()) return {};
   if (tick / kTidyEveryFrames != state.changed / kTidyEveryFrames) tidy(state, tick);

@@ -86,6 +86,9 @@ struct ScheduleState {
   std::map<CommandKey, Remembered> answers;
 };
 
+/// Whether a state that was read from a disk or a peer is one that the machine can go on from.
+bool is_well_formed(const ScheduleState& state);
+
 /// Applies one slot of a sealed tick, and gives an answer for each of its commands, repeated ones included.
 /// Ticks must come in order, and each tick's slots in the order of their owners' seats.
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch);

@@ -19,7 +19,7 @@ class Caster {
     for (int number = 1, count = from(1, 2); number <= count; ++number) {
       cast_.venues.push_back(fmt::format("v{}", number));
       write("[[venue]]\nname = \"v{}\"\ncameras = {}\n", number, from(3, 5));
-      cast_.text += clock(dice_.happens(0.5));
+      write_machine(dice_.happens(0.5));
     }
     far_hubs_ || dice_.happens(0.5) ? draw_three_hubs() : draw_one_hub();
     write("[operators]\ncount = {}\n", from(3, 12));
@@ -39,10 +39,11 @@ class Caster {
   }
   int from(int low, int high) { return low + static_cast<int>(dice_.below(high - low + 1)); }
 
-  std::string clock(bool wrong) {
-    if (!wrong) return "";
+  void write_machine(bool wrong_clock) {
+    write("workers = {}\n", dice_.pick<int>({1, 1, 2, 3}));
+    if (!wrong_clock) return;
     const int offset_ms = from(-60'000, 60'000);
-    return fmt::format("clock_offset_ms = {}\nclock_drift_ppm = {}\n", offset_ms, from(-200, 200));
+    write("clock_offset_ms = {}\nclock_drift_ppm = {}\n", offset_ms, from(-200, 200));
   }
 
   void draw_network() {
@@ -52,6 +53,9 @@ class Caster {
     cast_.delay_ms = far_hubs_ ? 200 : loss > 0 ? 3 * slowest_ms + 110 : slowest_ms + 70;
     write("[network]\nprotection = \"{}\"\ndelay_ms = [{}, {}]\nloss = {}\n",
           dice_.pick<std::string>({"default", "duplicate", "coded"}), slowest_ms / 4, slowest_ms, loss);
+    if (loss == 0)
+      cast_.paths = from(2, 5);  // With loss, the paths that a fault leaves must still be several.
+    write("paths = {}\nmtu = {}\n", cast_.paths, dice_.pick<int>({1500, 1500, 1280, 9000}));
     if (far_hubs_) {
       for (const auto* pair : {R"("a", "b")", R"("a", "c")", R"("b", "c")"})
         write("[[link]]\nbetween = [{}]\ndelay_ms = 80\n", pair);
@@ -59,7 +63,8 @@ class Caster {
   }
 
   void add_hub(const std::string& name, int routers, bool wrong_clock) {
-    write("[[hub]]\nname = \"{}\"\nrouters = {}\n{}", name, routers, clock(wrong_clock));
+    write("[[hub]]\nname = \"{}\"\nrouters = {}\n", name, routers);
+    write_machine(wrong_clock);
     cast_.desks.push_back(name + "/desk");
     if (routers > 0) cast_.hubs.push_back(name);
     for (int number = 1; number <= routers; ++number)
@@ -71,6 +76,7 @@ class Caster {
     cast_.receivers = {"a/receiver"};
     if (second_hub) cast_.receivers.emplace_back("b/receiver");
     const int outputs = from(1, 3);
+    if (outputs > 1) cast_.spare_outputs.push_back(name + "/out2");
     const int layers = dice_.happens(0.2) ? 2 : 1;
     write(
         "[[production]]\nname = \"{}\"\nhub = \"a\"\noutputs = {}\nlayers = {}\ndelay_ms = {}\nsurvive = "

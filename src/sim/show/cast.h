@@ -15,6 +15,8 @@ struct Cast {
   std::vector<std::string> productions;
   bool survives_hub = false;  ///< Every production does.
   double delay_ms = 0;
+  int paths = 4;
+  std::vector<std::string> spare_outputs;  ///< Those that may be removed.
 };
 
 /// With `far_hubs` it has Kestrel's rate, delay and paths, and three hubs 80 ms apart.

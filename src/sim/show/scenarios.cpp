@@ -77,7 +77,8 @@ class Playwright {
 
   void event(double at, double lasts, const std::string& keys) {
     // A change to the show file is never undone.
-    const bool stays = keys.starts_with("do = \"add_") || keys.starts_with("do = \"set_");
+    const bool stays = keys.starts_with("do = \"add_") || keys.starts_with("do = \"remove_") ||
+                       keys.starts_with("do = \"set_");
     events_ += fmt::format("[[event]]\nat_s = {:.4f}\n{}{}", at,
                            stays ? "" : fmt::format("for_s = {:.4f}\n", lasts), keys);
     end_s_ = std::max(end_s_, at + (stays ? kRejoinS : lasts));
@@ -117,13 +118,15 @@ class Playwright {
     const auto what = dice_.pick<std::string>(
         {"cut\"", "cut\"", fmt::format("jitter\"\nextra_ms = {:.1f}", 300 * size),
          fmt::format("delay\"\nextra_ms = {:.1f}", 300 * size), fmt::format("loss\"\nloss = {:.3f}", size),
-         fmt::format("duplicate\"\nshare = {:.3f}", size), fmt::format("corrupt\"\nshare = {:.3f}", size)});
+         fmt::format("duplicate\"\nshare = {:.3f}", size),
+         fmt::format("limit\"\nmbps = {:.3f}", 0.1 + 5 * size),
+         fmt::format("corrupt\"\nshare = {:.3f}", size)});
     return fmt::format("do = \"{}\n{}one_way = {}\n", what, where, one_way);
   }
 
   std::string path_fault() {
     const std::string site = dice_.pick(dice_.happens(0.5) ? cast_.venues : cast_.hubs);
-    return network_fault(fmt::format("site = \"{}\"\npaths = [{}]\n", site, 1 + dice_.below(4)));
+    return network_fault(fmt::format("site = \"{}\"\npaths = [{}]\n", site, 1 + dice_.below(cast_.paths)));
   }
 
   std::string between_hubs() {
@@ -156,17 +159,16 @@ class Playwright {
 
   std::string show_change() {
     const std::string production = dice_.pick(cast_.productions);
-    switch (dice_.below(std::exchange(changed_, true) ? 2 : 4)) {
-      case 0:
-        return fmt::format("do = \"add_camera\"\nvenue = \"{}\"\n", cast_.venues.front());
-      case 1:
-        return fmt::format("do = \"add_output\"\nproduction = \"{}\"\n", production);
-      case 2:
-        return fmt::format("do = \"set_delay\"\nproduction = \"{}\"\ndelay_ms = {:.0f}\n", production,
-                           cast_.delay_ms + between(1, 80));
-      default:
-        return fmt::format("do = \"move\"\nnode = \"{}\"\n", dice_.pick(cast_.routers));
-    }
+    const std::string router = dice_.pick(cast_.routers);
+    const double delay_ms = cast_.delay_ms + between(1, 80);
+    std::vector<std::string> changes{
+        "do = \"add_camera\"\nvenue = \"v1\"\n", "do = \"remove_camera\"\ncamera = \"v1/cam3\"\n",
+        fmt::format("do = \"add_output\"\nproduction = \"{}\"\n", production),
+        fmt::format("do = \"set_delay\"\nproduction = \"{}\"\ndelay_ms = {:.0f}\n", production, delay_ms),
+        fmt::format("do = \"move\"\nnode = \"{}\"\n", router)};
+    for (const std::string& output : cast_.spare_outputs)
+      changes.push_back(fmt::format("do = \"remove_output\"\noutput = \"{}\"\n", output));
+    return dice_.pick(changes);
   }
 
   std::string single_fault() {
@@ -177,7 +179,7 @@ class Playwright {
     if (kind < 12) return disk_fault();
     if (kind < 14) return clock_fault();
     if (kind < 16) return venue_fault();
-    if (kind < 18) return show_change();
+    if (kind < 18 && !std::exchange(changed_, true)) return show_change();
     return cast_.survives_hub ? network_fault(between_hubs()) : path_fault();
   }
 

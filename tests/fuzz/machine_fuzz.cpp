@@ -1,0 +1,23 @@
+// Any state that a router would accept, and any batches after it, leave a state that it would accept.
+#include <cstdlib>
+
+#include "schedule/view.h"
+#include "wire/codec.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace framelock;
+  codec::Reader reader({data, size});
+  ScheduleState state = reader.read<bool>() ? reader.read<ScheduleState>() : ScheduleState();
+  if (!is_well_formed(state)) return 0;
+  FrameNumber tick = 1;
+  for (int slot = 0; slot < 16; ++slot) {
+    tick += reader.read<std::uint8_t>();
+    const auto batch = reader.read<CommandBatch>();
+    if (apply_slot(state, tick, slot % 3, batch).size() != batch.commands.size() || !is_well_formed(state))
+      std::abort();
+  }
+  for (const auto& [id, output] : view_of(state, tick).outputs) {
+    if (output.cut_at(tick).first != cut_in_force(state.outputs.at(id).cuts, tick)->first) std::abort();
+  }
+  return 0;
+}
