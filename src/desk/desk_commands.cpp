@@ -42,9 +42,10 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   const auto answer_here = [&](const CommandKey& key, Result result, Reason reason) {
     answered_here_.emplace_back(Answer{key, result, reason}, std::move(done));
   };
-  // Another desk may already have had an answer to this command, so only what none could send is refused.
+  // A numbered command may be a retry of one that was obeyed, even before a reload took its output away.
   const CommandKey unsent{{press.sender, press.sequence.value_or(0)}};
-  if (!fits) return answer_here(unsent, Result::kRefused, Reason::kMalformed);
+  if (!fits)
+    return answer_here(unsent, press.sequence ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
   if (!node_.timebase().locked) return answer_here(unsent, Result::kUnknown, Reason::kNoClock);
   if (in_flight_.size() >= kMaxCommandsInFlight)
     return answer_here(unsent, Result::kUnknown, Reason::kDeskBusy);

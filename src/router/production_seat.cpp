@@ -10,6 +10,13 @@ constexpr Duration kLeadStep = 4ms;
 constexpr Duration kLeadSettles = 3s;
 /// Sealing that is further behind the air than this counts as stopped.
 constexpr Duration kStalledAfter = 200ms;
+/// Sealing that is further ahead of the air than this was done by clocks that were wrong.
+constexpr Duration kFurthestAhead = kMaxLead + 3s;
+
+/// Frame numbers at another rate are other times, so a change of rate begins a new schedule.
+Id store_key(const Show& show, Id production) {
+  return id_of(show.name_of(production) + " at " + show.rate.to_string());
+}
 
 }  // namespace
 
@@ -18,14 +25,15 @@ ProductionSeat::ProductionSeat(Node& node, CameraOutlook& outlook, schedule::Sto
     : node_(node),
       outlook_(outlook),
       id_(production),
+      store_key_(store_key(node.show(), production)),
       place_(place),
       seat_({production, place, [&node] { return node.host().random(); },
              [this](FrameNumber tick) { return batch_for(tick); }},
-            store.load(production)),
+            store.load(store_key_)),
       saver_(store, node.host().port(kControlLane)),
       commands_(node, outlook, seat_),
       watchers_(node, production),
-      log_(production, store, node.host().port(kControlLane)) {}
+      log_(store_key_, store, node.host().port(kControlLane)) {}
 
 void ProductionSeat::on_show() {
   const Show& show = node_.show();
@@ -71,7 +79,7 @@ MonoTime ProductionSeat::poll(MonoTime now) {
   for (const auto& report : effects.reports) {
     node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
   }
-  if (effects.save) saver_.start(id_, std::move(*effects.save));
+  if (effects.save) saver_.start(store_key_, std::move(*effects.save));
 
   update_rundown(commands_.settle(now));
   if (seat_.joined()) log_.follow(now, seat_.state(), seat_.sealed());
@@ -81,9 +89,17 @@ MonoTime ProductionSeat::poll(MonoTime now) {
 
 Duration ProductionSeat::lead() const { return seat_.state().lead > 0ns ? seat_.state().lead : usual_lead_; }
 
+FrameNumber ProductionSeat::leaving(MonoTime time) const {
+  return production_->first_due_from(node_.show().rate, node_.timebase().show(time));
+}
+
+bool ProductionSeat::is_ahead(MonoTime now) const {
+  return node_.timebase().locked && seat_.sealed() > leaving(now + kFurthestAhead);
+}
+
 bool ProductionSeat::on_time(MonoTime now) const {
-  return seat_.joined() && node_.timebase().locked && seat_.sealed() >= seat_.airable().first &&
-         production_->due(node_.show().rate, seat_.sealed()) + kStalledAfter >= node_.timebase().show(now);
+  return seat_.joined() && node_.timebase().locked && !is_ahead(now) &&
+         seat_.sealed() >= std::max(seat_.airable().first, leaving(now - kStalledAfter));
 }
 
 CommandBatch ProductionSeat::batch_for(FrameNumber tick) {
@@ -161,6 +177,11 @@ void ProductionSeat::add_status(MonoTime now, Status& status) const {
   } else if (!seat_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for both of the production's other routers.");
+  } else if (is_ahead(now)) {
+    status.alarm(
+        "schedule_ahead", name,
+        "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or stop the three "
+        "routers and empty their stores.");
   } else if (!on_time(now)) {
     status.alarm("schedule_stalled", name,
                  "Ticks are not being sealed in time, so this router sends no pictures.");

@@ -27,6 +27,8 @@ class ProductionSeat {
 
  private:
   Duration lead() const;
+  FrameNumber leaving(MonoTime time) const;
+  bool is_ahead(MonoTime now) const;
   bool on_time(MonoTime now) const;
   CommandBatch batch_for(FrameNumber tick);
   std::optional<Duration> better_lead();
@@ -35,6 +37,7 @@ class ProductionSeat {
   Node& node_;
   CameraOutlook& outlook_;
   Id id_;
+  Id store_key_;
   int place_;
   schedule::Seat seat_;
   Saver saver_;

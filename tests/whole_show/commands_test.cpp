@@ -181,6 +181,18 @@ TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
 }
 
+TEST(Commands, ScheduleThatWrongClocksLeftInTheFutureRaisesAnAlarm) {
+  const std::string all = R"(node = ["a", "v1", "a/desk", "b/desk", "a/receiver"])";
+  Studio studio(
+      fmt::format(R"({{ at_s = 0, for_s = 1, do = "kill", {0} }}, {{ at_s = 4, for_s = 1, do = "kill", {0} }},
+                               {{ at_s = 0.5, for_s = 4, do = "clock_step", ms = 3600000, {0} }})",
+                  all));
+  studio.world.run_for(8s);
+  EXPECT_FALSE(studio.view().live);
+  EXPECT_THAT(studio.statuses().at(id_of("a/r1")).value().alarms,
+              testing::Contains(testing::Field(&Alarm::kind, "schedule_ahead")));
+}
+
 TEST(Views, ShowOthersWorkAndOnlyWhileSomeoneAsks) {
   Studio studio;
   EXPECT_TRUE(studio.desk("b").shared_views().get()->empty());
