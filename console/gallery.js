@@ -61,9 +61,9 @@ export class Gallery {
   }
 
   #draw() {
-    const newest = this.#pictures.instant;
+    const newest = this.#pictures.next();
     const ageMs = (this.#desk.frame - (newest?.frame ?? NaN)) * this.#desk.periodMs;
-    const instant = Math.abs(ageMs) < STALE_AFTER_MS ? newest : null;
+    const instant = Math.abs(ageMs) < STALE_AFTER_MS ? newest : undefined;
     const { output, outputs } = this.switcher;
     this.#seen = instant?.frame;
     this.#multiviewer.draw(instant, {

@@ -1,6 +1,8 @@
 /** @import {Instant} from "./pictures.js" */
 import { byId, contextOf, make, refill, setText } from "./dom.js";
 
+const MISSING = "ImageDecoder" in window ? "MISSING" : "BROWSER TOO OLD";
+
 /** What each canvas holds. @type {WeakMap<HTMLCanvasElement, string>} */
 const painted = new WeakMap();
 
@@ -26,7 +28,7 @@ export class Multiviewer {
   }
 
   /**
-   * @param {Instant | null} instant
+   * @param {Instant | undefined} instant
    * @param {{program: string[], preview: string[], elsewhere: string[]}} tally
    */
   draw(instant, tally) {
@@ -65,7 +67,7 @@ export class Multiviewer {
 /**
  * Layers stand side by side. An old picture is never left in the place of a missing one.
  * @param {HTMLCanvasElement} canvas
- * @param {Instant | null} instant
+ * @param {Instant | undefined} instant
  * @param {string[]} cameras
  */
 function paint(canvas, instant, cameras) {
@@ -88,6 +90,6 @@ function paint(canvas, instant, cameras) {
     });
     context.fillRect(x, y, width, height);
     context.fillStyle = "#ffb02e";
-    context.fillText(instant ? "MISSING" : "NO PICTURE", x + width / 2, y + height * 0.55);
+    context.fillText(instant ? MISSING : "NO PICTURE", x + width / 2, y + height * 0.55);
   });
 }

@@ -1,32 +1,38 @@
 /** @import {InstantHeader} from "./types.js" */
 import { Socket } from "./socket.js";
 
-/** @typedef {{frame: number, timecode: string, tiles: Map<string, ImageBitmap>}} Instant */
+/** @typedef {{frame: number, timecode: string, tiles: Map<string, VideoFrame>}} Instant */
 
-/** Decoding one instant may take longer than a period, so a few overlap. */
-const MAX_DECODING = 3;
+/** Decoding one instant may take longer than a period, so two overlap. */
+const MAX_DECODING = 2;
+/** When two are ready within one refresh of the screen, the second waits for the next. A third displaces one. */
+const MAX_READY = 2;
 
 /**
  * The watched cameras' pictures, one whole instant at a time. They have a socket of their own, so that no
  * take or answer waits behind them.
  */
 export class Pictures {
-  /** The newest that has been decoded. @type {Instant | null} */
-  instant = null;
   /** @type {string[]} */
   #cameras = [];
   /** @type {Socket | null} */
   #socket = null;
-  /** @type {ArrayBuffer | null} */
+  /** The newest message that is not being decoded yet. @type {ArrayBuffer | null} */
   #waiting = null;
   #decoding = 0;
+  /** @type {Promise<unknown>} */
+  #lastDecoding = Promise.resolve();
+  /** @type {Instant[]} */
+  #ready = [];
+  /** @type {Instant | undefined} */
+  #shown;
   #token;
-  #onInstant;
+  #onReady;
 
-  /** @param {string} token @param {() => void} onInstant */
-  constructor(token, onInstant) {
+  /** @param {string} token @param {() => void} onReady */
+  constructor(token, onReady) {
     this.#token = token;
-    this.#onInstant = onInstant;
+    this.#onReady = onReady;
   }
 
   /** @param {string[]} cameras */
@@ -36,14 +42,12 @@ export class Pictures {
     if (cameras.length === 0) {
       this.#socket?.close();
       this.#socket = null;
-      this.#show(null);
       return;
     }
     const ask = () => this.#socket?.send({ type: "watch", cameras: this.#cameras });
     ask();
     this.#socket ??= new Socket("/v1/commands", this.#token, {
       open: ask,
-      lost: () => this.#show(null),
       message: (data) => {
         if (typeof data === "string") return;
         this.#waiting = data;
@@ -52,29 +56,34 @@ export class Pictures {
     });
   }
 
+  /** The instant to draw at this refresh of the screen. It lasts until the next call. */
+  next() {
+    if (this.#ready.length > 0) {
+      release(this.#shown);
+      this.#shown = this.#ready.shift();
+    }
+    if (this.#ready.length > 0) this.#onReady();
+    return this.#shown;
+  }
+
   async #decodeWaiting() {
     const message = this.#waiting;
     if (!message || this.#decoding === MAX_DECODING) return;
     this.#waiting = null;
     ++this.#decoding;
-    const instant = await decode(new Uint8Array(message));
+    const decoding = decode(new Uint8Array(message));
+    const inOrder = this.#lastDecoding.then(() => decoding);
+    this.#lastDecoding = inOrder;
+    if (this.#ready.push(await inOrder) > MAX_READY) release(this.#ready.shift());
     --this.#decoding;
-    if (this.instant && instant.frame <= this.instant.frame) release(instant);
-    else this.#show(instant);
+    this.#onReady();
     this.#decodeWaiting();
-  }
-
-  /** @param {Instant | null} instant */
-  #show(instant) {
-    if (this.instant) release(this.instant);
-    this.instant = instant;
-    this.#onInstant();
   }
 }
 
-/** @param {Instant} instant */
+/** @param {Instant | undefined} instant */
 function release(instant) {
-  for (const tile of instant.tiles.values()) tile.close();
+  for (const tile of instant?.tiles.values() ?? []) tile.close();
 }
 
 /** A tile that is missing or cannot be decoded is left out. @param {Uint8Array<ArrayBuffer>} message */
@@ -86,8 +95,10 @@ async function decode(message) {
   const instant = { frame, timecode, tiles: new Map() };
   await Promise.allSettled(
     tiles.map(async ({ camera, bytes }) => {
-      const jpeg = message.subarray(end, (end += bytes));
-      if (bytes > 0) instant.tiles.set(camera, await createImageBitmap(new Blob([jpeg])));
+      if (bytes === 0) return;
+      // Not createImageBitmap, whose Blobs each cost a trip to another of the browser's processes.
+      const decoder = new ImageDecoder({ type: "image/jpeg", data: message.subarray(end, (end += bytes)) });
+      instant.tiles.set(camera, (await decoder.decode().finally(() => decoder.close())).image);
     }),
   );
   return instant;

@@ -13,13 +13,13 @@ export class Socket {
   /**
    * @param {string} path
    * @param {string} token
-   * @param {{open: () => void, message: (data: string | ArrayBuffer) => void, lost: () => void}} events
+   * @param {{open: () => void, message: (data: string | ArrayBuffer) => void, lost?: () => void}} events
    */
   constructor(path, token, events) {
     const lose = () => {
       this.close();
       this.#after(RETRY_AFTER_MS, this.#connect);
-      events.lost();
+      events.lost?.();
     };
     this.#connect = () => {
       const socket = new WebSocket(location.origin.replace("http", "ws") + path, [
