@@ -149,9 +149,18 @@ std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
   if (self().timekeeper) camp.push_back(present);
   camp = largest_camp(camp);
   if (std::ranges::count(camp, present.rank, &Opinion::rank) > 0) {
-    std::erase_if(camp, [&](const Opinion& other) { return other.rank >= present.rank; });
+    std::erase_if(camp, [&](const Opinion& other) { return other.rank == present.rank; });
   }
-  if (!camp.empty()) return Target{blend(camp), Reference::kTimekeepers};
+  if (!camp.empty()) {
+    Opinion others = blend(camp);
+    if (self().timekeeper) {
+      auto hosts = survey.hosts;
+      hosts.resize(other_timekeepers_.size() + 1, present);
+      const Opinion middle = median(hosts, present);
+      others.skew = middle.skew + std::clamp(middle.offset / kSlewSeconds, -kMaxSlewToHosts, kMaxSlewToHosts);
+    }
+    return Target{others, Reference::kTimekeepers};
+  }
   if (!self().timekeeper) return std::nullopt;
 
   std::vector<Opinion> hosts = survey.hosts;
