@@ -141,7 +141,7 @@ std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& sur
                 Reference::kHosts};
 }
 
-/// Timekeepers follow only their seniors, since lopsided paths would push a ring of followers ever faster.
+/// Timekeepers follow only their seniors, since a ring of followers drifts off when the hosts cannot agree.
 /// The most senior steers by the hosts, and one that is not heard counts as content with the present time.
 std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
   const Opinion present{.skew = steady_skew_, .rank = {locked_since_, self_}};
@@ -149,18 +149,9 @@ std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
   if (self().timekeeper) camp.push_back(present);
   camp = largest_camp(camp);
   if (std::ranges::count(camp, present.rank, &Opinion::rank) > 0) {
-    std::erase_if(camp, [&](const Opinion& other) { return other.rank == present.rank; });
+    std::erase_if(camp, [&](const Opinion& other) { return other.rank >= present.rank; });
   }
-  if (!camp.empty()) {
-    Opinion others = blend(camp);
-    if (self().timekeeper) {
-      auto hosts = survey.hosts;
-      hosts.resize(other_timekeepers_.size() + 1, present);
-      const Opinion middle = median(hosts, present);
-      others.skew = middle.skew + std::clamp(middle.offset / kSlewSeconds, -kMaxSlewToHosts, kMaxSlewToHosts);
-    }
-    return Target{others, Reference::kTimekeepers};
-  }
+  if (!camp.empty()) return Target{blend(camp), Reference::kTimekeepers};
   if (!self().timekeeper) return std::nullopt;
 
   std::vector<Opinion> hosts = survey.hosts;
