@@ -6,7 +6,9 @@
 
 #include "io/process_host.h"
 #include "media/asker.h"
+#include "media/receipts.h"
 #include "one_camera/carrier.h"
+#include "router/needs.h"
 #include "router/router_worker.h"
 #include "show/show_file.h"
 #include "venue/venue.h"
@@ -93,13 +95,13 @@ class OneCameraRouter final : public Node {
     if (now >= next_plan_) {
       next_plan_ = now + kRate.period();
       asker_.ask(now, {{camera_.venue, {want_}}});
-      const Duration way = link(now, camera_.venue).delay;
+      shared_.arrivals.take();
       shared_.plan.publish({.show = shared_show(),
                             .hold = want_.delay,
-                            .needs = {{want_, send_span(kRate) + way + 3ms, 2 * way}}});
+                            .needs = {time_need(want_, Id{}, link(now, camera_.venue), kRate)}});
     }
     for (const Gaps& gaps : shared_.resends.take()) send(now, camera_.venue, Topic::kResend, gaps);
-    return std::min(next_plan_, asker_.poll(now));
+    return std::min({next_plan_, asker_.poll(now), receipts_.poll(now)});
   }
 
   Camera camera_;
@@ -108,6 +110,7 @@ class OneCameraRouter final : public Node {
   Crew<RouterWorker> crew_;
   Tap tap_;
   Asker asker_{*this};
+  Receipts receipts_{*this, crew_.arrived};
   MonoTime next_plan_;
 };
 

@@ -18,12 +18,13 @@ void tidy(std::vector<Want>& wants) {
   wants = std::move(joined);
 }
 
-void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue) {
+void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const std::vector<Id>& out_of_reach) {
+  const bool same_reach = std::exchange(out_of_reach_, out_of_reach) == out_of_reach;
   for (const auto& entry : asked_) by_venue.try_emplace(entry.first);
   for (auto& [venue, wants] : by_venue) {
     tidy(wants);
     Asked& asked = asked_[venue];
-    if (wants == asked.wants) continue;
+    if (same_reach && wants == asked.wants) continue;
     asked = {std::move(wants), now};
     tell(now, venue, asked);
   }
@@ -31,7 +32,7 @@ void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue) {
 
 void Asker::tell(MonoTime now, Id venue, Asked& asked) {
   node_.keep(now, venue, Attention::kActive);
-  node_.send(now, venue, Topic::kWants, Wants{++sequence_, asked.wants});
+  node_.send(now, venue, Topic::kWants, Wants{++sequence_, asked.wants, out_of_reach_});
   // A change is said again soon, in case the venue has only one path.
   asked.next = now + (now - asked.changed < kWantsRepeat / 4 ? kWantsRepeat / 8 : kWantsRepeat);
 }

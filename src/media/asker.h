@@ -13,7 +13,7 @@ class Asker {
   explicit Asker(Node& node) : node_(node) {}
 
   /// Replaces all that this node wants. Each venue is told at once if its part has changed.
-  void ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue);
+  void ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const std::vector<Id>& out_of_reach = {});
   MonoTime poll(MonoTime now);
 
   void on_supply(MonoTime now, const Message& message);
@@ -34,6 +34,7 @@ class Asker {
 
   Node& node_;
   std::uint64_t sequence_ = 0;
+  std::vector<Id> out_of_reach_;
   std::map<Id, Asked> asked_;
   std::map<Id, Heard> heard_;
 };

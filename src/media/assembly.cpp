@@ -7,27 +7,40 @@ Assembly::Assembly(std::shared_ptr<Symbols> store, std::size_t bytes, std::uint3
       bytes_(bytes),
       version_(version),
       shape_(bytes, store_->symbol_bytes()),
-      symbols_(shape_.symbols),
+      symbols_(shape_.index(2 * shape_.data_rows, 0)),
       held_(shape_.blocks),
       data_missing_(shape_.symbols) {
-  for (auto index = shape_.symbols; shape_.is_padding(index); ++index) {
-    held_[index % shape_.blocks] |= Rows{1} << index / shape_.blocks;
-  }
+  for (auto index = shape_.symbols; shape_.is_padding(index); ++index)
+    held_[shape_.block_of(index)] |= shape_.row_of(index);
 }
 
 bool Assembly::needs(std::uint32_t index) const {
-  return (held_[index % shape_.blocks] >> index / shape_.blocks & 1) == 0;
+  const Rows rows = held_[shape_.block_of(index)];
+  return (rows & shape_.row_of(index)) == 0 &&
+         (index < shape_.symbols || count_rows(rows) < shape_.data_rows);
 }
 
 void Assembly::put(std::uint32_t index, const std::uint8_t* symbol) {
+  if (index >= symbols_.size()) symbols_.resize(shape_.index(kMaxRows, 0));
   symbols_[index] = symbol;
-  held_[index % shape_.blocks] |= Rows{1} << index / shape_.blocks;
-  if (--data_missing_ == 0) finish();
+  held_[shape_.block_of(index)] |= shape_.row_of(index);
+  if (index < shape_.symbols && --data_missing_ == 0) picture_ = picture_of(shape_.symbols);
 }
 
-void Assembly::finish() {
-  picture_ =
-      std::make_shared<const Picture>(Picture{bytes_, store_->symbol_bytes(), version_, symbols_, {store_}});
+void Assembly::rebuild() {
+  if (picture_ || std::ranges::any_of(held_, [&](Rows rows) { return count_rows(rows) < shape_.data_rows; }))
+    return;
+  if (!restore_data(shape_, held_, symbols_, *store_)) return;
+  for (Rows& rows : held_) rows |= first_rows(shape_.data_rows);
+  picture_ = picture_of(shape_.symbols);
+}
+
+PicturePtr Assembly::snapshot() const { return picture_of(symbols_.size()); }
+
+PicturePtr Assembly::picture_of(std::size_t symbols) const {
+  const auto own = std::span(symbols_).first(symbols);
+  return std::make_shared<const Picture>(
+      Picture{bytes_, store_->symbol_bytes(), version_, {own.begin(), own.end()}, {store_}});
 }
 
 }  // namespace framelock

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "media/erasure.h"
 #include "media/picture.h"
-#include "media/shape.h"
 
 namespace framelock {
 
@@ -17,21 +17,26 @@ class Assembly {
   /// The rows held, for each block.
   const std::vector<Rows>& held() const { return held_; }
 
+  /// Data is taken even where parity could stand in for it, since that is cheaper than decoding.
   bool needs(std::uint32_t index) const;
   /// `symbol` is in `store()`, and `needs(index)` holds.
   void put(std::uint32_t index, const std::uint8_t* symbol);
 
+  /// Decodes the missing data, if enough has arrived. Leave it as late as may be, when little is missing.
+  void rebuild();
   /// Null until the frame is whole.
   const PicturePtr& picture() const { return picture_; }
+  /// The symbols held so far, parity included, for passing on.
+  PicturePtr snapshot() const;
 
  private:
-  void finish();
+  PicturePtr picture_of(std::size_t symbols) const;
 
   std::shared_ptr<Symbols> store_;
   std::size_t bytes_;
   std::uint32_t version_;
   Shape shape_;
-  std::vector<const std::uint8_t*> symbols_;  ///< By index.
+  SymbolTable symbols_;
   std::vector<Rows> held_;
   std::uint32_t data_missing_;
   PicturePtr picture_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
 #include "media/shape.h"
 #include "time/rate.h"
@@ -13,8 +14,22 @@ struct Gaps {
   Id stream{};
   FrameNumber frame = 0;
   std::uint32_t version = 0;
-  /// The rows that the asker has, for each block. Empty if it has nothing, and so knows no version.
+  std::uint32_t first_block = 0;
+  /// The rows that the asker has, from that block on. Empty if it has nothing, and so knows no version.
   std::vector<Rows> held;
+
+  /// In parts that each encode to at most `bytes`.
+  std::vector<Gaps> split(std::size_t bytes) const {
+    constexpr std::size_t kMostFixedBytes = 32;
+    constexpr std::size_t kMostBlockBytes = 10;
+    const std::size_t most = (bytes - kMostFixedBytes) / kMostBlockBytes;
+    std::vector<Gaps> parts;
+    for (std::uint32_t at = 0; at == 0 || at < held.size(); at += most) {
+      const auto part = std::span(held).subspan(at, std::min(most, held.size() - at));
+      parts.push_back({stream, frame, version, first_block + at, {part.begin(), part.end()}});
+    }
+    return parts;
+  }
 
   /// The fewest symbols that close the gaps, among the rows that `available(block)` offers.
   /// Nothing, if the asker has part of another version.
@@ -22,9 +37,11 @@ struct Gaps {
   std::vector<std::uint32_t> fill(const Shape& shape, std::uint32_t own_version,
                                   Available&& available) const {
     std::vector<std::uint32_t> indexes;
-    if (!held.empty() && (version != own_version || held.size() != shape.blocks)) return indexes;
-    for (std::uint32_t block = 0; block < shape.blocks; ++block) {
-      const Rows has = held.empty() ? 0 : held[block];
+    if (!held.empty() && version != own_version) return indexes;
+    const std::size_t end =
+        held.empty() ? shape.blocks : std::min<std::size_t>(shape.blocks, first_block + held.size());
+    for (std::uint32_t block = first_block; block < end; ++block) {
+      const Rows has = held.empty() ? 0 : held[block - first_block];
       std::uint32_t count = count_rows(has);
       for_each_row(available(block) & ~has, [&](std::uint32_t row) {
         const std::uint32_t index = shape.index(row, block);

@@ -58,6 +58,13 @@ FrameSlot* Merger::take(MonoTime now, const Packet& packet, FrameWindow window) 
   return slot;
 }
 
+bool Merger::rebuild(FrameSlot& slot) {
+  if (slot.picture()) return true;
+  slot.assembly->rebuild();
+  if (slot.picture()) counters_.add(Count::kFramesMerged);
+  return slot.picture() != nullptr;
+}
+
 FrameSlot* Merger::find(Id stream, FrameNumber frame) {
   Ring* ring = lookup(rings_, stream);
   if (ring == nullptr) return nullptr;

@@ -16,6 +16,7 @@ struct FrameSlot {
   bool closed = false;  ///< Its memory has gone back to the pool, and nothing reopens it.
   std::optional<Assembly> assembly;
   MonoTime last_arrival;
+  bool has_relayed = false;  ///< Some of its symbols came from another router.
 
   PicturePtr picture() const { return assembly ? assembly->picture() : nullptr; }
 };
@@ -39,6 +40,9 @@ class Merger {
 
   /// Takes a symbol whose sender may send its stream. Returns its slot if it was authentic and new.
   FrameSlot* take(MonoTime now, const Packet& packet, FrameWindow window);
+
+  /// Decodes an open slot if it is not whole and has enough. Returns whether it is now whole.
+  bool rebuild(FrameSlot& slot);
 
   FrameSlot* find(Id stream, FrameNumber frame);
   /// Closes each open slot for which `is_done` says so, and forgets streams with nothing in `window`.

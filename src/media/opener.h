@@ -23,6 +23,9 @@ class Opener {
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool open(const Packet& packet, std::uint8_t* plain);
 
+  /// Whether it names a session that has been authenticated. Nobody off the path can guess one.
+  bool knows(const PacketHeader& header) { return find(header) != nullptr; }
+
  private:
   /// Room for each of a sender's workers, in two circles, before and after a restart.
   static constexpr std::size_t kSessionsPerSender = 4 * std::size_t{kMaxWorkers};

@@ -11,6 +11,8 @@ enum class PacketKind : std::uint8_t {
   kSource,  ///< A symbol of a camera or proxy, from its venue.
   kOutput,  ///< A symbol of an output, from a replica.
   kRepeat,  ///< A replica has no picture for this frame.
+  kPull,    ///< Gaps, from a router to the others of its hub that hold the camera.
+  kRelay,   ///< A symbol of a camera, in answer to that.
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -53,7 +55,8 @@ inline std::uint32_t stamp_us(ShowTime time) {
 
 /// Whose secret protects a packet: the least trusted of those who must read it.
 inline Circle circle_of(PacketKind kind, Id sender) {
-  return kind == PacketKind::kSource ? sender : kReceiverCircle;
+  if (kind == PacketKind::kSource) return sender;
+  return kind == PacketKind::kOutput || kind == PacketKind::kRepeat ? kReceiverCircle : kHubCircle;
 }
 
 }  // namespace framelock

@@ -1,8 +1,7 @@
-// Which rows of a frame go where.
+// The ways by which one copy of a stream travels.
 #pragma once
 
 #include "link/health.h"
-#include "media/shape.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -12,22 +11,30 @@ struct Lane {
   Id peer{};
   Path path = kLan;
   Address address;
+
+  static Lane to(const NodeConfig& peer, Path path, const Address& control, Id stream) {
+    return {peer.id, path, control.plus(1 + peer.worker_for(stream))};
+  }
 };
 
-/// The lanes that carry one copy of a stream.
+/// The sudden failure that a copy has the parity to ride out, on top of its usual loss.
+enum class Cover : std::uint8_t { kLossOnly, kAnyPath, kAnyPathOrPeer };
+
 struct Route {
+  Protection protection = Protection::kCoded;
+  Cover cover = Cover::kAnyPath;
+  double loss = 0;  ///< Of a typical lane.
   std::vector<Lane> lanes;
-  Duration quickest{};  ///< The delay of its best lane.
+  Duration quickest = kMaxDelay;  ///< The delay of its best lane.
+
+  /// Adds the paths to `peer` that are up, and quick enough to arrive within `budget`.
+  void add_lanes(const NodeConfig& peer, const LinkHealth& link, Id stream, Duration budget);
+  /// In order, each once.
+  std::vector<Id> peers() const;
 };
 
-/// The paths to `peer` that are up, and quick enough to arrive within `budget`.
-Route route_to(const NodeConfig& peer, const LinkHealth& link, Id stream, Duration budget);
-
-struct Leg {
-  Lane lane;
-  Rows rows = 0;
-};
-
-std::vector<Leg> allot_rows(const Route& route, const Shape& shape);
+/// The routers of a hub over which a camera's packets are spread: all of them, or the three that it hashes
+/// to.
+std::vector<Id> holders_of(const Site& hub, Id camera);
 
 }  // namespace framelock

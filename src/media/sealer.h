@@ -20,6 +20,8 @@ class Sealer {
     return {path, to, Bytes(bytes_).first(used_), packet_bytes_};
   }
 
+  const PacketHeader& header() const { return header_; }
+
   static std::size_t batch_packets(std::size_t payload_bytes) {
     return std::min(kMaxBatchPackets, kMaxBatchBytes / (payload_bytes + kPacketOverhead));
   }

@@ -46,17 +46,28 @@ MonoTime Sender::wake(MonoTime now) const {
   return next_batch_ <= now + kRunAhead ? now : next_batch_;
 }
 
-Sender::Step Sender::step(MonoTime now, const Timebase& timebase) {
+bool Sender::prepare(Job& job) {
+  if (!job.symbols.empty()) return true;
+  const Picture& picture = *job.shipment.picture;
+  job.symbols = picture.symbols;
+  std::uint32_t last = 0;
+  for (const Parcel& parcel : job.shipment.parcels) last = std::max(last, parcel.indexes.back());
+  if (last < job.symbols.size()) return true;
+  const Shape shape(picture.bytes, picture.symbol_bytes);
+  return add_parity(shape, last / shape.blocks + 1, job.symbols, job.parity.emplace(kit_.pool));
+}
+
+Sender::Step Sender::step(MonoTime now) {
   Job& job = jobs_.front();
-  Step step{job.shipment.stream, job.shipment.frame, now < job.shipment.deadline};
+  Step step{job.shipment.stream, job.shipment.frame, now < job.shipment.deadline && prepare(job)};
   if (step.sent) {
-    const std::size_t packets = send_batch(job, timebase.show(now));
+    const std::size_t packets = send_batch(job, kit_.timebase.show(now));
     next_batch_ = std::max(next_batch_, now);
     next_batch_ += time_for(packets, next_batch_);
     job.packets_left -= packets;
-    counters_.add(Count::kPacketsSent, packets);
+
   } else {
-    counters_.add(Count::kFramesTooLate);
+    kit_.counters.add(Count::kFramesTooLate);
   }
   step.ended = !step.sent || job.packets_left == 0;
   if (step.ended) jobs_.pop_front();
@@ -74,11 +85,11 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
   PacketHeader header = PacketHeader::of(shipment.kind, shipment.stream, shipment.frame);
   header.frame_bytes = static_cast<std::uint32_t>(picture.bytes);
   header.version = picture.version;
-  sealer_.begin(header, now);
+  kit_.sealer.begin(header, now);
   for (const std::uint32_t index : std::span(parcel.indexes).subspan(job.offset, count)) {
-    sealer_.add(index, {picture.symbols[index], picture.symbol_bytes});
+    kit_.sealer.add(index, {job.symbols[index], picture.symbol_bytes});
   }
-  for (const Lane& lane : parcel.lanes) port_.send(sealer_.batch(lane.path, lane.address));
+  for (const Lane& lane : parcel.lanes) kit_.send(lane);
 
   job.offset += count;
   if (job.offset == parcel.indexes.size()) {

@@ -3,12 +3,11 @@
 
 #include <list>
 
-#include "media/counters.h"
+#include "media/erasure.h"
 #include "media/picture.h"
-#include "media/route.h"
-#include "media/sealer.h"
+#include "media/protection.h"
 #include "media/wants.h"
-#include "time/timebase.h"
+#include "media/worker_kit.h"
 
 namespace framelock {
 
@@ -25,7 +24,7 @@ struct Shipment {
   PacketKind kind{};
   Id stream{};
   FrameNumber frame = 0;
-  PicturePtr picture;
+  PicturePtr picture;  ///< Parity that the parcels name, and it lacks, is made when its turn comes.
   std::vector<Parcel> parcels;
   Priority priority = Priority::kOnAir;
   MonoTime finish_by;  ///< Sets the pace.
@@ -34,8 +33,7 @@ struct Shipment {
 
 class Sender {
  public:
-  Sender(Port& port, Sealer& sealer, Counters& counters)
-      : port_(port), sealer_(sealer), counters_(counters) {}
+  explicit Sender(WorkerKit& kit) : kit_(kit) {}
 
   void add(Shipment shipment);
 
@@ -47,7 +45,7 @@ class Sender {
     bool ended = false;
   };
   /// Sends at most one batch, so that the time is read again before the next. Call it when `wake()` has come.
-  Step step(MonoTime now, const Timebase& timebase);
+  Step step(MonoTime now);
   /// When there is next something to do.
   MonoTime wake(MonoTime now) const;
 
@@ -57,13 +55,14 @@ class Sender {
     std::size_t packets_left = 0;  ///< Counting each lane's.
     std::size_t parcel = 0;
     std::size_t offset = 0;
+    SymbolTable symbols;
+    std::optional<Symbols> parity;
   };
+  bool prepare(Job& job);
   std::size_t send_batch(Job& job, ShowTime now);
   Duration time_for(std::size_t packets, MonoTime from) const;
 
-  Port& port_;
-  Sealer& sealer_;
-  Counters& counters_;
+  WorkerKit& kit_;
   std::list<Job> jobs_;
   MonoTime next_batch_;
 };

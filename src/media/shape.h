@@ -4,6 +4,8 @@
 //   data row 0     0  1  2  3
 //   data row 1     4  5  6  7
 //   data row 2     8  9  -  -      (the table is padded with zeros, which are never sent)
+//   parity row 3  12 13 14 15
+//   ...
 //
 // Packets leave a row at a time, so a run of lost packets takes one symbol from each of several blocks.
 #pragma once
@@ -16,8 +18,11 @@ namespace framelock {
 
 /// A set of rows, one bit for each.
 using Rows = std::uint64_t;
+inline constexpr std::uint32_t kMaxRows = 64;
 
-constexpr Rows first_rows(std::uint32_t count) { return count >= 64 ? ~Rows{0} : (Rows{1} << count) - 1; }
+constexpr Rows first_rows(std::uint32_t count) {
+  return count >= kMaxRows ? ~Rows{0} : (Rows{1} << count) - 1;
+}
 constexpr std::uint32_t count_rows(Rows rows) { return static_cast<std::uint32_t>(std::popcount(rows)); }
 
 template <class Visit>
@@ -39,7 +44,9 @@ struct Shape {
 
   std::uint32_t index(std::uint32_t row, std::uint32_t block) const { return row * blocks + block; }
   bool is_padding(std::uint32_t index) const { return index >= symbols && index < data_rows * blocks; }
-  bool is_valid(std::uint32_t index) const { return index < symbols; }
+  bool is_valid(std::uint32_t index) const { return index < kMaxRows * blocks && !is_padding(index); }
+  std::uint32_t block_of(std::uint32_t index) const { return index % blocks; }
+  Rows row_of(std::uint32_t index) const { return Rows{1} << (index / blocks); }
 
   /// The symbols of these rows, in order.
   std::vector<std::uint32_t> indexes(Rows rows) const {

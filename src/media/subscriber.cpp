@@ -8,24 +8,22 @@ constexpr Duration kTileLife = 400ms;
 
 }  // namespace
 
-SubscriberWorker::SubscriberWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool, Shared& shared)
-    : MediaWorker(node, index),
-      shared_(shared),
-      rate_(node.show().rate),
-      merger_(std::move(pool), opener_, counters_) {}
+SubscriberWorker::SubscriberWorker(Node& node, int index, Commons& commons, Shared& shared)
+    : MediaWorker(node, index, commons), shared_(shared), merger_(kit_.pool, kit_.opener, kit_.counters) {}
 
 void SubscriberWorker::refresh(MonoTime now) {
   watched_ = shared_.watched.get();
-  window_ = FrameWindow::around(rate_, timebase_.show(now), kTileLife);
+  window_ = FrameWindow::around(kit_.rate, kit_.timebase.show(now), kTileLife);
 }
 
-void SubscriberWorker::on_packet(MonoTime now, Path /*path*/, const Packet& packet) {
+void SubscriberWorker::on_packet(MonoTime now, const Packet& packet) {
   const Camera* camera = lookup(*watched_, packet.header.stream);
   if (camera == nullptr) {
-    counters_.add(Count::kCopies);  // It was on its way when the watching ended.
+    kit_.counters.add(Count::kCopies);  // It was on its way when the watching ended.
   } else if (packet.header.kind != PacketKind::kSource || packet.header.sender != camera->venue) {
-    counters_.add(Count::kForged);
-  } else if (const FrameSlot* slot = merger_.take(now, packet, window_); slot != nullptr && slot->picture()) {
+    kit_.counters.add(Count::kForged);
+  } else if (FrameSlot* slot = merger_.take(now, packet, window_);
+             slot != nullptr && merger_.rebuild(*slot)) {
     Tile tile{camera->id, slot->frame};
     slot->picture()->copy_to(tile.jpeg);
     if (shared_.on_tile) shared_.on_tile(std::move(tile));

@@ -5,6 +5,7 @@
 
 #include "media/asker.h"
 #include "media/merger.h"
+#include "media/receipts.h"
 #include "media/worker.h"
 
 namespace framelock {
@@ -22,16 +23,16 @@ class SubscriberWorker final : public MediaWorker {
     Latest<std::map<Id, Camera>> watched;  ///< By proxy.
     std::function<void(Tile)> on_tile;
   };
-  SubscriberWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool, Shared& shared);
+  SubscriberWorker(Node& node, int index, Commons& commons, Shared& shared);
 
  private:
   void refresh(MonoTime now) override;
   void on_relock() override {}
-  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  void on_packet(MonoTime now, const Packet& packet) override;
   MonoTime on_poll(MonoTime now) override;
 
   Shared& shared_;
-  Rate rate_;
+
   std::shared_ptr<const std::map<Id, Camera>> watched_;
   Merger merger_;
   FrameWindow window_;
@@ -41,7 +42,8 @@ class SubscriberWorker final : public MediaWorker {
 /// For the node's control thread, which passes on its polls, and its messages from venues.
 class Subscriber {
  public:
-  explicit Subscriber(Node& node) : node_(node), crew_(node, 0, shared_), asker_(node) {}
+  explicit Subscriber(Node& node)
+      : node_(node), crew_(node, 0, shared_), asker_(node), receipts_(node, crew_.arrived) {}
 
   Actor& worker(int index) { return *crew_.workers.at(index); }
   /// Set it before the node runs. It is called on a worker's thread, the moment that a tile is whole.
@@ -50,7 +52,7 @@ class Subscriber {
   /// Replaces the cameras that are watched. Any that are not in the show are left out.
   void watch(MonoTime now, const std::set<Id>& cameras);
 
-  MonoTime poll(MonoTime now) { return asker_.poll(now); }
+  MonoTime poll(MonoTime now) { return std::min(asker_.poll(now), receipts_.poll(now)); }
   void report(Status& status) const { crew_.report(status); }
 
  private:
@@ -58,6 +60,7 @@ class Subscriber {
   SubscriberWorker::Shared shared_;
   Crew<SubscriberWorker> crew_;
   Asker asker_;
+  Receipts receipts_;
 };
 
 }  // namespace framelock

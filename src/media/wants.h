@@ -26,6 +26,7 @@ struct Want {
 struct Wants {
   std::uint64_t sequence = 0;  ///< Puts one node's messages in order. It starts again when the node does.
   std::vector<Want> wants;
+  std::vector<Id> out_of_reach;  ///< Routers of its own hub from which it could not fetch packets.
 };
 
 /// A venue spreads a frame's packets over this long. The rest of the period lets queues drain.

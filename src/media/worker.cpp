@@ -8,35 +8,34 @@ constexpr Duration kLockCheck = 10ms;
 
 }  // namespace
 
-MediaWorker::MediaWorker(Node& node, int index)
-    : host_(node.host()),
-      port_(host_.port(index + 1)),
-      self_(node.self().id),
-      index_(index),
-      sealer_(node.bundle(), self_, host_.random()),
-      opener_(node.bundle()),
-      shared_timebase_(node.shared_timebase()) {}
-
 bool MediaWorker::prepare(MonoTime now) {
-  const std::uint32_t lock = timebase_.lock;
-  timebase_ = *shared_timebase_.get();
-  if (timebase_.lock != lock) on_relock();
-  if (timebase_.locked) refresh(now);
-  return timebase_.locked;
+  const std::uint32_t lock = kit_.timebase.lock;
+  kit_.timebase = *shared_timebase_.get();
+  if (kit_.timebase.lock != lock) on_relock();
+  if (kit_.timebase.locked) refresh(latest_ = std::max(latest_, now));
+  return kit_.timebase.locked;
 }
 
 void MediaWorker::receive(MonoTime now, const Batch& batch) {
   if (!prepare(now)) return;
+  const std::uint32_t arrived_us = stamp_us(kit_.timebase.show(now));
   batch.for_each_packet([&](Bytes bytes) {
-    if (const auto packet = Packet::parse(bytes)) {
-      on_packet(now, batch.path, *packet);
-    } else {
-      counters_.add(Count::kMalformed);
+    const auto packet = Packet::parse(bytes);
+    if (!packet) return kit_.counters.add(Count::kMalformed);
+    on_packet(now, *packet);
+    const PacketHeader& header = packet->header;
+    if (batch.path != kLan && kit_.opener.knows(header)) {
+      kit_.arrived.add(header.sender, batch.path, header.sent_us, 1,
+                       static_cast<std::int32_t>(arrived_us - header.sent_us));
     }
   });
 }
 
-MonoTime MediaWorker::poll(MonoTime now) { return prepare(now) ? on_poll(now) : now + kLockCheck; }
+MonoTime MediaWorker::poll(MonoTime now) {
+  if (!prepare(now)) return now + kLockCheck;
+  const MonoTime wake = on_poll(now);
+  return std::min({wake, kit_.sent.flush(now), kit_.arrived.flush(now)});
+}
 
 std::shared_ptr<SymbolPool> make_pool(const Show& show, double expected_bytes) {
   // Memory above what is expected costs nothing until a burst or a new show file calls for it.

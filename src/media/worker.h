@@ -1,47 +1,38 @@
 // What the media threads of every role have in common.
 #pragma once
 
-#include "media/counters.h"
-#include "media/opener.h"
-#include "media/pool.h"
-#include "media/sealer.h"
-#include "node/node.h"
+#include "media/worker_kit.h"
 
 namespace framelock {
 
 class MediaWorker : public Actor {
  public:
   /// Any thread may call these.
-  const Counters& counters() const { return counters_; }
-  void wake() { port_.wake(); }
+  const Counters& counters() const { return kit_.counters; }
+  void wake() { kit_.port.wake(); }
 
   /// Does nothing until the clock has locked.
   void receive(MonoTime now, const Batch& batch) final;
   MonoTime poll(MonoTime now) final;
 
  protected:
-  MediaWorker(Node& node, int index);
+  MediaWorker(Node& node, int index, Commons& commons)
+      : kit_(node, index, commons), shared_timebase_(node.shared_timebase()) {}
 
   /// Called before each batch and poll, to pick up what the control thread has published.
   virtual void refresh(MonoTime now) = 0;
   /// Show time has stepped, so frame numbers from before mean nothing.
   virtual void on_relock() = 0;
-  virtual void on_packet(MonoTime now, Path path, const Packet& packet) = 0;
+  virtual void on_packet(MonoTime now, const Packet& packet) = 0;
   virtual MonoTime on_poll(MonoTime now) = 0;
 
-  Host& host_;
-  Port& port_;
-  const Id self_;
-  const int index_;
-  Timebase timebase_;
-  Counters counters_;
-  Sealer sealer_;
-  Opener opener_;
+  WorkerKit kit_;
 
  private:
   bool prepare(MonoTime now);
 
   const Latest<Timebase>& shared_timebase_;
+  MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 
 /// A node's pool, given the bytes of frames that it expects to hold at once.
@@ -52,14 +43,14 @@ inline double bytes_in(double mbps, Duration span) { return mbps * 1e6 / 8 * to_
 
 /// A node's workers, with the memory that they share.
 template <class Worker>
-struct Crew {
-  std::shared_ptr<SymbolPool> pool;
+struct Crew : Commons {
   std::vector<std::unique_ptr<Worker>> workers;
 
   template <class... Shared>
-  Crew(Node& node, double expected_bytes, Shared&... shared) : pool(make_pool(node.show(), expected_bytes)) {
+  Crew(Node& node, double expected_bytes, Shared&... shared)
+      : Commons{make_pool(node.show(), expected_bytes)} {
     for (int index = 0; index < node.self().workers; ++index) {
-      workers.push_back(std::make_unique<Worker>(node, index, pool, shared...));
+      workers.push_back(std::make_unique<Worker>(node, index, *this, shared...));
     }
   }
 

@@ -1,10 +1,12 @@
 #include "receiver/receiver.h"
 
+#include <numeric>
+
 namespace framelock {
 namespace {
 
-constexpr Duration kTallyInterval = 200ms;
 constexpr Duration kAlarmHold = 5s;
+constexpr std::uint64_t kStartingFrames = 150;
 
 struct Wording {
   const char* label;
@@ -61,11 +63,14 @@ MonoTime Receiver::on_poll(MonoTime now) {
     Tally* tally = lookup(tallies_, handed.output);
     if (tally == nullptr) continue;
     tally->frames.at(static_cast<std::size_t>(handed.how)) += handed.frames;
-    if (handed.how == Handing::kPicture) continue;
+    // Repeats are expected while a show starts, but not for long.
+    const bool is_starting = tally->frames.front() == 0 &&
+                             std::reduce(tally->frames.begin(), tally->frames.end()) < kStartingFrames;
+    if (handed.how == Handing::kPicture || is_starting) continue;
     tally->last_trouble = handed.how;
     tally->trouble_until = now + kAlarmHold;
   }
-  return now + kTallyInterval;
+  return receipts_.poll(now);
 }
 
 void Receiver::on_status(MonoTime now, Status& status) {

@@ -1,6 +1,7 @@
 // Merges each output's two replicas, and hands on exactly one frame a period.
 #pragma once
 
+#include "media/receipts.h"
 #include "receiver/receiver_worker.h"
 
 namespace framelock {
@@ -28,6 +29,7 @@ class Receiver final : public Node {
 
   ReceiverShared shared_;
   Crew<ReceiverWorker> crew_;
+  Receipts receipts_{*this, crew_.arrived};
   std::map<Id, Tally> tallies_;  ///< By output.
 };
 

@@ -2,18 +2,18 @@
 
 namespace framelock {
 
-ReceiverWorker::ReceiverWorker(Node& node, int index, const std::shared_ptr<SymbolPool>& pool,
-                               ReceiverShared& shared)
-    : MediaWorker(node, index), shared_(shared), merger_(pool, opener_, counters_) {
-  if (host_.recording()) witness_.emplace(host_, pool, opener_);
+ReceiverWorker::ReceiverWorker(Node& node, int index, Commons& commons, ReceiverShared& shared)
+    : MediaWorker(node, index, commons), shared_(shared), merger_(kit_.pool, kit_.opener, kit_.counters) {
+  if (kit_.host.recording()) witness_.emplace(kit_);
 }
 
 void ReceiverWorker::refresh(MonoTime now) {
   if (ShowPtr show = *shared_.show.get(); show != show_) {
     auto old = std::exchange(feeds_, {});
     for (const auto& [id, output] : show->outputs) {
-      const auto delivery = std::ranges::find(output.deliveries, self_, &Delivery::receiver);
-      if (delivery == output.deliveries.end() || show->nodes.at(self_).worker_for(id) != index_) continue;
+      const auto delivery = std::ranges::find(output.deliveries, kit_.self, &Delivery::receiver);
+      if (delivery == output.deliveries.end() || show->nodes.at(kit_.self).worker_for(id) != kit_.index)
+        continue;
       Feed& feed = feeds_[id] = std::move(old[id]);
       feed.output = &output;
       feed.production = &show->productions.at(output.production);
@@ -23,34 +23,34 @@ void ReceiverWorker::refresh(MonoTime now) {
     show_ = std::move(show);
     next_due_ = {};
   }
-  window_ = FrameWindow::around(show_->rate, timebase_.show(now), longest_wait_ + 100ms);
+  window_ = FrameWindow::around(show_->rate, kit_.timebase.show(now), longest_wait_ + 100ms);
 }
 
 void ReceiverWorker::on_relock() {
   // After a small step back it waits, to keep its frames in order. A long wait would be worse than a jump.
   constexpr Duration kLongestWait = 2s;
   for (auto& [id, feed] : feeds_) {
-    if (hand_on_time(feed) > timebase_.show_origin + kLongestWait) feed.next = 0;
+    if (hand_on_time(feed) > kit_.timebase.show_origin + kLongestWait) feed.next = 0;
   }
   next_due_ = {};
 }
 
-void ReceiverWorker::on_packet(MonoTime now, Path /*path*/, const Packet& packet) {
+void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   const PacketHeader& header = packet.header;
   Feed* feed = lookup(feeds_, header.stream);
   if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0) {
-    counters_.add(Count::kForged);
+    kit_.counters.add(Count::kForged);
   } else if (header.kind == PacketKind::kOutput) {
     if (header.frame() >= feed->next) {
       merger_.take(now, packet, window_);
     } else {
-      counters_.add(Count::kUntimely);
+      kit_.counters.add(Count::kUntimely);
     }
     if (witness_) witness_->take(now, *show_, packet, window_);
   } else if (header.kind != PacketKind::kRepeat || packet.payload_bytes() != 0) {
-    counters_.add(Count::kMalformed);
-  } else if (std::uint8_t nothing = 0; !opener_.open(packet, &nothing)) {
-    counters_.add(Count::kForged);
+    kit_.counters.add(Count::kMalformed);
+  } else if (std::uint8_t nothing = 0; !kit_.opener.open(packet, &nothing)) {
+    kit_.counters.add(Count::kForged);
   } else if (window_.contains(header.frame())) {
     feed->marked = std::max(feed->marked, header.frame());
     if (witness_) witness_->take_marker(*show_, header);
@@ -62,8 +62,8 @@ ShowTime ReceiverWorker::hand_on_time(const Feed& feed) const {
 }
 
 MonoTime ReceiverWorker::on_poll(MonoTime now) {
-  const ShowTime time = timebase_.show(now);
-  if (time < next_due_) return timebase_.mono(next_due_);
+  const ShowTime time = kit_.timebase.show(now);
+  if (time < next_due_) return kit_.timebase.mono(next_due_);
   next_due_ = time + 1s;
   for (auto& [id, feed] : feeds_) {
     if (hand_on_time(feed) <= time) hand_on(time, feed);
@@ -74,7 +74,7 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
     return feed == nullptr || slot.frame < feed->next;
   });
   if (witness_) witness_->flush(now, *show_, window_);
-  return timebase_.mono(next_due_);
+  return kit_.timebase.mono(next_due_);
 }
 
 void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
@@ -89,8 +89,8 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   }
 
   FrameSlot* slot = merger_.find(output, feed.next);
-  const PicturePtr picture = slot != nullptr ? slot->picture() : nullptr;
-  auto layers = picture ? split_layers(picture) : std::vector<PicturePtr>{};
+  const bool is_whole = slot != nullptr && !slot->closed && merger_.rebuild(*slot);
+  auto layers = is_whole ? split_layers(slot->picture()) : std::vector<PicturePtr>{};
   const bool repeat = layers.empty();
   if (!repeat) feed.last_layers = std::move(layers);
 

@@ -30,7 +30,7 @@ struct ReceiverShared {
 /// Merges the replicas of some of a receiver's outputs, and hands on one frame of each in every period.
 class ReceiverWorker final : public MediaWorker {
  public:
-  ReceiverWorker(Node& node, int index, const std::shared_ptr<SymbolPool>& pool, ReceiverShared& shared);
+  ReceiverWorker(Node& node, int index, Commons& commons, ReceiverShared& shared);
 
  private:
   struct Feed {
@@ -44,7 +44,7 @@ class ReceiverWorker final : public MediaWorker {
 
   void refresh(MonoTime now) override;
   void on_relock() override;
-  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  void on_packet(MonoTime now, const Packet& packet) override;
   MonoTime on_poll(MonoTime now) override;
 
   ShowTime hand_on_time(const Feed& feed) const;

@@ -7,27 +7,35 @@ namespace framelock {
 
 void Witness::take(MonoTime now, const Show& show, const Packet& packet, FrameWindow window) {
   const PacketHeader& header = packet.header;
-  Merger& merger = copies_.try_emplace(header.sender, pool_, opener_, uncounted_).first->second;
+  Merger& merger = copies_.try_emplace(header.sender, kit_.pool, kit_.opener, uncounted_).first->second;
   const FrameSlot* slot = merger.take(now, packet, window);
   if (slot == nullptr || !slot->picture()) return;
   record(show, header.sender, {header.stream, header.frame(), false, split_layers(slot->picture())},
-         host_.true_time());
+         kit_.host.true_time());
 }
 
 void Witness::take_marker(const Show& show, const PacketHeader& header) {
   FrameNumber& last = last_marker_[{header.sender, header.stream}];
   if (header.frame() <= last) return;
   last = header.frame();
-  record(show, header.sender, {header.stream, last, true}, host_.true_time());
+  record(show, header.sender, {header.stream, last, true}, kit_.host.true_time());
 }
 
-void Witness::note_handed_on(const Playout& playout) { handed_on_.emplace_back(playout, host_.true_time()); }
+void Witness::note_handed_on(const Playout& playout) {
+  handed_on_.emplace_back(playout, kit_.host.true_time());
+}
 
-void Witness::flush(MonoTime /*now*/, const Show& show, FrameWindow window) {
+void Witness::flush(MonoTime now, const Show& show, FrameWindow window) {
   for (const auto& [playout, at] : handed_on_) record(show, Id{}, playout, at);
   handed_on_.clear();
   for (auto& [replica, merger] : copies_) {
-    merger.sweep(window, [](Id, const FrameSlot& slot) { return slot.picture() != nullptr; });
+    merger.sweep(window, [&, from = replica, &merger = merger](Id output, FrameSlot& slot) {
+      if (slot.picture()) return true;
+      if (now - slot.last_arrival < show.rate.period() || !merger.rebuild(slot)) return false;
+      record(show, from, {output, slot.frame, false, split_layers(slot.picture())},
+             kit_.host.true_time() - (now - slot.last_arrival));
+      return true;
+    });
   }
 }
 
@@ -41,8 +49,8 @@ void Witness::record(const Show& show, Id from, const Playout& playout, ShowTime
     evidence.captured_ns += joint + std::to_string(label.captured.time_since_epoch().count());
     evidence.intact = evidence.intact && intact;
   }
-  host_.record(frame_line(from == Id{} ? "" : show.name_of(from), show.name_of(playout.output), playout.frame,
-                          playout.repeat ? nullptr : &evidence, at));
+  kit_.host.record(frame_line(from == Id{} ? "" : show.name_of(from), show.name_of(playout.output),
+                              playout.frame, playout.repeat ? nullptr : &evidence, at));
 }
 
 }  // namespace framelock

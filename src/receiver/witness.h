@@ -3,15 +3,14 @@
 #pragma once
 
 #include "media/merger.h"
-#include "node/host.h"
+#include "media/worker_kit.h"
 #include "receiver/outlet.h"
 
 namespace framelock {
 
 class Witness {
  public:
-  Witness(Host& host, std::shared_ptr<SymbolPool> pool, Opener& opener)
-      : host_(host), pool_(std::move(pool)), opener_(opener) {}
+  explicit Witness(WorkerKit& kit) : kit_(kit) {}
 
   void take(MonoTime now, const Show& show, const Packet& packet, FrameWindow window);
   /// `header` is authentic.
@@ -23,9 +22,7 @@ class Witness {
  private:
   void record(const Show& show, Id from, const Playout& playout, ShowTime at);
 
-  Host& host_;
-  std::shared_ptr<SymbolPool> pool_;
-  Opener& opener_;
+  WorkerKit& kit_;
   Counters uncounted_;
   std::map<Id, Merger> copies_;                           ///< By replica.
   std::map<std::pair<Id, Id>, FrameNumber> last_marker_;  ///< By replica and output.

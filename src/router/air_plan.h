@@ -16,8 +16,20 @@ namespace framelock {
 /// Frames of a camera that this router must have whole.
 struct Need {
   Want frames;
-  Duration ripe{};        ///< How long after its capture all of a frame should have reached the hub.
-  Duration round_trip{};  ///< To its venue.
+  Id output{};               ///< None for a carried camera that is not on air.
+  Duration usual_arrival{};  ///< How long after its capture all of a frame should have reached the hub.
+  Duration ripe{};           ///< When to start fetching it: then, or sooner if the delay is tight.
+  Duration round_trip{};     ///< To its venue.
+};
+
+/// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
+inline constexpr Duration kLateWatch = 300ms;
+
+/// How long after its capture a needed frame was at hand.
+struct Arrival {
+  Id camera{};
+  FrameNumber frame = 0;
+  Duration after{};
 };
 
 /// From the control thread to the workers.
@@ -69,6 +81,7 @@ struct RouterShared {
   Shelf shelf;
   Mailbox<Gaps> resends;  ///< For the control thread to send to venues.
   Mailbox<Aired> aired;
+  Mailbox<Arrival> arrivals;
 };
 
 }  // namespace framelock

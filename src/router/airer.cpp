@@ -27,21 +27,20 @@ void Airer::restart() {
   next_try_ = {};
 }
 
-MonoTime Airer::poll(MonoTime now, const Timebase& timebase, const AirPlan& plan) {
-  if (timebase.show(now) >= next_try_) {
-    next_try_ = timebase.show(now) + 1s;
-    for (auto& [id, channel] : channels_)
-      next_try_ = std::min(next_try_, air(now, timebase, plan, id, channel));
+MonoTime Airer::poll(MonoTime now, const AirPlan& plan) {
+  if (kit_.timebase.show(now) >= next_try_) {
+    next_try_ = kit_.timebase.show(now) + 1s;
+    for (auto& [id, channel] : channels_) next_try_ = std::min(next_try_, air(now, plan, id, channel));
   } else if (sender_.wake(now) <= now) {
-    send_batch(now, timebase, *plan.show);
+    send_batch(now, *plan.show);
   }
-  return std::min(sender_.wake(now), timebase.mono(next_try_));
+  return std::min(sender_.wake(now), kit_.timebase.mono(next_try_));
 }
 
-ShowTime Airer::air(MonoTime now, const Timebase& timebase, const AirPlan& plan, Id id, Channel& channel) {
+ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, Channel& channel) {
   const Show& show = *plan.show;
   const Production& production = show.productions.at(show.outputs.at(id).production);
-  const ShowTime time = timebase.show(now);
+  const ShowTime time = kit_.timebase.show(now);
   const auto start_of = [&](FrameNumber frame) {
     return production.due(show.rate, frame) - show.rate.period();
   };
@@ -71,10 +70,10 @@ ShowTime Airer::air(MonoTime now, const Timebase& timebase, const AirPlan& plan,
     const Shape shape(picture->bytes, picture->symbol_bytes);
     std::vector<Leg> legs;
     for (const Route& route : plan.routes.at(id))
-      std::ranges::copy(allot_rows(route, shape), std::back_inserter(legs));
+      std::ranges::copy(allot_rows(route, shape, frame), std::back_inserter(legs));
     // The second half of the period is kept in hand, for a thread that is held up.
     sender_.add({PacketKind::kOutput, id, frame, picture, make_parcels(legs, shape), Priority::kOnAir,
-                 timebase.mono(due - show.rate.period() * 3 / 5), timebase.mono(due - kGuard)});
+                 kit_.timebase.mono(due - show.rate.period() * 3 / 5), kit_.timebase.mono(due - kGuard)});
   } else if (aired.how == Airing::kRepeat) {
     send_marker(time, plan, id, frame);
   }
@@ -83,22 +82,23 @@ ShowTime Airer::air(MonoTime now, const Timebase& timebase, const AirPlan& plan,
 }
 
 void Airer::send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumber frame) {
-  sealer_.begin(PacketHeader::of(PacketKind::kRepeat, output, frame), now);
-  sealer_.add(0, {});
+  kit_.sealer.begin(PacketHeader::of(PacketKind::kRepeat, output, frame), now);
+  kit_.sealer.add(0, {});
   for (const Route& route : plan.routes.at(output)) {
-    for (const Lane& lane : route.lanes) port_.send(sealer_.batch(lane.path, lane.address));
+    for (const Lane& lane : route.lanes) kit_.send(lane);
   }
-  if (host_.recording()) host_.record(sent_line(plan.show->name_of(output), frame, false, host_.true_time()));
+  if (kit_.host.recording())
+    kit_.host.record(sent_line(plan.show->name_of(output), frame, false, kit_.host.true_time()));
 }
 
-void Airer::send_batch(MonoTime now, const Timebase& timebase, const Show& show) {
-  const Sender::Step step = sender_.step(now, timebase);
+void Airer::send_batch(MonoTime now, const Show& show) {
+  const Sender::Step step = sender_.step(now);
   Channel* channel = lookup(channels_, step.stream);
   if (channel == nullptr) return;
   if (!step.sent) shared_.aired.post({step.stream, Airing::kLate});
-  if (step.sent && host_.recording()) channel->last_packet = host_.true_time();
+  if (step.sent && kit_.host.recording()) channel->last_packet = kit_.host.true_time();
   if (step.ended && channel->last_packet) {
-    host_.record(sent_line(show.name_of(step.stream), step.frame, true, *channel->last_packet));
+    kit_.host.record(sent_line(show.name_of(step.stream), step.frame, true, *channel->last_packet));
     channel->last_packet.reset();
   }
 }

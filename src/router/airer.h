@@ -2,20 +2,19 @@
 #pragma once
 
 #include "media/sender.h"
-#include "node/host.h"
+
 #include "router/air_plan.h"
 
 namespace framelock {
 
 class Airer {
  public:
-  Airer(Host& host, Port& port, Sealer& sealer, Counters& counters, RouterShared& shared)
-      : host_(host), port_(port), sealer_(sealer), shared_(shared), sender_(port, sealer, counters) {}
+  Airer(WorkerKit& kit, RouterShared& shared) : kit_(kit), shared_(shared), sender_(kit) {}
 
   /// Sets the outputs that this worker makes.
   void assign(const std::vector<Id>& outputs);
   void restart();
-  MonoTime poll(MonoTime now, const Timebase& timebase, const AirPlan& plan);
+  MonoTime poll(MonoTime now, const AirPlan& plan);
 
  private:
   struct Channel {
@@ -24,13 +23,11 @@ class Airer {
   };
 
   /// Returns when to try this output again.
-  ShowTime air(MonoTime now, const Timebase& timebase, const AirPlan& plan, Id id, Channel& channel);
+  ShowTime air(MonoTime now, const AirPlan& plan, Id id, Channel& channel);
   void send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumber frame);
-  void send_batch(MonoTime now, const Timebase& timebase, const Show& show);
+  void send_batch(MonoTime now, const Show& show);
 
-  Host& host_;
-  Port& port_;
-  Sealer& sealer_;
+  WorkerKit& kit_;
   RouterShared& shared_;
   Sender sender_;
   std::map<Id, Channel> channels_;

@@ -3,79 +3,163 @@
 #include "node/record.h"
 
 namespace framelock {
+namespace {
 
-void Gatherer::follow(std::vector<Need> needs) {
+/// A frame that is past its time is let go once its packets have stopped for this long.
+constexpr Duration kQuiet = 40ms;
+
+/// A relayed symbol that has not arrived by then is taken to be lost.
+constexpr Duration kRelayTime = 40ms;
+
+int share_held(const FrameSlot& slot) {
+  const Assembly& assembly = *slot.assembly;
+  const std::uint32_t fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
+  return slot.has_relayed && !slot.picture() ? 0
+                                             : static_cast<int>(1000 * fewest / assembly.shape().data_rows);
+}
+
+}  // namespace
+
+void Gatherer::follow(std::vector<const Need*> needs) {
   needs_ = std::move(needs);
   next_chase_ = {};
 }
 
-void Gatherer::set_time(ShowTime now, const AirPlan& plan) {
-  window_ = FrameWindow::around(plan.show->rate, now, plan.hold);
+void Gatherer::set_time(MonoTime now, const AirPlan& plan) {
+  const Show& show = *plan.show;
+  const ShowTime time = kit_.timebase.show(now);
+  const FrameWindow window = FrameWindow::around(show.rate, time, plan.hold + kLateWatch);
+  if (std::exchange(window_, window).first == window.first) return;
+
+  std::erase_if(chases_, [&](const auto& entry) { return !window.contains(entry.first.first); });
+  std::erase_if(relayed_, [&](const auto& entry) { return entry.second.forgotten < now; });
+  const FrameNumber oldest_due = show.rate.frame_from(time - plan.hold);
+  std::string lines;
+  merger_.sweep(window, [&](Id camera, const FrameSlot& slot) {
+    if (window.contains(slot.frame) && (slot.frame >= oldest_due || now - slot.last_arrival < kQuiet))
+      return false;
+    if (slot.picture()) shared_.shelf.remove(camera, slot.frame);
+    if (kit_.host.recording())
+      lines += held_line(show.name_of(camera), slot.frame, share_held(slot), slot.picture() != nullptr);
+    return true;
+  });
+  if (!lines.empty()) kit_.host.record(lines);
 }
 
 void Gatherer::take(MonoTime now, const Show& show, const Packet& packet) {
   const PacketHeader& header = packet.header;
   const Camera* camera = lookup(show.cameras, header.stream);
-  if (header.kind != PacketKind::kSource || camera == nullptr || camera->venue != header.sender) {
-    counters_.add(Count::kForged);
-  } else if (const FrameSlot* slot = merger_.take(now, packet, window_); slot != nullptr && slot->picture()) {
-    shared_.shelf.put(camera->id, slot->frame, slot->picture());
+  bool may_send = camera != nullptr && header.kind == PacketKind::kSource && header.sender == camera->venue;
+  if (camera != nullptr && (header.kind == PacketKind::kRelay || header.kind == PacketKind::kPull)) {
+    const NodeConfig* sender = lookup(show.nodes, header.sender);
+    may_send = sender != nullptr && sender->role == Role::kRouter && sender->site == kit_.site;
+  }
+
+  if (!may_send) {
+    kit_.counters.add(Count::kForged);
+  } else if (header.kind == PacketKind::kPull) {
+    answer_pull(now, show.nodes.at(header.sender), packet);
+  } else if (FrameSlot* slot = merger_.take(now, packet, window_)) {
+    slot->has_relayed = slot->has_relayed || header.kind == PacketKind::kRelay;
+    if (slot->picture()) shared_.shelf.put(camera->id, slot->frame, slot->picture());
   }
 }
 
-MonoTime Gatherer::poll(MonoTime now, const Timebase& timebase, const AirPlan& plan) {
-  const ShowTime time = timebase.show(now);
-  const Rate rate = plan.show->rate;
-  if (swept_ != window_.first) let_go(time, plan);
+MonoTime Gatherer::poll(MonoTime now, const Show& show) {
+  const ShowTime time = kit_.timebase.show(now);
+  if (sender_.wake(now) <= now) sender_.step(now);
   if (time >= next_chase_) {
     next_chase_ = time + 100ms;
-    for (const Need& need : needs_) {
-      const FrameNumber first = std::max(need.frames.first, rate.frame_from(time - need.frames.delay));
-      const FrameNumber last = std::min(need.frames.last, rate.frame_at(time - need.ripe) + 1);
-      for (FrameNumber frame = first; frame <= last; ++frame) {
-        next_chase_ = std::min(next_chase_, chase(time, *plan.show, need, frame));
-      }
+    for (const Need* need : needs_) {
+      const FrameNumber first = std::max(
+          {need->frames.first, window_.first, show.rate.frame_from(time - need->frames.delay - kLateWatch)});
+      const FrameNumber last = std::min(need->frames.last, show.rate.frame_at(time - need->ripe) + 1);
+      for (FrameNumber frame = first; frame <= last; ++frame)
+        next_chase_ = std::min(next_chase_, chase(time, show, *need, frame));
     }
   }
-  return timebase.mono(next_chase_);
+  return std::min(sender_.wake(now), kit_.timebase.mono(next_chase_));
 }
 
 ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, FrameNumber frame) {
   const Id camera = need.frames.stream;
   const ShowTime capture = show.rate.capture(frame);
-  if (now < capture + need.ripe) return capture + need.ripe;
-  const FrameSlot* slot = merger_.find(camera, frame);
-  if (slot != nullptr && (slot->closed || slot->picture())) return ShowTime::max();
-  if (now + need.round_trip >= capture + need.frames.delay) return ShowTime::max();
-
-  ShowTime& next = next_resend_[{frame, camera}];
-  if (now >= next) {
-    shared_.resends.post(slot != nullptr
-                             ? Gaps{camera, frame, slot->assembly->version(), slot->assembly->held()}
-                             : Gaps{camera, frame});
-    host_.port(kControlLane).wake();
-    next = now + need.round_trip + send_span(show.rate);
+  const Duration slack = capture + need.frames.delay - now;
+  Chase& chase = chases_[{frame, camera}];
+  if (now < capture + need.ripe) {
+    chase.from_start = true;
+    return capture + need.ripe;
   }
-  return next;
+  if (chase.done || (slack < 0ms && !chase.from_start)) return ShowTime::max();
+  if (now < chase.next_pull) return chase.next_pull;
+
+  FrameSlot* slot = merger_.find(camera, frame);
+  const bool is_open = slot != nullptr && !slot->closed;
+  if (is_open && !slot->picture() && merger_.rebuild(*slot))
+    shared_.shelf.put(camera, frame, slot->picture());
+  const bool is_whole = is_open && slot->picture();
+  if (is_whole || (!is_open && slack < 0ms)) {
+    chase.done = true;
+    if (chase.from_start)
+      shared_.arrivals.post(
+          {camera, frame, is_whole ? kit_.timebase.show(slot->last_arrival) - capture : need.usual_arrival});
+    return ShowTime::max();
+  }
+
+  const Gaps gaps = is_open ? Gaps{camera, frame, slot->assembly->version(), 0, slot->assembly->held()}
+                            : Gaps{camera, frame};
+  pull(now, show, gaps);
+  // The venue is asked only once the hub has shown that it cannot make the frame.
+  if (++chase.pulls > 1 && now >= chase.next_resend && slack > need.round_trip) {
+    shared_.resends.post(gaps);
+    kit_.host.port(kControlLane).wake();
+    chase.next_resend = now + need.round_trip + send_span(show.rate);
+  }
+  return chase.next_pull = now + (slack < 0ms ? kQuiet / 4 : std::clamp<Duration>(slack / 8, 1500us, 8ms));
 }
 
-void Gatherer::let_go(ShowTime /*now*/, const AirPlan& plan) {
-  swept_ = window_.first;
-  std::erase_if(next_resend_, [&](const auto& entry) { return !window_.contains(entry.first.first); });
-  std::string lines;
-  merger_.sweep(window_, [&](Id camera, const FrameSlot& slot) {
-    if (window_.contains(slot.frame)) return false;
-    if (slot.picture()) shared_.shelf.remove(camera, slot.frame);
-    if (host_.recording()) {
-      const Assembly& assembly = *slot.assembly;
-      const auto fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
-      lines +=
-          held_line(plan.show->name_of(camera), slot.frame,
-                    static_cast<int>(1000 * fewest / assembly.shape().data_rows), slot.picture() != nullptr);
+void Gatherer::pull(ShowTime now, const Show& show, const Gaps& gaps) {
+  for (const Gaps& part : gaps.split(symbol_bytes(show))) {
+    kit_.sealer.begin(PacketHeader::of(PacketKind::kPull, gaps.stream, gaps.frame), now);
+    kit_.sealer.add(0, encode(part));
+    for (const Id id : holders_of(show.sites.at(kit_.site), gaps.stream)) {
+      const NodeConfig& holder = show.nodes.at(id);
+      if (id != kit_.self) kit_.send(Lane::to(holder, kLan, holder.paths[kLan].address, gaps.stream));
     }
-    return true;
-  });
-  if (!lines.empty()) host_.record(lines);
+  }
+}
+
+void Gatherer::answer_pull(MonoTime now, const NodeConfig& asker, const Packet& packet) {
+  Buffer plain(packet.bytes.size());
+  if (!kit_.opener.open(packet, plain.data())) return kit_.counters.add(Count::kForged);
+  auto gaps = decode<Gaps>(Bytes(plain).first(packet.payload_bytes()));
+  if (!gaps) return kit_.counters.add(Count::kMalformed);
+  const FrameSlot* slot = merger_.find(gaps->stream, gaps->frame);
+  if (slot == nullptr || slot->closed) return;
+
+  const Assembly& assembly = *slot->assembly;
+  const Shape& shape = assembly.shape();
+  Relayed& relayed = relayed_
+                         .try_emplace({gaps->frame, gaps->stream, asker.id}, std::vector<Rows>(shape.blocks),
+                                      now + kRelayTime)
+                         .first->second;
+  if (gaps->held.empty()) *gaps = {gaps->stream, gaps->frame, assembly.version(), 0, relayed.rows};
+  for (std::size_t i = 0; i < gaps->held.size() && gaps->first_block + i < shape.blocks; ++i)
+    gaps->held[i] |= relayed.rows[gaps->first_block + i];
+
+  Parcel parcel{
+      gaps->fill(shape, assembly.version(), [&](std::uint32_t block) { return assembly.held()[block]; }),
+      {Lane::to(asker, kLan, asker.paths[kLan].address, gaps->stream)}};
+  if (parcel.indexes.empty()) return;
+  for (const std::uint32_t index : parcel.indexes) relayed.rows[shape.block_of(index)] |= shape.row_of(index);
+  sender_.add({PacketKind::kRelay,
+               gaps->stream,
+               gaps->frame,
+               assembly.snapshot(),
+               {std::move(parcel)},
+               Priority::kOnAir,
+               now,
+               now + kRelayTime});
 }
 
 }  // namespace framelock

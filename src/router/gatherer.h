@@ -1,39 +1,54 @@
-// Takes in cameras' packets, and sees to it that the frames which this router airs become whole.
+// Holds a router's share of each camera's packets, passes them to other routers of the hub that ask, and
+// fetches theirs for the frames that this router airs.
 #pragma once
 
 #include "media/merger.h"
-#include "node/host.h"
+#include "media/sender.h"
+
 #include "router/air_plan.h"
-#include "time/timebase.h"
 
 namespace framelock {
 
 class Gatherer {
  public:
-  Gatherer(Host& host, std::shared_ptr<SymbolPool> pool, Opener& opener, Counters& counters,
-           RouterShared& shared)
-      : host_(host), counters_(counters), shared_(shared), merger_(std::move(pool), opener, counters) {}
+  Gatherer(WorkerKit& kit, RouterShared& shared)
+      : kit_(kit), shared_(shared), merger_(kit.pool, kit.opener, kit.counters), sender_(kit) {}
 
   /// `needs` are those of this worker's cameras.
-  void follow(std::vector<Need> needs);
-  void set_time(ShowTime now, const AirPlan& plan);
+  void follow(std::vector<const Need*> needs);
+  void set_time(MonoTime now, const AirPlan& plan);
   void take(MonoTime now, const Show& show, const Packet& packet);
-  MonoTime poll(MonoTime now, const Timebase& timebase, const AirPlan& plan);
+  MonoTime poll(MonoTime now, const Show& show);
 
  private:
+  struct Chase {
+    bool from_start = false;  ///< It was needed before it arrived, so its timing says how late frames are.
+    bool done = false;
+    int pulls = 0;
+    ShowTime next_pull;
+    ShowTime next_resend;
+  };
+
+  /// What has lately been passed to one asker. It may ask again before that has arrived.
+  struct Relayed {
+    std::vector<Rows> rows;
+    MonoTime forgotten;
+  };
+
   /// Returns when to look at this frame again.
   ShowTime chase(ShowTime now, const Show& show, const Need& need, FrameNumber frame);
-  void let_go(ShowTime now, const AirPlan& plan);
+  void pull(ShowTime now, const Show& show, const Gaps& gaps);
+  void answer_pull(MonoTime now, const NodeConfig& asker, const Packet& packet);
 
-  Host& host_;
-  Counters& counters_;
+  WorkerKit& kit_;
   RouterShared& shared_;
   Merger merger_;
+  Sender sender_;
   FrameWindow window_;
-  std::vector<Need> needs_;
-  std::map<std::pair<FrameNumber, Id>, ShowTime> next_resend_;
+  std::vector<const Need*> needs_;
+  std::map<std::pair<FrameNumber, Id>, Chase> chases_;
+  std::map<std::tuple<FrameNumber, Id, Id>, Relayed> relayed_;  ///< By frame, camera and asker.
   ShowTime next_chase_;
-  FrameNumber swept_ = 0;
 };
 
 }  // namespace framelock

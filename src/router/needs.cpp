@@ -32,6 +32,23 @@ std::vector<Want> frames_kept_warm(const Production& production, const Rundown& 
   return wants;
 }
 
+Need time_need(const Want& frames, Id output, const LinkHealth& venue, Rate rate) {
+  // A path that is much worse than this is not waited for: parity stands in for it.
+  constexpr Duration kMostJitter = 10ms;
+  constexpr Duration kMargin = 2ms;
+  Duration slowest{};
+  Duration quickest = venue.delay;
+  for (const PathHealth& path : venue.paths) {
+    if (!path.up) continue;
+    quickest = std::min(quickest, path.delay);
+    if (path.delay < frames.delay)
+      slowest = std::max(slowest, path.delay + std::min(path.jitter, kMostJitter));
+  }
+  const Duration usual_arrival = send_span(rate) + std::max(slowest, quickest) + kMargin;
+  return {frames, output, usual_arrival, std::min(usual_arrival, frames.delay - rate.period() * 3 / 4),
+          2 * quickest + kMostJitter};
+}
+
 const Cut* cut_at(const OutputRundown& output, FrameNumber frame) {
   const auto after = std::ranges::upper_bound(output.cuts, frame, {}, &Cut::frame);
   return after == output.cuts.begin() ? nullptr : &*std::prev(after);

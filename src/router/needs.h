@@ -1,8 +1,7 @@
 // Which frames of which cameras a production's rundown calls for.
 #pragma once
 
-#include "media/wants.h"
-#include "router/rundown.h"
+#include "router/air_plan.h"
 
 namespace framelock {
 
@@ -13,6 +12,9 @@ std::vector<Want> frames_on_air(const OutputRundown& output, Duration delay, Fra
 /// All that must be on its way to a replica for every camera that the schedule counts as warm.
 std::vector<Want> frames_kept_warm(const Production& production, const Rundown& rundown, FrameNumber oldest,
                                    FrameNumber horizon);
+
+/// When to fetch those frames, given the paths from their venue.
+Need time_need(const Want& frames, Id output, const LinkHealth& venue, Rate rate);
 
 /// Null if the output has no cameras at that frame.
 const Cut* cut_at(const OutputRundown& output, FrameNumber frame);

@@ -17,15 +17,25 @@ bool is_replica(const Show& show, const Production& production, Id router) {
                              [&](Id output) { return makes(show.outputs.at(output), router); });
 }
 
-double expected_bytes(const Show& show, Id router) {
+bool has_replica_at(const Show& show, const Production& production, Id site) {
+  return std::ranges::any_of(production.routers, [&](Id router) {
+    return show.nodes.at(router).site == site && is_replica(show, production, router);
+  });
+}
+
+/// Its share of all that comes to its hub, protection included, and the whole of what it airs.
+double expected_bytes(const Show& show, const NodeConfig& router) {
+  const double share = (show.protection == Protection::kCoded ? 2.4 : 3.3) /
+                       static_cast<double>(show.sites.at(router.site).routers.size());
   double bytes = 0;
   for (const auto& [id, production] : show.productions) {
-    if (!is_replica(show, production, router)) continue;
+    if (!has_replica_at(show, production, router.site)) continue;
     double mbps = 0;
     for (const Id output : production.outputs) {
-      for (const Id camera : show.outputs.at(output).initial) mbps += 2 * show.cameras.at(camera).mbps;
+      const double copies = 1.5 * share + (makes(show.outputs.at(output), router.id) ? 1 : 0);
+      for (const Id camera : show.outputs.at(output).initial) mbps += copies * show.cameras.at(camera).mbps;
     }
-    for (const Id camera : production.carried) mbps += show.cameras.at(camera).mbps;
+    for (const Id camera : production.carried) mbps += share * show.cameras.at(camera).mbps;
     bytes += bytes_in(mbps, production.longest_delay());
   }
   return bytes;
@@ -35,7 +45,7 @@ double expected_bytes(const Show& show, Id router) {
 
 Router::Router(NodeSetup setup, schedule::Store& store)
     : Node(std::move(setup)),
-      crew_(*this, expected_bytes(show(), self().id), shared_),
+      crew_(*this, expected_bytes(show(), self()), shared_),
       productions_(*this, *this, store) {
   shared_.plan.publish({shared_show()});
 }
@@ -44,8 +54,8 @@ void Router::on_show(MonoTime now) {
   productions_.on_show(now);
   hold_ = {};
   for (const auto& [id, production] : show().productions) {
+    if (has_replica_at(show(), production, self().site)) hold_ = std::max(hold_, production.longest_delay());
     if (std::ranges::count(production.routers, self().id) == 0) continue;
-    hold_ = std::max(hold_, production.longest_delay());
     for (const Id venue : production.venues) keep(now, venue, Attention::kIdle);
   }
   next_plan_ = now;
@@ -54,6 +64,8 @@ void Router::on_show(MonoTime now) {
 void Router::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kSupply) {
     asker_.on_supply(now, message);
+  } else if (message.topic == Topic::kReceipt) {
+    monitor_.on_receipt(now, message);
   } else {
     productions_.on_message(now, message);
   }
@@ -66,12 +78,36 @@ MonoTime Router::on_poll(MonoTime now) {
     if (const Camera* camera = lookup(show().cameras, gaps.stream))
       send(now, camera->venue, Topic::kResend, gaps);
   }
-  return std::min({schedule_wake, next_plan_, asker_.poll(now)});
+  return std::min({schedule_wake, next_plan_, asker_.poll(now), receipts_.poll(now)});
+}
+
+void Router::take_reports(MonoTime now) {
+  monitor_.collect();
+  for (const Aired& aired : shared_.aired.take()) log_.add(now, aired);
+  const auto plan = shared_.plan.get();
+  for (const Arrival& arrival : shared_.arrivals.take()) {
+    for (const Need& need : plan->needs) {
+      if (need.frames.stream != arrival.camera || !need.frames.covers(arrival.frame) || need.output == Id{})
+        continue;
+      for (const Id subject : {need.output, plan->show->cameras.at(arrival.camera).venue})
+        adviser_.add(now, subject, arrival.after, need.frames.delay);
+    }
+  }
+}
+
+std::vector<Id> Router::out_of_reach(MonoTime now) {
+  std::vector<Id> routers;
+  for (const Id router : show().sites.at(self().site).routers) {
+    if (router == self().id) continue;
+    keep(now, router, Attention::kActive);
+    if (!link(now, router).paths[kLan].up) routers.push_back(router);
+  }
+  return routers;
 }
 
 void Router::make_plan(MonoTime now) {
   next_plan_ = now + kPlanInterval;
-  for (const Aired& aired : shared_.aired.take()) log_.add(now, aired);
+  take_reports(now);
   if (!timebase().locked) return;
 
   const ShowTime time = timebase().show(now);
@@ -81,13 +117,14 @@ void Router::make_plan(MonoTime now) {
     const Production& production = show().productions.at(id);
     if (!is_replica(show(), production, self().id)) continue;
     for (const Id output : production.outputs) plan_output(now, show().outputs.at(output), rundown, plan);
+    plan_carried(now, production, plan);
     for (const Want& want :
          frames_kept_warm(production, rundown, production.first_due_from(show().rate, time),
                           show().rate.frame_at(time + kAskAhead))) {
       if (const Camera* camera = lookup(show().cameras, want.stream)) wants[camera->venue].push_back(want);
     }
   }
-  asker_.ask(now, std::move(wants));
+  asker_.ask(now, std::move(wants), out_of_reach(now));
 
   const auto last = shared_.plan.get();
   const bool is_news = last->show != plan.show ||
@@ -101,25 +138,41 @@ void Router::plan_output(MonoTime now, const Output& output, const Rundown& rund
   auto& routes = plan.routes[output.id];
   for (const Delivery& delivery : output.deliveries) {
     keep(now, delivery.receiver, Attention::kActive);
-    routes.push_back(route_to(show().nodes.at(delivery.receiver), link(now, delivery.receiver), output.id,
-                              delivery.window + show().rate.period()));
+    const NodeConfig& receiver = show().nodes.at(delivery.receiver);
+    routes.push_back({.protection = show().protection, .loss = monitor_.usual_loss(receiver.site)});
+    routes.back().add_lanes(receiver, link(now, receiver.id), output.id,
+                            delivery.window + show().rate.period());
   }
 
   const OutputRundown* cuts = lookup(*rundown.outputs, output.id);
   if (cuts == nullptr) return;
   const Production& production = show().productions.at(output.production);
   const ShowTime time = timebase().show(now);
-  const FrameNumber oldest = production.first_due_from(show().rate, time);
-  for (const Want& want : frames_on_air(*cuts, production.delay_at(show().rate, oldest), oldest,
+  const Duration delay = production.delay_at(show().rate, production.first_due_from(show().rate, time));
+  for (const Want& want : frames_on_air(*cuts, delay, show().rate.frame_from(time - delay - kLateWatch),
                                         show().rate.frame_at(time + kPlanInterval))) {
-    if (const Camera* camera = lookup(show().cameras, want.stream))
-      plan.needs.push_back(need_for(now, *camera, want));
+    add_need(now, want, output.id, plan);
   }
 }
 
-Need Router::need_for(MonoTime now, const Camera& camera, const Want& want) {
-  const LinkHealth& venue = link(now, camera.venue);
-  return {want, send_span(show().rate) + venue.delay + 3ms, 2 * venue.delay};
+/// A coded camera is carried as shares, which are only put together for air. Whole copies are merged as they
+/// come, by one of the hub's replicas.
+void Router::plan_carried(MonoTime now, const Production& production, AirPlan& plan) {
+  if (show().protection != Protection::kDuplicate) return;
+  std::vector<Id> replicas;
+  std::ranges::copy_if(production.routers, std::back_inserter(replicas), [&](Id router) {
+    return show().nodes.at(router).site == self().site && is_replica(show(), production, router) &&
+           (router == self().id || link(now, router).up);
+  });
+  for (const Id camera : production.carried) {
+    if (replicas[static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size()] != self().id) continue;
+    add_need(now, {camera, 0, kForever, Priority::kCarried, production.longest_delay()}, Id{}, plan);
+  }
+}
+
+void Router::add_need(MonoTime now, const Want& want, Id output, AirPlan& plan) {
+  if (const Camera* camera = lookup(show().cameras, want.stream))
+    plan.needs.push_back(time_need(want, output, link(now, camera->venue), show().rate));
 }
 
 FrameNumber Router::first_cold_frame(MonoTime now, const Production& production, const Camera& camera,
@@ -147,7 +200,9 @@ bool Router::has_signal(MonoTime /*now*/, const Camera& camera) const {
 void Router::on_status(MonoTime now, Status& status) {
   productions_.on_status(now, status);
   crew_.report(status);
+  monitor_.report(status);
   log_.report(now, show(), status);
+  adviser_.report(now, show(), status);
 }
 
 }  // namespace framelock

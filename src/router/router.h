@@ -2,6 +2,8 @@
 #pragma once
 
 #include "media/asker.h"
+#include "media/path_monitor.h"
+#include "router/adviser.h"
 #include "router/air_log.h"
 #include "router/productions.h"
 #include "router/router_worker.h"
@@ -27,12 +29,18 @@ class Router final : public Node, private CameraOutlook {
 
   void make_plan(MonoTime now);
   void plan_output(MonoTime now, const Output& output, const Rundown& rundown, AirPlan& plan);
-  Need need_for(MonoTime now, const Camera& camera, const Want& want);
+  void plan_carried(MonoTime now, const Production& production, AirPlan& plan);
+  void add_need(MonoTime now, const Want& want, Id output, AirPlan& plan);
+  std::vector<Id> out_of_reach(MonoTime now);
+  void take_reports(MonoTime now);
 
   RouterShared shared_;
   Crew<RouterWorker> crew_;
   Asker asker_{*this};
+  Receipts receipts_{*this, crew_.arrived};
+  PathMonitor monitor_{*this, crew_.sent};
   AirLog log_;
+  Adviser adviser_;
   Productions productions_;
   Duration hold_{};
   MonoTime next_plan_;

@@ -144,7 +144,7 @@ struct Show {
   Rate rate;
   Path paths = 4;
   int mtu = 1500;  ///< The smallest of any link, IP and UDP headers included.
-  Protection protection = Protection::kDuplicate;
+  Protection protection = Protection::kCoded;
 
   std::map<Id, Site> sites;
   std::map<Id, NodeConfig> nodes;

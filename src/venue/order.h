@@ -11,7 +11,7 @@ namespace framelock {
 
 struct Order {
   Want want;
-  Id destination{};  ///< Each frame is sent once to a destination, however many orders cover it.
+
   Route route;
 };
 

@@ -1,6 +1,11 @@
 #include "venue/order_book.h"
 
 namespace framelock {
+namespace {
+
+double weight_in_cameras(const Want& want) { return want.priority == Priority::kProxy ? 1.0 / 32 : 1; }
+
+}  // namespace
 
 bool OrderBook::take(MonoTime now, Id asker, Wants wants) {
   Asking& asking = askers_[asker];
@@ -13,18 +18,26 @@ bool OrderBook::take(MonoTime now, Id asker, Wants wants) {
   return changed;
 }
 
-Order OrderBook::order_for(MonoTime now, Id asker, const Want& want) {
-  return {want, asker,
-          route_to(node_.show().nodes.at(asker), node_.link(now, asker), want.stream, want.delay)};
-}
-
 std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
+  const Show& show = node_.show();
   std::erase_if(askers_, [&](const auto& entry) {
-    return now - entry.second.heard > kWantsLapse || !node_.show().nodes.contains(entry.first);
+    return now - entry.second.heard > kWantsLapse || !show.nodes.contains(entry.first);
   });
+  std::map<Id, std::vector<Request>> by_hub;
+  for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
+  for (const auto& [id, asking] : askers_) {
+    const NodeConfig& asker = show.nodes.at(id);
+    for (const Want& want : asking.wants.wants) by_hub[asker.site].push_back({&asker, want});
+  }
+
   std::map<Id, std::vector<Order>> orders;
-  for (const auto& [asker, asking] : askers_) {
-    for (const Want& want : asking.wants.wants) orders[want.stream].push_back(order_for(now, asker, want));
+  for (auto& [site, requests] : by_hub) {
+    admit(now, site, requests);
+    for (const auto& [asker, want] : requests) {
+      Route route = route_for(now, *asker, want, holders_for(*asker, want.stream));
+      if (route.lanes.empty()) route = route_for(now, *asker, want, {asker->id});
+      orders[want.stream].push_back({want, std::move(route)});
+    }
   }
   for (auto& [stream, list] : orders) {
     std::ranges::stable_sort(list, {}, [](const Order& order) { return order.want.priority; });
@@ -32,13 +45,110 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
   return orders;
 }
 
+/// Leaves in `requests` all that is on air, and as much of the rest as the hub's pressure allows.
+void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
+  std::ranges::stable_sort(requests, {}, [](const Request& request) { return request.want.priority; });
+  std::map<Id, double> load_with;  // For each stream, the idle load once it and those before it are sent.
+  double idle_cameras = 0;
+  Duration round_trip{};
+  Duration longest_delay{};
+  for (const auto& [asker, want] : requests) {
+    round_trip = std::max(round_trip, 2 * node_.link(now, asker->id).delay);
+    longest_delay = std::max(longest_delay, want.delay);
+    if (want.priority == Priority::kOnAir) {
+      if (want.last == kForever) load_with[want.stream] = 0;
+    } else if (!load_with.contains(want.stream)) {
+      load_with[want.stream] = idle_cameras += weight_in_cameras(want);
+    }
+  }
+
+  Hub& hub = hubs_[site];
+  hub.loss = monitor_.usual_loss(site);
+  hub.pressure.update(now, monitor_.loads(now, site), idle_cameras,
+                      std::clamp<Duration>(round_trip, 40ms, 200ms));
+
+  const Rate rate = node_.show().rate;
+  const FrameNumber present = rate.frame_at(node_.timebase().show(now));
+  std::erase_if(hub.shed_until,
+                [&](const auto& entry) { return entry.second + rate.frames_in(longest_delay) < present; });
+  std::erase_if(requests, [&](const Request& request) {
+    const Want& want = request.want;
+    if (want.priority == Priority::kOnAir || load_with.at(want.stream) <= hub.pressure.idle_allowance())
+      return false;
+    hub.shed_until[want.stream] = present + 1;
+    return true;
+  });
+  // A stream resumes with its next frame. Sending those that it missed would fill the path again.
+  for (auto& [asker, want] : requests) {
+    const FrameNumber* until = lookup(hub.shed_until, want.stream);
+    if (until != nullptr && want.priority != Priority::kOnAir) want.first = std::max(want.first, *until);
+  }
+}
+
+std::vector<Id> OrderBook::holders_for(const NodeConfig& asker, Id stream) const {
+  if (asker.role != Role::kRouter) return {asker.id};
+  std::vector<Id> holders = holders_of(node_.show().sites.at(asker.site), stream);
+  const auto& out_of_reach = askers_.at(asker.id).wants.out_of_reach;
+  std::erase_if(holders, [&](Id holder) { return std::ranges::count(out_of_reach, holder) > 0; });
+  return holders;
+}
+
+Route OrderBook::route_for(MonoTime now, const NodeConfig& asker, const Want& want,
+                           const std::vector<Id>& peers) {
+  const Show& show = node_.show();
+  const Hub& hub = hubs_[asker.site];
+  Route route{.protection = show.protection, .loss = hub.loss};
+  for (const Id peer : peers) {
+    node_.keep(now, peer, Attention::kActive);
+    LinkHealth link = node_.link(now, peer);
+    if (const auto rested = hub.pressure.rested_path()) link.paths.at(*rested).up = false;
+    route.add_lanes(show.nodes.at(peer), link, want.stream, want.delay);
+  }
+  // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
+  // bytes.
+  const bool has_all_holders =
+      route.peers().size() >= std::min<std::size_t>(3, show.sites.at(asker.site).routers.size());
+  route.cover = hub.pressure.is_lean() ? Cover::kLossOnly
+                : has_all_holders      ? Cover::kAnyPathOrPeer
+                                       : Cover::kAnyPath;
+  return route;
+}
+
 std::optional<Order> OrderBook::resend_order(MonoTime now, Id asker, const Gaps& gaps) {
   const Asking* asking = lookup(askers_, asker);
   if (asking == nullptr) return std::nullopt;
+  const NodeConfig& config = node_.show().nodes.at(asker);
   for (const Want& want : asking->wants.wants) {
-    if (want.stream == gaps.stream && want.covers(gaps.frame)) return order_for(now, asker, want);
+    if (want.stream != gaps.stream || !want.covers(gaps.frame)) continue;
+    const Pressure& pressure = hubs_[config.site].pressure;
+    if (pressure.is_lean() || (want.priority != Priority::kOnAir && !pressure.is_relaxed())) continue;
+    return Order{want, route_for(now, config, want, {asker})};
   }
   return std::nullopt;
+}
+
+std::vector<Id> OrderBook::shed() const {
+  std::set<Id> streams;
+  for (const auto& [site, hub] : hubs_) {
+    for (const auto& entry : hub.shed_until) streams.insert(entry.first);
+  }
+  return {streams.begin(), streams.end()};
+}
+
+void OrderBook::report(Status& status) const {
+  for (const auto& [site, hub] : hubs_) {
+    const std::string name = node_.show().name_of(site);
+    status.add("streams_shed", {{"hub", name}}, static_cast<double>(hub.shed_until.size()));
+    if (const auto path = hub.pressure.rested_path()) {
+      status.alarm("congested", name,
+                   "Path " + std::to_string(*path) + " to this hub is full, and is being left out.");
+    } else if (!hub.pressure.is_relaxed()) {
+      status.alarm("congested", name,
+                   hub.pressure.is_lean()
+                       ? "The paths to this hub are full. Cameras on air go without spare protection."
+                       : "The paths to this hub are full. Cameras that are not on air may be held back.");
+    }
+  }
 }
 
 }  // namespace framelock

@@ -1,14 +1,16 @@
 #pragma once
 
-#include "node/node.h"
+#include <set>
+
 #include "venue/order.h"
+#include "venue/pressure.h"
 
 namespace framelock {
 
-/// Keeps what each router and desk wants of a venue, and turns it into orders.
+/// Keeps what each router and desk wants of a venue, and turns as much as the paths can carry into orders.
 class OrderBook {
  public:
-  explicit OrderBook(Node& node) : node_(node) {}
+  OrderBook(Node& node, const PathMonitor& monitor) : node_(node), monitor_(monitor) {}
 
   /// Returns whether anything has changed.
   bool take(MonoTime now, Id asker, Wants wants);
@@ -16,18 +18,36 @@ class OrderBook {
 
   /// Forgets askers that have fallen silent.
   std::map<Id, std::vector<Order>> orders(MonoTime now);
-  /// The way to resend part of a frame, if the asker still wants it.
+  /// The way to resend part of a frame, if the asker still wants it and there is room.
   std::optional<Order> resend_order(MonoTime now, Id asker, const Gaps& gaps);
+
+  /// Streams that are wanted, and of which recent frames have not been sent.
+  std::vector<Id> shed() const;
+  void report(Status& status) const;
 
  private:
   struct Asking {
     Wants wants;
     MonoTime heard;
   };
-  Order order_for(MonoTime now, Id asker, const Want& want);
+  struct Request {
+    const NodeConfig* asker;
+    Want want;
+  };
+  struct Hub {
+    Pressure pressure;
+    double loss = 0;
+    std::map<Id, FrameNumber> shed_until;  ///< By stream: the first frame that may be sent again.
+  };
+
+  void admit(MonoTime now, Id site, std::vector<Request>& requests);
+  Route route_for(MonoTime now, const NodeConfig& asker, const Want& want, const std::vector<Id>& peers);
+  std::vector<Id> holders_for(const NodeConfig& asker, Id stream) const;
 
   Node& node_;
+  const PathMonitor& monitor_;
   std::map<Id, Asking> askers_;
+  std::map<Id, Hub> hubs_;
 };
 
 }  // namespace framelock

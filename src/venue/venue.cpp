@@ -58,6 +58,8 @@ void Venue::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kWants) {
     auto wants = decode<Wants>(message.body);
     if (wants && book_.take(now, message.from, std::move(*wants))) wants_changed_ = true;
+  } else if (message.topic == Topic::kReceipt) {
+    monitor_.on_receipt(now, message);
   } else if (message.topic == Topic::kResend) {
     auto gaps = decode<Gaps>(message.body);
     if (auto order = gaps ? book_.resend_order(now, message.from, *gaps) : std::nullopt) {
@@ -68,6 +70,7 @@ void Venue::on_message(MonoTime now, const Message& message) {
 
 MonoTime Venue::on_poll(MonoTime now) {
   if (!wants_changed_ && now < next_plan_) return next_plan_;
+  monitor_.collect();
   publish_plan(book_.orders(now));
   if (std::exchange(wants_changed_, false)) crew_.wake();
   announce_supply(now);
@@ -83,7 +86,7 @@ void Venue::publish_plan(std::map<Id, std::vector<Order>> orders) {
 
 void Venue::announce_supply(MonoTime now) {
   for (const Id stream : signals_.take()) last_signal_[stream] = now;
-  Supply supply;
+  Supply supply{.shed = book_.shed()};
   for (const Id camera : show().sites.at(self().id).cameras) {
     if (now - last_signal_.try_emplace(camera, now).first->second > kSignalLapse)
       supply.no_signal.push_back(camera);
@@ -96,6 +99,8 @@ void Venue::announce_supply(MonoTime now) {
 
 void Venue::on_status(MonoTime /*now*/, Status& status) {
   crew_.report(status);
+  monitor_.report(status);
+  book_.report(status);
   status.add("streams_sent", {}, static_cast<double>(plan_.get()->orders.size()));
   for (const Id camera : supply_.no_signal) {
     status.alarm("no_signal", show().name_of(camera), "No frames are coming from this camera.");

@@ -28,7 +28,8 @@ class Venue final : public Node, public Intake {
   Latest<VenuePlan> plan_;
   Mailbox<Id> signals_;
   Crew<VenueWorker> crew_;
-  OrderBook book_{*this};
+  PathMonitor monitor_{*this, crew_.sent};
+  OrderBook book_{*this, monitor_};
 
   std::vector<Id> routers_;  ///< Those of every hub that may use this venue.
   std::map<Id, MonoTime> last_signal_;

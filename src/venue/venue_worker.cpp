@@ -9,20 +9,26 @@ namespace {
 constexpr double kResendShare = 0.1;
 constexpr double kMostResendCreditPackets = 8000;
 
+/// Whether an asker that can fetch from `reachable` gets enough of a copy that `holders` share.
+bool is_within_reach(const std::vector<Id>& holders, const std::vector<Id>& reachable) {
+  const auto reached =
+      std::ranges::count_if(holders, [&](Id id) { return std::ranges::count(reachable, id) > 0; });
+  return 3 * reached >= 2 * std::ssize(holders);
+}
+
 }  // namespace
 
-VenueWorker::VenueWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool,
-                         const Latest<VenuePlan>& plan, Mailbox<Id>& signals)
-    : MediaWorker(node, index),
-      pool_(std::move(pool)),
+VenueWorker::VenueWorker(Node& node, int index, Commons& commons, const Latest<VenuePlan>& plan,
+                         Mailbox<Id>& signals)
+    : MediaWorker(node, index, commons),
       shared_plan_(plan),
       signals_(signals),
-      version_(static_cast<std::uint32_t>(host_.random())),
-      sender_(port_, sealer_, counters_) {}
+      version_(static_cast<std::uint32_t>(kit_.host.random())),
+      sender_(kit_) {}
 
 void VenueWorker::deliver(Id stream, FrameNumber frame, Bytes bytes) {
-  delivered_.post(
-      {stream, frame, bytes.size() <= kMaxFrameBytes ? make_picture(pool_, version_, {{bytes}}) : nullptr});
+  delivered_.post({stream, frame,
+                   bytes.size() <= kMaxFrameBytes ? make_picture(kit_.pool, version_, {{bytes}}) : nullptr});
   wake();
 }
 
@@ -48,15 +54,15 @@ void VenueWorker::on_relock() {
   next_capture_ = 0;
 }
 
-void VenueWorker::on_packet(MonoTime /*now*/, Path /*path*/, const Packet& /*packet*/) {
-  counters_.add(Count::kMalformed);  // Nobody has reason to send here.
+void VenueWorker::on_packet(MonoTime /*now*/, const Packet& /*packet*/) {
+  kit_.counters.add(Count::kMalformed);  // Nobody has reason to send here.
 }
 
 MonoTime VenueWorker::on_poll(MonoTime now) {
   const Rate rate = plan_->show->rate;
-  if (timebase_.show(now) >= rate.capture(next_capture_)) {
+  if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
     capture_synthetic(now);
-    const FrameNumber oldest = rate.frame_from(timebase_.show(now) - plan_->history);
+    const FrameNumber oldest = rate.frame_from(kit_.timebase.show(now) - plan_->history);
     for (auto& [stream, frames] : history_) {
       while (!frames.empty() && frames.front().frame < oldest) frames.pop_front();
     }
@@ -64,30 +70,31 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
   }
   for (Captured& captured : delivered_.take()) keep(now, std::move(captured));
   for (const Resend& request : resends_.take()) serve(now, request);
-  if (sender_.wake(now) <= now) sender_.step(now, timebase_);
-  return std::min(sender_.wake(now), timebase_.mono(rate.capture(next_capture_)));
+  if (sender_.wake(now) <= now) sender_.step(now);
+  return std::min(sender_.wake(now), kit_.timebase.mono(rate.capture(next_capture_)));
 }
 
 /// A camera does not wait for its gateway, so a thread that was held up takes in the frames that it missed.
 void VenueWorker::capture_synthetic(MonoTime now) {
   const Show& show = *plan_->show;
-  const ShowTime time = timebase_.show(now);
+  const ShowTime time = kit_.timebase.show(now);
   // A thread that is held up between the two clocks reads the error too low, so the last reading counts too.
-  const Duration reading = time - host_.true_time();
+  const Duration reading = time - kit_.host.true_time();
   const Duration clock_error = next_capture_ == 0 ? reading : std::max(reading, last_error_reading_);
   last_error_reading_ = reading;
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
-    for (const Id id : show.sites.at(self_).cameras) {
+    for (const Id id : show.sites.at(kit_.self).cameras) {
       const Camera& camera = show.cameras.at(id);
       const auto* source = std::get_if<SyntheticSource>(&camera.source);
-      if (source == nullptr || show.nodes.at(self_).worker_for(id) != index_ || host_.camera_off(id))
+      if (source == nullptr || show.nodes.at(kit_.self).worker_for(id) != kit_.index ||
+          kit_.host.camera_off(id))
         continue;
       const SyntheticLabel label{
           frame, show.rate.capture(frame) - clock_error, id,
           static_cast<std::uint32_t>(synthetic_bytes(camera, *source, show.rate, frame))};
-      keep(now, {id, frame, make_synthetic(pool_, version_, label)});
+      keep(now, {id, frame, make_synthetic(kit_.pool, version_, label)});
     }
   }
   next_capture_ = newest + 1;
@@ -95,9 +102,9 @@ void VenueWorker::capture_synthetic(MonoTime now) {
 
 void VenueWorker::keep(MonoTime now, Captured captured) {
   auto& frames = history_[captured.stream];
-  const bool far_ahead = captured.frame > plan_->show->rate.frame_at(timebase_.show(now) + 1s);
+  const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
   if (!captured.picture || far_ahead || (!frames.empty() && captured.frame <= frames.back().frame)) {
-    counters_.add(Count::kFramesRefused);
+    kit_.counters.add(Count::kFramesRefused);
     return;
   }
   signals_.post(captured.stream);
@@ -105,7 +112,7 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
 }
 
 MonoTime VenueWorker::deadline(const Order& order, FrameNumber frame) const {
-  return timebase_.mono(plan_->show->rate.capture(frame) + order.want.delay - order.route.quickest);
+  return kit_.timebase.mono(plan_->show->rate.capture(frame) + order.want.delay - order.route.quickest);
 }
 
 Shipment VenueWorker::shipment(MonoTime now, const Captured& captured) const {
@@ -124,14 +131,18 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured) {
   std::vector<Leg> legs;
   for (const Order& order : *orders) {
     if (!order.want.covers(captured.frame) || order.route.lanes.empty() ||
-        std::ranges::count(captured.destinations, order.destination) > 0 ||
-        deadline(order, captured.frame) <= now) {
+        deadline(order, captured.frame) <= now)
       continue;
-    }
-    if (legs.empty()) load.priority = order.want.priority;
     load.deadline = std::max(load.deadline, deadline(order, captured.frame));
-    std::ranges::copy(allot_rows(order.route, shape), std::back_inserter(legs));
-    captured.destinations.push_back(order.destination);
+    auto peers = order.route.peers();
+    if (std::ranges::any_of(captured.copies,
+                            [&](const auto& holders) { return is_within_reach(holders, peers); }))
+      continue;
+    if (legs.empty()) load.priority = order.want.priority;
+    std::ranges::copy(
+        allot_rows(order.route, shape, captured.frame + static_cast<std::uint32_t>(captured.stream)),
+        std::back_inserter(legs));
+    captured.copies.push_back(std::move(peers));
     resend_credit_packets_ =
         std::min(resend_credit_packets_ + kResendShare * shape.symbols, kMostResendCreditPackets);
   }
@@ -150,10 +161,11 @@ void VenueWorker::serve(MonoTime now, const Resend& request) {
   Parcel parcel{gaps.fill(shape, captured->picture->version,
                           [&](std::uint32_t) { return first_rows(shape.data_rows); }),
                 order.route.lanes};
+
   const std::size_t packets = parcel.indexes.size() * parcel.lanes.size();
   if (static_cast<double>(packets) > resend_credit_packets_) return;
   resend_credit_packets_ -= static_cast<double>(packets);
-  counters_.add(Count::kPacketsResent, packets);
+  kit_.counters.add(Count::kPacketsResent, packets);
 
   Shipment load = shipment(now, *captured);
   load.priority = order.want.priority;

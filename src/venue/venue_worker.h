@@ -11,8 +11,7 @@ namespace framelock {
 /// Keeps the recent frames of some of a venue's streams, and sends each to wherever it is ordered.
 class VenueWorker final : public MediaWorker {
  public:
-  VenueWorker(Node& node, int index, std::shared_ptr<SymbolPool> pool, const Latest<VenuePlan>& plan,
-              Mailbox<Id>& signals);
+  VenueWorker(Node& node, int index, Commons& commons, const Latest<VenuePlan>& plan, Mailbox<Id>& signals);
 
   // Any thread may call these.
 
@@ -24,12 +23,12 @@ class VenueWorker final : public MediaWorker {
     Id stream{};
     FrameNumber frame = 0;
     PicturePtr picture;
-    std::vector<Id> destinations;  ///< Where it has been sent.
+    std::vector<std::vector<Id>> copies;  ///< For each that has been sent, the nodes that share it.
   };
 
   void refresh(MonoTime now) override;
   void on_relock() override;
-  void on_packet(MonoTime now, Path path, const Packet& packet) override;
+  void on_packet(MonoTime now, const Packet& packet) override;
   MonoTime on_poll(MonoTime now) override;
 
   void capture_synthetic(MonoTime now);
@@ -39,7 +38,6 @@ class VenueWorker final : public MediaWorker {
   MonoTime deadline(const Order& order, FrameNumber frame) const;
   Shipment shipment(MonoTime now, const Captured& captured) const;
 
-  std::shared_ptr<SymbolPool> pool_;
   const Latest<VenuePlan>& shared_plan_;
   Mailbox<Id>& signals_;
   std::atomic<std::uint32_t> version_;

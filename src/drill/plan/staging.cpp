@@ -46,21 +46,21 @@ bool meddles(const Event& event) {
 /// A guess at how many streams come to a node from other sites.
 double inbound_streams(const Show& show, const NodeConfig& node) {
   double streams = 0;
-  for (const auto& [id, output] : show.outputs) {
-    const auto layers = static_cast<double>(output.initial.size());
-    const bool makes = std::ranges::any_of(show.productions.at(output.production).outputs, [&](Id sibling) {
-      return std::ranges::count(show.outputs.at(sibling).replicas, node.id) > 0;
-    });
-    const bool takes = std::ranges::count(output.deliveries, node.id, &Delivery::receiver) > 0;
-    const auto remote =
-        std::ranges::count_if(output.replicas, [&](Id id) { return show.nodes.at(id).site != node.site; });
-    streams += makes ? layers : takes ? layers * static_cast<double>(remote) : 0;
-  }
+  const auto is_here = [&](Id other) { return show.nodes.at(other).site == node.site; };
   for (const auto& [id, production] : show.productions) {
-    const auto here =
-        std::ranges::count_if(production.routers, [&](Id id) { return show.nodes.at(id).site == node.site; });
-    if (std::ranges::count(production.routers, node.id) == 0) continue;
-    streams = std::max(streams, static_cast<double>(production.carried.size()) / static_cast<double>(here));
+    double layers_made_here = 0;
+    for (const Id output_id : production.outputs) {
+      const Output& output = show.outputs.at(output_id);
+      const auto layers = static_cast<double>(output.initial.size());
+      const auto local = static_cast<double>(std::ranges::count_if(output.replicas, is_here));
+      if (local > 0) layers_made_here += layers;
+      if (std::ranges::count(output.deliveries, node.id, &Delivery::receiver) > 0)
+        streams += layers * (2 - local);
+    }
+    if (node.role != Role::kRouter || layers_made_here == 0) continue;
+    // A hub's routers share each camera. Previews and cuts under way add to those on air.
+    streams += std::max(1.3 * layers_made_here, static_cast<double>(production.carried.size())) /
+               static_cast<double>(show.sites.at(node.site).routers.size());
   }
   return streams;
 }

@@ -1,0 +1,65 @@
+// A worker's count of the packets that it sends to other sites and gets from them.
+#pragma once
+
+#include <limits>
+
+#include "media/packet.h"
+#include "node/channel.h"
+
+namespace framelock {
+
+/// Both ends count a packet under the stretch of time, 131 ms long, in which it was sent. So their counts can
+/// be compared exactly, with no sequence number for each path, which would mean sealing it for each path.
+using Stretch = std::uint16_t;
+inline Stretch stretch_of(std::uint32_t stamp_us) { return static_cast<Stretch>(stamp_us >> 17); }
+inline Stretch stretches_before(Stretch stretch, int count) { return (stretch - count) & 0x7fff; }
+
+struct FlowCount {
+  Id peer{};
+  Path path = kLan;
+  Stretch stretch = 0;
+  std::uint32_t packets = 0;
+  /// For arrivals, the range of their one-way delays.
+  std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
+  std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
+};
+
+class FlowLog {
+ public:
+  explicit FlowLog(Mailbox<FlowCount>& to_control) : to_control_(to_control) {}
+
+  void add(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets, std::int32_t delay_us) {
+    if (path == kLan) return;
+    const Stretch stretch = stretch_of(sent_us);
+    const auto matches = [&](const FlowCount& count) {
+      return count.peer == peer && count.path == path && count.stretch == stretch;
+    };
+    if (last_ >= counts_.size() || !matches(counts_[last_])) {
+      last_ = std::ranges::find_if(counts_, matches) - counts_.begin();
+      if (last_ == counts_.size()) counts_.push_back({peer, path, stretch});
+    }
+    FlowCount& count = counts_[last_];
+    count.packets += packets;
+    count.least_us = std::min(count.least_us, delay_us);
+    count.most_us = std::max(count.most_us, delay_us);
+  }
+
+  /// Passes the counts on from time to time, and returns when it must next be called.
+  MonoTime flush(MonoTime now) {
+    constexpr Duration kInterval = 10ms;
+    if (counts_.empty()) return kNever;
+    if (now < last_flush_ + kInterval) return last_flush_ + 3 * kInterval;
+    last_flush_ = now;
+    for (const FlowCount& count : counts_) to_control_.post(count);
+    counts_.clear();
+    return kNever;
+  }
+
+ private:
+  Mailbox<FlowCount>& to_control_;
+  std::vector<FlowCount> counts_;
+  std::size_t last_ = 0;
+  MonoTime last_flush_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,102 @@
+#include "media/path_monitor.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kReceiptLife = 250ms;
+/// A stretch is settled about this long after its packets were sent.
+constexpr Duration kSettlingTime = 1s;
+/// Enough to tell 0.5% from 1%, in runs.
+constexpr double kLossMemoryPackets = 20'000;
+/// In fewer, one run would look like heavy loss.
+constexpr std::uint32_t kLeastSamplePackets = 100;
+
+}  // namespace
+
+void PathMonitor::LossRate::add(double newly_lost, double newly_sent, double memory) {
+  // However few the packets, a spell of loss is forgotten in about ten seconds.
+  const double kept = std::min(0.97, memory / (memory + newly_sent));
+  lost = lost * kept + newly_lost;
+  sent = sent * kept + newly_sent;
+}
+
+PathMonitor::Peer* PathMonitor::peer_of(Id node) {
+  const NodeConfig* config = lookup(node_.show().nodes, node);
+  return config != nullptr ? &sites_[config->site][node] : nullptr;
+}
+
+void PathMonitor::collect() {
+  for (const FlowCount& count : sent_.take()) {
+    if (Peer* peer = peer_of(count.peer)) peer->flows[count.path].sent.add(count.stretch, count.packets);
+  }
+}
+
+void PathMonitor::on_receipt(MonoTime now, const Message& message) {
+  const auto receipt = decode<Receipt>(message.body);
+  Peer* peer = peer_of(message.from);
+  if (!receipt || peer == nullptr) return;
+  const bool settles = receipt->stretch && receipt->stretch != peer->settled &&
+                       (!peer->settled || *receipt->stretch != stretches_before(*peer->settled, 1));
+  if (settles) peer->settled = receipt->stretch;
+
+  for (auto& [path, flow] : peer->flows) {
+    const auto told = std::ranges::find(receipt->paths, path, &PathReceipt::path);
+    const PathReceipt news = told != receipt->paths.end() ? *told : PathReceipt{};
+    if (news.queue) {
+      flow.queue = *news.queue;
+      flow.heard = now;
+      if (flow.queue > kFullQueue) flow.last_full = now;
+    }
+    if (!settles) continue;
+    const std::uint32_t sent = flow.sent[*receipt->stretch];
+    const std::uint32_t lost = sent - std::min(sent, news.packets);
+    flow.packets_settled += sent;
+    flow.packets_lost += lost;
+    flow.recent_loss = static_cast<double>(lost) / std::max(sent, kLeastSamplePackets);
+    // An outage is not usual loss: the path or peer is soon left out.
+    if (now - flow.last_full > kSettlingTime && 2 * lost < sent)
+      flow.usual_loss.add(lost, sent, kLossMemoryPackets);
+  }
+}
+
+double PathMonitor::usual_loss(Id site) const {
+  std::vector<double> losses;
+  if (const auto* peers = lookup(sites_, site)) {
+    for (const auto& [id, peer] : *peers) {
+      for (const auto& [path, flow] : peer.flows) losses.push_back(flow.usual_loss.share());
+    }
+  }
+  if (losses.empty()) return 0;
+  const auto middle = losses.begin() + std::ssize(losses) / 2;
+  std::ranges::nth_element(losses, middle);
+  return *middle;
+}
+
+std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) const {
+  std::array<PathLoad, kMaxPaths + 1> loads{};
+  const auto* peers = lookup(sites_, site);
+  if (peers == nullptr) return loads;
+  for (const auto& [id, peer] : *peers) {
+    for (const auto& [path, flow] : peer.flows) {
+      if (now - flow.heard > kReceiptLife) continue;
+      PathLoad& load = loads.at(path);
+      load = {true, load.in_use ? std::min(load.queue, flow.queue) : flow.queue,
+              load.in_use ? std::min(load.recent_loss, flow.recent_loss) : flow.recent_loss};
+    }
+  }
+  return loads;
+}
+
+void PathMonitor::report(Status& status) const {
+  for (const auto& [site, peers] : sites_) {
+    for (const auto& [id, peer] : peers) {
+      for (const auto& [path, flow] : peer.flows) {
+        const Labels labels{{"peer", node_.show().name_of(id)}, {"path", std::to_string(path)}};
+        status.add("media_path_packets_total", labels, static_cast<double>(flow.packets_settled));
+        status.add("media_path_lost_total", labels, static_cast<double>(flow.packets_lost));
+      }
+    }
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,57 @@
+// What receipts have shown of the paths by which a node sends media to each site. For the control thread.
+#pragma once
+
+#include "media/receipts.h"
+
+namespace framelock {
+
+struct PathLoad {
+  bool in_use = false;  ///< A receipt has lately spoken of it.
+  Duration queue{};
+  double recent_loss = 0;
+};
+
+class PathMonitor {
+ public:
+  PathMonitor(Node& node, Mailbox<FlowCount>& sent) : node_(node), sent_(sent) {}
+
+  /// Takes in the workers' counts. Call it several times a second.
+  void collect();
+  void on_receipt(MonoTime now, const Message& message);
+
+  /// The loss of the middle path, leaving out what a full queue dropped.
+  double usual_loss(Id site) const;
+  /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all.
+  std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
+  void report(Status& status) const;
+
+ private:
+  /// A share that follows about the last `memory` packets.
+  struct LossRate {
+    double lost = 0;
+    double sent = 0;
+    void add(double newly_lost, double newly_sent, double memory);
+    double share() const { return sent > 0 ? lost / sent : 0; }
+  };
+  struct Flow {
+    StretchCounts sent;
+    Duration queue{};
+    MonoTime heard;
+    MonoTime last_full;
+    double recent_loss = 0;
+    LossRate usual_loss;
+    std::uint64_t packets_settled = 0;
+    std::uint64_t packets_lost = 0;
+  };
+  struct Peer {
+    std::map<Path, Flow> flows;
+    std::optional<Stretch> settled;
+  };
+  Peer* peer_of(Id node);
+
+  Node& node_;
+  Mailbox<FlowCount>& sent_;
+  std::map<Id, std::map<Id, Peer>> sites_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,117 @@
+#include "media/protection.h"
+
+#include <cmath>
+
+namespace framelock {
+namespace {
+
+/// The chance of losing a frame that is accepted as things stand, and in the ten frames or so between a
+/// sudden failure and the sender's learning of it.
+constexpr double kSteadyRisk = 1e-8;
+constexpr double kFailureRisk = 3e-5;
+/// Loss is taken to be at least this, since it may rise before it can be measured. Beyond the upper bound a
+/// link is failing, and more parity would only feed it.
+constexpr double kLeastLoss = 0.005;
+constexpr double kMostLoss = 0.2;
+/// Loss comes in runs. One this long must not take more from a block than is allowed for.
+constexpr std::uint32_t kRunPackets = 8;
+
+/// The chance of more than `spare` losses in `tries`.
+double binomial_tail(std::uint32_t tries, std::uint32_t spare, double loss) {
+  double term = std::pow(1 - loss, tries);
+  double tail = 0;
+  for (std::uint32_t lost = 1; lost <= tries; ++lost) {
+    term *= loss / (1 - loss) * (tries - lost + 1) / lost;
+    if (lost > spare) tail += term;
+  }
+  return tail;
+}
+
+/// The chance that some block is short, when `rows` are on their way. In a small frame the rows are shorter
+/// than a run, and so are lost several at a time.
+double risk(const Shape& shape, std::uint32_t rows, std::uint32_t rows_on_a_path, double loss) {
+  const std::uint32_t together = std::min((kRunPackets + shape.blocks - 1) / shape.blocks, rows_on_a_path);
+  const std::uint32_t groups = rows / together;
+  const std::uint32_t needed = (shape.data_rows + together - 1) / together;
+  if (groups < needed) return 1;
+  return shape.blocks * binomial_tail(groups, groups - needed, loss * (1 + (together - 1) / 4.0));
+}
+
+/// Deals rows out so that lanes, paths and peers each have as even a share as can be.
+class Deal {
+ public:
+  Deal(const Route& route, std::uint64_t turn) : peers_(route.peers()), on_peer_(peers_.size()) {
+    for (std::size_t i = 0; i < route.lanes.size(); ++i)
+      legs_.push_back({route.lanes[(i + turn) % route.lanes.size()]});
+  }
+
+  void add_row() {
+    Leg& leg = *std::ranges::min_element(legs_, {}, [&](const Leg& each) {
+      return std::pair(count_rows(each.rows), on_path_[each.lane.path] + on_peer(each));
+    });
+    leg.rows |= Rows{1} << rows_++;
+    ++on_path_[leg.lane.path];
+    ++on_peer(leg);
+  }
+
+  bool is_enough(const Route& route, const Shape& shape) const {
+    const std::uint32_t on_a_path = std::ranges::max(on_path_);
+    const std::uint32_t on_a_peer = std::ranges::max(on_peer_);
+    std::uint32_t at_stake = 0;
+    if (route.cover != Cover::kLossOnly && on_a_path < rows_) at_stake = on_a_path;
+    if (route.cover == Cover::kAnyPathOrPeer && on_a_peer < rows_) at_stake = std::max(at_stake, on_a_peer);
+    // Twice the data at the least, for loss that strikes all paths before it can be measured.
+    if (at_stake > 0 && rows_ < 2 * shape.data_rows) return false;
+    const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
+    return risk(shape, rows_, on_a_path, loss) <=
+               (route.cover == Cover::kLossOnly ? kFailureRisk : kSteadyRisk) &&
+           risk(shape, rows_ - at_stake, on_a_path, loss) <= kFailureRisk;
+  }
+
+  std::uint32_t rows() const { return rows_; }
+  std::vector<Leg> take_legs() { return std::move(legs_); }
+
+ private:
+  std::uint32_t& on_peer(const Leg& leg) {
+    return on_peer_[std::ranges::find(peers_, leg.lane.peer) - peers_.begin()];
+  }
+
+  std::vector<Leg> legs_;
+  std::vector<Id> peers_;
+  std::vector<std::uint32_t> on_peer_;
+  std::array<std::uint32_t, kMaxPaths + 1> on_path_{};
+  std::uint32_t rows_ = 0;
+};
+
+std::vector<Leg> code(const Route& route, const Shape& shape, std::uint64_t turn) {
+  const std::uint32_t most = std::clamp(4 * shape.data_rows, 16U, kMaxRows);
+  Deal deal(route, turn);
+  while (deal.rows() <= shape.data_rows || (deal.rows() < most && !deal.is_enough(route, shape)))
+    deal.add_row();
+  return deal.take_legs();
+}
+
+/// A whole copy on each path, with the paths shared out among the peers. Under congestion, on two paths.
+std::vector<Leg> duplicate(const Route& route, const Shape& shape, std::uint64_t turn) {
+  std::vector<Leg> legs;
+  for (Path path = 0; path <= kMaxPaths; ++path) {
+    std::vector<Lane> lanes;
+    std::ranges::copy_if(route.lanes, std::back_inserter(lanes),
+                         [&](const Lane& lane) { return lane.path == path; });
+    if (!lanes.empty())
+      legs.push_back({lanes[(turn + legs.size()) % lanes.size()], first_rows(shape.data_rows)});
+  }
+  while (route.cover == Cover::kLossOnly && legs.size() > 2)
+    legs.erase(legs.begin() + static_cast<int>(turn % legs.size()));
+  return legs;
+}
+
+}  // namespace
+
+std::vector<Leg> allot_rows(const Route& route, const Shape& shape, std::uint64_t turn) {
+  const bool is_plain =
+      route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate;
+  return is_plain ? duplicate(route, shape, turn) : code(route, shape, turn);
+}
+
+}  // namespace framelock

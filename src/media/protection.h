@@ -1,0 +1,17 @@
+// How many rows of a frame to send, and which go down each lane.
+#pragma once
+
+#include "media/route.h"
+#include "media/shape.h"
+
+namespace framelock {
+
+struct Leg {
+  Lane lane;
+  Rows rows = 0;
+};
+
+/// `turn` rotates the lanes, so that those which carry an odd row take it in turns.
+std::vector<Leg> allot_rows(const Route& route, const Shape& shape, std::uint64_t turn);
+
+}  // namespace framelock

@@ -1,0 +1,67 @@
+#include "media/receipts.h"
+
+namespace framelock {
+namespace {
+
+/// Receipts go at each check while there is a queue, and otherwise about once a stretch.
+constexpr Duration kCheckInterval = 20ms;
+constexpr Duration kCalmInterval = 100ms;
+constexpr Duration kUsualSpell = 10s;
+constexpr int kStretchesToSettle = 3;
+constexpr Duration kSettled = 600ms;
+
+}  // namespace
+
+std::optional<Duration> Receipts::PathArrivals::queue() const {
+  if (recent[0].least_us > recent[0].most_us) return std::nullopt;
+  const Duration least = std::min(recent[0].least_us, recent[1].least_us) * 1us;
+  const Duration most = std::max(recent[0].most_us, recent[1].most_us) * 1us;
+  // A queue holds up every packet alike. Packets that pass each other are jitter, and shedding would not
+  // help.
+  if (most - least > 2 * kCheckInterval + kFullQueue) return 0ms;
+  return least - std::min(usual[0].least_us, usual[1].least_us) * 1us;
+}
+
+MonoTime Receipts::poll(MonoTime now) {
+  if (now < next_check_) return next_check_;
+  for (const FlowCount& count : arrivals_.take()) {
+    Source& source = sources_.try_emplace(count.peer, Source{.first_arrival = now}).first->second;
+    source.last_arrival = now;
+    PathArrivals& path = source.paths[count.path];
+    path.counts.add(count.stretch, count.packets);
+    for (Spell* spell : {&path.recent.front(), &path.usual.front()}) {
+      *spell = {std::min(spell->least_us, count.least_us), std::max(spell->most_us, count.most_us)};
+    }
+  }
+  std::erase_if(sources_,
+                [&](const auto& entry) { return now - entry.second.last_arrival > 6 * kUsualSpell; });
+
+  const bool forgets = now >= next_forgetting_;
+  if (forgets) next_forgetting_ = now + kUsualSpell;
+  for (auto& [peer, source] : sources_) {
+    if (now - source.last_arrival > kSettled) continue;
+    acknowledge(now, peer, source);
+    for (auto& [path, arrivals] : source.paths) {
+      arrivals.recent = {Spell{}, arrivals.recent[0]};
+      if (forgets) arrivals.usual = {Spell{}, arrivals.usual[0]};
+    }
+  }
+  return next_check_ = now + (sources_.empty() ? kCalmInterval : kCheckInterval);
+}
+
+void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
+  const bool is_queueing = std::ranges::any_of(
+      source.paths, [](const auto& entry) { return entry.second.queue() > kFullQueue / 2; });
+  if (now < source.next_receipt && !is_queueing) return;
+  source.next_receipt = now + kCalmInterval;
+
+  const Stretch stretch =
+      stretches_before(stretch_of(stamp_us(node_.timebase().show(now))), kStretchesToSettle);
+  Receipt receipt;
+  if (now - source.first_arrival > kSettled) receipt.stretch = stretch;
+  for (const auto& [path, arrivals] : source.paths)
+    receipt.paths.push_back({path, arrivals.counts[stretch], arrivals.queue()});
+  node_.send(now, peer, Topic::kReceipt, receipt);
+}
+
+}  // namespace framelock

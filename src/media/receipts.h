@@ -1,0 +1,75 @@
+// Tells each sender of media how its packets are arriving. For the control thread.
+#pragma once
+
+#include <map>
+
+#include "media/flow_log.h"
+#include "node/node.h"
+
+namespace framelock {
+
+struct PathReceipt {
+  Path path = kLan;
+  std::uint32_t packets = 0;  ///< Of the receipt's stretch.
+  /// How long even the quickest recent packet waited. Empty if none came.
+  std::optional<Duration> queue;
+};
+
+/// Topic::kReceipt.
+struct Receipt {
+  std::optional<Stretch> stretch;  ///< The newest from which no more packets are expected.
+  std::vector<PathReceipt> paths;
+};
+
+/// A queue this long means that a path is full. Ordinary jitter and a frame's own pacing stay well below it.
+inline constexpr Duration kFullQueue = 20ms;
+
+/// Packets in each of the last few stretches.
+class StretchCounts {
+ public:
+  void add(Stretch stretch, std::uint32_t packets) {
+    auto& [held, count] = ring_[stretch % ring_.size()];
+    count = (std::exchange(held, stretch) == stretch ? count : 0) + packets;
+  }
+  std::uint32_t operator[](Stretch stretch) const {
+    const auto& [held, count] = ring_[stretch % ring_.size()];
+    return held == stretch ? count : 0;
+  }
+
+ private:
+  std::array<std::pair<Stretch, std::uint32_t>, 16> ring_{};
+};
+
+class Receipts {
+ public:
+  Receipts(Node& node, Mailbox<FlowCount>& arrivals) : node_(node), arrivals_(arrivals) {}
+
+  MonoTime poll(MonoTime now);
+
+ private:
+  struct Spell {
+    std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
+    std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
+  };
+  struct PathArrivals {
+    StretchCounts counts;
+    std::array<Spell, 2> recent;  ///< This check's and the one before.
+    std::array<Spell, 2> usual;   ///< These ten seconds' and the ten before.
+    std::optional<Duration> queue() const;
+  };
+  struct Source {
+    std::map<Path, PathArrivals> paths;
+    MonoTime first_arrival;
+    MonoTime last_arrival;
+    MonoTime next_receipt;
+  };
+  void acknowledge(MonoTime now, Id peer, Source& source);
+
+  Node& node_;
+  Mailbox<FlowCount>& arrivals_;
+  std::map<Id, Source> sources_;
+  MonoTime next_check_;
+  MonoTime next_forgetting_;
+};
+
+}  // namespace framelock
