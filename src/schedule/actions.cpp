@@ -24,7 +24,8 @@ struct Step {
       if (!take.exact && last != nullptr && last->sequence > command.id.sequence) return Reason::kOvertaken;
       warm = std::max(warm, first_warm_frame(state, judged, cameras));
     }
-    const FrameNumber soonest = std::max(tick, take.not_before);
+    // Never before the press, so that any take that has aired was pressed before the next cold start.
+    const FrameNumber soonest = std::max({tick, take.not_before, command.pressed});
     if (soonest > take.not_after) return Reason::kTooLate;
     if (soonest > tick + kMaxAheadFrames) return Reason::kTooFarAhead;
     if (warm > take.not_after) return Reason::kCameraCold;

@@ -142,6 +142,16 @@ TEST_F(MachineTest, ColdStartKeepsAnswersAndMakesOtherOldCommandsUnknown) {
   EXPECT_EQ(on_air(kOut2, kForever), camera(2));
 }
 
+TEST_F(MachineTest, TakeThatAiredUnsavedIsUnknownAfterAColdStartWhateverTheClocks) {
+  Judged command = judged("anna", take(kOut1, 2));
+  command.command.pressed = tick + 20;
+  const ScheduleState on_disk = state;
+  tick = apply(command).frame + 1;
+  state = on_disk;
+  apply_cold_start(state, tick);
+  EXPECT_EQ(apply(command).result, Result::kUnknown);
+}
+
 TEST_F(MachineTest, PressFromTheFutureLeavesNoTrace) {
   Judged command = judged("anna", take(kOut1, 2));
   command.command.pressed = tick + kMaxPressAheadFrames + 1;

@@ -119,6 +119,7 @@ void Company::time_rejoin(Member& member, ShowTime started) {
 
 /// The real store sets a corrupt file aside, which leaves an empty disk.
 void Company::restore_disk(Member& member, const Member& from, drill::Disk kind) {
+  if (kind != drill::Disk::kKept) disk_losses.push_back(world_.now());
   member.disk.contents = kind == drill::Disk::kKept  ? from.disk.contents
                          : kind == drill::Disk::kOld ? from.old_disk
                                                      : Disk::Contents();

@@ -25,6 +25,8 @@ class Company {
   std::vector<std::string> exits;
   /// The longest that a restarted router took to vote in all its productions.
   Duration longest_rejoin{};
+  /// When each disk was lost or rolled back.
+  std::vector<ShowTime> disk_losses;
 
  private:
   /// One machine. Events that overlap add up, so it counts those that hold it.

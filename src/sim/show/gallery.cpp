@@ -103,7 +103,10 @@ void Gallery::audit() {
 void Gallery::audit_log(Id production, const std::vector<AsRun>& log, FrameNumber until) {
   std::map<std::pair<CommandId, Id>, FrameNumber> logged;
   for (const AsRun& entry : log) logged[{entry.cut.id, entry.output}] = entry.frame;
-  const FrameNumber from = log.size() == kMaxAsRunEntries ? log.front().frame + 1 : 0;
+  FrameNumber from = log.size() == kMaxAsRunEntries ? log.front().frame + 1 : 0;
+  // A new disk is not given the old log, so only one loss is sure to cost none of it.
+  if (company_.disk_losses.size() > 1)
+    from = std::max(from, show_.rate.frame_at(company_.disk_losses.back()));
   for (const drill::Switch& take : takes_) {
     for (const auto& [output, cameras] : take.changes) {
       if (show_.outputs.at(output).production != production) continue;
