@@ -1,16 +1,46 @@
 #include "plan/bandwidth.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <set>
 
+#include "media/packet.h"
+#include "media/protection.h"
 #include "show/load.h"
 
 namespace framelock {
 namespace {
 
-/// IP, UDP, the media header and the authentication tag.
-constexpr double kHeaderBytes = 100;
+/// What streams take on the wire over healthy paths, by asking the sender's own code what it would send.
+class WireCost {
+ public:
+  explicit WireCost(const Show& show) : show_(show) {}
+
+  /// `peers` is the number of nodes over which one copy is spread.
+  double mbps(double picture_mbps, std::size_t peers) {
+    const auto [known, fresh] = known_.try_emplace({picture_mbps, peers});
+    if (fresh)
+      known->second = packets_a_frame(picture_mbps, peers) * show_.mtu * 8 * show_.rate.per_second() / 1e6;
+    return known->second;
+  }
+
+ private:
+  double packets_a_frame(double picture_mbps, std::size_t peers) const {
+    Route route{.protection = show_.protection, .cover = Cover::kAnyPathOrPeer};
+    for (std::uint32_t peer = 0; peer < peers; ++peer) {
+      for (Path path = 1; path <= show_.paths; ++path) route.lanes.push_back({Id{peer}, path});
+    }
+    const auto bytes = static_cast<std::size_t>(std::ceil(picture_mbps * 1e6 / 8 / show_.rate.per_second()));
+    const Shape shape(bytes, show_.packet_bytes() - kPacketOverhead);
+    std::size_t packets = 0;
+    for (const Leg& leg : allot_rows(route, shape, 0)) packets += shape.indexes(leg.rows).size();
+    return static_cast<double>(packets);
+  }
+
+  const Show& show_;
+  std::map<std::pair<double, std::size_t>, double> known_;
+};
 
 /// What one hub may ask of the venues.
 struct Demand {
@@ -49,13 +79,15 @@ double keep_largest(std::vector<double>& rates, std::size_t count) {
   return sum;
 }
 
-void add_cameras(const Show& show, Id hub, const Demand& demand, std::map<Id, Bandwidth>& sites) {
+void add_cameras(const Show& show, Id hub, const Demand& demand, WireCost& cost,
+                 std::map<Id, Bandwidth>& sites) {
   std::vector<double> chosen_anywhere;
   for (const auto& [venue, choices] : demand.choices_at_venue) {
     double carried = 0;
     std::vector<double> chosen;
     for (const Id camera : show.sites.at(venue).cameras) {
-      const double mbps = show.cameras.at(camera).mbps;
+      const double mbps =
+          cost.mbps(show.cameras.at(camera).mbps, holders_of(show.sites.at(hub), camera).size());
       if (demand.carried.contains(camera)) {
         carried += mbps;
       } else {
@@ -69,8 +101,9 @@ void add_cameras(const Show& show, Id hub, const Demand& demand, std::map<Id, Ba
   sites[hub].in_mbps += keep_largest(chosen_anywhere, demand.choices);
 }
 
-void add_outputs(const Show& show, const Production& production, std::map<Id, Bandwidth>& sites) {
-  const double layer_mbps = camera_mbps(show, production);
+void add_outputs(const Show& show, const Production& production, WireCost& cost,
+                 std::map<Id, Bandwidth>& sites) {
+  const double layer_mbps = cost.mbps(camera_mbps(show, production), 1);
   for (const Id id : production.outputs) {
     const Output& output = show.outputs.at(id);
     const double mbps = layer_mbps * static_cast<double>(output.initial.size());
@@ -90,15 +123,10 @@ void add_outputs(const Show& show, const Production& production, std::map<Id, Ba
 
 std::map<Id, Bandwidth> peak_bandwidth(const Show& show) {
   std::map<Id, Bandwidth> sites;
-  for (const auto& [hub, demand] : demand_of_hubs(show)) add_cameras(show, hub, demand, sites);
-  for (const auto& [id, production] : show.productions) add_outputs(show, production, sites);
-
-  const double copies = show.protection == Protection::kCoded ? kCodedExpansion : show.paths;
-  const double on_the_wire = copies * show.mtu / (show.mtu - kHeaderBytes);
-  for (const auto& [id, site] : show.sites) {
-    sites[id].in_mbps *= on_the_wire;
-    sites[id].out_mbps *= on_the_wire;
-  }
+  for (const auto& [id, site] : show.sites) sites[id] = {};
+  WireCost cost(show);
+  for (const auto& [hub, demand] : demand_of_hubs(show)) add_cameras(show, hub, demand, cost, sites);
+  for (const auto& [id, production] : show.productions) add_outputs(show, production, cost, sites);
   return sites;
 }
 

@@ -7,29 +7,29 @@
 namespace framelock {
 namespace {
 
+/// The bytes that coded protection usually sends for each byte of picture.
+constexpr double kCodedExpansion = 2;
+
 /// What one worker carries with room to spare: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
 double worker_mbps(Role role) {
   return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 3000 : 10'000;
 }
 
-/// A hub takes each carried camera once, spread over up to three of its routers.
+/// A hub takes each carried camera once, spread over its routers.
 void add_carried(const Show& show, std::map<Id, double>& mbps) {
   std::map<Id, std::set<Id>> cameras_at_hub;
-  std::map<Id, std::set<Id>> routers_at_hub;
   for (const auto& [id, production] : show.productions) {
-    if (production.carried.empty()) continue;
     for (const Id router : production.routers) {
-      const Id hub = show.nodes.at(router).site;
-      cameras_at_hub[hub].insert(production.carried.begin(), production.carried.end());
-      routers_at_hub[hub].insert(router);
+      cameras_at_hub[show.nodes.at(router).site].insert(production.carried.begin(), production.carried.end());
     }
   }
-  for (const auto& [hub, routers] : routers_at_hub) {
+  for (const auto& [hub, cameras] : cameras_at_hub) {
     double carried_mbps = 0;
-    for (const Id camera : cameras_at_hub[hub]) carried_mbps += show.cameras.at(camera).mbps;
-    const auto sharers = static_cast<double>(std::min<std::size_t>(routers.size(), 3));
-    for (const Id router : routers) mbps[router] += kCodedExpansion * carried_mbps / sharers;
+    for (const Id camera : cameras) carried_mbps += show.cameras.at(camera).mbps;
+    const std::vector<Id>& routers = show.sites.at(hub).routers;
+    for (const Id router : routers)
+      mbps[router] += kCodedExpansion * carried_mbps / static_cast<double>(routers.size());
   }
 }
 

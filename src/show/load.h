@@ -7,9 +7,6 @@
 
 namespace framelock {
 
-/// The bytes that coded protection usually sends for each byte of picture.
-inline constexpr double kCodedExpansion = 2;
-
 /// The rate of the fastest camera that the production may use.
 double camera_mbps(const Show& show, const Production& production);
 

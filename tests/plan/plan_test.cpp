@@ -12,7 +12,8 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr double kHeaders = 1500.0 / 1400;
+/// A frame of 750 kB fills 541 packets of 1500 bytes, 50 times a second.
+constexpr double kOneCopyMbps = 541 * 1500 * 8 * 50 / 1e6;
 
 const Production& world(const ShowPtr& show) { return show->productions.at(id_of("world")); }
 
@@ -41,19 +42,28 @@ TEST(Budget, AnOperatorInAnotherHubAlsoWaitsForTheirTakeToTravel) {
 
 TEST(Bandwidth, CountsProgramAndPreviewOnceForEachHub) {
   const auto sites = peak_bandwidth(*parse_show(small_show() + "[network]\nprotection = \"duplicate\""));
-  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 4 * 300 * 4 * kHeaders, 1);
-  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, 6 * 300 * 4 * kHeaders, 1);
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 4 * 4 * kOneCopyMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, 6 * 4 * kOneCopyMbps, 1);
   EXPECT_EQ(sites.at(id_of("london")).out_mbps, 0);
 }
 
 TEST(Bandwidth, CountsCarriedCamerasAndOutputsThatCrossBetweenHubs) {
   const auto sites =
       peak_bandwidth(*parse_show(replaced(three_hub_show(), "outputs = 3", "outputs = 3\ncarry = \"all\"") +
-                                 "[network]\nprotection = \"coded\""));
-  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 2 * 4 * 300 * 2 * kHeaders, 1);
-  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, (8 + 3) * 300 * 2 * kHeaders, 1);
-  EXPECT_NEAR(sites.at(id_of("madrid")).out_mbps, 3 * 300 * 2 * kHeaders, 1);
+                                 "[network]\nprotection = \"duplicate\""));
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 2 * 4 * 4 * kOneCopyMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, (8 + 3) * 4 * kOneCopyMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("madrid")).out_mbps, 3 * 4 * kOneCopyMbps, 1);
   EXPECT_EQ(sites.at(id_of("oslo")).in_mbps, 0);
+}
+
+TEST(Bandwidth, ACodeCostsTwoCopiesOnFourPathsAndMoreOnTwo) {
+  const auto copies = [](int paths) {
+    const ShowPtr show = parse_show(small_show() + fmt::format("[network]\npaths = {}", paths));
+    return peak_bandwidth(*show).at(id_of("v1")).out_mbps / 4 / kOneCopyMbps;
+  };
+  EXPECT_NEAR(copies(4), 2, 0.1);
+  EXPECT_GT(copies(2), 2.5);
 }
 
 TEST(Findings, ASoundShowHasNone) {
