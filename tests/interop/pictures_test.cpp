@@ -70,6 +70,10 @@ class LivePictures : public testing::Test {
     }
   }
 
+  void TearDown() override {
+    if (HasFailure()) std::cout << run_framelock({"status", "--show", patch_.folder / "show.toml"}).output;
+  }
+
   std::string node_text() {
     const int machine = machines_++;
     std::vector<std::string> paths;
