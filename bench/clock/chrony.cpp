@@ -46,7 +46,7 @@ std::optional<double> Chrony::error_ms(const EmulatedEndpoint& client) {
   std::array<char, 512> line{};
   if (!output || fgets(line.data(), line.size(), output.get()) == nullptr) return std::nullopt;
   std::vector<std::string> fields;
-  boost::split(fields, std::string(line.data()), boost::is_any_of(","));
+  boost::split(fields, std::string(line.data()), [](char letter) { return letter == ','; });
   constexpr std::size_t kStratum = 2;
   constexpr std::size_t kSystemTime = 4;
   if (fields.size() <= kSystemTime || fields[kStratum] == "0") return std::nullopt;

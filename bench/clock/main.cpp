@@ -142,13 +142,15 @@ class Contest {
   }
 
  private:
+  Path paths() const { return static_cast<Path>(options_.paths); }
+
   const EmulatedNode& add_node(Id site, Path paths) {
     return plan_.nodes.emplace_back(
         emulated_node(static_cast<int>(plan_.nodes.size()), site, true, 1, paths));
   }
 
   std::string node_keys(const SiteClock& site) {
-    const EmulatedNode& node = add_node(id_of(site.name), static_cast<Path>(options_.paths));
+    const EmulatedNode& node = add_node(id_of(site.name), paths());
     std::string text = fmt::format("metrics = \"{}\"\nlan = \"{}\"\npath = [",
                                    node.paths[kLan].real.to_string(), node.paths[kLan].real.to_string());
     for (const EmulatedEndpoint& path : std::span(node.paths).subspan(1)) {
@@ -192,7 +194,7 @@ class Contest {
   void plan_links() {
     for (auto hub = kSites.begin(); hub->hub; ++hub) {
       for (auto other = hub + 1; other != kSites.end(); ++other) {
-        for (Path path = 1; path <= options_.paths; ++path)
+        for (Path path = 1; path <= paths(); ++path)
           add_both_ways(plan_.network, link_between(hub->name, other->name, path));
       }
     }
@@ -205,7 +207,7 @@ class Contest {
     for (std::size_t i = 0; i < kChronyOptions.size(); ++i) clients_.push_back(add_node(clients, 1).paths[1]);
     add_trouble(clients);
     for (const auto& [id, node] : show_->nodes) {
-      for (Path path = 1; node.timekeeper && path <= options_.paths; ++path) {
+      for (Path path = 1; node.timekeeper && path <= paths(); ++path) {
         LinkSettings link = link_between(show_->name_of(node.site), "v1", path);
         link.name = {id_of(fmt::format("{} {}", node.name, path)), clients, 1};
         servers_.push_back(add_node(link.name.from, 1).paths[1]);
