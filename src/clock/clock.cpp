@@ -18,6 +18,7 @@ constexpr Duration kPatienceWithAll = 250ms;
 constexpr Duration kPatienceWithMost = 700ms;
 constexpr Duration kPatienceWithFew = 3s;
 
+constexpr double kFitToLock = 2e-3;
 constexpr double kSlewSeconds = 2;
 constexpr double kMaxSlew = 2000e-6;
 /// The whole show follows this, so it is gentle.
@@ -31,7 +32,7 @@ constexpr Duration kWrongFor = 1s;
 Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
 
 /// The largest error with which a node goes on air. A burst of jitter is waited out, but not for ever.
-double fit_to_lock(Duration waited) { return 2e-3 * std::exp2(std::max(to_seconds(waited) - 2, 0.0)); }
+double fit_to_lock(Duration waited) { return kFitToLock * std::exp2(std::max(to_seconds(waited) - 2, 0.0)); }
 
 /// Timekeepers give the time to all. A timekeeper may also take it from routers and desks that stayed on air.
 bool gives_time(const NodeConfig& from, const NodeConfig& to) {
@@ -106,7 +107,11 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
     if (now - source.heard > kSourceLife) continue;
     const auto& on_air = source.report.on_air;
     const PeerClock& clock = source.clock;
-    if (!clock.ready() || (!timebase_.locked && clock.error(now) > fit_to_lock(now - *changed_at_))) {
+    // On air, coasting is better than following a source that is known far less well than the node's own
+    // time.
+    const double most_error =
+        timebase_.locked ? kFitToLock + 2 * to_seconds(timebase_.error) : fit_to_lock(now - *changed_at_);
+    if (!clock.ready() || clock.error(now) > most_error) {
       found.more_to_come |= on_air.has_value();
       continue;
     }

@@ -82,7 +82,8 @@ std::optional<PathReading> PathReader::explain(double now, const Floor& out, con
     usual_ = round_trip;
     usual_variance_ = 1;
   }
-  const double excess = std::max(round_trip - *usual_, 0.0);
+  // While the usual round trip is itself in doubt, what is within that doubt is no excess.
+  const double excess = round_trip - *usual_ > 3 * std::sqrt(usual_variance_) ? round_trip - *usual_ : 0;
   const double middle = (out.delay - back.delay) / 2;
 
   struct Telling {

@@ -187,6 +187,25 @@ TEST(Clock, ANodeStartsDuringABurstAndWaitsItOut) {
   EXPECT_THAT(rig.watch(10s), StaysWithin(2ms));
 }
 
+TEST(Clock, ARouteChangesBackAndForthAsATimekeeperRestarts) {
+  for (Duration at = 0ms; at < 800ms; at += 100ms) {
+    ClockRig rig;
+    for (const auto* name : {"london/r1", "oslo/r1", "madrid/r1"}) {
+      rig.start(name);
+      rig.world.run_for(4s);
+    }
+    rig.world.impair({.kind = Kind::kDelay,
+                      .at = at,
+                      .lasts = 1200ms,
+                      .site = id_of("london"),
+                      .one_way = true,
+                      .extra = 160ms});
+    rig.start("madrid/r1");
+    rig.world.run_for(5s);
+    EXPECT_THAT(rig.watch(10s), StaysWithin(1ms)) << to_ms(at);
+  }
+}
+
 TEST(Clock, OnePathIsLopsidedFromTheStart) {
   ClockRig rig(rig_show() +
                "[[link]]\nbetween = [\"v1\", \"*\"]\npaths = 3\ndelay_ms = 75\nreturn_delay_ms = 45\n");
