@@ -58,6 +58,9 @@ the first few ticks after a crash use the whole lead.
 - **A rise in the lead made every peer look late.** The whole-show simulator found it, when one hop got 250 ms slower:
   17 ticks closed at once, and whoever sealed the new lead first contested slots whose owners had not heard of it. It
   cost up to 5 frames. Lateness is now judged by the old lead until everyone can have learned the new one.
+- **A take could land before it was pressed**, in the slot of a router with a slow clock. If it aired unsaved and a cold
+  start followed within a frame, its retry was refused, where it should have been `unknown`. Storm 333722 showed it,
+  and no earlier seed. A take now never lands before its press.
 - **Catching up was throttled by time alone**, so a router that had taken one catch-up waited 100 ms for the next.
 
 ## What is left

@@ -28,6 +28,8 @@ enum class Fault : std::uint8_t {
   kPowerCut,
 };
 
+bool is_kill(Fault fault) { return fault <= Fault::kKillEmptyDisk; }
+
 class Match {
  public:
   explicit Match(std::uint64_t seed) : chance_(seed) {}
@@ -90,15 +92,16 @@ class Match {
   void send(Packet packet) {
     if (suffers(Fault::kIsolate, packet.from) || suffers(Fault::kIsolate, packet.to)) return;
     if (suffers(Fault::kCutOneWay, packet.from) && packet.to == peers_of(victim_)[0]) return;
-    // What a router sent just before it died may have reached only one peer.
     const Duration delay = hops_[third_of(packet.from, packet.to)] - draw(jitter_);
     after(delay, [this, packet = std::move(packet), sent = cluster_.now()] {
-      if (packet.from == victim_ && sent > began_ - 1ms && sent <= began_ && faulty_ &&
-          fault_ <= Fault::kKillEmptyDisk && packet.to == peers_of(victim_)[0]) {
-        return;
-      }
-      arrive(packet);
+      if (!died_sending(packet, sent)) arrive(packet);
     });
+  }
+
+  /// What a router sent just before it was killed reaches only one of its peers.
+  bool died_sending(const Packet& packet, MonoTime sent) const {
+    return faulty_ && is_kill(fault_) && packet.from == victim_ && packet.to == peers_of(victim_)[0] &&
+           sent > began_ - 5ms;
   }
 
   void arrive(const Packet& packet) {
@@ -126,7 +129,7 @@ class Match {
         });
       }
       if (process->seat != victim_ && fault_ != Fault::kPowerCut) continue;
-      if (fault_ <= Fault::kKillEmptyDisk || fault_ == Fault::kPowerCut) cluster_.kill(process);
+      if (is_kill(fault_) || fault_ == Fault::kPowerCut) cluster_.kill(process);
       if (fault_ == Fault::kWrongClock)
         process->clock_error = (draw(2s) - 1s) * pick(chance_, {1, 3600}) / 10;
       if (fault_ == Fault::kLostClock) process->clock_locked = false;
