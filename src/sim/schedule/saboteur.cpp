@@ -109,13 +109,15 @@ void Saboteur::require_recovery() {
   restarts_replaced_ = false;
   for (int seat = 0; seat < kSeats; ++seat) {
     while (contenders(seat).size() > 1) cluster_.kill(pick(chance_, contenders(seat)));
-    // The one that was spared may since have joined on older replies than its rival's, and so be a zombie.
-    if (contenders(seat).empty()) cluster_.start(seat, cluster_.home(seat).disk);
   }
   const std::size_t owed = cluster_.checker().answers();
   const std::size_t first_fresh_press = cluster_.presses().size();
   for (int tick = 0; !has_recovered(first_fresh_press); ++tick) {
     if (tick == kRecoveryTicks) throw Violation("progress: sealing did not resume" + cluster_.describe());
+    for (int seat = 0; seat < kSeats; ++seat) {
+      // The one that was spared may join on older replies than its dead rival did, and so be a zombie.
+      if (contenders(seat).empty()) cluster_.start(seat, cluster_.home(seat).disk);
+    }
     const std::vector<ProcessPtr> everyone = cluster_.processes();
     for (const ProcessPtr& process : everyone) {
       process->clock_error = process->extra_lead = {};
