@@ -45,11 +45,13 @@ lint: test-programs
 	@packaging/install-packages lint bench
 	.ci/lint $(JOBS)
 
+# The simulators have one thread, so ThreadSanitizer could only slow them down.
+tsan: SKIPPED = -LE "whole_show|schedule_sim"
 asan tsan: node_modules
 	@packaging/install-packages build test sanitize
 	@cmake --preset $@ --log-level=WARNING
 	cmake --build build/$@ -j $(JOBS)
-	.ci/sanitize build/$@ $(JOBS)
+	.ci/sanitize build/$@ -j $(JOBS) $(SKIPPED)
 
 fuzz:
 	@packaging/install-packages build test sanitize
