@@ -140,8 +140,8 @@ void Gatherer::answer_pull(MonoTime now, const NodeConfig& asker, const Packet& 
   const Assembly& assembly = *slot->assembly;
   const Shape& shape = assembly.shape();
   Relayed& relayed = relayed_
-                         .try_emplace({gaps->frame, gaps->stream, asker.id}, std::vector<Rows>(shape.blocks),
-                                      now + kRelayTime)
+                         .try_emplace({gaps->frame, gaps->stream, asker.id},
+                                      Relayed{std::vector<Rows>(shape.blocks), now + kRelayTime})
                          .first->second;
   if (gaps->held.empty()) *gaps = {gaps->stream, gaps->frame, assembly.version(), 0, relayed.rows};
   for (std::size_t i = 0; i < gaps->held.size() && gaps->first_block + i < shape.blocks; ++i)
