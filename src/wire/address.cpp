@@ -9,7 +9,7 @@ namespace framelock {
 
 std::optional<Address> Address::parse(std::string_view text) {
   const auto colon = text.rfind(':');
-  if (colon == std::string_view::npos) return std::nullopt;
+  if (colon == std::string_view::npos || text.find('\0') != std::string_view::npos) return std::nullopt;
   Address address;
   std::string_view host = text.substr(0, colon);
   address.v6 = host.starts_with('[') && host.ends_with(']');

@@ -129,7 +129,7 @@ class Reader {
     std::uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const Bytes next = take(1);
-      if (next.empty()) break;
+      if (next.empty() || (shift == 63 && next[0] > 1)) break;
       value |= std::uint64_t{next[0] & 0x7fU} << shift;
       if (value > most) break;
       if (next[0] < 0x80) return value;

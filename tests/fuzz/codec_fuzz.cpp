@@ -1,0 +1,16 @@
+// Whatever decodes has one shortest form, which is no longer than what came in.
+#include <cstdlib>
+
+#include "wire/address.h"
+#include "wire/sample.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace framelock;
+  if (const auto sample = decode<Sample>({data, size})) {
+    const Buffer bytes = encode(*sample);
+    if (bytes.size() > size || encode(decode<Sample>(bytes).value()) != bytes) std::abort();
+  }
+  const auto address = Address::parse({reinterpret_cast<const char*>(data), size});
+  if (address && Address::parse(address->to_string()) != address) std::abort();
+  return 0;
+}

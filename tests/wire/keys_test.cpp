@@ -1,0 +1,67 @@
+#include "wire/keys.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <set>
+
+namespace framelock {
+namespace {
+
+constexpr Id kVenue{10};
+constexpr Id kOther{11};
+
+Buffer seal(const Cipher& cipher, std::uint64_t counter = 0, Bytes header = {}, Bytes plain = {}) {
+  Buffer sealed(plain.size() + kTagBytes);
+  cipher.seal(counter, header, plain, sealed.data());
+  return sealed;
+}
+
+/// Test case 2 of McGrew and Viega's GCM specification.
+TEST(Cipher, IsAes128Gcm) {
+  EXPECT_EQ(seal(Cipher({}), 0, {}, Buffer(16)),
+            (Buffer{0x03, 0x88, 0xda, 0xce, 0x60, 0xb6, 0xa3, 0x92, 0xf3, 0x28, 0xc2,
+                    0xb9, 0x71, 0xb2, 0xfe, 0x78, 0xab, 0x6e, 0x47, 0xd4, 0x2c, 0xec,
+                    0x13, 0xbd, 0xf5, 0x3a, 0x67, 0xb2, 0x12, 0x57, 0xbd, 0xdf}));
+}
+
+RC_GTEST_PROP(Cipher, OpensOnlyWhatWasSealed, (std::uint64_t counter, Buffer header, const Buffer& plain)) {
+  const Cipher cipher(*rc::gen::arbitrary<std::array<std::uint8_t, 16>>());
+  Buffer sealed = seal(cipher, counter, header, plain);
+  Buffer opened(sealed.size());
+  for (Buffer* part : {&header, &sealed}) {
+    for (std::uint8_t& byte : *part) {
+      byte ^= 1;
+      RC_ASSERT(!cipher.open(counter, header, sealed, opened.data()));
+      byte ^= 1;
+    }
+  }
+  for (std::size_t size = 0; size < sealed.size(); ++size)
+    RC_ASSERT(!cipher.open(counter, header, Bytes(sealed).first(size), opened.data()));
+  RC_ASSERT(!cipher.open(counter + (std::uint64_t{1} << 32), header, sealed, opened.data()));
+  RC_ASSERT(cipher.open(counter, header, sealed, opened.data()));
+  RC_ASSERT(std::equal(plain.begin(), plain.end(), opened.begin()));
+}
+
+TEST(Bundle, AVenueSharesItsOwnKeysWithTheHubsAndHasNoOthers) {
+  const Bundle hubs{kHubCircle, {42}};
+  const Bundle venue = *hubs.for_circle(kVenue);
+  EXPECT_EQ(seal(*venue.cipher(kVenue, kVenue, Id{}, 1)), seal(*hubs.cipher(kVenue, kVenue, Id{}, 1)));
+  for (const Circle circle : {kHubCircle, kReceiverCircle, kOther}) {
+    EXPECT_FALSE(venue.cipher(circle, kVenue, Id{}, 1));
+    EXPECT_NE(hubs.for_circle(circle)->secret, venue.secret);
+  }
+}
+
+TEST(Bundle, AKeyDependsOnTheSecretCircleSenderRecipientAndSession) {
+  std::set<Buffer> tags;
+  for (unsigned bits = 0; bits < 32; ++bits) {
+    const auto id = [&](int bit) { return (bits >> bit & 1) != 0 ? kVenue : kOther; };
+    const Bundle hubs{kHubCircle, {static_cast<std::uint8_t>(bits & 1)}};
+    tags.insert(seal(*hubs.cipher(id(1), id(2), id(3), bits >> 4)));
+  }
+  EXPECT_EQ(tags.size(), 32);
+}
+
+}  // namespace
+}  // namespace framelock
