@@ -1,0 +1,134 @@
+#include "media/merger.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "media/pictures.h"
+#include "media/sealer.h"
+
+namespace framelock {
+namespace {
+
+constexpr Id kVenue{10};
+constexpr Id kCamera{20};
+constexpr std::size_t kSymbolBytes = 512;
+
+class Merging : public testing::Test {
+ protected:
+  /// Each version has a session of its own, as after a restart.
+  static std::vector<Buffer> packets_of(FrameNumber frame, Bytes bytes, std::uint32_t version = 1) {
+    Sealer sealer(Bundle{}, kVenue, version);
+    PacketHeader header = PacketHeader::of(PacketKind::kSource, kCamera, frame);
+    header.frame_bytes = bytes.size();
+    header.version = version;
+    std::vector<Buffer> packets;
+    const PicturePtr picture = picture_of(test_pool(kSymbolBytes), bytes);
+    for (const std::uint8_t* symbol : picture->symbols) {
+      sealer.begin(header, {});
+      sealer.add(packets.size(), {symbol, kSymbolBytes});
+      const Bytes packet = sealer.batch(kLan, {}).bytes;
+      packets.emplace_back(packet.begin(), packet.end());
+    }
+    return packets;
+  }
+
+  void take(const std::vector<Buffer>& packets) {
+    for (const Buffer& bytes : packets) {
+      if (const auto packet = Packet::parse(bytes)) merger.take({}, *packet, window);
+    }
+  }
+  Buffer merged(FrameNumber frame) {
+    const FrameSlot* slot = merger.find(kCamera, frame);
+    return bytes_of(slot != nullptr ? slot->picture() : nullptr);
+  }
+  void sweep(bool all_done = false) {
+    merger.sweep(window, [&](Id /*stream*/, FrameSlot& /*slot*/) { return all_done; });
+  }
+
+  const Buffer original = noise(5000, 1);
+  const std::vector<Buffer> packets = packets_of(100, original);
+  FrameWindow window{95, 105};
+  std::shared_ptr<SymbolPool> pool = test_pool(kSymbolBytes, 256 << 10);
+  Opener opener{Bundle{}};
+  Counters counters;
+  Merger merger{pool, opener, counters};
+};
+
+RC_GTEST_FIXTURE_PROP(Merging, TheFirstCopyWinsInAnyOrder, (std::uint64_t seed)) {
+  std::vector<Buffer> all;
+  for (int path = 0; path < 4; ++path) all.insert(all.end(), packets.begin(), packets.end());
+  std::shuffle(all.begin(), all.end(), std::mt19937_64(seed));
+  take(all);
+  RC_ASSERT(merged(100) == original);
+  RC_ASSERT(counters[Count::kPacketsMerged] == packets.size());
+  RC_ASSERT(counters[Count::kCopies] == 3 * packets.size());
+  RC_ASSERT(counters[Count::kFramesMerged] == 1U);
+}
+
+TEST_F(Merging, ACopyIsDroppedBeforeItIsDecrypted) {
+  Buffer spoilt = packets[0];
+  spoilt.back() ^= 1;
+  take({packets[0], spoilt});
+  EXPECT_EQ(counters[Count::kCopies], 1);
+  EXPECT_EQ(counters[Count::kForged], 0);
+}
+
+TEST_F(Merging, NoPacketWithAnyBitChangedTouchesAnything) {
+  for (const Buffer& packet : packets) {
+    const std::size_t used = pool->used_bytes();
+    const std::uint64_t taken = counters[Count::kPacketsMerged];
+    for (std::size_t bit = 0; bit < 8 * packet.size(); ++bit) {
+      Buffer forged = packet;
+      forged[bit / 8] ^= 1 << bit % 8;
+      take({forged});
+    }
+    EXPECT_EQ(counters[Count::kPacketsMerged], taken);
+    EXPECT_EQ(pool->used_bytes(), used);
+    take({packet});
+  }
+  EXPECT_EQ(merged(100), original);
+}
+
+RC_GTEST_FIXTURE_PROP(Merging, TwoVersionsAreNeverMixed, (std::uint64_t seed)) {
+  const Buffer remade = noise(original.size(), 2);
+  std::vector<Buffer> all = packets_of(100, remade, 2);
+  all.insert(all.end(), packets.begin(), packets.end());
+  std::shuffle(all.begin(), all.end(), std::mt19937_64(seed));
+  take(all);
+  RC_ASSERT(merged(100) == (Packet::parse(all[0])->header.version == 1 ? original : remade));
+  RC_ASSERT(counters[Count::kOtherVersion] == packets.size());
+}
+
+TEST_F(Merging, ASlotThatIsUsedAgainShowsNothingOfItsPast) {
+  for (FrameNumber frame = 100; frame < 300; ++frame) {
+    window = {frame - 5 - frame / 50, frame + 5};  // It widens, so the ring grows.
+    if (frame % 40 < 20) sweep();
+    auto own = packets_of(frame, noise(2000, frame));
+    if (frame % 3 == 0) own.pop_back();
+    take(own);
+    for (FrameNumber held = std::max<FrameNumber>(100, frame - 5); held <= frame + 5; ++held)
+      ASSERT_EQ(merged(held), held % 3 == 0 || held > frame ? Buffer() : noise(2000, held)) << held;
+  }
+}
+
+TEST_F(Merging, NothingOpensAFrameThatIsClosedOrOutsideTheWindow) {
+  take(packets);
+  sweep(true);
+  for (const FrameNumber frame : {94, 100, 106}) take(packets_of(frame, original));
+  EXPECT_EQ(counters[Count::kUntimely], 3 * packets.size());
+  EXPECT_EQ(pool->used_bytes(), 0);
+}
+
+TEST_F(Merging, AFullPoolCostsFramesOnlyWhileItIsFull) {
+  take(packets_of(95, noise(300 << 10, 1)));
+  take(packets);
+  EXPECT_EQ(counters[Count::kFramesMerged], 0);
+  EXPECT_GT(pool->refusals(), 0);
+  ++window.first;
+  sweep();
+  take(packets);
+  EXPECT_EQ(merged(100), original);
+}
+
+}  // namespace
+}  // namespace framelock

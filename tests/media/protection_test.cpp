@@ -1,0 +1,99 @@
+#include "media/protection.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <set>
+
+#include "media/sender.h"
+
+namespace framelock {
+namespace {
+
+constexpr std::size_t kSymbolBytes = 1388;
+const Shape kFullRate(750'000, kSymbolBytes);
+
+Route route_of(int paths, int peers, Cover cover, double loss = 0.005) {
+  Route route{.cover = cover, .loss = loss};
+  for (int peer = 1; peer <= peers; ++peer) {
+    for (int path = 1; path <= paths; ++path) route.lanes.push_back({Id(peer), static_cast<Path>(path)});
+  }
+  return route;
+}
+
+double bytes_ratio(const Route& route, const Shape& shape = kFullRate) {
+  double packets = 0;
+  for (const Leg& leg : allot_rows(route, shape, 0)) packets += shape.indexes(leg.rows).size();
+  return packets / shape.symbols;
+}
+
+Shape draw_shape() {
+  return {*rc::gen::inRange<std::size_t>(1, 2 << *rc::gen::inRange(8, 21)), kSymbolBytes};
+}
+
+RC_GTEST_PROP(Protection, EnoughRowsOutliveAnyOnePathOrHolder, (std::uint32_t turn, bool duplicate)) {
+  const int paths = *rc::gen::inRange(2, kMaxPaths + 1);
+  const int peers = *rc::gen::inRange(1, 4);
+  Route route = route_of(paths, peers, Cover::kAnyPathOrPeer, *rc::gen::inRange(0, 100) / 100.0);
+  route.protection = duplicate ? Protection::kDuplicate : Protection::kCoded;
+  const Shape shape = draw_shape();
+  const auto legs = allot_rows(route, shape, turn);
+  const auto rows_without = [&](Path path, Id peer) {
+    Rows rows = 0;
+    for (const Leg& leg : legs) rows |= leg.lane.path == path || leg.lane.peer == peer ? 0 : leg.rows;
+    return count_rows(rows);
+  };
+  for (const Lane& lane : route.lanes) {
+    RC_ASSERT(rows_without(lane.path, Id{}) >= shape.data_rows);
+    RC_ASSERT(peers == 1 || rows_without(kLan, lane.peer) >= shape.data_rows);
+  }
+}
+
+TEST(Protection, AFullRateCameraCostsTwiceItsBytesAndLessUnderCongestion) {
+  EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2, 0.1);
+  EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2, 0.1);
+  EXPECT_LT(bytes_ratio(route_of(4, 3, Cover::kLossOnly)), 1.4);
+  EXPECT_EQ(bytes_ratio({.lanes = {{Id{1}, kLan}}}), 1);
+  EXPECT_EQ(bytes_ratio({}), 0);
+}
+
+TEST(Protection, HeavierLossSmallerFramesAndFewerPathsGetMoreParity) {
+  const double usual = bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer));
+  EXPECT_GT(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer, 0.1)), usual);
+  EXPECT_GT(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer), {5000, kSymbolBytes}), usual);
+  EXPECT_GT(bytes_ratio(route_of(2, 3, Cover::kAnyPathOrPeer)), usual);
+}
+
+RC_GTEST_PROP(Parcels, GiveEachLaneItsRowsAndSealEachSymbolOnce, (const std::vector<Rows>& rows)) {
+  const Shape shape(*rc::gen::inRange(1, 100'000), kSymbolBytes);
+  std::vector<Leg> legs;
+  for (const Rows each : rows) legs.push_back({{Id(legs.size())}, each});
+  std::vector<std::set<std::uint32_t>> got(legs.size());
+  std::set<std::uint32_t> sealed;
+  for (const Parcel& parcel : make_parcels(legs, shape)) {
+    for (const std::uint32_t index : parcel.indexes) {
+      RC_ASSERT(sealed.insert(index).second);
+      for (const Lane& lane : parcel.lanes) got[static_cast<std::size_t>(lane.peer)].insert(index);
+    }
+  }
+  for (std::size_t i = 0; i < legs.size(); ++i) RC_ASSERT(std::ranges::equal(got[i], shape.indexes(rows[i])));
+}
+
+TEST(Holders, AreThreeAndANewRouterTakesOnlyItsOwnShare) {
+  Site hub{.routers = {Id{1}, Id{2}, Id{3}, Id{4}, Id{5}, Id{6}}};
+  Site larger = hub;
+  larger.routers.push_back(Id{7});
+  int moved = 0;
+  for (int camera = 0; camera < 700; ++camera) {
+    const auto before = holders_of(hub, Id(camera));
+    ASSERT_EQ(std::set(before.begin(), before.end()).size(), 3);
+    for (const Id holder : holders_of(larger, Id(camera))) {
+      EXPECT_TRUE(holder == Id{7} || std::ranges::count(before, holder) == 1);
+      moved += holder == Id{7} ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(moved, 300, 50);
+}
+
+}  // namespace
+}  // namespace framelock

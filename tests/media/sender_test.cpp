@@ -1,0 +1,80 @@
+#include "media/sender.h"
+
+#include <gmock/gmock.h>
+
+#include "link/rig.h"
+#include "media/pictures.h"
+
+namespace framelock {
+namespace {
+
+class Sending : public testing::Test {
+ protected:
+  struct Sent {
+    FrameNumber frame;
+    Duration at;
+  };
+
+  Sending() {
+    rig.world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+      batch.for_each_packet([&](Bytes packet) {
+        sent.push_back({Packet::parse(packet)->header.frame(), now});
+      });
+      return false;
+    };
+  }
+
+  /// A frame of 540 symbols, and as many of parity.
+  void add(FrameNumber frame, Priority priority, Duration finish_by, Duration deadline) {
+    const PicturePtr picture = picture_of(commons.pool, Buffer(540'000));
+    sender.add({PacketKind::kSource, Id{1}, frame, picture,
+                make_parcels({{{Id{2}, 1}, first_rows(24)}}, {picture->bytes, picture->symbol_bytes}),
+                priority, MonoTime(finish_by), MonoTime(deadline)});
+  }
+  void run_until(Duration end) {
+    for (MonoTime wake; (wake = sender.wake(MonoTime(now))) < MonoTime(end); sender.step(wake))
+      now = wake.time_since_epoch();
+    now = end;
+  }
+
+  Rig rig;
+  Commons commons{test_pool(1000)};
+  WorkerKit kit{rig.start("v1"), 0, commons};
+  Sender sender{kit};
+  Duration now{};
+  std::vector<Sent> sent;
+};
+
+TEST_F(Sending, TheMostUrgentGoesFirst) {
+  add(4, Priority::kCarried, 15ms, 20ms);
+  add(3, Priority::kPreview, 15ms, 50ms);
+  add(2, Priority::kOnAir, 15ms, 200ms);
+  add(1, Priority::kOnAir, 15ms, 100ms);
+  run_until(1s);
+  EXPECT_EQ(sent.size(), 4 * 1080);
+  EXPECT_TRUE(std::ranges::is_sorted(sent, {}, &Sent::frame));
+  EXPECT_EQ(commons.pool->used_bytes(), 0);
+}
+
+TEST_F(Sending, FramesAreSpreadEvenlyAndFinishInTime) {
+  for (FrameNumber frame = 0; frame < 10; ++frame) add(frame, Priority::kOnAir, 15ms, 100ms);
+  run_until(1s);
+  ASSERT_EQ(sent.size(), 10 * 1080);
+  for (std::size_t i = 0; i < sent.size(); ++i) ASSERT_NEAR(to_ms(sent[i].at), 15.0 * i / sent.size(), 1.2);
+  EXPECT_LE(sent.back().at, 15ms);
+}
+
+TEST_F(Sending, NothingLeavesAfterItsDeadlineAndTheNextFrameIsWhole) {
+  add(1, Priority::kOnAir, 15ms, 20ms);
+  add(2, Priority::kOnAir, 15ms, 40ms);
+  run_until(3ms);
+  const auto in_time = std::ssize(sent);
+  now = 20ms;  // The thread was held up.
+  run_until(1s);
+  EXPECT_EQ(std::ranges::count(sent, 1, &Sent::frame), in_time);
+  EXPECT_EQ(std::ranges::count(sent, 2, &Sent::frame), 1080);
+  EXPECT_EQ(kit.counters[Count::kFramesTooLate], 1);
+}
+
+}  // namespace
+}  // namespace framelock
