@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestNap = 4ms;
 constexpr Duration kLongestWait = 50ms;
+/// A thread that is this far behind drops what it reads, and so catches up instead of adding seconds of
+/// delay.
+constexpr Duration kLongestBacklog = 1s;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
 
@@ -82,7 +85,7 @@ bool Forwarder::read(const Front& to) {
     const auto arrival = to.receive(room.empty() ? overflow_ : room);
     if (!arrival) return false;
     const Front* from = wiring_.sender(arrival->source, to);
-    if (from != nullptr && !room.empty()) {
+    if (from != nullptr && !room.empty() && emulator_time() - arrival->at < kLongestBacklog) {
       carry(*from, to, *arrival);
     } else {
       const HeldParcel lost{.bytes = arrival->bytes, .packet_bytes = arrival->packet_bytes};

@@ -62,8 +62,8 @@ struct EmulatorReport {
   std::uint64_t hub_bytes = 0;         ///< The same, from hubs to other hubs.
   std::vector<TrafficCounters> links;  ///< Those that were used.
 
-  /// Lost by being too slow: out of memory, refused by the kernel, or dropped at a full front socket, where
-  /// the kernel may count a whole batch as one.
+  /// Lost by being too slow: a second behind, out of memory, refused by the kernel, or dropped at a full
+  /// front socket, where the kernel may count a whole batch as one.
   std::uint64_t emulator_dropped = 0;
   std::uint64_t meddled = 0;  ///< Packets replayed or forged.
   std::uint64_t strays = 0;   ///< From an address that is no node's on that path.

@@ -15,7 +15,9 @@ constexpr double kSinglyMbps = 1'600;
 constexpr double kBatchesPerSecond = 20'000;
 /// Media this light holds up nothing, and a thread of its own would mostly add wake-ups.
 constexpr double kLightMediaThreads = 0.1;
-constexpr std::size_t kControlFronts = 100;
+constexpr double kControlFronts = 100;
+/// In a large show each node has many peers, which all call it at the start.
+constexpr double kControlFrontsTimesNodes = 4000;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
 /// What a plan's links into one site do to a path.
@@ -65,8 +67,10 @@ struct Load {
   }
 };
 
-Load load_of(const Front& front, const Inflow& inflow, bool gso) {
-  Load load{{&front}, 0, 1.0 / kControlFronts, inflow.shortest_delay, inflow.longest_hold};
+Load load_of(const Front& front, const Inflow& inflow, const EmulatorPlan& plan) {
+  const double control_threads =
+      std::max(1 / kControlFronts, static_cast<double>(plan.nodes.size()) / kControlFrontsTimesNodes);
+  Load load{{&front}, 0, control_threads, inflow.shortest_delay, inflow.longest_hold};
   if (front.lane() == kControlLane) return load;
   const EmulatedNode& node = front.node();
   const auto paths = std::count_if(node.paths.begin() + 1, node.paths.end(),
@@ -74,7 +78,7 @@ Load load_of(const Front& front, const Inflow& inflow, bool gso) {
   load.mbps = std::max(node.inbound_mbps, 1.0) / std::max(static_cast<double>(paths * node.workers), 1.0);
   const double scattered = inflow.scattered_links / std::max<double>(inflow.links, 1);
   load.threads =
-      load.mbps * (gso ? scattered / kScatteredMbps + (1 - scattered) / kBatchedMbps : 1 / kSinglyMbps);
+      load.mbps * (plan.gso ? scattered / kScatteredMbps + (1 - scattered) / kBatchedMbps : 1 / kSinglyMbps);
   load.threads = std::max(load.threads, node.inbound_frames_per_second / node.workers / kBatchesPerSecond);
   return load;
 }
@@ -112,14 +116,14 @@ std::vector<Share> share_out(const Wiring& wiring, int cores) {
   std::vector<Load> media;
   for (const Front& front : wiring.fronts()) {
     (front.lane() == kControlLane ? control : media)
-        .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan().gso));
+        .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan()));
   }
   if (threads_for(media) < kLightMediaThreads) {
     control.insert(control.end(), media.begin(), media.end());
     media.clear();
   }
   std::vector<Share> shares;
-  deal(control, std::max(cores / 4, 1), shares);
+  deal(control, std::max(cores / 2, 1), shares);
   deal(media, std::max(cores / 2, 1), shares);
   return shares;
 }
