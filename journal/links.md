@@ -52,6 +52,10 @@ idle link never settled, and a link that nobody kept never fell silent.
 
 Now a node slows down only after saying so four times, and a missed probe sets a flag that asks for one answer at once.
 
+Calls to a peer that had never answered also went at the link's own pace. When 184 real nodes started on one machine and
+the link emulator fell behind, they and their challenges were most of 212,000 packets a second, and kept it behind. They
+now back off to one in 500 ms.
+
 Gaps vary at random by a fifth, or a 40 ms probe would meet the same part of every second frame's burst. Probes wait for
 a 7 ms tick, so that one wake-up sends many.
 

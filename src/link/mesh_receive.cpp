@@ -6,7 +6,7 @@
 namespace framelock {
 namespace {
 
-constexpr Duration kChallengeGap = 10ms;
+constexpr Duration kChallengeGap = 100ms;
 
 /// A probe or a filler speaks of the path that it was sent on, so it must not be believed on another.
 bool on_its_path(const Contents& contents, Path path) {

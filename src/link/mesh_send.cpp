@@ -10,6 +10,7 @@ constexpr std::size_t kSafePacketBytes = 1200;
 constexpr int kBurstFragments = 16;
 constexpr Duration kBurstGap = 1ms;
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxMessageBytes;
+constexpr Duration kSlowestHellos = 500ms;
 
 }  // namespace
 
@@ -36,10 +37,12 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
       transmit(path, listed, seal(peer, {now, {}, Hello{}}));
     }
   }
-  // Nodes that start together find each other quickly.
-  peer.hello_at = now + std::clamp((now - peer.wanted_since) / 2, std::max(kActivePace, *pace / 8),
-                                   std::min<Duration>(*pace, 1s));
-  if (run != nullptr) peer.hello_at = now + 1s;
+  // Nodes that start together find each other quickly, but back off, or a slow start would feed on itself.
+  // A link that has worked before is called at its own pace, to be back as soon as a cut ends.
+  const Duration longest =
+      peer.met && run == nullptr ? std::min<Duration>(*pace, 1s) : std::max(*pace, kSlowestHellos);
+  const Duration backed_off = run == nullptr ? now - peer.wanted_since : longest;
+  peer.hello_at = now + std::clamp(backed_off, std::max(kActivePace, *pace / 8), longest);
   return peer.hello_at;
 }
 

@@ -28,6 +28,7 @@ PeerRun* Peer::find_run(Session session) {
 }
 
 PeerRun& Peer::add_run(MonoTime now, Stamp stamp, const Cipher& opener) {
+  met = true;
   if (runs.size() == kMaxRuns) {
     const auto quietest = std::ranges::min_element(runs, {}, &PeerRun::heard_at);
     fresh_from = std::max(fresh_from, quietest->heard_at + 1ns);

@@ -54,6 +54,7 @@ struct Peer {
   /// A run that was pushed out may have used any earlier stamp, and its replay window is gone.
   MonoTime fresh_from = MonoTime::min();
 
+  bool met = false;  ///< Whether it has ever had a run.
   bool kept_idle = false;
   MonoTime active_until = MonoTime::min();
   Pace clock_pace;

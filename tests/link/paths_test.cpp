@@ -156,6 +156,20 @@ TEST(Paths, OneThatIsDeadFromTheStartDelaysNoOther) {
   EXPECT_LT(rig.world.run_until([&] { return rig.link(kRouter, "v1").up; }, 1s), 2 * 80ms + 15ms);
 }
 
+TEST(Paths, CallsToAPeerThatHasNeverAnsweredBackOff) {
+  Rig rig;
+  rig.start(kRouter).active = {id_of("v1")};
+  int calls = 0;
+  rig.world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    calls += static_cast<int>(batch.peer.ip_string() == "10.1.1.1" && batch.path == 1);
+    return true;
+  };
+  rig.world.run_for(10s);
+  EXPECT_LT(calls, 25);
+  rig.start("v1");
+  EXPECT_LT(rig.world.run_until([&] { return rig.link(kRouter, "v1").up; }, 1s), 600ms);
+}
+
 TEST(Paths, OneThatIsFarBehindSaysSoAndDeliversNothingTwice) {
   for (const Duration behind : {60ms, 210ms, 5000ms}) {
     Pair pair(Attention::kActive);
