@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <span>
 
 namespace framelock {
 
@@ -16,8 +17,9 @@ constexpr Duration kTurn = 500us;
 
 }  // namespace
 
-Loop::Loop(FaultLayer clock)
+Loop::Loop(FaultLayer clock, Duration gather)
     : clock_(std::move(clock)),
+      gather_(gather),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   watch(bell_.get(), [this] {
@@ -43,7 +45,7 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
         due = std::max(now, poll(now));
         now = clock_.now();
       } while (due <= now && now < turn_ends);
-      wait(std::clamp<Duration>(due - now, 0s, 500ms));
+      wait(now, due);
     }
   });
 }
@@ -58,10 +60,20 @@ void Loop::wake() {
   if (!rung_.exchange(true)) eventfd_write(bell_.get(), 1);
 }
 
-void Loop::wait(Duration timeout) {
+void Loop::wait(MonoTime now, MonoTime due) {
+  const auto look = [&](std::span<epoll_event> events, Duration timeout) {
+    const timespec span{.tv_sec = 0, .tv_nsec = std::clamp<Duration>(timeout, 0s, 500ms).count()};
+    return epoll_pwait2(epoll_.get(), events.data(), static_cast<int>(events.size()), &span, nullptr);
+  };
   std::array<epoll_event, 32> events;
-  const timespec span{.tv_sec = 0, .tv_nsec = timeout.count()};
-  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &span, nullptr);
+  const bool gathers = now < std::min(gather_until_, due);
+  int count = look(events, gathers ? 0s : due - now);
+  if (gathers && count <= 0) {
+    std::this_thread::sleep_for(std::min(gather_until_, due) - now);
+    count = look(events, 0s);
+  }
+  if (const MonoTime woke = clock_.now(); count > 0 && (gathers || woke - now < gather_ / 2))
+    gather_until_ = woke + gather_;
   for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
 }
 

@@ -13,7 +13,8 @@ namespace framelock {
 /// One thread that sleeps until a descriptor is readable, a time comes or another thread wakes it.
 class Loop {
  public:
-  explicit Loop(FaultLayer clock = {});
+  /// While events come closer together than `gather`, the loop sleeps that long and takes them in a bunch.
+  explicit Loop(FaultLayer clock = {}, Duration gather = {});
   ~Loop() { stop(); }
 
   /// Call before `start`, or from the loop's own thread. Closing the descriptor ends the watch.
@@ -29,9 +30,11 @@ class Loop {
   Duration take_worst_lag() { return Duration(worst_lag_ns_.exchange(0)); }
 
  private:
-  void wait(Duration timeout);
+  void wait(MonoTime now, MonoTime due);
 
   FaultLayer clock_;
+  Duration gather_;
+  MonoTime gather_until_;
   Descriptor epoll_;
   Descriptor bell_;
   std::deque<std::function<void()>> handlers_;

@@ -9,6 +9,8 @@
 namespace framelock {
 namespace {
 
+/// Waking for each batch took a tenth of a router's time.
+constexpr Duration kMediaGather = 400us;
 constexpr int kControlBufferBytes = 4 << 20;
 constexpr int kLeastBufferBytes = 4 << 20;
 
@@ -30,7 +32,7 @@ void raise_priority(int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane), clock_(clock), loop_(clock) {
+      : lane_(lane), clock_(clock), loop_(clock, lane == kControlLane ? 0us : kMediaGather) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;

@@ -6,7 +6,14 @@
 #include <mutex>
 #include <vector>
 
+#include "wire/bytes.h"
+
 namespace framelock {
+
+/// Symbols lie apart and are seldom in cache, and the processor cannot guess which comes next.
+inline void prefetch(Bytes bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
+}
 
 /// A symbol is one packet's worth of a frame. Any thread may use the pool.
 class SymbolPool {

@@ -86,7 +86,9 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
   header.frame_bytes = static_cast<std::uint32_t>(picture.bytes);
   header.version = picture.version;
   kit_.sealer.begin(header, now);
-  for (const std::uint32_t index : std::span(parcel.indexes).subspan(job.offset, count)) {
+  for (std::size_t at = job.offset; at < job.offset + count; ++at) {
+    if (at + 2 < parcel.indexes.size()) prefetch({job.symbols[parcel.indexes[at + 2]], picture.symbol_bytes});
+    const std::uint32_t index = parcel.indexes[at];
     kit_.sealer.add(index, {job.symbols[index], picture.symbol_bytes});
   }
   for (const Lane& lane : parcel.lanes) kit_.send(lane);

@@ -65,8 +65,11 @@ SyntheticReading read_synthetic(const Picture& picture) {
   std::memcpy(&head, picture.symbols.front(), sizeof head);
   std::uint64_t checksum = 0;
   std::size_t skip = sizeof head.checksum;
-  picture.for_each_piece(
-      [&](Bytes piece) { checksum = extend(checksum, piece.subspan(std::exchange(skip, 0))); });
+  std::size_t ahead = 2;
+  picture.for_each_piece([&](Bytes piece) {
+    if (ahead < picture.symbols.size()) prefetch({picture.symbols[ahead++], picture.symbol_bytes});
+    checksum = extend(checksum, piece.subspan(std::exchange(skip, 0)));
+  });
   return {head.label, checksum == head.checksum && picture.bytes == head.label.bytes};
 }
 

@@ -20,6 +20,8 @@ void MediaWorker::receive(MonoTime now, const Batch& batch) {
   if (!prepare(now)) return;
   const std::uint32_t arrived_us = stamp_us(kit_.timebase.show(now));
   batch.for_each_packet([&](Bytes bytes) {
+    const Bytes rest(bytes.end(), batch.bytes.end());
+    prefetch(rest.first(std::min(rest.size(), bytes.size())));
     const auto packet = Packet::parse(bytes);
     if (!packet) return kit_.counters.add(Count::kMalformed);
     on_packet(now, *packet);
