@@ -72,6 +72,8 @@ expected words. Limits are tried on both sides, a microsecond apart.
 
 The drill keeps no rows while it runs, because it forks to restart a node, and forking a process of gigabytes would
 stop its own stall watchers. It reads the nodes' files at the end, into 24 bytes for each row and 24 for each layer.
+Two minutes of `soak` made 685,000 rows and an 81 MB `frames.csv`. On a busy machine the drill took 2 s to stop the nodes, read,
+judge and write them, and no process passed 94 MB.
 
 ## Clocks of separate machines
 

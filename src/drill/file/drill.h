@@ -166,7 +166,7 @@ struct Drill {
 
   bool has_receiver(std::string_view hub) const;
   /// The routers of a hub, a venue's gateway, or the one node of that full name. Empty for any other name.
-  std::vector<std::string> nodes_named(std::string_view name) const;
+  std::vector<std::string> nodes_named(std::string_view wanted) const;
 };
 
 /// "london/r3" from "london", "r" and 3.
