@@ -28,12 +28,12 @@ std::string last_line(const std::filesystem::path& file) {
 
 }  // namespace
 
-Machine::Machine(const Folder& folder, NodeConfig node, std::filesystem::path show_file)
+Machine::Machine(const Folder& folder, NodeConfig node, const std::filesystem::path& show_file)
     : node_(std::move(node)),
-      command_{this_program(),       std::string(role_name(node_.role)),
-               std::move(show_file), node_.name,
-               "--record",           with_folder(node_file(folder.records(), node_, "record")),
-               "--faults",           with_folder(node_file(folder.nodes(), node_, "faults"))},
+      command_{this_program(), std::string(role_name(node_.role)),
+               show_file,      node_.name,
+               "--record",     with_folder(node_file(folder.records(), node_, "record")),
+               "--faults",     with_folder(node_file(folder.nodes(), node_, "faults"))},
       log_(folder.log(node_)),
       faults_(command_.back()) {}
 

@@ -15,7 +15,7 @@ namespace framelock::drill {
 /// Faults that overlap add up: each `kill`, `pause` and `rival` stands until it has been undone.
 class Machine {
  public:
-  Machine(const Folder& folder, NodeConfig node, std::filesystem::path show_file);
+  Machine(const Folder& folder, NodeConfig node, const std::filesystem::path& show_file);
 
   const NodeConfig& node() const { return node_; }
   Faults& faults() const { return faults_.faults(); }
