@@ -23,7 +23,7 @@ struct Desk::Parts {
       if (auto* pulse = std::get_if<Pulse>(&bulletin->what)) {
         views.on_pulse(now, bulletin->production, std::move(*pulse));
       } else {
-        as_run.on_page(now, message.from, std::get<AsRunPage>(std::move(bulletin->what)));
+        as_run.on_page(now, message.from, std::get<AsRunPage>(bulletin->what));
       }
     } else if (message.topic == Topic::kStatus) {
       auto status = decode<Status>(message.body);

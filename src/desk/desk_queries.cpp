@@ -55,18 +55,18 @@ void AsRunFetches::fetch(MonoTime now, Id production, FrameNumber from, std::siz
   }
 }
 
-void AsRunFetches::on_page(MonoTime now, Id router, AsRunPage page) {
+void AsRunFetches::on_page(MonoTime now, Id router, const AsRunPage& page) {
   Fetch* fetch = lookup(fetches_, page.asked.query);
   Reader* reader = fetch == nullptr ? nullptr : lookup(fetch->readers, router);
   if (reader == nullptr || reader->before != page.asked.before) return;
   fetch->answered = true;
   if (page.entries.size() < page.asked.most) reader->left = std::min(reader->left, page.entries.size());
-  for (AsRun& entry : page.entries) {
+  for (const AsRun& entry : page.entries) {
     if (entry.frame < fetch->from) reader->left = 0;
     if (reader->left == 0) break;
     --reader->left;
     reader->before = entry.place();
-    fetch->entries.try_emplace(reader->before, std::move(entry));
+    fetch->entries.try_emplace(reader->before, entry);
   }
   reader->next_try = now;
   reader->expires = reader->left == 0 ? now : now + kGiveUp;

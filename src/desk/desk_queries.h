@@ -32,7 +32,7 @@ class AsRunFetches {
   explicit AsRunFetches(Node& node) : node_(node) {}
 
   void fetch(MonoTime now, Id production, FrameNumber from, std::size_t most, Done done);
-  void on_page(MonoTime now, Id router, AsRunPage page);
+  void on_page(MonoTime now, Id router, const AsRunPage& page);
   MonoTime poll(MonoTime now);
 
  private:
