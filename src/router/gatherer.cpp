@@ -73,7 +73,9 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
     for (const Need* need : needs_) {
       const FrameNumber first = std::max(
           {need->frames.first, window_.first, show.rate.frame_from(time - need->frames.delay - kLateWatch)});
-      const FrameNumber last = std::min(need->frames.last, show.rate.frame_at(time - need->ripe) + 1);
+      // The next frame to ripen sets the wake-up, even if the need begins some frames ahead.
+      const FrameNumber last =
+          std::min(need->frames.last, std::max(first, show.rate.frame_at(time - need->ripe) + 1));
       for (FrameNumber frame = first; frame <= last; ++frame)
         next_chase_ = std::min(next_chase_, chase(time, show, *need, frame));
     }
