@@ -33,4 +33,7 @@ number of nodes, and one that is a second behind drops and counts (`2994d08`).
 
 It came on air in 7.5 s and used 29 cores. The machine stalled 238 times, and the drill failed with 61,627 repeats and slow
 answers. In 761,069 pictures, none was mixed or showed a wrong camera. Venues sent 18 times the bytes that were needed, with
-frames of one packet in `coded` mode and many resends.
+frames of one packet in `coded` mode.
+
+The same file passes in the simulator, where nothing waits for a core: 378,105 pictures, no repeat without an excuse, and press
+to cut of 389 ms at p99. Venues send 19 times what is needed there too, so that ratio comes from the small frames, not the overload.
