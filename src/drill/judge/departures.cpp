@@ -15,27 +15,41 @@ constexpr Duration kNearKill = 1s;
 
 auto identity(const Row& row) { return std::pair(row.frame, row.picture); }
 
-/// The latest that a copy can have left a router which was killed before it could say.
-std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
-                                         const Row& copy) {
-  for (const Incident& incident : terms.incidents) {
-    // Either of two twins may end at any moment.
-    const bool twin = incident.befalls(EventKind::kTwin, key.from);
-    if (!twin && !incident.befalls(EventKind::kKill, key.from)) continue;
-    const Span ending = twin ? incident.span : Span{incident.killed(), incident.killed()};
-    if (!ending.overlaps({copy.at - kNearKill, copy.at + kNearKill})) continue;
-    const auto* delays =
-        lookup(show.usual_delays, std::pair(show.nodes.at(key.from).site, show.nodes.at(key.receiver).site));
-    const Duration quickest = delays != nullptr ? *std::min_element(delays->begin() + 1, delays->end()) : 0ms;
-    return std::min(ending.end, copy.at - quickest);
-  }
-  return std::nullopt;
-}
-
 bool is_killed_after(const Terms& terms, Id router, ShowTime time) {
   return std::ranges::any_of(terms.incidents, [&](const Incident& incident) {
     return incident.befalls(EventKind::kKill, router) && time < incident.killed() + kNearKill;
   });
+}
+
+/// Either of two twins may end at any moment.
+bool has_twin_near(const Terms& terms, Id router, ShowTime time) {
+  return std::ranges::any_of(terms.incidents, [&](const Incident& incident) {
+    return incident.befalls(EventKind::kTwin, router) &&
+           incident.span.overlaps({time - kNearKill, time + kNearKill});
+  });
+}
+
+/// The latest that a copy can have left a router which was killed, perhaps while paused, before it could say.
+std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
+                                         const Row& copy) {
+  // A kill before this was of an earlier life.
+  const ShowTime earliest =
+      show.productions.at(show.outputs.at(key.output).production).due(show.rate, copy.frame) -
+      show.rate.period() - kEarlyAllowance - terms.clock_tolerance;
+  ShowTime stopped = kEndOfTime;
+  for (const Incident& incident : terms.incidents) {
+    const bool killed = incident.befalls(EventKind::kKill, key.from);
+    if (!killed &&
+        !(incident.befalls(EventKind::kPause, key.from) && is_killed_after(terms, key.from, copy.at)))
+      continue;
+    const ShowTime at = killed ? incident.killed() : incident.span.begin;
+    if (at >= earliest) stopped = std::min(stopped, at);
+  }
+  if (std::chrono::abs(stopped - copy.at) > kNearKill) return std::nullopt;
+  const auto* delays =
+      lookup(show.usual_delays, std::pair(show.nodes.at(key.from).site, show.nodes.at(key.receiver).site));
+  const Duration quickest = delays != nullptr ? *std::min_element(delays->begin() + 1, delays->end()) : 0ms;
+  return std::min(stopped, copy.at - quickest);
 }
 
 void check_times(Hearing& hearing, const StreamKey& key, const Stream& sent) {
@@ -106,7 +120,8 @@ void join_departures(const Show& show, const Terms& terms, Record& record, Verdi
       const auto after = std::ranges::upper_bound(sent, identity(copy), {}, identity);
       if (after != sent.begin() && identity(*std::prev(after)) == identity(copy)) {
         copy.at = std::prev(after)->at;
-      } else if (terms.kills_lose_records && is_killed_after(terms, key.from, copy.at)) {
+      } else if ((terms.kills_lose_records && is_killed_after(terms, key.from, copy.at)) ||
+                 has_twin_near(terms, key.from, copy.at)) {
         ++verdict.untimed_copies;
       } else if (const auto latest = latest_departure(show, terms, key, copy)) {
         copy.at = *latest;
