@@ -1,4 +1,4 @@
-/** @import {Answer, Cut, DeskEvent, Grant, Output, Show} from "./types.js" */
+/** @import {Answer, Cut, DeskEvent, Grant, Output, Production, Show} from "./types.js" */
 import { Socket, STALE_AFTER_MS } from "./socket.js";
 
 /** Longer than the desk waits for routers, and shorter than they keep an answer. */
@@ -13,8 +13,8 @@ export class Desk {
   show = null;
   /** @type {Map<string, Output>} */
   outputs = new Map();
-  /** @type {Set<string>} */
-  liveProductions = new Set();
+  /** By name. @type {Map<string, {live: boolean, lead_ms: number}>} */
+  productions = new Map();
   sender = `console-${crypto.randomUUID().slice(0, 8)}`;
 
   onChange = () => {};
@@ -56,6 +56,15 @@ export class Desk {
     return Math.floor((performance.now() + this.#offsetMs) / this.periodMs);
   }
 
+  /**
+   * The least delay at which a hub's operators cut on the frame that they saw, with the lead now in force.
+   * @param {Production} production
+   * @param {string} hub
+   */
+  onSightDelayMs({ name, on_sight_delay_ms: delaysMs, usual_lead_ms: usualLeadMs }, hub) {
+    return Math.round(delaysMs[hub] - usualLeadMs + (this.productions.get(name)?.lead_ms || usualLeadMs));
+  }
+
   /** @param {string} path */
   async get(path) {
     const headers = { authorization: `Bearer ${this.token}` };
@@ -94,7 +103,7 @@ export class Desk {
 
   #lose() {
     this.#heardAt = this.#offsetMs = -Infinity;
-    this.liveProductions.clear();
+    this.productions.clear();
     this.onChange();
     // A browser does not say why a WebSocket was turned away. A plain request does.
     this.get("/v1/show").catch(() => {});
@@ -114,7 +123,7 @@ export class Desk {
       this.#setClock(event.frame);
     }
     if (event.type === "outputs") {
-      for (const { name, live } of event.productions) this.liveProductions[live ? "add" : "delete"](name);
+      for (const production of event.productions) this.productions.set(production.name, production);
       for (const output of event.outputs) this.#update(output);
     }
     this.onChange();

@@ -101,9 +101,10 @@ export class Engineer {
   #listDelays() {
     const rows = (this.#desk.show?.productions ?? []).map((production) => {
       const playoutsMs = production.outputs.flatMap((output) => Object.values(output.playout_ms));
-      const sights = Object.entries(production.on_sight_delay_ms).map(([hub, neededMs]) =>
-        styled(neededMs > production.delay_ms ? "warning" : "good", `${hub} ${ms(neededMs, 0)}. `),
-      );
+      const sights = Object.keys(production.on_sight_delay_ms).map((hub) => {
+        const neededMs = this.#desk.onSightDelayMs(production, hub);
+        return styled(neededMs > production.delay_ms ? "warning" : "good", `${hub} ${ms(neededMs, 0)}. `);
+      });
       const playout = playoutsMs.length > 0 ? ms(Math.max(...playoutsMs), 0) : "";
       return [production.name, ms(production.delay_ms, 0), playout, make("div", {}, ...sights)];
     });

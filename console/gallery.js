@@ -97,7 +97,7 @@ export class Gallery {
     byId("take", HTMLButtonElement).disabled = !mayCut;
     if (!production || !this.#desk.show) return;
     const { hub } = this.#desk.show;
-    const neededMs = Math.ceil(production.on_sight_delay_ms[hub]);
+    const neededMs = this.#desk.onSightDelayMs(production, hub);
     setText(
       "sight",
       `Delay ${production.delay_ms} ms. From ${hub}, cutting on the frame you see needs ${neededMs} ms.`,

@@ -42,7 +42,7 @@ export class Switcher {
   }
 
   get isLive() {
-    return this.#desk.connected && this.#desk.liveProductions.has(this.production?.name ?? "");
+    return this.#desk.connected && Boolean(this.#desk.productions.get(this.production?.name ?? "")?.live);
   }
 
   get mayCut() {

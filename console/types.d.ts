@@ -19,6 +19,7 @@ export interface Production {
   name: string;
   delay_ms: number;
   on_sight_delay_ms: Record<string, number>;
+  usual_lead_ms: number;
   venues: string[];
   outputs: { name: string; layers: number; playout_ms: Record<string, number> }[];
 }
@@ -57,7 +58,7 @@ export type DeskEvent = { frame?: number | null } & (
   | ({ type: "hello" } & Grant)
   | ({ type: "show" } & Show)
   | { type: "clock" }
-  | { type: "outputs"; productions: { name: string; live: boolean }[]; outputs: Output[] }
+  | { type: "outputs"; productions: { name: string; live: boolean; lead_ms: number }[]; outputs: Output[] }
   | ({ type: "answer"; id: number } & Answer)
   | { type: "error"; id: number | null; error: string }
 );

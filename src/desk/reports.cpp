@@ -44,6 +44,7 @@ Json describe_production(const Show& show, const Production& production) {
   }
   return {{"name", production.name},
           {"on_sight_delay_ms", std::move(on_sight_ms)},
+          {"usual_lead_ms", to_ms(budget_of(show, production).lead)},
           {"hub", show.name_of(production.hub)},
           {"delay_ms", to_ms(production.final_delay())},
           {"routers", names_of(show, production.routers)},

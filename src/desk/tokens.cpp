@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -35,7 +36,12 @@ void edit_grants(const fs::path& secrets, const Edit& edit) {
                     {"supervisor", grant.supervisor},
                     {"sha256", hash}});
   }
-  write_private_file(token_file(secrets), list.dump(2) + "\n");
+  const fs::path file = token_file(secrets);
+  struct stat before {};
+  checked(stat((fs::exists(file) ? file : secrets).c_str(), &before), file);
+  write_private_file(file, list.dump(2) + "\n");
+  // A withdrawal made with sudo would otherwise leave a file that the desk cannot read.
+  checked(lchown(file.c_str(), before.st_uid, static_cast<gid_t>(-1)), file);
 }
 
 /// A slash parts the operator from the rest of a sender's name, so no operator's name has one.

@@ -7,8 +7,8 @@
 namespace framelock {
 namespace {
 
-/// Making a proxy at the venue, and decoding and drawing it in the console.
-constexpr Duration kProxyHandling = 40ms;
+/// Jitter, making 24 proxies at the venue, and drawing them in a console with no GPU (journal/console.md).
+constexpr Duration kProxyHandling = 70ms;
 /// The least in which a router sends a frame on.
 constexpr Duration kRouterSending = 5ms;
 

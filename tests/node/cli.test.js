@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { eventually, Show } from "./show.js";
 
@@ -58,6 +59,18 @@ describe("the command line", () => {
     assertFails(["status", "--desk", `http://${show.ip}:8081`], 2, /8081: Connection refused/);
     assertFails(["status", "--desk", "ftp://desk"], 2, /is not an address such as/);
   });
+
+  test(
+    "leaves the token file to the desk's user, when root changes it",
+    { skip: process.getuid?.() !== 0 },
+    () => {
+      const file = `${show.folder}/secrets/tokens.json`;
+      fs.chownSync(file, 4242, 0);
+      show.addToken("temporary", "--view-only");
+      show.succeed("token", "withdraw", "temporary");
+      assert.deepEqual([fs.statSync(file).uid, fs.statSync(file).mode & 0o777], [4242, 0o600]);
+    },
+  );
 
   test("adds, lists and withdraws tokens", () => {
     show.addToken("Zoë", "--view-only");

@@ -19,11 +19,12 @@ let browser;
 /** @type {Page} */
 let anna;
 
-/** @param {string} token */
-async function openConsole(token) {
+/** @param {string} token @param {(page: Page) => Promise<unknown>} [prepare] */
+async function openConsole(token, prepare) {
   const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("console", (message) => /Content.Security/.test(message.text()) && pageErrors.push(message.text()));
+  await prepare?.(page);
   await page.goto(`${show.url}/#token=${token}`);
   await page.waitForSelector("[data-state=live]");
   return page;
@@ -115,12 +116,36 @@ describe("the console", () => {
   });
 
   test("a take that cannot have its frame says how far it moved", async () => {
-    await eventually(async () => (await show.take("world/out1", ["near/a"])).result === "ack");
     await anna.evaluate(() => {
       for (const code of ["Digit2", "Digit3"])
         dispatchEvent(new KeyboardEvent("keydown", { code, shiftKey: true }));
     });
     await logs(anna, /far\/a.* moved \d+ frames? later/);
+  });
+
+  test("a take whose answer is lost with the connection gets that answer later, and cuts once", async () => {
+    let lostFrame = 0;
+    const page = await openConsole(await show.admit("cleo", "-p", "world"), (page) =>
+      page.routeWebSocket(/events/, (socket) =>
+        socket.connectToServer().onMessage((message) => {
+          const { type, frame } = JSON.parse(String(message));
+          if (type !== "answer" || lostFrame) return socket.send(message);
+          lostFrame = frame;
+          socket.close();
+        }),
+      ),
+    );
+    await tileIs(page, "near/a", "tile:not(.missing)");
+    await page.keyboard.press("Shift+Digit1");
+    assert.equal(await page.getAttribute("#log [data-result=ack]", "data-frame"), String(lostFrame));
+    await page.close();
+    const { frame: now } = (await show.call("/v1/outputs")).body;
+    const last = await show.take("world/out1", ["far/a"], { not_before: now + 1 });
+    const cuts = await eventually(async () => {
+      const { cuts } = (await show.call("/v1/as-run")).body;
+      return cuts.at(-1).frame === last.frame && cuts;
+    });
+    assert.equal(cuts.filter((/** @type {any} */ cut) => cut.operator === "cleo").length, 1);
   });
 
   test("operators see each other's salvos and locks, and names stay text", async () => {
@@ -151,10 +176,15 @@ describe("the console", () => {
     assert.equal((await look(anna))["far/a"], null);
   });
 
-  test("the engineer's page has paths, clocks, repeats, alarms and the as-run log", async () => {
+  test("the engineer's page has paths, clocks, slack, repeats, alarms and the as-run log", async () => {
     await anna.click("text=Engineer");
     await anna.waitForSelector("#paths canvas");
-    const expected = { clocks: /london\/r3.*locked/, repeats: /world\/out1/, alarms: /far\/a/ };
+    const expected = {
+      clocks: /london\/r3.*locked/,
+      slack: /near.*\d ms/,
+      repeats: /world\/out1/,
+      alarms: /far\/a/,
+    };
     for (const [id, hasText] of Object.entries({ ...expected, delays: /london \d+ ms/, "as-run": /anna/ })) {
       await anna.locator(`#${id}`, { hasText }).waitFor();
     }

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import dgram from "node:dgram";
 import { once } from "node:events";
+import fs from "node:fs";
 import { createRequire } from "node:module";
 import net from "node:net";
 import { after, before, describe, test } from "node:test";
@@ -142,6 +143,18 @@ describe("panels and lamps", () => {
     await eventually(() => panel.heard.includes(crosspoint(0x03, 1, 7)));
     assert.ok(![1, 31].some((output) => panel.heard.includes(crosspoint(0x04, output, 99))));
     await panel.expect(crosspoint(0x03, 31, 191), "1015");
+  });
+
+  test("a reload that moves the numbers disconnects panels, which then read the new ones", async () => {
+    const panel = new Panel();
+    panel.send(framed(0x61));
+    await panel.expect(ACK);
+    fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace("cameras = 96", "cameras = 97"));
+    for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+    await once(panel.socket, "close");
+    const again = new Panel();
+    again.send(framed(0x01, 0, 0, 31));
+    await again.expect(crosspoint(0x03, 31, 192));
   });
 
   test("an address that is not listed is turned away", async () => {

@@ -40,7 +40,7 @@ class Panels {
   void connect(const Panel& panel, const swp08::Request& request);
   void send_tally(const Panel& panel, const swp08::Request& request);
   /// Empty while the production is not live.
-  std::vector<Id> routed(const Snapshot& snapshot, Id output);
+  std::vector<Id> routed(const Snapshot& snapshot, Id id);
   std::optional<std::size_t> source_at(const Snapshot& snapshot, std::size_t destination, std::size_t level);
   void follow_show();
   void announce();
