@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 
 #include "media/packet.h"
 #include "node/channel.h"
@@ -19,7 +20,7 @@ struct FlowCount {
   Path path = kLan;
   Stretch stretch = 0;
   std::uint32_t packets = 0;
-  /// For arrivals, the range of their one-way delays.
+  /// For arrivals, the least one-way delay that can be believed, and the greatest of all.
   std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
   std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
 };
@@ -28,20 +29,26 @@ class FlowLog {
  public:
   explicit FlowLog(Mailbox<FlowCount>& to_control) : to_control_(to_control) {}
 
-  void add(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets, std::int32_t delay_us) {
-    if (path == kLan) return;
-    const Stretch stretch = stretch_of(sent_us);
-    const auto matches = [&](const FlowCount& count) {
-      return count.peer == peer && count.path == path && count.stretch == stretch;
-    };
-    if (last_ >= counts_.size() || !matches(counts_[last_])) {
-      last_ = std::ranges::find_if(counts_, matches) - counts_.begin();
-      if (last_ == counts_.size()) counts_.push_back({peer, path, stretch});
-    }
-    FlowCount& count = counts_[last_];
-    count.packets += packets;
-    count.least_us = std::min(count.least_us, delay_us);
+  void add_sent(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets) {
+    if (path != kLan) count_for(peer, path, sent_us).packets += packets;
+  }
+
+  /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped
+  /// bit, or a replay, would look like a queue. That costs one decryption for each batch.
+  template <class IsAuthentic>
+  void add_arrival(const PacketHeader& header, Path path, std::uint32_t arrived_us,
+                   IsAuthentic&& is_authentic) {
+    constexpr std::int32_t kMemoryUs = 1'000'000;
+    const auto delay_us = static_cast<std::int32_t>(arrived_us - header.sent_us);
+    if (delay_us < -kMemoryUs || delay_us > kMemoryUs)
+      return;  // It would displace a current stretch's count.
+    FlowCount& count = count_for(header.sender, path, header.sent_us);
+    ++count.packets;
     count.most_us = std::max(count.most_us, delay_us);
+    std::uint32_t& newest_us = newest_us_[{header.sender, path}];
+    if (newest_us - header.sent_us < 2U * kMemoryUs || !is_authentic()) return;
+    newest_us = header.sent_us;
+    count.least_us = std::min(count.least_us, delay_us);
   }
 
   /// Passes the counts on from time to time, and returns when it must next be called.
@@ -56,10 +63,23 @@ class FlowLog {
   }
 
  private:
+  FlowCount& count_for(Id peer, Path path, std::uint32_t sent_us) {
+    const Stretch stretch = stretch_of(sent_us);
+    const auto matches = [&](const FlowCount& count) {
+      return count.peer == peer && count.path == path && count.stretch == stretch;
+    };
+    if (last_ >= counts_.size() || !matches(counts_[last_])) {
+      last_ = std::ranges::find_if(counts_, matches) - counts_.begin();
+      if (last_ == counts_.size()) counts_.push_back({peer, path, stretch});
+    }
+    return counts_[last_];
+  }
+
   Mailbox<FlowCount>& to_control_;
   std::vector<FlowCount> counts_;
   std::size_t last_ = 0;
   MonoTime last_flush_;
+  std::map<std::pair<Id, Path>, std::uint32_t> newest_us_;
 };
 
 }  // namespace framelock

@@ -23,6 +23,11 @@ class Opener {
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool open(const Packet& packet, std::uint8_t* plain);
 
+  bool is_authentic(const Packet& packet) {
+    scratch_.resize(packet.bytes.size());
+    return open(packet, scratch_.data());
+  }
+
   /// Whether it names a session that has been authenticated. Nobody off the path can guess one.
   bool knows(const PacketHeader& header) { return find(header) != nullptr; }
 
@@ -38,6 +43,7 @@ class Opener {
   Key* find(const PacketHeader& header);
 
   Bundle bundle_;
+  Buffer scratch_;
   std::map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
 };
 

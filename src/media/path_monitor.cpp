@@ -43,7 +43,7 @@ void PathMonitor::on_receipt(MonoTime now, const Message& message) {
     const auto told = std::ranges::find(receipt->paths, path, &PathReceipt::path);
     const PathReceipt news = told != receipt->paths.end() ? *told : PathReceipt{};
     if (news.queue) {
-      flow.queue = *news.queue;
+      flow.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
       flow.heard = now;
       if (flow.queue > kFullQueue) flow.last_full = now;
     }

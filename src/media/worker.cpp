@@ -27,8 +27,8 @@ void MediaWorker::receive(MonoTime now, const Batch& batch) {
     on_packet(now, *packet);
     const PacketHeader& header = packet->header;
     if (batch.path != kLan && kit_.opener.knows(header)) {
-      kit_.arrived.add(header.sender, batch.path, header.sent_us, 1,
-                       static_cast<std::int32_t>(arrived_us - header.sent_us));
+      kit_.arrived.add_arrival(header, batch.path, arrived_us,
+                               [&] { return kit_.opener.is_authentic(*packet); });
     }
   });
 }

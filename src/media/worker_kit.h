@@ -38,7 +38,7 @@ struct WorkerKit {
     const auto packets = static_cast<std::uint32_t>(batch.bytes.size() / batch.packet_bytes);
     port.send(batch);
     counters.add(Count::kPacketsSent, packets);
-    sent.add(lane.peer, lane.path, sealer.header().sent_us, packets, 0);
+    sent.add_sent(lane.peer, lane.path, sealer.header().sent_us, packets);
   }
 
   Host& host;
