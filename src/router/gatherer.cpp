@@ -112,12 +112,21 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
                             : Gaps{camera, frame};
   pull(now, show, gaps);
   // The venue is asked only once the hub has shown that it cannot make the frame.
-  if (++chase.pulls > 1 && now >= chase.next_resend && slack > need.round_trip) {
+  if (++chase.pulls > 1 && now >= chase.next_resend && slack > need.round_trip && is_overtaken(need, frame)) {
     shared_.resends.post(gaps);
     kit_.host.port(kControlLane).wake();
     chase.next_resend = now + need.round_trip + send_span(show.rate);
   }
   return chase.next_pull = now + (slack < 0ms ? kQuiet / 4 : std::clamp<Duration>(slack / 8, 1500us, 8ms));
+}
+
+/// Until a later frame shows, this one is likelier to be in a queue than lost, and a resend would lengthen
+/// that.
+bool Gatherer::is_overtaken(const Need& need, FrameNumber frame) {
+  for (FrameNumber later = frame + 1; later <= window_.last; ++later) {
+    if (merger_.find(need.frames.stream, later) != nullptr) return true;
+  }
+  return frame == need.frames.last;
 }
 
 void Gatherer::pull(ShowTime now, const Show& show, const Gaps& gaps) {

@@ -121,7 +121,9 @@ std::optional<Order> OrderBook::resend_order(MonoTime now, Id asker, const Gaps&
   for (const Want& want : asking->wants.wants) {
     if (want.stream != gaps.stream || !want.covers(gaps.frame)) continue;
     const Pressure& pressure = hubs_[config.site].pressure;
-    if (pressure.is_lean() || (want.priority != Priority::kOnAir && !pressure.is_relaxed())) continue;
+    if (pressure.is_lean() || pressure.is_queueing() ||
+        (want.priority != Priority::kOnAir && !pressure.is_relaxed()))
+      continue;
     return Order{want, route_for(now, config, want, {asker})};
   }
   return std::nullopt;

@@ -16,6 +16,13 @@ constexpr double kHeadroomCameras = 8;
 
 }  // namespace
 
+/// A queue builds up, while a longer route comes in one step and grows no further.
+bool Pressure::ExtraDelay::is_queue(Duration extra) {
+  const bool was_clear = std::exchange(last, extra) < kFullQueue / 2;
+  step = was_clear ? extra : std::min(step, extra);
+  return extra > std::max(kFullQueue, step + kFullQueue / 2);
+}
+
 void Pressure::update(MonoTime now, const Loads& loads, double idle_cameras, Duration round_trip) {
   if (now >= rest_ends_) rested_path_.reset();
   std::vector<Path> full;
@@ -25,18 +32,20 @@ void Pressure::update(MonoTime now, const Loads& loads, double idle_cameras, Dur
   for (Path path = 1; path <= kMaxPaths; ++path) {
     const PathLoad& load = loads[path];
     if (!load.in_use || path == rested_path_) continue;
-    if (load.queue > kFullQueue || load.recent_loss > kHeavyLoss) {
+    const bool is_queueing = delays_[path].is_queue(load.queue);
+    if (is_queueing || load.recent_loss > kHeavyLoss) {
       full.push_back(path);
-      queue = std::max(queue, load.queue);
+      queue = std::max(queue, is_queueing ? load.queue : 0ms);
       is_losing = is_losing || load.recent_loss > kHeavyLoss;
     } else if (load.queue < kFullQueue / 4) {
       ++clear_paths;
     }
   }
 
+  is_queueing_ = queue > 0ms;
   acted_on_queue_ = std::min(acted_on_queue_, queue);
   if (!is_losing && queue <= acted_on_queue_ + kGrowth) {
-    take_back(now, idle_cameras);
+    if (!is_queueing_) take_back(now, idle_cameras);
   } else if (full.size() == 1 && clear_paths >= 2 && !rested_path_ && idle_allowance_ == kUnlimited) {
     rested_path_ = full.front();
     rest_ends_ = now + kRest;

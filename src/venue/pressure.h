@@ -21,19 +21,28 @@ class Pressure {
   bool is_lean() const { return lean_; }
   /// A path that is left out, because it alone is full.
   std::optional<Path> rested_path() const { return rested_path_; }
+  bool is_queueing() const { return is_queueing_; }
   bool is_relaxed() const { return idle_allowance_ == kUnlimited && !rested_path_; }
 
  private:
   static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
+  struct ExtraDelay {
+    Duration last{};
+    Duration step{};  ///< The part that came all at once.
+    bool is_queue(Duration extra);
+  };
+
   void give_up_more(bool has_queue, double idle_cameras);
   void take_back(MonoTime now, double idle_cameras);
 
   double idle_allowance_ = kUnlimited;
+  std::array<ExtraDelay, kMaxPaths + 1> delays_;
+  bool is_queueing_ = false;
   bool lean_ = false;
   std::optional<Path> rested_path_;
   MonoTime rest_ends_;
-  Duration acted_on_queue_{};  ///< A queue that has not grown since is draining, or is really a longer route.
+  Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
   MonoTime next_action_;
   MonoTime next_easing_;
 };
