@@ -23,6 +23,7 @@ struct FlowCount {
   /// For arrivals, the least one-way delay that can be believed, and the greatest of all.
   std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
   std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
+  bool ends_silence = false;  ///< Nothing that was sent for a good while before one of them has come.
 };
 
 class FlowLog {
@@ -38,6 +39,7 @@ class FlowLog {
   template <class IsAuthentic>
   void add_arrival(const PacketHeader& header, Path path, std::uint32_t arrived_us,
                    IsAuthentic&& is_authentic) {
+    constexpr std::uint32_t kSilenceUs = 30'000;
     constexpr std::int32_t kMemoryUs = 1'000'000;
     const auto delay_us = static_cast<std::int32_t>(arrived_us - header.sent_us);
     if (delay_us < -kMemoryUs || delay_us > kMemoryUs)
@@ -47,6 +49,7 @@ class FlowLog {
     count.most_us = std::max(count.most_us, delay_us);
     std::uint32_t& newest_us = newest_us_[{header.sender, path}];
     if (newest_us - header.sent_us < 2U * kMemoryUs || !is_authentic()) return;
+    count.ends_silence = count.ends_silence || header.sent_us - newest_us > kSilenceUs;
     newest_us = header.sent_us;
     count.least_us = std::min(count.least_us, delay_us);
   }

@@ -52,7 +52,11 @@ void PathMonitor::on_receipt(MonoTime now, const Message& message) {
     const std::uint32_t lost = sent - std::min(sent, news.packets);
     flow.packets_settled += sent;
     flow.packets_lost += lost;
-    flow.recent_loss = static_cast<double>(lost) / std::max(sent, kLeastSamplePackets);
+    // A full path loses a part of every stretch. An outage takes all of some, and a part of two at most,
+    // so loss beside a silence counts only once it has lasted for three.
+    const double share = lost < sent ? static_cast<double>(lost) / std::max(sent, kLeastSamplePackets) : 0;
+    flow.recent_losses = {share, flow.recent_losses[0], flow.recent_losses[1]};
+    flow.recent_loss = news.is_unbroken ? share : std::ranges::min(flow.recent_losses);
     // An outage is not usual loss: the path or peer is soon left out.
     if (now - flow.last_full > kSettlingTime && 2 * lost < sent)
       flow.usual_loss.add(lost, sent, kLossMemoryPackets);

@@ -38,6 +38,7 @@ class PathMonitor {
     Duration queue{};
     MonoTime heard;
     MonoTime last_full;
+    std::array<double, 3> recent_losses{};  ///< One for each stretch, the newest first.
     double recent_loss = 0;
     LossRate usual_loss;
     std::uint64_t packets_settled = 0;

@@ -29,6 +29,7 @@ MonoTime Receipts::poll(MonoTime now) {
     source.last_arrival = now;
     PathArrivals& path = source.paths[count.path];
     path.counts.add(count.stretch, count.packets);
+    if (count.ends_silence) path.last_silence = now;
     for (Spell* spell : {&path.recent.front(), &path.usual.front()}) {
       *spell = {std::min(spell->least_us, count.least_us), std::max(spell->most_us, count.most_us)};
     }
@@ -59,8 +60,11 @@ void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
       stretches_before(stretch_of(stamp_us(node_.timebase().show(now))), kStretchesToSettle);
   Receipt receipt;
   if (now - source.first_arrival > kSettled) receipt.stretch = stretch;
-  for (const auto& [path, arrivals] : source.paths)
-    receipt.paths.push_back({path, arrivals.counts[stretch], arrivals.queue()});
+  for (const auto& [path, arrivals] : source.paths) {
+    const auto queue = arrivals.queue();
+    receipt.paths.push_back(
+        {path, arrivals.counts[stretch], queue, queue && now - arrivals.last_silence > kSettled});
+  }
   node_.send(now, peer, Topic::kReceipt, receipt);
 }
 

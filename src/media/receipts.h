@@ -13,6 +13,7 @@ struct PathReceipt {
   std::uint32_t packets = 0;  ///< Of the receipt's stretch.
   /// How long even the quickest recent packet waited. Empty if none came.
   std::optional<Duration> queue;
+  bool is_unbroken = false;  ///< Packets have kept coming since before that stretch.
 };
 
 /// Topic::kReceipt.
@@ -53,6 +54,7 @@ class Receipts {
   };
   struct PathArrivals {
     StretchCounts counts;
+    MonoTime last_silence;
     std::array<Spell, 2> recent;  ///< This check's and the one before.
     std::array<Spell, 2> usual;   ///< These ten seconds' and the ten before.
     std::optional<Duration> queue() const;

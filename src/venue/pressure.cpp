@@ -9,7 +9,8 @@ constexpr double kHeavyLoss = 0.15;
 constexpr Duration kGrowth = 5ms;
 constexpr Duration kRest = 3s;
 constexpr Duration kCalm = 2s;
-/// One camera at a time, slowly enough that the one too many is found before a queue overflows.
+/// Slow enough that a step too far is found before a queue overflows. Each step doubles the cameras until one
+/// has gone too far, and then adds one.
 constexpr Duration kEasingStep = 250ms;
 /// The limit is lifted once it is this far above the demand.
 constexpr double kHeadroomCameras = 8;
@@ -67,14 +68,18 @@ void Pressure::give_up_more(bool has_queue, double idle_cameras) {
   // Loss without a queue is more likely a bad link than a full one, and then parity is what saves the
   // picture.
   lean_ = lean_ || (sent == 0 && has_queue);
+  // Loss takes half a second to show, so after it the steps are small and slow.
+  easing_step_ = has_queue ? kEasingStep : 2 * kEasingStep;
+  is_wary_ = !has_queue || (idle_allowance_ != kUnlimited && (is_wary_ || sent > 0));
   idle_allowance_ = idle_allowance_ == kUnlimited ? 0 : std::floor(sent / 2);
 }
 
 void Pressure::take_back(MonoTime now, double idle_cameras) {
   if (now < next_easing_) return;
-  next_easing_ = now + (lean_ ? kCalm : kEasingStep);
+  next_easing_ = now + (lean_ ? kCalm : easing_step_);
   if (std::exchange(lean_, false)) return;
-  if (++idle_allowance_ > idle_cameras + kHeadroomCameras) idle_allowance_ = kUnlimited;
+  idle_allowance_ += is_wary_ ? 1 : std::max(idle_allowance_, 1.0);
+  if (idle_allowance_ > idle_cameras + kHeadroomCameras) idle_allowance_ = kUnlimited;
 }
 
 }  // namespace framelock

@@ -39,12 +39,14 @@ class Pressure {
   double idle_allowance_ = kUnlimited;
   std::array<ExtraDelay, kMaxPaths + 1> delays_;
   bool is_queueing_ = false;
+  bool is_wary_ = false;  ///< Cameras return one at a time.
   bool lean_ = false;
   std::optional<Path> rested_path_;
   MonoTime rest_ends_;
   Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
   MonoTime next_action_;
   MonoTime next_easing_;
+  Duration easing_step_{};
 };
 
 }  // namespace framelock

@@ -32,11 +32,18 @@ TEST_F(Pressing, IdleCamerasGoFirstThenProtectionAndTheyReturnInReverse) {
   run_for(3s);
   EXPECT_FALSE(pressure.is_lean());
   EXPECT_EQ(pressure.idle_allowance(), 0);
-  run_for(2s);
-  EXPECT_GT(pressure.idle_allowance(), 0);
-  EXPECT_LT(pressure.idle_allowance(), kIdleCameras);
-  run_for(5s);
+  run_for(3s);
   EXPECT_TRUE(pressure.is_relaxed());
+}
+
+TEST_F(Pressing, CamerasReturnByDoublingUntilARelapseAndThenOneByOne) {
+  run_for(80ms, 4, 8ms);
+  run_for(2800ms);
+  EXPECT_EQ(pressure.idle_allowance(), 8);
+  run_for(80ms, 4, 8ms);
+  EXPECT_EQ(pressure.idle_allowance(), 4);
+  run_for(2400ms);
+  EXPECT_EQ(pressure.idle_allowance(), 6);
 }
 
 TEST_F(Pressing, LossWithoutAQueueNeverCostsProtection) {
@@ -45,10 +52,12 @@ TEST_F(Pressing, LossWithoutAQueueNeverCostsProtection) {
   EXPECT_FALSE(pressure.is_lean());
 }
 
-TEST_F(Pressing, AQueueThatStandsStillIsNotActedOnTwice) {
+TEST_F(Pressing, AStepIsALongerRouteAndAQueueOnTopOfItIsStillSeen) {
   run_for(20ms, 4, 60ms);
-  run_for(10s, 4);
+  run_for(1s, 4);
   EXPECT_TRUE(pressure.is_relaxed());
+  run_for(40ms, 4, 8ms);
+  EXPECT_EQ(pressure.idle_allowance(), 0);
 }
 
 TEST_F(Pressing, OneFullPathIsRestedForAWhileAndNothingIsShed) {
