@@ -40,6 +40,7 @@ void Witness::flush(MonoTime now, const Show& show, FrameWindow window) {
 }
 
 void Witness::record(const Show& show, Id from, const Playout& playout, ShowTime at) {
+  if (!show.outputs.contains(playout.output)) return;  // A reload has removed it.
   Evidence evidence{.intact = !playout.layers.empty()};
   for (std::size_t layer = 0; layer < playout.layers.size() && !playout.repeat; ++layer) {
     const auto [label, intact] = read_synthetic(*playout.layers[layer]);
