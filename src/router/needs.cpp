@@ -44,7 +44,8 @@ Need time_need(const Want& frames, Id output, const LinkHealth& venue, Rate rate
     if (path.delay < frames.delay)
       slowest = std::max(slowest, path.delay + std::min(path.jitter, kMostJitter));
   }
-  const Duration usual_arrival = send_span(rate) + (slowest > 0ms ? slowest : venue.delay) + kMargin;
+  const Duration usual_arrival =
+      send_span(rate) + (slowest > 0ms ? slowest : quickest + kMostJitter) + kMargin;
   return {frames, output, usual_arrival, std::min(usual_arrival, frames.delay - rate.period() * 3 / 4),
           2 * quickest + kMostJitter};
 }
