@@ -1,0 +1,122 @@
+// A venue's link is squeezed. Each of its twelve cameras takes about 14 Mbit/s of each path, and two are on
+// air.
+#include "fabric/fabric.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+
+Scene carried(double seconds, const std::string& events) {
+  return {.seconds = seconds,
+          .mbps = 20,
+          .cameras = 12,
+          .production = R"(survive = "router", carry = "all")",
+          .events = events};
+}
+
+Scene squeezed(double seconds, std::string_view keys) {
+  return carried(seconds, fmt::format(R"({{ at_s = 1, for_s = 6, do = "limit", site = "v1", {} }})", keys));
+}
+
+void expect_all_restored(Fabric& fabric) {
+  EXPECT_EQ(fabric.alarms("v", "congested"), "");
+  EXPECT_EQ(fabric.sum("v1", "streams_sent"), 12);
+}
+
+TEST(Congestion, IdleCamerasAreShedFirstAndReturnByThemselves) {
+  Fabric fabric(squeezed(16, "mbps = 60"));
+  fabric.run_to(1200ms);
+  EXPECT_THAT(fabric.alarms("v1", "congested"), HasSubstr("not on air"));
+  EXPECT_LT(fabric.sum("v1", "streams_sent"), 12);
+  EXPECT_EQ(fabric.first_alarm("v2", "congested", 7s), "");
+  EXPECT_THAT(fabric.alarms("v1", "congested"), HasSubstr("not on air"));
+  fabric.finish(drill::kCarried);
+  expect_all_restored(fabric);
+}
+
+TEST(Congestion, PreviewsAreShedAndCutsStillLand) {
+  Scene scene = squeezed(16, "mbps = 35");
+  scene.production = R"(survive = "router")";
+  scene.operators = "per_minute = 200, preview_share = 1, exact_share = 0";
+  Fabric fabric(scene);
+  EXPECT_THAT(fabric.first_alarm("v1", "congested", 7s), HasSubstr("full"));
+  EXPECT_GT(fabric.finish().acked, 20);
+}
+
+TEST(Congestion, SpareProtectionGoesBeforeAnyPicture) {
+  Scene scene = squeezed(18, "mbps = 19");
+  scene.production = R"(survive = "router")";
+  Fabric fabric(scene);
+  fabric.run_to(2500ms);
+  EXPECT_THAT(fabric.alarms("v1", "congested"), HasSubstr("without spare protection"));
+  fabric.finish();
+  EXPECT_EQ(fabric.alarms("v", "congested"), "");
+}
+
+TEST(Congestion, AStarvedVenueCapsItsResendsAndDragsNoOther) {
+  Scene scene = squeezed(20, R"(mbps = 4, excuses = ["v1"])");
+  Fabric fabric(scene);
+  fabric.run_to(1s);
+  const double sent = fabric.sum("v1", "media_packets_sent_total");
+  EXPECT_EQ(fabric.first_alarm("v2", "congested", 7s), "");
+  EXPECT_LT(fabric.sum("v1", "media_packets_resent_total"),
+            0.1 * (fabric.sum("v1", "media_packets_sent_total") - sent));
+  EXPECT_GT(fabric.finish(drill::kCarried).excused_repeats, 0);
+  expect_all_restored(fabric);
+}
+
+TEST(Congestion, OneFullPathIsRestedAndNothingIsShed) {
+  Fabric fabric(squeezed(12, "mbps = 40, paths = [2]"));
+  for (Duration time = 1s; time < 8s; time += 100ms) {
+    fabric.run_to(time);
+    ASSERT_EQ(fabric.sum("v1", "streams_shed"), 0) << to_ms(time);
+  }
+  fabric.finish();
+  expect_all_restored(fabric);
+}
+
+TEST(Congestion, AShallowQueueShowsAsLoss) {
+  Fabric fabric(squeezed(18, "mbps = 60, queue_ms = 5"));
+  fabric.run_to(2s);
+  EXPECT_THAT(fabric.alarms("v1", "congested"), HasSubstr("not on air"));
+  fabric.finish(drill::kCarried);
+  expect_all_restored(fabric);
+}
+
+TEST(Congestion, JitterIsNotMistakenForIt) {
+  for (const int extra_ms : {20, 50, 150}) {
+    Fabric fabric(carried(
+        4, fmt::format(R"({{ at_s = 1, for_s = 2, do = "jitter", site = "v1", extra_ms = {} }})", extra_ms)));
+    EXPECT_EQ(fabric.first_alarm("v", "congested", 4s), "") << extra_ms;
+    fabric.finish();
+  }
+}
+
+TEST(Congestion, AnOutageOrAStallOfEveryPathIsNotMistakenForIt) {
+  for (const char* trouble : {R"(for_s = 0.05, do = "cut")", R"(for_s = 0.3, do = "cut")",
+                              R"(for_s = 0.08, do = "delay", extra_ms = 80)"}) {
+    for (const double at : {1.0, 1.045, 1.09}) {
+      const auto event = fmt::format(R"({{ at_s = {}, {}, site = "v1", excuses = ["v1"] }})", at, trouble);
+      Fabric fabric(carried(3, event));
+      EXPECT_EQ(fabric.first_alarm("v", "congested", 3s), "") << event;
+      fabric.finish();
+    }
+  }
+}
+
+TEST(Congestion, ALongerRouteIsNotMistakenForIt) {
+  for (const char* paths : {"[1]", "[1, 2]", "[1, 2, 3, 4]"}) {
+    SCOPED_TRACE(paths);
+    Fabric fabric(carried(
+        6, fmt::format(R"({{ at_s = 1, do = "delay", site = "v1", paths = {}, extra_ms = 60 }})", paths)));
+    for (Duration time = 1s; time < 6s; time += 100ms) {
+      fabric.run_to(time);
+      ASSERT_EQ(fabric.sum("v1", "streams_shed"), 0) << to_ms(time);
+    }
+    fabric.finish();
+  }
+}
+
+}  // namespace
+}  // namespace framelock::sim

@@ -1,0 +1,168 @@
+// Nodes and cameras that stop, restart and freeze, and packets that no node sent.
+#include "fabric/fabric.h"
+#include "media/opener.h"
+
+namespace framelock::sim {
+namespace {
+
+TEST_P(Protected, AVenueRestartsWithItsOldPacketsStillOnTheirWay) {
+  Fabric fabric({.delay_ms = 1500, .network = network(), .events = R"(
+      { at_s = 0.5, for_s = 0.5, do = "jitter", site = "v1", one_way = true, extra_ms = 1200, excuses = ["v1"] },
+      { at_s = 1, for_s = 0.001, do = "kill", node = "v1", excuses = ["v1"], recover_s = 1.5 })"});
+  EXPECT_GT(fabric.finish().excused_repeats, 0);
+}
+
+TEST_P(Protected, ACameraStopsForLessAndForMoreThanTheRing) {
+  for (const double seconds : {0.02, 0.1, 0.64, 1.28, 5.0}) {
+    SCOPED_TRACE(seconds);
+    Fabric fabric(
+        {.seconds = seconds + 2,
+         .mbps = 2,
+         .network = network(),
+         .events = fmt::format(
+             R"({{ at_s = 1, for_s = {}, do = "camera_off", camera = "v1/cam1", excuses = ["v1/cam1"], recover_s = 0 }})",
+             seconds)});
+    EXPECT_NEAR(fabric.finish().excused_repeats, seconds * 50, 1);
+    EXPECT_EQ(fabric.sum("a/receiver", "output_frames_total", {{"kind", "incomplete"}}), 0);
+  }
+}
+
+TEST_P(Protected, AFrozenRouterOrDeskCostsNothing) {
+  for (const char* node : {"a/r1", "a/r2", "a/r3", "a/desk"}) {
+    for (const double seconds : {0.1, 0.7, 5.0}) {
+      const auto event =
+          fmt::format(R"({{ at_s = 0.5, for_s = {}, do = "pause", node = "{}" }})", seconds, node);
+      SCOPED_TRACE(event);
+      Fabric({.seconds = seconds + 2, .mbps = 2, .network = network(), .events = event}).finish();
+    }
+  }
+}
+
+TEST_P(Protected, AFrozenVenueSkipsToThePresentAndSendsNothingLate) {
+  for (const double seconds : {0.1, 0.7, 5.0}) {
+    SCOPED_TRACE(seconds);
+    Fabric fabric(
+        {.seconds = seconds + 3,
+         .network = network(),
+         .events = fmt::format(
+             R"({{ at_s = 0.5, for_s = {}, do = "pause", node = "v1", excuses = ["v1"], recover_s = 0.3 }})",
+             seconds)});
+    Duration oldest{};
+    fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+      const ShowTime capture = fabric.show->rate.capture(Packet::parse(batch.bytes)->header.frame());
+      if (sender.role == Role::kVenue) oldest = std::max(oldest, fabric.world.now() - capture);
+      return true;
+    });
+    fabric.finish();
+    EXPECT_LE(oldest, 200ms - 30ms + 2ms);
+  }
+}
+
+TEST(Nodes, AFrozenReceiverSkipsToThePresent) {
+  for (const Duration frozen : {100ms, 700ms, 5000ms}) {
+    Fabric fabric({.mbps = 2});
+    const auto frames = [&](const char* kind) {
+      return fabric.sum("a/receiver", "output_frames_total", {{"kind", kind}, {"output", "one/out1"}});
+    };
+    fabric.run_to(0s);
+    const double pictures = frames("picture");
+    fabric.world.machine(id_of("a/receiver")).pause();
+    fabric.run_to(frozen);
+    fabric.world.machine(id_of("a/receiver")).resume();
+    fabric.run_to(frozen + 2s);
+    EXPECT_NEAR(frames("skipped"), frozen / 20ms, 1);
+    EXPECT_NEAR(frames("picture") - pictures, 100, 15) << to_ms(frozen);
+  }
+}
+
+TEST_P(Protected, StampsAndFrameNumbersWrapAmidReordering) {
+  constexpr std::int64_t kWrap = std::int64_t{1} << 32;
+  const Rate rate;
+  const ShowTime stamps_wrap{(World::kStart.time_since_epoch() / 1us / kWrap + 2) * kWrap * 1us};
+  const ShowTime frames_wrap = rate.capture((rate.frame_at(World::kStart) / kWrap + 1) * kWrap);
+  for (const ShowTime wrap : {stamps_wrap, frames_wrap}) {
+    Fabric fabric({.network = network("delay_ms = 30, loss = 0"),
+                   .operators = "per_minute = 600",
+                   .events = R"({ at_s = 1, for_s = 2, do = "jitter", site = "v1", extra_ms = 80 })"},
+                  wrap - 2s);
+    EXPECT_EQ(fabric.first_alarm("v", "congested", 5s), "");
+    fabric.finish();
+    EXPECT_EQ(fabric.sum("v", "media_path_lost_total"), 0);
+  }
+}
+
+TEST_P(Protected, HubsOfOneTwoAndSevenRoutersRideOutTheDeathOfAny) {
+  for (const int routers : {1, 2, 7}) {
+    for (int dead = 1; dead <= routers; ++dead) {
+      SCOPED_TRACE(fmt::format("router {} of {}", dead, routers));
+      Fabric({.seconds = 3,
+              .mbps = 2,
+              .hubs = fmt::format(R"({{ name = "a", routers = {} }}, {{ name = "b", routers = 1 }},
+                                     {{ name = "c", routers = 1 }})",
+                                  routers),
+              .production = routers < 3 ? R"(survive = "hub")" : R"(survive = "router")",
+              .network = network(),
+              .operators = "per_minute = 300",
+              .events = fmt::format(R"({{ at_s = 1, for_s = 1, do = "kill", node = "a/r{}" }})", dead)})
+          .finish();
+    }
+  }
+}
+
+/// Has each batch of media also arrive as `alter` leaves it, `after` it was sent. Returns the packets so far.
+std::shared_ptr<double> echo_media(Fabric& fabric, Duration after, std::function<void(MutableBytes)> alter) {
+  auto packets = std::make_shared<double>();
+  fabric.run_to(0s);
+  fabric.tap_media([=, &fabric](const NodeConfig& /*sender*/, const Address& from, const Batch& batch) {
+    Parcel echo{from, batch.peer, {batch.bytes.begin(), batch.bytes.end()}, batch.packet_bytes};
+    for (std::size_t at = 0; at < echo.bytes.size(); at += echo.packet_bytes)
+      alter(std::span(echo.bytes).subspan(at, echo.packet_bytes));
+    fabric.world.after(after, [=, &fabric] {
+      *packets += packets_in(batch);
+      fabric.world.inject(echo);
+    });
+    return true;
+  });
+  return packets;
+}
+
+TEST_P(Protected, ForgeriesThatArriveFirstAreCountedAndCostNothing) {
+  Fabric fabric({.production = R"(survive = "router", carry = "all")", .network = network()});
+  Chance chance(1);
+  const auto forged = echo_media(fabric, 0s, [&](MutableBytes packet) {
+    const auto reach = static_cast<double>(chance.share() < 0.5 ? sizeof(PacketHeader) : packet.size());
+    packet[static_cast<std::size_t>(chance.share() * reach)] ^= 1 << static_cast<int>(chance.share() * 8);
+  });
+  EXPECT_EQ(fabric.first_alarm("v", "congested", 5s), "");
+  fabric.finish();
+  EXPECT_GT(fabric.sum("a/", "media_packets_forged_total"), *forged / 2);
+}
+
+TEST_P(Protected, JunkIsCountedAndCostsNothing) {
+  Fabric fabric({.network = network()});
+  Chance chance(1);
+  const auto junk = echo_media(fabric, 0s, [&](MutableBytes packet) {
+    for (auto& byte : packet.first(sizeof(PacketHeader)))
+      byte = static_cast<std::uint8_t>(chance.share() * 256);
+  });
+  fabric.finish();
+  EXPECT_EQ(
+      fabric.sum("a/", "media_packets_malformed_total") + fabric.sum("a/", "media_packets_forged_total"),
+      *junk);
+}
+
+TEST_P(Protected, ReplaysAreCountedAndCostNothing) {
+  for (const Duration after : {60ms, 640ms, 1280ms}) {
+    SCOPED_TRACE(to_ms(after));
+    Fabric fabric({.network = network()});
+    const auto replayed = echo_media(fabric, after, [](MutableBytes /*packet*/) {});
+    EXPECT_EQ(fabric.first_alarm("v", "congested", 5s), "");
+    fabric.finish();
+    EXPECT_GT(
+        fabric.sum("a/", "media_packets_surplus_total") + fabric.sum("a/", "media_packets_untimely_total"),
+        *replayed * 0.9);
+  }
+}
+
+}  // namespace
+}  // namespace framelock::sim
