@@ -1,0 +1,57 @@
+// The nodes of a show on air send each other hostile wants, resend requests, receipts and supplies.
+#include "fuzz/on_air.h"
+#include "media/receipts.h"
+#include "media/wants.h"
+
+namespace framelock {
+namespace {
+
+Duration draw_span(Draws& draws) { return Duration(OnAir::draw_near<Duration::rep>(draws, 100'000'000)); }
+
+Buffer draw_body(const OnAir& air, Draws& draws, Topic topic) {
+  if (draws.byte() >= 224) return draws.bytes(draws.byte());
+  if (topic == Topic::kResend) return encode(air.draw_gaps(draws, 0));
+  Wants wants{OnAir::draw_near<std::uint64_t>(draws, 1000)};
+  Receipt receipt{OnAir::draw_near(draws, stretch_of(stamp_us(air.world.now())))};
+  Supply supply;
+  for (int left = draws.byte() % 4; left > 0; --left) {
+    if (topic == Topic::kWants) {
+      wants.wants.push_back({air.draw_stream(draws), air.draw_frame(draws), air.draw_frame(draws),
+                             Priority(draws.byte() % 5), draw_span(draws)});
+      wants.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
+    } else if (topic == Topic::kReceipt) {
+      receipt.paths.push_back(
+          {OnAir::draw_near(draws, Path{0}), OnAir::draw_near(draws, 0U), draw_span(draws)});
+    } else {
+      supply = {{air.draw_stream(draws)}, {air.draw_stream(draws)}};
+    }
+  }
+  return topic == Topic::kWants ? encode(wants) : topic == Topic::kReceipt ? encode(receipt) : encode(supply);
+}
+
+void fuzz(Draws draws) {
+  OnAir air;
+  for (int left = 100; !draws.empty() && left > 0; --left) {
+    const Topic topic = draws.one_of({Topic::kWants, Topic::kResend, Topic::kReceipt, Topic::kSupply});
+    const Buffer body = draw_body(air, draws, topic);
+    const int senders = draws.byte();
+    const Id to = air.draw_machine(draws).config().id;
+    int place = 0;
+    for (sim::Machine& sender : air.world.machines()) {
+      if ((senders >> place++ & 1) == 0 || sender.config().id == to) continue;
+      Node* node = sender.node();
+      node->post([=](MonoTime now) { node->send_bytes(now, to, topic, body); });
+    }
+    air.world.run_for(draws.byte() % 32 * 1ms);
+    if (!air.company.exits.empty()) break;
+  }
+  air.settle();
+}
+
+}  // namespace
+}  // namespace framelock
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  framelock::fuzz(framelock::Draws({data, size}));
+  return 0;
+}

@@ -1,0 +1,51 @@
+// The workers of a show on air get raw bytes, and then authentic packets whose headers and gaps are hostile.
+#include "fuzz/on_air.h"
+#include "media/opener.h"
+#include "media/sealer.h"
+
+namespace framelock {
+namespace {
+
+void fuzz(Bytes input) {
+  OnAir air;
+  PacketHeader real;  // No fuzzer would guess a version.
+  air.world.tap = [&](const sim::Machine& sender, const Address& from, const Batch& batch) {
+    if (sender.config().role == Role::kVenue && from != sender.config().paths[batch.path].address)
+      real = Packet::parse(batch.bytes)->header;
+    return true;
+  };
+  air.world.run_for(40ms);
+  for (sim::Machine& machine : air.world.machines())
+    machine.node()->worker(0).receive(machine.now(), {1, {}, input, input.size()});
+
+  Draws draws(input);
+  for (Session session = 0; !draws.empty() && session < 100; ++session) {
+    PacketHeader header =
+        PacketHeader::of(PacketKind(draws.byte() % 6), air.draw_stream(draws), air.draw_frame(draws));
+    header.version = draws.one_of({real.version, 0U});
+    header.frame_bytes =
+        draws.one_of<std::uint32_t>({real.frame_bytes, 0, 1, 900, 6000, kMaxStreamFrameBytes, ~0U});
+    Buffer payload = header.kind == PacketKind::kPull && draws.byte() > 0
+                         ? encode(air.draw_gaps(draws, header.version))
+                         : draws.bytes(draws.byte() % 40);
+    if (header.kind != PacketKind::kPull && draws.byte() < 240) payload.resize(symbol_bytes(*air.show));
+
+    Sealer sealer(Bundle{}, air.draw_machine(draws).config().id, session);
+    sealer.begin(header, air.world.now() + draws.one_of<Duration>({0s, -1s, 2147s, -2147s}));
+    const std::uint32_t first = OnAir::draw_near(draws, 0U);
+    for (std::uint32_t row = 0, rows = 1 + draws.byte() % 16; row < rows; ++row)
+      sealer.add(first + row, payload);
+    sim::Machine& target = air.draw_machine(draws);
+    target.node()->worker(0).receive(target.now(), sealer.batch(draws.byte() % 3, {}));
+    air.world.run_for(draws.byte() % 8 * 1ms);
+  }
+  air.settle();
+}
+
+}  // namespace
+}  // namespace framelock
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  framelock::fuzz({data, size});
+  return 0;
+}

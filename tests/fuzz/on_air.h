@@ -1,0 +1,61 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "drill/file/drill_file.h"
+#include "fuzz/draws.h"
+#include "media/gaps.h"
+#include "sim/show/company.h"
+
+namespace framelock {
+
+/// The smallest show that has every role on air, with nodes, names and frames for a fuzzer to choose from.
+struct OnAir {
+  drill::Drill drill = drill::parse_drill(R"(
+      video = { fps = "25", mbps = 0.2 }
+      venue = [{ name = "v1", cameras = 2 }]
+      hub = [{ name = "a" }]
+      production = [{ name = "home", outputs = 1, delay_ms = 100 }]
+      network = { paths = 2, delay_ms = 5, mtu = 576 })");
+  drill::Staging staging{drill};
+  ShowPtr show = staging.whole_show(staging.opening());
+  sim::World world{staging.network()};
+  drill::Record record;
+  sim::Company company{drill, staging, world, record};
+
+  OnAir() {
+    spdlog::set_level(spdlog::level::off);
+    world.run_for(1s);
+  }
+
+  sim::Machine& draw_machine(Draws& draws) {
+    return world.machine(id_of(draws.one_of({"a/r1", "a/r2", "a/r3", "v1", "a/receiver", "a/desk"})));
+  }
+  Id draw_stream(Draws& draws) const {
+    return draws.one_of({id_of("v1/cam1"), id_of("v1/cam2"), id_of("home/out1"),
+                         show->cameras.at(id_of("v1/cam1")).proxy, id_of("v1"), Id{}});
+  }
+  /// Near `usual`, or else at an end of its range.
+  template <class T>
+  static T draw_near(Draws& draws, T usual) {
+    const int offset = draws.byte();
+    if (offset < 240) return static_cast<T>(usual + offset % 16 - (usual > 8 ? 8 : 0));
+    return offset % 2 == 0 ? std::numeric_limits<T>::max() >> offset % 8 : std::numeric_limits<T>::min();
+  }
+  FrameNumber draw_frame(Draws& draws) const { return draw_near(draws, show->rate.frame_at(world.now())); }
+  Gaps draw_gaps(Draws& draws, std::uint32_t version) const {
+    Gaps gaps{draw_stream(draws), draw_frame(draws), version, draw_near(draws, 0U)};
+    gaps.held.resize(draws.byte() % 4);
+    for (Rows& rows : gaps.held) rows = draw_near(draws, Rows{0});
+    return gaps;
+  }
+
+  /// Lets the nodes act on what they got. None may end, or fail to give its status.
+  void settle() {
+    world.run_for(200ms);
+    if (!company.exits.empty()) throw std::logic_error(company.exits.front());
+    for (sim::Machine& machine : world.machines()) machine.node()->status(machine.now());
+  }
+};
+
+}  // namespace framelock
