@@ -1,0 +1,141 @@
+"""The promises about answers, the as-run log and restarts."""
+
+import itertools
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+
+from commands import Command, certain_takes, commands_of
+from record import FPS, PERIOD_S, TAI_AHEAD_S, Exchange, Record
+
+ANSWER_S = 2  # a healthy show's answer takes well under this
+REMEMBERED_S = 29
+VOTES_AGAIN_S = 3
+
+
+def honest_frames(record: Record) -> Iterator[str]:
+    """An acknowledged take names a frame that it accepts, and that frame's timecode."""
+    for take in commands_of(record):
+        if take.route == "takes" and take.result == "ack":
+            if take.frame not in take.accepted_frames(record):
+                yield f"{take} was given frame {take.frame}"
+            second, place = divmod(take.frame, FPS)
+            if take.settled.answer["timecode"] != time.strftime(f"%T:{place:02}", time.gmtime(second - TAI_AHEAD_S)):
+                yield f"{take} has the wrong timecode"
+
+
+def each_seen(record: Record) -> Iterator[str]:
+    """No two switches share a frame of an output."""
+    taken: dict[tuple[str, int], Command] = {}
+    for take in certain_takes(commands_of(record)):
+        for output in take.body["changes"]:
+            if (other := taken.setdefault((output, take.frame), take)) is not take:
+                yield f"{take} shares frame {take.frame} with {other}"
+
+
+def senders_order(record: Record) -> Iterator[str]:
+    """A sender's takes on one output land in the order of their numbers, exact ones apart."""
+    takes = defaultdict(list)
+    for take in certain_takes(commands_of(record)):
+        for output in take.body["changes"] if not take.exact else []:
+            takes[take.name[0], output].append(take)
+    for queue in takes.values():
+        for earlier, later in itertools.pairwise(sorted(queue, key=lambda take: take.name)):
+            if earlier.frame >= later.frame:
+                yield f"{earlier} landed on {earlier.frame}, after {later} on {later.frame}"
+
+
+def one_answer(record: Record) -> Iterator[str]:
+    """Every definite answer to a command is the same, through any desk, and a number is acknowledged once."""
+    acknowledged: dict[tuple[str, int], Command] = {}
+    for command in commands_of(record):
+        answers = {(one.answer["result"], one.answer["frame"]) for one in command.tries
+                   if one.answer.get("result") in ("ack", "refused")}
+        if len(answers) > 1:
+            yield f"{command} was answered {answers}"
+        if command.result == "ack" and (other := acknowledged.setdefault(command.name, command)) is not command:
+            yield f"{command} was acknowledged under the number of {other}"
+
+
+def _owed_an_answer(record: Record, command: Command, exchange: Exchange) -> bool:
+    pressed = command.body["pressed_frame"] * PERIOD_S
+    end = min(exchange.answered, exchange.sent + ANSWER_S)
+    desk_out = any(exchange.desk in fault.stopped + fault.unreachable and fault.start <= end
+                   and exchange.sent <= fault.end + 4 for fault in record.faults)
+    return (exchange.due_status == 200 and not desk_out and exchange.answered - pressed < REMEMBERED_S
+            and not record.excused({command.production}, pressed, end))
+
+
+def answered(record: Record) -> Iterator[str]:
+    """While its desk reaches two routers, a command or a retry gets a definite answer, promptly."""
+    for command in commands_of(record):
+        for exchange in command.tries:
+            took_s = exchange.answered - exchange.sent - record.stalled_s(exchange.sent, exchange.answered)
+            if (exchange.answer.get("result") not in ("ack", "refused") or took_s > ANSWER_S) \
+                    and _owed_an_answer(record, command, exchange):
+                yield f"{command} at {exchange.desk} got {exchange.status} {exchange.answer} after {took_s:.2f} s"
+
+
+def few_refusals(record: Record) -> Iterator[str]:
+    """A show that refused everything would keep every other promise: 99 patient takes in 100 must land."""
+    takes = [take for take in commands_of(record) if take.body.get("patience_ms") == 5000
+             and "locked" not in take.settled.answer.get("reason", "") and _owed_an_answer(record, take, take.settled)]
+    failed = [take for take in takes if take.result != "ack"]
+    if len(failed) >= max(0.01 * len(takes), 1) or not takes:
+        yield f"{len(failed)} of {len(takes)} were not acknowledged: {[take.settled.answer for take in failed[:3]]}"
+
+
+def locks(record: Record) -> Iterator[str]:
+    """From a lock's acknowledgement until the first try at unlocking, nobody else changes the output."""
+    commands = commands_of(record)
+    turns = sorted((command for command in commands if command.route == "locks"), key=lambda command: command.name)
+    for lock, unlock in itertools.pairwise(turns):
+        for command in commands if lock.body["locked"] and lock.result == "ack" else []:
+            if (command.result == "ack" and lock.body["output"] in command.body.get("changes", {})
+                    and lock.settled.answered < command.sent and command.settled.answered < unlock.sent):
+                yield f"{command} was acknowledged under {lock}"
+
+
+def bad_requests(record: Record) -> Iterator[str]:
+    """A bad request gets its 4xx status and an error. That it changes nothing is part of exact cuts."""
+    for exchange in record.exchanges:
+        if exchange.status not in (0, exchange.due_status) or exchange.status >= 400 and not exchange.answer["error"]:
+            yield f"{exchange.body} by {exchange.operator} got {exchange.status} {exchange.answer}"
+
+
+def warnings(record: Record) -> Iterator[str]:
+    """A take of a camera that has been dark for a second is obeyed with a warning."""
+    for take in certain_takes(commands_of(record)):
+        for fault, camera in itertools.product(record.faults, itertools.chain(*take.body["changes"].values())):
+            if (fault.name == f"{camera} off" and fault.start + 1 < take.sent and take.settled.answered < fault.end
+                    and not take.settled.answer["warnings"]):
+                yield f"{take} had no warning that {camera} was dark"
+
+
+def as_run_log(record: Record) -> Iterator[str]:
+    """The log has every acknowledged cut on its frame, each salvo whole, and nothing refused or cancelled."""
+    commands = commands_of(record)
+    allowed = defaultdict(list)
+    for take in commands:
+        if take.route == "takes" and take.result != "refused" and take.cancel != "ack":
+            allowed[take.name].append(take)
+    for export in record.as_runs:
+        logged: dict[tuple[str, int, int], dict[str, list[str]]] = defaultdict(dict)
+        for cut in export.cuts:
+            if cut["sender"] is not None:
+                logged[cut["sender"], cut["sequence"], cut["frame"]][cut["output"]] = cut["cameras"]
+        for (sender, sequence, frame), changes in logged.items():
+            if not any(take.body["changes"] == changes and frame in take.accepted_frames(record)
+                       and take.frame in (0, frame) for take in allowed[sender, sequence]):
+                yield f"the log has {changes} on frame {frame} by {sender} {sequence}, against its answer"
+        for take in certain_takes(commands):
+            if export.first <= take.frame <= export.last and (*take.name, take.frame) not in logged:
+                yield f"the log from frame {export.first} lacks {take} on frame {take.frame}"
+
+
+def restarts(record: Record) -> Iterator[str]:
+    """A restarted router votes again within 3 s, and no node exits unasked."""
+    yield from record.deaths
+    for fault in record.faults:
+        if (back_s := fault.back_after_s) and back_s > VOTES_AGAIN_S + record.stalled_s(fault.end, fault.end + back_s):
+            yield f"after '{fault.name}', it took {back_s:.1f} s to vote"

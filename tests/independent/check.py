@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Checks the promises of docs/promises.md from outside, as a user would. It shares no code with the product."""
+
+import argparse
+import itertools
+import shutil
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import answer_checks
+import frame_checks
+from commands import commands_of
+from plants import Check, plants
+from play import play
+from record import FPS, Record
+
+CHECKS: list[Check] = [
+    frame_checks.one_instant, frame_checks.in_order, frame_checks.never_late, frame_checks.exact_cuts,
+    frame_checks.no_missing_frame, frame_checks.twin_receivers, answer_checks.honest_frames, answer_checks.each_seen,
+    answer_checks.senders_order, answer_checks.one_answer, answer_checks.answered, answer_checks.few_refusals,
+    answer_checks.locks, answer_checks.bad_requests, answer_checks.warnings, answer_checks.as_run_log,
+    answer_checks.restarts]
+SHOWN_BREACHES = 5
+
+
+def figures(record: Record) -> list[str]:
+    results = Counter(command.result for command in commands_of(record))
+    gaps = list(frame_checks.gaps(record))
+    excuses = Counter(gap.excuse for gap in gaps)
+    dark_s = max((gap.number / FPS - fault.end for fault in record.faults if fault.name.startswith("power cut")
+                  for gap in gaps if 0 < gap.number / FPS - fault.end < fault.recover_s), default=0)
+    return [
+        f"{len(record.faults)} faults, {len(record.frames)} frames, {len(record.exchanges)} tries of commands: "
+        + ", ".join(f"{results[result]} {result}" for result in ("ack", "refused", "unknown")),
+        f"frames without a picture: {excuses['fault']} that a fault allows, {excuses['stall']} in stalls",
+        f"{len(record.stalls)} stalls of the machine, the longest "
+        f"{max((end - start for start, end in record.stalls), default=0) * 1000:.0f} ms",
+        f"at worst, a router voted {max(fault.back_after_s or 0 for fault in record.faults):.1f} s after its restart, "
+        f"and pictures were captured again {dark_s:.1f} s after a power cut"]
+
+
+def judge(record: Record) -> tuple[bool, list[str]]:
+    lines = figures(record)
+    breaches = {check: list(check(record)) for check in CHECKS}
+    for check, found in breaches.items():
+        if found:
+            lines.append(f"BROKEN {check.__name__}, {len(found)} times: {check.__doc__}")
+            lines += [f"    {breach}" for breach in itertools.islice(found, SHOWN_BREACHES)]
+    caught = {name: bool(set(check(planted)) - set(breaches[check])) for name, check, planted in plants(record)}
+    lines += [f"BLIND to {name}" for name in caught if not caught[name]]
+    lines.append(f"{sum(not found for found in breaches.values())} of {len(CHECKS)} checks hold, "
+                 f"and {sum(caught.values())} of {len(caught)} planted faults are caught")
+    return all(caught.values()) and not any(breaches.values()), lines
+
+
+def run(options: argparse.Namespace, seed: int) -> tuple[bool, list[str]]:
+    folder = options.out.resolve() / f"seed-{seed}"
+    if not options.again:
+        if folder.exists():
+            shutil.rmtree(folder)
+        folder.mkdir(parents=True)
+        try:
+            play(options.program.resolve(), folder, seed, options.short).save(folder / "record.json")
+        except TimeoutError as error:
+            return False, [f"BROKEN: {error}"]
+    return judge(Record.load(folder / "record.json"))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seeds", nargs="*", type=int, default=[2, 3], help="they run side by side")
+    parser.add_argument("--program", type=Path, default=Path("build/framelock"))
+    parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
+    parser.add_argument("--short", action="store_true", help="five faults, in half a minute")
+    parser.add_argument("--again", action="store_true", help="judge the records that are there, and run nothing")
+    options = parser.parse_args()
+    with ProcessPoolExecutor(len(options.seeds)) as pool:
+        verdicts = list(pool.map(partial(run, options), options.seeds))
+    for seed, (passed, lines) in zip(options.seeds, verdicts):
+        print(f"seed {seed}: {'PASSED' if passed else 'FAILED'}", *lines, sep="\n  ")
+    return 0 if all(passed for passed, _ in verdicts) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

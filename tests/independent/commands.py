@@ -1,0 +1,77 @@
+"""The record's tries, gathered into commands, and what each command's answers oblige the outputs to do."""
+
+import json
+from dataclasses import dataclass
+
+from record import FPS, Exchange, Json, Record, parent
+
+
+@dataclass
+class Command:
+    tries: list[Exchange]  # in the order of their answers
+    production: str
+    result: str = "unknown"
+    frame: int = 0
+    cancel: str = "refused"  # the result of the attempt to cancel it, if there was one
+
+    @property
+    def body(self) -> Json:
+        return self.tries[0].body
+
+    @property
+    def route(self) -> str:
+        return self.tries[0].route
+
+    @property
+    def name(self) -> tuple[str, int]:
+        return f"{self.tries[0].operator}/{self.body['sender']}", self.body["sequence"]
+
+    @property
+    def exact(self) -> bool:
+        return "frame" in self.body
+
+    @property
+    def sent(self) -> float:
+        return min(exchange.sent for exchange in self.tries)
+
+    @property
+    def settled(self) -> Exchange:
+        """The first try that got a definite answer, or else the last."""
+        return next((one for one in self.tries if one.answer.get("result") in ("ack", "refused")), self.tries[-1])
+
+    def accepted_frames(self, record: Record) -> range:
+        """Rules 1 and 2 of docs/switching.md. The press came somewhere within its frame."""
+        leaving_at_press = self.body["pressed_frame"] - round(record.delay_s[self.production] * FPS)
+        first = max(leaving_at_press, self.body.get("frame", self.body.get("not_before", 0)))
+        patience = self.body.get("patience_ms", 1000) * FPS // 1000
+        return range(first, self.body.get("frame", self.body.get("not_after", leaving_at_press + patience + 1)) + 1)
+
+    def __str__(self) -> str:
+        return f"{self.route} {json.dumps(self.body)} by {self.tries[0].operator}"
+
+
+def commands_of(record: Record) -> list[Command]:
+    found: dict[str, Command] = {}
+    for exchange in sorted(record.exchanges, key=lambda exchange: exchange.answered):
+        body = exchange.body
+        production = body.get("production") or parent(body.get("output") or next(iter(body["changes"])))
+        command = found.setdefault(f"{exchange.operator} {body}", Command([], production))
+        command.tries.append(exchange)
+    for command in found.values():
+        command.result = command.settled.answer.get("result", "unknown") if command.settled.due_status == 200 \
+            else "refused"
+        command.frame = command.settled.answer.get("frame") or 0
+    bookings = {command.name: command for command in found.values() if command.exact}
+    for command in found.values():
+        if command.route == "cancels":
+            bookings[command.body["booking"]["sender"], command.body["booking"]["sequence"]].cancel = command.result
+    return list(found.values())
+
+
+def certain_takes(commands: list[Command]) -> list[Command]:
+    return [take for take in commands if take.route == "takes" and take.result == "ack" and take.cancel == "refused"]
+
+
+def possible_takes(commands: list[Command]) -> list[Command]:
+    """Those that may or may not have happened."""
+    return [take for take in commands if take.route == "takes" and "unknown" in (take.result, take.cancel)]

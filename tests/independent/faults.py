@@ -1,0 +1,201 @@
+"""What goes wrong, one thing after another, each amid a burst of takes."""
+
+import itertools
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from multiprocessing.connection import Connection
+
+from cluster import Cluster
+from operators import Gallery, Operator
+from record import FPS, AsRun, Fault, frame_now, now, sleep_until
+from relay import Damage
+from show import CAMERAS, DESKS, HUBS, NODES, PATHS, RECEIVERS, ROLES, ROUTERS, VENUES, nodes_at
+
+ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
+BURST_TAKES = 40
+BURST_S = 0.5
+RESTART_S = 3.5  # from restarting a venue, a receiver or several routers, to capture: within 4 s to playout
+RECONNECT_S = 2  # from mending the network, to pictures
+
+
+class Gremlin:
+    def __init__(self, cluster: Cluster, gallery: Gallery, relay: Connection, cameras: Connection) -> None:
+        self._cluster = cluster
+        self._gallery = gallery
+        self._relay = relay
+        self._cameras = cameras
+        self._draw = random.Random(gallery.show.seed)
+        self._serial = itertools.count()
+        self.faults: list[Fault] = []
+        self.as_runs: list[AsRun] = []
+
+    def play(self, short: bool) -> None:
+        self._wait_for_votes(ALL_ROUTERS)
+        for router in ALL_ROUTERS:
+            self._cluster.keep_old_disk(router)
+        steps: list[Callable[[], None]] = [
+            self.cut_path, partial(self.kill_router, "old"), partial(self.kill_hub, "london"), self.cut_venue,
+            partial(self.power_cut, "empty")]
+        if not short:
+            steps += [partial(self.kill_router, disk) for disk in ("kept", "empty", "damaged")]
+            steps += [self.spoil_path, self.cut_link, self.pause_router, self.isolate_router, self.rolling_restart,
+                      self.kill_desk_and_receiver, partial(self.kill_hub, self._draw.choice(HUBS[1:])),
+                      self.isolate_hub, self.kill_venue, self.shake_venue, self.camera_off, self.pause_two_routers,
+                      self.kill_two_routers, partial(self.power_cut, "kept"), partial(self.power_cut, "old")]
+        self._draw.shuffle(steps)
+        for step in steps:
+            first = frame_now() - FPS
+            step()
+            sleep_until(self.faults[-1].end + self.faults[-1].recover_s + 0.6)
+            self._wait_for_votes(ALL_ROUTERS)
+            self._export_as_run(first)
+
+    def cut_path(self) -> None:
+        path = self._draw.randint(1, PATHS)
+        self._damage(f"path {path} cut everywhere", [Damage(NODES, NODES, (path,))])
+
+    def spoil_path(self) -> None:
+        path = self._draw.randint(1, PATHS)
+        self._damage(f"path {path} loses 30% and jitters 150 ms", [Damage(NODES, NODES, (path,), 0.3, 0.15)])
+
+    def cut_link(self) -> None:
+        one, other = self._draw.sample(HUBS, 2)
+        self._damage(f"nothing passes from {one} to {other}", [Damage(nodes_at(one), nodes_at(other))],
+                     unreachable=[f"{one}/desk", f"{other}/desk"])
+
+    def isolate_router(self) -> None:
+        router = self._draw.choice(ALL_ROUTERS)
+        self._damage(f"{router} isolated", Damage([router], NODES).and_back())
+
+    def isolate_hub(self) -> None:
+        hub = self._draw.choice(HUBS)
+        others = [node for node in NODES if node not in nodes_at(hub)]
+        self._damage(f"{hub} isolated", Damage(nodes_at(hub), others).and_back(), [f"{hub}/receiver"],
+                     DESKS if hub == "london" else [f"{hub}/desk"])
+
+    def cut_venue(self) -> None:
+        venue = self._draw.choice(VENUES)
+        self._damage(f"{venue} cut off", Damage([venue], NODES).and_back(), [venue])
+
+    def shake_venue(self) -> None:
+        venue = self._draw.choice(VENUES)
+        self._damage(f"{venue} jitters 400 ms", [Damage([venue], NODES, loss=0, jitter_s=0.4)], [venue])
+
+    def camera_off(self) -> None:
+        camera = self._draw.choice(CAMERAS)
+        with self._fault(f"{camera} off", [camera], 0.5):
+            self._cameras.send([camera])
+            time.sleep(1.5)
+            operator = self._operator()
+            operator.insist("takes", operator.press(changes={"world/main": [camera]}))
+            self._cameras.send([])
+
+    def pause_router(self) -> None:
+        self._pause([self._draw.choice(ALL_ROUTERS)])
+
+    def pause_two_routers(self) -> None:
+        self._pause(self._draw.sample(ROUTERS[self._draw.choice(list(ROUTERS))], 2))
+
+    def kill_router(self, disk: str) -> None:
+        self._kill([self._draw.choice(ALL_ROUTERS)], disk)
+
+    def rolling_restart(self) -> None:
+        """Each goes as soon as the last one votes, which is all that docs/schedule.md asks."""
+        for index, router in enumerate(self._draw.sample(ALL_ROUTERS, len(ALL_ROUTERS))):
+            self._kill([router], for_s=0, prelude=index == 0)
+
+    def kill_two_routers(self) -> None:
+        self._kill(self._draw.sample(ROUTERS[self._draw.choice(list(ROUTERS))], 2))
+
+    def kill_desk_and_receiver(self) -> None:
+        self._kill([self._draw.choice(DESKS), self._draw.choice(RECEIVERS["world"])])
+
+    def kill_venue(self) -> None:
+        self._kill([self._draw.choice(VENUES)])
+
+    def kill_hub(self, hub: str) -> None:
+        self._kill(nodes_at(hub))
+
+    def power_cut(self, disk: str) -> None:
+        self._kill(NODES, disk)
+
+    def _damage(self, name: str, damages: list[Damage], excuses: list[str] | None = None,
+                unreachable: list[str] | None = None) -> None:
+        with self._fault(name, excuses or [], RECONNECT_S if excuses else 0) as fault:
+            fault.unreachable = unreachable or []
+            self._relay.send(damages)
+            time.sleep(self._draw.uniform(1, 2.5))
+            self._relay.send([])
+
+    def _pause(self, routers: list[str]) -> None:
+        excuses = _off_air(routers)
+        with self._fault(f"{' and '.join(routers)} paused", excuses, RECONNECT_S if excuses else 0):
+            self._cluster.signal(routers, signal.SIGSTOP)
+            time.sleep(self._draw.uniform(0.2, 2.5))
+            self._cluster.signal(routers, signal.SIGCONT)
+
+    def _kill(self, nodes: list[str], disk: str = "kept", for_s: float | None = None, prelude: bool = True) -> None:
+        routers = [node for node in nodes if ROLES[node] == "router"]
+        name = "power cut" if nodes == NODES else f"{', '.join(nodes)} killed"
+        excuses = _off_air(nodes)
+        with self._fault(name, excuses, RESTART_S if excuses else 0, prelude) as fault:
+            fault.stopped = nodes
+            self._cluster.kill(nodes)
+            if disk != "kept":
+                router = self._draw.choice(routers)
+                fault.name += f", {router}'s disk {disk}"
+                self._cluster.change_disk(router, disk)
+            time.sleep(self._draw.uniform(0.1, 2) if for_s is None else for_s)
+            self._cluster.start(nodes)
+        if len(routers) == 1:
+            self._wait_for_votes(routers)
+            fault.back_after_s = now() - fault.end
+
+    @contextmanager
+    def _fault(self, name: str, excuses: list[str], recover_s: float, prelude: bool = True) -> Iterator[Fault]:
+        if prelude:
+            self._prelude()
+        fault = Fault(name, now(), 0, excuses, recover_s)
+        yield fault
+        fault.end = now()
+        self.faults.append(fault)
+
+    def _prelude(self) -> None:
+        """Starts a burst, and returns the moment that a quiet output's switch is acknowledged."""
+        for _ in range(BURST_TAKES):
+            self._gallery.spawn(partial(_take_after, self._operator(), self._draw.uniform(0, BURST_S)))
+        operator = self._operator()
+        for production in self._draw.sample(list(ROUTERS), len(ROUTERS)):
+            # Some are bookings, which fall due during the fault or just after it.
+            booking = {"frame": frame_now() + self._draw.randint(FPS, 3 * FPS)} if self._draw.random() < 0.4 else {}
+            operator.insist("takes", operator.press(changes=operator.changes(f"{production}/quiet"), **booking))
+
+    def _operator(self) -> Operator:
+        return Operator(self._gallery, "anna", f"extra{next(self._serial)}")
+
+    def _wait_for_votes(self, routers: list[str]) -> None:
+        deadline = now() + 20
+        while waiting := [router for router in routers if not self._cluster.votes(router)]:
+            if now() > deadline:
+                raise TimeoutError(f"{waiting} did not vote within 20 s")
+            time.sleep(0.05)
+
+    def _export_as_run(self, first: int) -> None:
+        last = frame_now() - FPS
+        _, answer = self._gallery.call("viewer", self._draw.choice(DESKS), f"as-run?from={first}")
+        self.as_runs.append(AsRun(first, last, answer.get("cuts", [])))
+
+
+def _off_air(lost: list[str]) -> list[str]:
+    """What may repeat without these nodes."""
+    return ([node for node in lost if ROLES[node] in ("venue", "receiver")]
+            + [production for production, routers in ROUTERS.items() if len(set(routers) & set(lost)) > 1])
+
+
+def _take_after(operator: Operator, wait_s: float) -> None:
+    time.sleep(wait_s)
+    operator.take(patience_ms=5000)

@@ -1,0 +1,174 @@
+"""The promises about what receivers send. Each check yields the ways in which a record breaks it."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from commands import certain_takes, commands_of, possible_takes
+from record import PERIOD_S, Frame, Record, parent
+
+Cameras = tuple[str, ...]
+
+
+def streams(record: Record) -> dict[tuple[str, str, int], list[Frame]]:
+    found = defaultdict(list)
+    for frame in record.frames:
+        found[frame.receiver, frame.output, frame.layer].append(frame)
+    return found
+
+
+def _where(frame: Frame) -> str:
+    return f"{frame.output} at {frame.receiver}, frame {frame.number}"
+
+
+def _stopped(record: Record, receiver: str, start: float, end: float) -> bool:
+    return any(receiver in fault.stopped and start <= fault.end and fault.start <= end for fault in record.faults)
+
+
+def _whole(record: Record) -> list[Frame]:
+    """A receiver that is killed leaves a frame half sent."""
+    return [frame for frame in record.frames if not _stopped(record, frame.receiver, frame.at, frame.at + 2 * PERIOD_S)]
+
+
+def _runs(record: Record) -> Iterator[tuple[Frame, Frame]]:
+    """Each frame and the next, from one run of a receiver."""
+    for frames in streams(record).values():
+        for before, frame in itertools.pairwise(frames):
+            if not _stopped(record, frame.receiver, before.at, frame.at + 2 * PERIOD_S):
+                yield before, frame
+
+
+def one_instant(record: Record) -> Iterator[str]:
+    """Every picture is whole, and all its layers were captured at the instant of its timestamp."""
+    instants: dict[tuple[str, str, int], int] = {}
+    for frame in _whole(record):
+        if not frame.intact:
+            yield f"{_where(frame)} is damaged"
+        elif not frame.repeat and frame.captured != frame.number:
+            yield f"{_where(frame)} is not marked as a repeat, but was captured as frame {frame.captured}"
+        elif instants.setdefault((frame.receiver, frame.output, frame.number), frame.captured) != frame.captured:
+            yield f"{_where(frame)} mixes instants"
+
+
+def in_order(record: Record) -> Iterator[str]:
+    """Frames never go back, the RTP stream is unbroken, and a repeat is the last picture."""
+    for before, frame in _runs(record):
+        if frame.number <= before.number:
+            yield f"{_where(frame)} came after frame {before.number}"
+        elif (frame.ssrc, frame.sequence) != (before.ssrc, frame.number * before.packets % 2**16):
+            yield f"{_where(frame)} breaks the stream's SSRC or sequence numbers"
+        elif frame.repeat and (frame.camera, frame.captured) != (before.camera, before.captured):
+            # Frames that a held-up receiver skipped may include its last picture.
+            if not before.number < frame.captured < frame.number:
+                yield f"{_where(frame)} repeats frame {frame.captured}, which is not the last picture"
+
+
+def twin_receivers(record: Record) -> Iterator[str]:
+    """Two receivers send the same bytes for the same picture."""
+    digests: dict[tuple[str, int, int], int] = {}
+    for frame in _whole(record):
+        if not frame.repeat and digests.setdefault((frame.output, frame.layer, frame.number),
+                                                   frame.digest) != frame.digest:
+            yield f"{_where(frame)} differs from the other receiver's"
+
+
+def lateness_s(record: Record, frame: Frame) -> float:
+    return frame.at - frame.number * PERIOD_S - record.playout_s[frame.output][frame.receiver]
+
+
+def never_late(record: Record) -> Iterator[str]:
+    """Each frame is played out within half a period of the time that the desk states."""
+    for frame in record.frames:
+        late_s = lateness_s(record, frame)
+        if abs(late_s) > PERIOD_S / 2 and not 0 < late_s <= PERIOD_S / 2 + record.stalled_s(frame.at - late_s, frame.at):
+            yield f"{_where(frame)} was played out {late_s * 1000:+.1f} ms from its time"
+
+
+def _follow(record: Record) -> Iterator[tuple[str, int, set[Cameras], dict[str, Cameras]]]:
+    """For each frame of each output, the cameras that the answers allow, and those that each receiver showed."""
+    layers: dict[tuple[str, int], dict[str, dict[int, str]]] = defaultdict(lambda: defaultdict(dict))
+    for frame in record.frames:
+        if frame.intact and not frame.repeat:
+            layers[frame.output, frame.number][frame.receiver][frame.layer] = frame.camera
+    commands = commands_of(record)
+    cuts = {(output, take.frame): tuple(cameras) for take in certain_takes(commands)
+            for output, cameras in take.body["changes"].items()}
+    maybe: dict[tuple[str, int], set[Cameras]] = defaultdict(set)
+    for take in possible_takes(commands):
+        for number, (output, cameras) in itertools.product(take.accepted_frames(record), take.body["changes"].items()):
+            maybe[output, number].add(tuple(cameras))
+    for output, initial in record.initial.items():
+        allowed = {tuple(initial)}
+        since_last_ack = set(allowed)
+        cold_starts = {int(fault.end / PERIOD_S) for fault in record.faults
+                       if fault.stopped and parent(output) in fault.excuses}
+        for number in range(record.first - 50, record.last):
+            if (output, number) in cuts:
+                allowed, since_last_ack = {cuts[output, number]}, {cuts[output, number]}
+            elif (output, number) in maybe:
+                allowed = allowed | maybe[output, number]
+                since_last_ack |= allowed
+            # A take that was never acknowledged may be gone again after a cold start.
+            if number in cold_starts:
+                allowed = allowed | since_last_ack
+            shown = {receiver: tuple(camera for _, camera in sorted(by_layer.items()))
+                     for receiver, by_layer in layers[output, number].items() if len(by_layer) == len(initial)}
+            yield output, number, allowed, shown
+            allowed = allowed.intersection(shown.values()) or allowed
+
+
+def exact_cuts(record: Record) -> Iterator[str]:
+    """Each picture shows what the acknowledged switches put there, and nothing that was refused or cancelled."""
+    for output, number, allowed, shown in _follow(record):
+        for receiver, cameras in shown.items():
+            if cameras not in allowed:
+                yield f"{output} at {receiver}, frame {number} shows {cameras}, where the answers allow {allowed}"
+
+
+@dataclass
+class Gap:
+    """A frame that had no new picture."""
+
+    receiver: str
+    output: str
+    number: int
+    repeated: bool  # or else nothing was sent
+    excuse: str  # "fault", "stall" or none
+
+
+def gaps(record: Record) -> Iterator[Gap]:
+    sent = {(frame.receiver, frame.output, frame.number) for frame in record.frames}
+    spent: dict[tuple[str, str, float], int] = defaultdict(int)
+    for output, number, allowed, shown in _follow(record):
+        for receiver, playout_s in record.playout_s[output].items():
+            if receiver in shown or number < record.first:
+                continue
+            gap = Gap(receiver, output, number, (receiver, output, number) in sent, "")
+            start, end = number * PERIOD_S, number * PERIOD_S + playout_s + PERIOD_S
+            cameras = set(itertools.chain(*allowed))
+            names = {receiver, parent(output), *cameras, *map(parent, cameras)}
+            # Whatever else fails, a receiver that is running owes a marked repeat.
+            if record.excused(names, start, end) and (gap.repeated or _stopped(record, receiver, start - 4, end)):
+                gap.excuse = "fault"
+            for since, to in record.stalls if not gap.excuse else []:
+                # A stall holds up frames twice: as they leave the routers, and as they leave the receiver.
+                if since <= end and start <= to and spent[receiver, output, since] < 2 * math.ceil(
+                        (to - since) / PERIOD_S):
+                    spent[receiver, output, since] += 1
+                    gap.excuse = "stall"
+                    break
+            yield gap
+
+
+def no_missing_frame(record: Record) -> Iterator[str]:
+    """No single point and no drag: a frame is lost only where the docs allow it, and pictures come back in time."""
+    for gap in gaps(record):
+        if not gap.excuse:
+            at = gap.number * PERIOD_S
+            fault = max((fault for fault in record.faults if fault.start < at + 0.5), key=lambda fault: fault.start,
+                        default=None)
+            yield (f"{gap.output} at {gap.receiver}, frame {gap.number} was {'repeated' if gap.repeated else 'not sent'}"
+                   + (f", {at - fault.start:.2f} s after '{fault.name}' for {fault.end - fault.start:.2f} s"
+                      if fault else ""))

@@ -1,0 +1,173 @@
+"""People at the desks. Every try of every command goes into the record."""
+
+import http.client
+import itertools
+import json
+import random
+import threading
+from collections.abc import Callable
+from functools import partial
+
+from record import FPS, Exchange, Json, frame_now, now, parent
+from show import CAMERAS, DELAY_MS, DESK_PORT, DESKS, INITIAL, Show
+
+BUSY_OUTPUTS = [output for output in INITIAL if not output.endswith("/quiet")]
+LOCKED_OUTPUT = "home/clean"
+TRIES = 6
+
+
+class Gallery:
+    """What the operators share: the desks, the record and the order to go home."""
+
+    def __init__(self, show: Show, tokens: dict[str, str]) -> None:
+        self.show = show
+        self.tokens = tokens
+        self.exchanges: list[Exchange] = []
+        self.closing = threading.Event()
+        self._threads: list[threading.Thread] = []
+
+    def spawn(self, work: Callable[[], object]) -> None:
+        thread = threading.Thread(target=work, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+
+    def close(self) -> None:
+        self.closing.set()
+        for thread in self._threads:
+            thread.join()
+
+    def call(self, operator: str, desk: str, route: str, body: Json | None = None) -> tuple[int, Json]:
+        connection = http.client.HTTPConnection(self.show.host(desk), DESK_PORT, timeout=10)
+        token = {"Authorization": f"Bearer {self.tokens[operator]}"} if operator in self.tokens else {}
+        try:
+            connection.request("POST" if body else "GET", f"/v1/{route}", body and json.dumps(body) or None, token)
+            response = connection.getresponse()
+            return response.status, json.loads(response.read())
+        except (OSError, http.client.HTTPException):
+            return 0, {}
+        finally:
+            connection.close()
+
+    def send(self, operator: str, desk: str, route: str, body: Json, due_status: int = 200) -> Json:
+        sent = now()
+        status, answer = self.call(operator, desk, route, body)
+        self.exchanges.append(Exchange(operator, desk, route, body, sent, now(), status, answer, due_status))
+        return answer
+
+
+class Operator:
+    def __init__(self, gallery: Gallery, name: str, sender: str) -> None:
+        self._gallery = gallery
+        self._name = name
+        self._sender = sender
+        self._draw = random.Random(f"{gallery.show.seed}/{name}/{sender}")
+        self._sequence = itertools.count(1)
+
+    def work(self, step: Callable[["Operator"], object], mean_gap_s: float) -> None:
+        while not self._gallery.closing.wait(self._draw.expovariate(1 / mean_gap_s)):
+            step(self)
+
+    def press(self, **fields: object) -> Json:
+        return {**fields, "sender": self._sender, "sequence": next(self._sequence), "pressed_frame": frame_now()}
+
+    def insist(self, route: str, body: Json) -> Json:
+        """Tries one desk after another, until the answer is definite."""
+        for desk in itertools.islice(itertools.cycle(self._draw.sample(DESKS, len(DESKS))), TRIES):
+            answer = self._gallery.send(self._name, desk, route, body)
+            if answer.get("result") in ("ack", "refused") or self._gallery.closing.wait(0.05):
+                break
+        return answer
+
+    def changes(self, *outputs: str) -> Json:
+        return {output: self._draw.choices(CAMERAS, k=len(INITIAL[output]))
+                for output in outputs or [self._draw.choice(BUSY_OUTPUTS)]}
+
+    def anything(self) -> None:
+        steps: list[Callable[[], None]] = [self.take, self.salvo, self.exact, self.ranged, self.previewed,
+                                           self.twice_at_once, self.overtaken, self.reused_number, self.mistake]
+        self._draw.choices(steps, [5, 3, 4, 2, 2, 2, 1, 1, 1])[0]()
+
+    def take(self, patience_ms: int | None = None) -> None:
+        patience = {"patience_ms": patience_ms} if patience_ms else {}
+        self.insist("takes", self.press(changes=self.changes(), **patience))
+
+    def salvo(self) -> None:
+        production = self._draw.choice(list(DELAY_MS))
+        self.insist("takes", self.press(changes=self.changes(*(o for o in BUSY_OUTPUTS if parent(o) == production))))
+
+    def exact(self) -> None:
+        # Even frames only, so that operators often want the same one.
+        frame = (frame_now() + self._draw.randint(-25, 40)) // 2 * 2
+        self.insist("takes", self.press(changes=self.changes(), frame=frame))
+
+    def ranged(self) -> None:
+        first = frame_now() + self._draw.randint(-25, 30)
+        self.insist("takes", self.press(changes=self.changes(), not_before=first,
+                                        not_after=first + self._draw.randint(1, 10)))
+
+    def previewed(self) -> None:
+        changes = self.changes()
+        self.insist("previews", self.press(changes=changes))
+        self._gallery.closing.wait(self._draw.uniform(0, 0.8))
+        self.insist("takes", self.press(changes=changes))
+
+    def twice_at_once(self) -> None:
+        body = self.press(changes=self.changes())
+        self._gallery.spawn(partial(self._gallery.send, self._name, self._draw.choice(DESKS), "takes", body))
+        self.insist("takes", body)
+
+    def overtaken(self) -> None:
+        output = self._draw.choice(BUSY_OUTPUTS)
+        earlier, later = (self.press(changes=self.changes(output), patience_ms=3000) for _ in range(2))
+        self.insist("takes", later)
+        self.insist("takes", earlier)
+
+    def reused_number(self) -> None:
+        body = self.press(changes=self.changes("world/main"))
+        if self.insist("takes", body).get("result") == "ack":
+            self.insist("takes", {**body, "changes": self.changes("world/split")})
+
+    def mistake(self) -> None:
+        good = self.changes("world/main")
+        mistakes: list[tuple[str, int, Json]] = [
+            ("nobody", 401, {"changes": good}),
+            ("viewer", 403, {"changes": good}),
+            ("homebody", 403, {"changes": good}),
+            (self._name, 400, {"changes": good, "frmae": 1}),
+            (self._name, 400, {"changes": {**good, "world/split": ["porto/cam1"]}}),
+            (self._name, 400, {"changes": {**good, **self.changes("home/main")}}),
+        ]
+        name, status, fields = self._draw.choice(mistakes)
+        self._gallery.send(name, self._draw.choice(DESKS), "takes", self.press(**fields), status)
+
+    def booking(self) -> None:
+        """Half are cancelled, some of those at the last moment."""
+        ahead_s = self._draw.uniform(0.6, 3)
+        changes = self.changes()
+        booked = self.insist("takes", self.press(changes=changes, frame=frame_now() + int(ahead_s * FPS)))
+        if booked.get("result") == "ack" and self._draw.random() < 0.5:
+            self._gallery.closing.wait(self._draw.uniform(0, ahead_s))
+            self.insist("cancels", self.press(production=parent(next(iter(changes))),
+                                              booking={key: booked[key] for key in ("sender", "sequence")}))
+
+    def lock_for_a_while(self) -> None:
+        self.insist("locks", self.press(output=LOCKED_OUTPUT, locked=True))
+        self._gallery.closing.wait(self._draw.uniform(1, 4))
+        while self.insist("locks", self.press(output=LOCKED_OUTPUT, locked=False)).get("result") != "ack":
+            if self._gallery.closing.wait(0.1):
+                break
+
+    def echo(self) -> None:
+        """Sends someone's command again, through any desk: a recent one, or one that may have been forgotten."""
+        earlier = self._gallery.exchanges[-self._draw.choice([20, 200, 3000]):]
+        if earlier and (old := self._draw.choice(earlier)).due_status == 200:
+            self._gallery.send(old.operator, self._draw.choice(DESKS), old.route, old.body)
+
+
+def open_gallery(gallery: Gallery) -> None:
+    posts: list[tuple[str, Callable[[Operator], object], float, int]] = [
+        ("anna", Operator.anything, 0.5, 8), ("bob", Operator.booking, 0.7, 3), ("bob", Operator.echo, 0.3, 2),
+        ("director", Operator.lock_for_a_while, 6, 1)]
+    for post, (name, step, mean_gap_s, count) in enumerate(posts):
+        for seat in range(count):
+            gallery.spawn(partial(Operator(gallery, name, f"post{post}-{seat}").work, step, mean_gap_s))

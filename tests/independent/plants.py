@@ -1,0 +1,100 @@
+"""Faults planted in a real record, to show that each check can fail."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+import answer_checks
+import frame_checks
+from commands import Command, certain_takes, commands_of
+from record import PERIOD_S, Exchange, Fault, Frame, Record
+from show import CAMERAS
+
+Check = Callable[[Record], Iterator[str]]
+
+
+def plants(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    """Each fault's name, the check that must catch it, and a copy of the record that has it."""
+    yield from _in_frames(record)
+    yield from _in_answers(record)
+
+
+def _in_frames(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    stream = frame_checks.streams(record)["paris/receiver", "world/split", 1]
+    before, frame = next(pair for pair in itertools.pairwise(stream) if _calm(record, pair[1])
+                         and not pair[0].repeat and not pair[1].repeat and pair[0].camera == pair[1].camera)
+
+    def changed(**fields: Any) -> Record:
+        return replace(record, frames=[replace(one, **fields) if one is frame else one for one in record.frames])
+
+    repeat = changed(repeat=True, captured=before.captured)
+    swapped = [frame if one is before else before if one is frame else one for one in record.frames]
+    elsewhere = Fault("another venue cut off", frame.at - 1, frame.at, ["a venue that is not on air"])
+    yield "a damaged picture", frame_checks.one_instant, changed(intact=False)
+    yield "an unmarked repeat", frame_checks.one_instant, changed(captured=before.captured)
+    yield "one layer repeated", frame_checks.one_instant, repeat
+    yield "two frames swapped", frame_checks.in_order, replace(record, frames=swapped)
+    yield "a jump in sequence numbers", frame_checks.in_order, changed(sequence=frame.sequence ^ 1)
+    yield "a repeat of an old picture", frame_checks.in_order, changed(repeat=True, captured=frame.number - 9)
+    yield "receivers that differ", frame_checks.twin_receivers, changed(digest=frame.digest ^ 1)
+    yield "a late frame", frame_checks.never_late, changed(at=frame.at + PERIOD_S)
+    yield "an early frame", frame_checks.never_late, changed(at=frame.at - PERIOD_S)
+    yield "a repeat with no cause", frame_checks.no_missing_frame, repeat
+    yield "drag", frame_checks.no_missing_frame, replace(repeat, faults=[*record.faults, elsewhere])
+    yield "a skipped frame", frame_checks.no_missing_frame, replace(
+        record, frames=[one for one in record.frames if one.number != frame.number])
+
+
+def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    commands = commands_of(record)
+    shown = {frame.number: frame for frame in frame_checks.streams(record)["paris/receiver", "world/main", 0]
+             if not frame.repeat}
+    take = next(take for take in certain_takes(commands) if "world/main" in take.body["changes"] and not take.exact
+                and {take.frame - 1, take.frame} <= shown.keys() and _calm(record, shown[take.frame])
+                and shown[take.frame - 1].camera != shown[take.frame].camera)
+    ack = take.settled
+
+    def answered(*takes: Command, **fields: Any) -> Record:
+        tries = {id(one) for take in takes for one in take.tries}
+        return replace(record, exchanges=[replace(one, answer=one.answer | fields) if id(one) in tries else one
+                                          for one in record.exchanges])
+
+    def added(*exchanges: Exchange) -> Record:
+        return replace(record, exchanges=[*record.exchanges, *exchanges])
+
+    def lock(locked: bool, at: float) -> Exchange:
+        body = {"output": "world/main", "locked": locked, "sender": "planted", "sequence": int(not locked)}
+        return replace(ack, operator="a", route="locks", body=body, sent=at, answered=at)
+
+    other = next(camera for camera in CAMERAS if camera != shown[take.frame].camera)
+    rival = replace(ack, body=ack.body | {"sender": "planted"})
+    junior = replace(ack, body=ack.body | {"sequence": 0}, answer=ack.answer | {"frame": take.frame + 1})
+    dark = Fault(f"{shown[take.frame].camera} off", take.sent - 2, ack.answered + 1)
+    export = next(export for export in record.as_runs
+                  if any(export.first <= one.frame <= export.last for one in certain_takes(commands)))
+    yield "a cut one frame early", frame_checks.exact_cuts, answered(take, frame=take.frame + 1)
+    yield "a cut one frame late", frame_checks.exact_cuts, answered(take, frame=take.frame - 1)
+    yield "a refused take on air", frame_checks.exact_cuts, answered(take, result="refused", frame=None)
+    yield "a lost switch", frame_checks.exact_cuts, added(replace(
+        rival, body=rival.body | {"changes": {"world/main": [other]}}, answered=ack.answered + 60))
+    yield "a take past its patience", answer_checks.honest_frames, answered(take, frame=take.frame + 500)
+    yield "a wrong timecode", answer_checks.honest_frames, answered(take, timecode="00:00:00:99")
+    yield "two switches on one frame", answer_checks.each_seen, added(rival)
+    yield "an overtaken take on air", answer_checks.senders_order, added(junior)
+    yield "a retry with another frame", answer_checks.one_answer, added(replace(junior, body=ack.body))
+    yield "a needless unknown", answer_checks.answered, answered(take, result="unknown")
+    yield "every take refused", answer_checks.few_refusals, answered(*commands, result="refused")
+    yield "a broken lock", answer_checks.locks, added(lock(True, take.sent - 1), lock(False, ack.answered + 1))
+    yield "a take with no token", answer_checks.bad_requests, added(replace(ack, due_status=401))
+    yield "no warning", answer_checks.warnings, replace(answered(take, warnings=[]), faults=[dark])
+    yield "a gap in the log", answer_checks.as_run_log, replace(record, as_runs=[replace(export, cuts=[])])
+    yield "refused takes in the log", answer_checks.as_run_log, answered(*commands, result="refused")
+    yield "a slow restart", answer_checks.restarts, replace(record, faults=[replace(dark, back_after_s=60)])
+
+
+def _calm(record: Record, frame: Frame) -> bool:
+    """Nothing excuses anything near this frame."""
+    return (record.first < frame.number < record.last and not record.stalled_s(frame.at - 0.6, frame.at + 0.1)
+            and not any(fault.start - 2 < frame.at < fault.end + 5 for fault in record.faults
+                        if fault.excuses or fault.unreachable))

@@ -1,0 +1,62 @@
+"""One run: puts the show on air, lets the operators and the faults loose, and gathers the record."""
+
+import multiprocessing
+import os
+import time
+from collections.abc import Callable
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+
+import video
+from cluster import Cluster
+from faults import Gremlin
+from operators import Gallery, open_gallery
+from record import Record, frame_now
+from relay import relay
+from show import DELAY_MS, DESKS, INITIAL, NODES, Show
+from stalls import merged, watch_core
+
+SCOPES = {"anna": "--production=*", "bob": "--production=*", "director": "--production=*",
+          "homebody": "--production=home", "viewer": "--view-only"}
+
+
+def start(work: Callable[..., None], *arguments: object) -> Connection:
+    ours, theirs = multiprocessing.Pipe()
+    multiprocessing.Process(target=work, args=(theirs, *arguments), daemon=True).start()
+    theirs.close()
+    return ours
+
+
+def finish(helper: Connection) -> Any:
+    helper.send(None)
+    return helper.recv()
+
+
+def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
+    show = Show(seed)
+    cluster = Cluster(program, folder, show)
+    gallery = Gallery(show, {name: cluster.command("token", "add", name, scope) for name, scope in SCOPES.items()})
+    network, cameras, monitors = (start(work, show) for work in (relay, video.cameras, video.monitors))
+    watchers = [start(watch_core, core) for core in os.sched_getaffinity(0)]
+    gremlin = Gremlin(cluster, gallery, network, cameras)
+    try:
+        cluster.start(NODES)
+        if not monitors.poll(30):
+            raise TimeoutError("the show was not on air within 30 s")
+        monitors.recv()
+        time.sleep(1)
+        _, stated = gallery.call("viewer", DESKS[0], "show")
+        first = frame_now()
+        open_gallery(gallery)
+        gremlin.play(short)
+        gallery.close()
+        last = frame_now()
+        time.sleep(1)
+    finally:
+        cluster.kill_all()
+    playout_s = {output["name"]: {receiver: ms / 1000 for receiver, ms in output["playout_ms"].items()}
+                 for production in stated["productions"] for output in production["outputs"]}
+    stalls = merged([stall for helper in [*watchers, network, cameras] for stall in finish(helper)])
+    return Record(first, last, INITIAL, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
+                  finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, cluster.deaths)

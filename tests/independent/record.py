@@ -1,0 +1,118 @@
+"""All that the outside of a show sent and saw. Times are TAI seconds on the harness's own clock."""
+
+import json
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+FPS = 50
+PERIOD_S = 1 / FPS
+TAI_AHEAD_S = 37
+
+
+def now() -> float:
+    return time.time() + TAI_AHEAD_S
+
+
+def frame_now() -> int:
+    return int(now() * FPS)
+
+
+def sleep_until(instant: float) -> None:
+    time.sleep(max(0, instant - now()))
+
+
+@dataclass
+class Frame:
+    """One layer of one frame, as a receiver sent it over RTP."""
+
+    receiver: str
+    output: str
+    layer: int
+    number: int  # from the RTP timestamp
+    at: float  # the kernel's stamp on its first packet
+    repeat: bool
+    camera: str  # from the pixels
+    captured: int  # from the pixels
+    intact: bool
+    ssrc: int
+    sequence: int  # of its first packet
+    packets: int
+    digest: int  # of its packets, headers included
+
+
+@dataclass
+class Exchange:
+    """One try of one command. The status is 0 if no answer came."""
+
+    operator: str
+    desk: str
+    route: str
+    body: Json
+    sent: float
+    answered: float
+    status: int
+    answer: Json
+    due_status: int = 200  # another for a request that is bad on purpose
+
+
+@dataclass
+class Fault:
+    name: str
+    start: float
+    end: float
+    # The venues, cameras, productions and receivers that the docs allow to repeat, and for how long afterwards.
+    excuses: list[str] = field(default_factory=list)
+    recover_s: float = 0
+    stopped: list[str] = field(default_factory=list)  # nodes that were not running
+    unreachable: list[str] = field(default_factory=list)  # desks with no way to the routers
+    back_after_s: float | None = None  # from a lone router's restart to its voting
+
+
+@dataclass
+class AsRun:
+    """An export of the as-run log, which must be complete between these frames."""
+
+    first: int
+    last: int
+    cuts: list[Json]
+
+
+@dataclass
+class Record:
+    first: int  # the frames that are judged
+    last: int
+    initial: dict[str, list[str]]
+    delay_s: dict[str, float]  # by production
+    playout_s: dict[str, dict[str, float]]  # by output and receiver, as the desk states it
+    frames: list[Frame]
+    exchanges: list[Exchange]
+    faults: list[Fault]
+    as_runs: list[AsRun]
+    stalls: list[tuple[float, float]]
+    deaths: list[str]  # nodes that exited unasked
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps(self, default=vars))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        fields = json.loads(path.read_text())
+        for name, kind in {"frames": Frame, "exchanges": Exchange, "faults": Fault, "as_runs": AsRun}.items():
+            fields[name] = [kind(**row) for row in fields[name]]
+        return Record(**fields)
+
+    def stalled_s(self, start: float, end: float) -> float:
+        return sum(max(0, min(end, to) - max(start, since)) for since, to in self.stalls)
+
+    def excused(self, names: set[str], start: float, end: float) -> bool:
+        return any(start <= fault.end + fault.recover_s and fault.start <= end and names.intersection(fault.excuses)
+                   for fault in self.faults)
+
+
+def parent(name: str) -> str:
+    """The site of a node or camera, or the production of an output."""
+    return name.split("/")[0]

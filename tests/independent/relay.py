@@ -1,0 +1,108 @@
+"""The network: every packet between two nodes passes through here, to be delayed or lost."""
+
+import heapq
+import itertools
+import random
+import select
+import socket
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+
+from record import now, parent
+from show import FIRST_PORT, NODES, PATHS, PORTS_A_PATH, Address, Show
+from stalls import Span, note_lateness
+
+USUAL_LOSS = 0.005
+USUAL_JITTER_S = 0.003
+
+
+@dataclass
+class Damage:
+    """What happens, on top of the usual, to packets from some nodes to others. Path 0 is a site's LAN."""
+
+    sources: list[str]
+    destinations: list[str]
+    paths: tuple[int, ...] = tuple(range(PATHS + 1))
+    loss: float = 1
+    jitter_s: float = 0
+
+    def and_back(self) -> list["Damage"]:
+        return [self, Damage(self.destinations, self.sources, self.paths, self.loss, self.jitter_s)]
+
+
+@dataclass
+class Route:
+    way_out: socket.socket  # the sender's front, so that answers come back through the relay
+    to: Address
+    delay_s: float = 0
+    jitter_s: float = 0
+    loss: float = 0
+
+
+class Relay:
+    def __init__(self, show: Show) -> None:
+        self._show = show
+        self._node_at = {show.host(node): node for node in NODES}
+        self._fronts: dict[tuple[str, int], socket.socket] = {}
+        for node, offset in itertools.product(NODES, range((PATHS + 1) * PORTS_A_PATH)):
+            front = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+            front.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+            front.bind((show.front(node), FIRST_PORT + offset))
+            self._fronts[node, FIRST_PORT + offset] = front
+        self._damages: list[Damage] = []
+
+    def run(self, orders: Connection) -> None:
+        """Each order is the list of damages now in force, or None to end."""
+        owners = {front.fileno(): (front, owner) for owner, front in self._fronts.items()}
+        poller = select.epoll()
+        for descriptor in [*owners, orders.fileno()]:
+            poller.register(descriptor, select.EPOLLIN)
+        routes: dict[tuple[Address, int], Route] = {}
+        held: list[tuple[float, int, bytes, Route]] = []
+        serial = itertools.count()
+        draw = random.Random(self._show.seed).random
+        stalls: list[Span] = []
+        while True:
+            began = now()
+            for descriptor, _ in poller.poll(0.001):
+                if descriptor not in owners:
+                    if (order := orders.recv()) is None:
+                        return orders.send(stalls)
+                    self._damages = order
+                    routes.clear()
+                    continue
+                front, owner = owners[descriptor]
+                arrived = now()
+                try:
+                    while True:
+                        packet, source = front.recvfrom(2048)
+                        route = routes.get((source, descriptor))
+                        if route is None:
+                            route = routes[source, descriptor] = self._route(source, *owner)
+                        if draw() >= route.loss:
+                            due = arrived + route.delay_s + draw() * route.jitter_s
+                            heapq.heappush(held, (due, next(serial), packet, route))
+                except BlockingIOError:
+                    pass
+            present = now()
+            while held and held[0][0] <= present:
+                _, _, packet, route = heapq.heappop(held)
+                route.way_out.sendto(packet, route.to)
+            note_lateness(stalls, began + 0.001)
+
+    def _route(self, source: Address, destination: str, port: int) -> Route:
+        sender = self._node_at[source[0]]
+        path = (port - FIRST_PORT) // PORTS_A_PATH
+        route = Route(self._fronts[sender, source[1]], (self._show.host(destination), port))
+        if parent(sender) != parent(destination):
+            route.delay_s = self._show.delays_ms[frozenset(map(parent, (sender, destination)))][path - 1] / 1000
+            route.jitter_s, route.loss = USUAL_JITTER_S, USUAL_LOSS
+        for damage in self._damages:
+            if sender in damage.sources and destination in damage.destinations and path in damage.paths:
+                route.loss = max(route.loss, damage.loss)
+                route.jitter_s += damage.jitter_s
+        return route
+
+
+def relay(orders: Connection, show: Show) -> None:
+    Relay(show).run(orders)

@@ -1,0 +1,119 @@
+"""The show under test, and its file: two venues, three hubs, and a production of each kind."""
+
+import itertools
+import random
+import socket
+
+from record import parent
+
+PATHS = 4
+FIRST_PORT = 7000
+PORTS_A_PATH = 2  # control, and one worker
+DESK_PORT = 8080
+METRICS_PORT = 9100
+FORMAT = "raw 96x16 4:2:2 8-bit"
+
+VENUES = ["porto", "turin"]
+HUBS = ["london", "paris", "oslo"]
+CAMERAS = [f"{venue}/cam{number}" for venue in VENUES for number in (1, 2, 3)]
+ROUTERS = {"world": ["london/r1", "paris/r1", "oslo/r1"], "home": ["london/r1", "london/r2", "london/r3"]}
+RECEIVERS = {"world": ["london/receiver", "paris/receiver"], "home": ["london/receiver"]}
+DESKS = [f"{hub}/desk" for hub in HUBS]
+ROLES = {
+    **dict.fromkeys(VENUES, "venue"),
+    **dict.fromkeys(ROUTERS["world"] + ROUTERS["home"], "router"),
+    **dict.fromkeys(RECEIVERS["world"], "receiver"),
+    **dict.fromkeys(DESKS, "desk"),
+}
+NODES = list(ROLES)
+DELAY_MS = {"world": 300, "home": 200}
+
+# A busy output soon hides a lost switch under the next. So "quiet" is cut only around each fault.
+INITIAL = {
+    "world/main": ["porto/cam1"],
+    "world/split": ["porto/cam2", "turin/cam1"],
+    "world/quiet": ["turin/cam2"],
+    "home/main": ["porto/cam3"],
+    "home/clean": ["turin/cam3"],
+    "home/quiet": ["porto/cam1"],
+}
+STREAMS = [(receiver, output, layer) for output, cameras in INITIAL.items()
+           for receiver in RECEIVERS[parent(output)] for layer in range(len(cameras))]
+
+Address = tuple[str, int]
+
+
+def nodes_at(site: str) -> list[str]:
+    return [node for node in NODES if parent(node) == site]
+
+
+class Show:
+    """A seed's delays and protection, on a loopback subnet that this run has to itself."""
+
+    def __init__(self, seed: int) -> None:
+        self.seed = seed
+        self.protection = "duplicate" if seed % 3 == 0 else "coded"
+        draw = random.Random(seed)
+        self.delays_ms = {frozenset(pair): [draw.randint(20, 80) for _ in range(PATHS)]
+                          for pair in itertools.combinations(VENUES + HUBS, 2)}
+        # The subnet is named after a port that the kernel gave to this run alone.
+        self._claim = socket.create_server(("127.0.0.1", 0))
+        port = self._claim.getsockname()[1]
+        self._subnet = f"127.{port >> 8}.{port & 255}"
+
+    def front(self, node: str) -> str:
+        """Where other nodes send: the relay."""
+        return f"{self._subnet}.{10 + NODES.index(node)}"
+
+    def host(self, node: str) -> str:
+        return f"{self._subnet}.{110 + NODES.index(node)}"
+
+    def camera_input(self, camera: str) -> Address:
+        return self.host(parent(camera)), 5000 + 2 * CAMERAS.index(camera)
+
+    def monitor_input(self, stream: tuple[str, str, int]) -> Address:
+        return f"{self._subnet}.200", 5000 + 2 * STREAMS.index(stream)
+
+    def text(self) -> str:
+        lines = ['name = "independent"', "[video]", 'fps = "50"', "mbps = 1.3",
+                 "[network]", f"paths = {PATHS}", f'protection = "{self.protection}"']
+        for pair, delays in self.delays_ms.items():
+            lines += ["[[link]]", f"between = {sorted(pair)}", f"delay_ms = {delays}"]
+        for venue in VENUES:
+            lines += ["[[venue]]", f'name = "{venue}"', f'format = "{FORMAT}"', *self._node(venue)]
+            for camera in (camera for camera in CAMERAS if parent(camera) == venue):
+                lines += ["[[venue.camera]]", _name(camera), f"rtp = {_joined(self.camera_input(camera))!r}"]
+        for hub in HUBS:
+            lines += ["[[hub]]", f'name = "{hub}"']
+            for node in nodes_at(hub):
+                lines += [f"[[hub.{ROLES[node]}]]", _name(node), *self._node(node)]
+                if ROLES[node] == "desk":
+                    lines.append(f'listen = "{self.host(node)}:{DESK_PORT}"')
+        for production, survive in (("world", "hub"), ("home", "router")):
+            lines += ["[[production]]", f'name = "{production}"', 'hub = "london"', f'survive = "{survive}"',
+                      f"delay_ms = {DELAY_MS[production]}", f"deliver = {RECEIVERS[production]}",
+                      f"routers = {ROUTERS[production]}", f'format = "{FORMAT}"']
+            for output in (output for output in INITIAL if parent(output) == production):
+                lines += self._output(output)
+        return "\n".join(lines) + "\n"
+
+    def _node(self, node: str) -> list[str]:
+        return [f'address = "{self.front(node)}:{FIRST_PORT}"', f'bind = "{self.host(node)}:{FIRST_PORT}"',
+                "workers = 1", f'metrics = "{self.host(node)}:{METRICS_PORT}"']
+
+    def _output(self, output: str) -> list[str]:
+        layers = range(len(INITIAL[output]))
+        tables = []
+        for receiver in RECEIVERS[parent(output)]:
+            monitors = [_joined(self.monitor_input((receiver, output, layer))) for layer in layers]
+            tables.append(f'{{ receiver = "{receiver}", to = {monitors} }}')
+        return ["[[production.output]]", _name(output), f"layers = {len(layers)}", f"initial = {INITIAL[output]}",
+                f"rtp = [{', '.join(tables)}]"]
+
+
+def _name(full_name: str) -> str:
+    return f'name = "{full_name.split("/")[1]}"'
+
+
+def _joined(address: Address) -> str:
+    return f"{address[0]}:{address[1]}"

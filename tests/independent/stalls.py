@@ -1,0 +1,40 @@
+"""Times at which the machine, and not the product, was late."""
+
+import os
+import time
+from multiprocessing.connection import Connection
+
+from record import now
+
+STALL_S = 0.010
+Span = tuple[float, float]
+
+
+def note_lateness(stalls: list[Span], due: float) -> None:
+    if (woke := now()) - due > STALL_S:
+        stalls.append((due, woke))
+
+
+def watch_core(orders: Connection, core: int) -> None:
+    """At real-time priority, where that is allowed, so that the product's own load excuses nothing."""
+    os.sched_setaffinity(0, {core})
+    if os.geteuid() == 0:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    stalls: list[Span] = []
+    due = now()
+    while not orders.poll():
+        for _ in range(50):
+            time.sleep(0.004)
+            note_lateness(stalls, due + 0.004)
+            due = now()
+    orders.send(stalls)
+
+
+def merged(stalls: list[Span]) -> list[Span]:
+    spans: list[Span] = []
+    for start, end in sorted(stalls):
+        if spans and start <= spans[-1][1]:
+            spans[-1] = (spans[-1][0], max(end, spans[-1][1]))
+        else:
+            spans.append((start, end))
+    return spans

@@ -1,0 +1,113 @@
+"""Cameras and monitors, in RFC 4175's raw video. Each picture spells out its camera and frame number."""
+
+import hashlib
+import select
+import socket
+import struct
+import zlib
+from multiprocessing.connection import Connection
+
+from record import FPS, PERIOD_S, TAI_AHEAD_S, Frame, frame_now, sleep_until
+from show import CAMERAS, STREAMS, Show
+from stalls import Span, note_lateness
+
+LINES = 16
+LINE_BYTES = 96 * 2
+LINES_A_PACKET = 4
+TICKS_A_FRAME = 90000 // FPS
+SO_TIMESTAMPNS = 35
+LABEL = struct.Struct("!BQ")
+HEADER = struct.Struct("!BBHII")
+SEGMENT = struct.Struct("!HHH")
+
+
+def picture(camera: int, number: int) -> bytes:
+    label = LABEL.pack(camera, number)
+    return label + hashlib.shake_128(label).digest(LINES * LINE_BYTES - LABEL.size)
+
+
+def packets_of(camera: int, number: int) -> list[bytes]:
+    pixels = picture(camera, number)
+    packets = []
+    for top in range(0, LINES, LINES_A_PACKET):
+        bottom = top + LINES_A_PACKET
+        sequence = (number * LINES + top) // LINES_A_PACKET
+        header = HEADER.pack(0x80, 96 | (bottom == LINES) << 7, sequence % 2**16, number * TICKS_A_FRAME % 2**32,
+                             camera + 1)
+        segments = b"".join(SEGMENT.pack(LINE_BYTES, line, (line + 1 < bottom) << 15) for line in range(top, bottom))
+        packets.append(header + struct.pack("!H", (sequence >> 16) % 2**16) + segments
+                       + pixels[top * LINE_BYTES:bottom * LINE_BYTES])
+    return packets
+
+
+def cameras(orders: Connection, show: Show) -> None:
+    """Each order is the list of cameras that are switched off, or None to end."""
+    way_out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    stalls: list[Span] = []
+    off: list[str] = []
+    number = frame_now()
+    while True:
+        if orders.poll() and (off := orders.recv()) is None:
+            return orders.send(stalls)
+        number += 1
+        sleep_until(number * PERIOD_S)
+        for index, camera in enumerate(CAMERAS):
+            if camera not in off:
+                for packet in packets_of(index, number):
+                    way_out.sendto(packet, show.camera_input(camera))
+        note_lateness(stalls, number * PERIOD_S)
+
+
+def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes]) -> Frame:
+    _, _, sequence, timestamp, ssrc = HEADER.unpack_from(packets[0])
+    pixels = bytearray(LINES * LINE_BYTES)
+    marks = set()
+    in_sequence = True
+    for index, packet in enumerate(packets):
+        in_sequence &= HEADER.unpack_from(packet)[2] == (sequence + index) % 2**16
+        # RFC 8285's one-byte form, with element 1 first.
+        profile, words, element, mark = struct.unpack_from("!HHBB", packet, HEADER.size)
+        marks.add(mark if packet[0] & 0x10 and (profile, element) == (0xBEDE, 0x10) else None)
+        place = HEADER.size + 4 + 4 * words + 2
+        segments = []
+        more = True
+        while more:
+            length, line, offset = SEGMENT.unpack_from(packet, place)
+            segments.append((line * LINE_BYTES + (offset & 0x7FFF) * 2, length))
+            more = offset >= 0x8000
+            place += SEGMENT.size
+        for start, length in segments:
+            pixels[start:start + length] = packet[place:place + length]
+            place += length
+    camera, captured = LABEL.unpack_from(pixels)
+    age = (int(at * 90000) - timestamp + 2**31) % 2**32 - 2**31
+    number, off_grid = divmod(int(at * 90000) - age, TICKS_A_FRAME)
+    intact = in_sequence and not off_grid and marks in ({0}, {1}) and pixels == picture(camera, captured)
+    return Frame(*stream, number, at, 1 in marks, CAMERAS[camera] if intact else "", captured, intact, ssrc, sequence,
+                 len(packets), zlib.crc32(b"".join(packets)))
+
+
+def monitors(orders: Connection, show: Show) -> None:
+    """Says when every stream has begun, and hands over all their frames at the first order."""
+    inputs = {}
+    for stream in STREAMS:
+        way_in = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        way_in.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        way_in.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        way_in.bind(show.monitor_input(stream))
+        inputs[way_in] = stream
+    frames: list[Frame] = []
+    begun: dict[socket.socket, tuple[float, list[bytes]]] = {}
+    while not orders.poll():
+        for way_in in select.select(list(inputs), [], [], 0.1)[0]:
+            packet, ancillary, _, _ = way_in.recvmsg(2048, 64)
+            seconds, nanoseconds = struct.unpack("qq", ancillary[0][2])
+            if way_in not in begun and len(begun) + 1 == len(inputs):
+                orders.send("on air")
+            if way_in in begun and begun[way_in][1][0][4:8] == packet[4:8]:
+                begun[way_in][1].append(packet)
+                continue
+            if way_in in begun:
+                frames.append(read_frame(inputs[way_in], *begun[way_in]))
+            begun[way_in] = (seconds + nanoseconds / 1e9 + TAI_AHEAD_S, [packet])
+    orders.send(frames)
