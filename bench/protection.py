@@ -38,7 +38,7 @@ def loss(share: float, burst: int = 4) -> str:
 
 
 KILL = '{ at_s = 1, do = "kill", node = "a/r1" }'
-FAULTS = {
+FAULTS: dict[str, list[str]] = {
     "none": [],
     "one path fails": [cut([1])],
     "two paths fail, 1 s apart": [cut([1]), cut([2], 2)],

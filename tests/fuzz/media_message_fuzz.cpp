@@ -1,18 +1,18 @@
 // The nodes of a show on air send each other hostile wants, resend requests, receipts and supplies.
-#include "fuzz/on_air.h"
+#include "fuzz/tiny_show.h"
 #include "media/receipts.h"
 #include "media/wants.h"
 
 namespace framelock {
 namespace {
 
-Duration draw_span(Draws& draws) { return Duration(OnAir::draw_near<Duration::rep>(draws, 100'000'000)); }
+Duration draw_span(Draws& draws) { return Duration(TinyShow::draw_near<Duration::rep>(draws, 100'000'000)); }
 
-Buffer draw_body(const OnAir& air, Draws& draws, Topic topic) {
+Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
   if (draws.byte() >= 224) return draws.bytes(draws.byte());
   if (topic == Topic::kResend) return encode(air.draw_gaps(draws, 0));
-  Wants wants{OnAir::draw_near<std::uint64_t>(draws, 1000)};
-  Receipt receipt{OnAir::draw_near(draws, stretch_of(stamp_us(air.world.now())))};
+  Wants wants{TinyShow::draw_near<std::uint64_t>(draws, 1000)};
+  Receipt receipt{TinyShow::draw_near(draws, stretch_of(stamp_us(air.world.now())))};
   Supply supply;
   for (int left = draws.byte() % 4; left > 0; --left) {
     if (topic == Topic::kWants) {
@@ -21,7 +21,7 @@ Buffer draw_body(const OnAir& air, Draws& draws, Topic topic) {
       wants.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
     } else if (topic == Topic::kReceipt) {
       receipt.paths.push_back(
-          {OnAir::draw_near(draws, Path{0}), OnAir::draw_near(draws, 0U), draw_span(draws)});
+          {TinyShow::draw_near(draws, Path{0}), TinyShow::draw_near(draws, 0U), draw_span(draws)});
     } else {
       supply = {{air.draw_stream(draws)}, {air.draw_stream(draws)}};
     }
@@ -30,7 +30,7 @@ Buffer draw_body(const OnAir& air, Draws& draws, Topic topic) {
 }
 
 void fuzz(Draws draws) {
-  OnAir air;
+  TinyShow air;
   for (int left = 100; !draws.empty() && left > 0; --left) {
     const Topic topic = draws.one_of({Topic::kWants, Topic::kResend, Topic::kReceipt, Topic::kSupply});
     const Buffer body = draw_body(air, draws, topic);

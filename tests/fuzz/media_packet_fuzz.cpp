@@ -1,5 +1,5 @@
 // The workers of a show on air get raw bytes, and then authentic packets whose headers and gaps are hostile.
-#include "fuzz/on_air.h"
+#include "fuzz/tiny_show.h"
 #include "media/opener.h"
 #include "media/sealer.h"
 
@@ -7,7 +7,7 @@ namespace framelock {
 namespace {
 
 void fuzz(Bytes input) {
-  OnAir air;
+  TinyShow air;
   PacketHeader real;  // No fuzzer would guess a version.
   air.world.tap = [&](const sim::Machine& sender, const Address& from, const Batch& batch) {
     if (sender.config().role == Role::kVenue && from != sender.config().paths[batch.path].address)
@@ -32,7 +32,7 @@ void fuzz(Bytes input) {
 
     Sealer sealer(Bundle{}, air.draw_machine(draws).config().id, session);
     sealer.begin(header, air.world.now() + draws.one_of<Duration>({0s, -1s, 2147s, -2147s}));
-    const std::uint32_t first = OnAir::draw_near(draws, 0U);
+    const std::uint32_t first = TinyShow::draw_near(draws, 0U);
     for (std::uint32_t row = 0, rows = 1 + draws.byte() % 16; row < rows; ++row)
       sealer.add(first + row, payload);
     sim::Machine& target = air.draw_machine(draws);

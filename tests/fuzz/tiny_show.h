@@ -10,7 +10,7 @@
 namespace framelock {
 
 /// The smallest show that has every role on air, with nodes, names and frames for a fuzzer to choose from.
-struct OnAir {
+struct TinyShow {
   drill::Drill drill = drill::parse_drill(R"(
       video = { fps = "25", mbps = 0.2 }
       venue = [{ name = "v1", cameras = 2 }]
@@ -23,7 +23,7 @@ struct OnAir {
   drill::Record record;
   sim::Company company{drill, staging, world, record};
 
-  OnAir() {
+  TinyShow() {
     spdlog::set_level(spdlog::level::off);
     world.run_for(1s);
   }
