@@ -21,6 +21,8 @@ have meant moving a TLS stream between event loops, so it was measured first (`n
 | press to answer at the same desk, p50 and p99 | 12.3 and 22.5 ms |
 | repeats on 10 outputs | 0, and 20 frames excused by stalls of the machine |
 
+A second run, at 980df06, gave 1,500 instants, 0.45 cores, 12.8 and 22.1 ms, and no repeat or stall.
+
 An answer waits up to 20 ms for its tick in any case, which leaves little to gain. Viewers of the same cameras share
 one message, and the rest is the kernel's copying. The threads were not built. TLS was not measured, and is the first
 place to look if one desk must serve many more.

@@ -121,7 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     };
     const auto awaited = std::make_shared<Awaited>(Awaited{asio::steady_timer(tcp().get_executor())});
     const Request request{message.method_string(), message.target(), headers_of(message), message.body()};
-    server_->handler.handle(request, [weak = std::weak_ptr(awaited)](Outcome outcome) {
+    server_->handler.handle(request, [weak = std::weak_ptr(awaited)](Outcome&& outcome) {
       if (const auto still = weak.lock()) {
         still->outcome = std::move(outcome);
         still->ready.cancel();
