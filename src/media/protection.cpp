@@ -84,7 +84,10 @@ class Deal {
 };
 
 std::vector<Leg> code(const Route& route, const Shape& shape, std::uint64_t turn) {
-  const std::uint32_t most = std::clamp(4 * shape.data_rows, 16U, kMaxRows);
+  // On one path, a single long run can take all of a small frame.
+  const bool has_one_path = std::ranges::all_of(
+      route.lanes, [&](const Lane& lane) { return lane.path == route.lanes.front().path; });
+  const std::uint32_t most = std::clamp(4 * shape.data_rows, has_one_path ? 32U : 16U, kMaxRows);
   Deal deal(route, turn);
   while (deal.rows() <= shape.data_rows || (deal.rows() < most && !deal.is_enough(route, shape)))
     deal.add_row();
