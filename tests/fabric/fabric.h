@@ -47,8 +47,10 @@ class Fabric {
   /// The drill's zero comes this long after the machines are switched on.
   static constexpr Duration kOpening = 3s;
 
+  /// --gtest_random_seed plays it on another seed.
   explicit Fabric(const Scene& scene, ShowTime zero = World::kStart + kOpening)
-      : drill_(drill::parse_drill(scene.text())), zero_(zero) {
+      : drill_(drill::parse_drill(scene.text(), "scene", {.seed = std::max(1, GTEST_FLAG_GET(random_seed))})),
+        zero_(zero) {
     spdlog::set_level(spdlog::level::off);
     world.run_until(zero - kOpening);
     company_.emplace(drill_, staging_, world, record_);

@@ -144,15 +144,17 @@ double advice_ms(Scene scene, double delay_ms) {
 }
 
 TEST_P(Protected, TheAdvisedDelayIsCleanAndNotMuchTooLong) {
-  for (const char* trouble : {"delay", "jitter"}) {
+  // A second run draws its jitter afresh, so its worst packet may be later than any that the adviser saw.
+  for (const auto& [trouble, allowance_ms] : {std::pair("delay", 0), std::pair("jitter", 20)}) {
     for (const double tried_ms : {120, 400}) {
       Scene scene{.network = network("delay_ms = 60"),
-                  .events = fmt::format(
-                      R"({{ at_s = 1, for_s = 2, do = "{}", site = "v1", extra_ms = 150 }})", trouble)};
-      scene.delay_ms = std::ceil(advice_ms(scene, tried_ms));
-      SCOPED_TRACE(fmt::format("{} at {} ms: {} ms", trouble, tried_ms, scene.delay_ms));
+                  .events = fmt::format(R"({{ at_s = 1, for_s = 2, do = "{}", site = "v1", extra_ms = 80 }})",
+                                        trouble)};
+      const double advised_ms = std::ceil(advice_ms(scene, tried_ms));
+      SCOPED_TRACE(fmt::format("{} at {} ms: {} ms", trouble, tried_ms, advised_ms));
+      EXPECT_LT(advised_ms, 60 + 80 + 2 * 20);
+      scene.delay_ms = advised_ms + allowance_ms;
       Fabric(scene).finish();
-      EXPECT_LT(scene.delay_ms, 60 + 150 + 2 * 20);
     }
   }
 }
