@@ -56,8 +56,10 @@ class Seat {
   bool replaced() const { return membership_.replaced(); }
   /// Two disks are empty and the third holds commands. Nothing starts until an engineer says so.
   bool needs_order() const { return membership_.needs_order(); }
-  /// Whether it had a vote on the last tick to close.
-  bool votes() const { return joined() && closing_ && floor_ < *closing_ && *closing_ <= ceiling_; }
+  /// Whether it has a vote on every tick from the first unsealed to the last closed, so that a peer may go.
+  bool votes() const {
+    return joined() && closing_ && floor_ < std::min(*closing_, ledger_.next) && *closing_ <= ceiling_;
+  }
 
   const Roster& roster() const { return membership_.roster(); }
   const Ledger& ledger() const { return ledger_; }
