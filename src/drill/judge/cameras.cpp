@@ -83,11 +83,11 @@ class Follower {
     int candidates = 0;
     for (const auto& maybe : hearing_.acked.maybes(output_)) {
       if (maybe.frames.low > sighting.frame || maybe.frames.high <= std::max(last_seen_, last_cut) ||
-          last_cut == sighting.frame || used_.contains(maybe.take) ||
-          !sighting.shows(maybe.take->changes.at(output_))) {
+          last_cut == sighting.frame || !sighting.shows(maybe.take->changes.at(output_))) {
         continue;
       }
-      ++candidates;
+      ++candidates;  // Even one that was used, which may have been a wrong guess among several.
+      if (used_.contains(maybe.take)) continue;
       if (best == nullptr || maybe.frames.high < best->frames.high) best = &maybe;
     }
     if (best == nullptr) return false;
