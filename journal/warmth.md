@@ -46,6 +46,15 @@ One mistake was caught on reading. Each replica first asked from its own estimat
 routers in different hubs know the way to a venue differently, one by measuring and one from the show file, and can
 differ by three frames. A replica now asks from the first frame that it alone could get.
 
+## A replica that the desk cannot reach
+
+`drills/hard-day.toml` cuts one direction between two hubs, and on seed 9 the far replica missed a cold salvo's first
+frame. The schedule rides out a cut link, but the early request did not: that replica heard of the take only when it was
+sealed. The desk had also left the unreachable replica out of its allowance. Now each router passes a new command to its
+peers in other hubs, and the desk allows the usual delay for a link that is down. With hubs and venue 80 ms apart, one
+direction cut and 60 takes, repeats went from 51 to 0, and the slowest cold take stayed at 394 ms. Waiting a whole lead
+whenever a replica is out of reach was the other way. It would have slowed every cold take whenever a router was dead.
+
 ## What is left
 
 - A camera is cold as soon as it leaves the air. Keeping it for a second would make cutting back instant. At 400

@@ -29,7 +29,8 @@ Duration spread(Node& node, MonoTime now, const Production& production, Id route
     if (show.nodes.at(other).site == show.nodes.at(router).site ||
         std::ranges::none_of(production.outputs, is_made_there))
       continue;
-    if (const LinkHealth& link = node.link(now, other); link.up) last = std::max(last, link.delay);
+    last =
+        std::max(last, node.link(now, other).delay);  // If the link is down, its peers pass the command on.
   }
   return std::max(0ns, last - quickest_path(node.link(now, router)));
 }

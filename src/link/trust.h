@@ -18,8 +18,9 @@ constexpr bool may_send(Role role, Topic topic) {
   switch (topic) {
     case Topic::kStatus:
       return true;
-    case Topic::kStatusRequest:
     case Topic::kCommand:
+      return role == Role::kDesk || role == Role::kRouter;
+    case Topic::kStatusRequest:
     case Topic::kWatch:
       return role == Role::kDesk;
     case Topic::kSchedule:

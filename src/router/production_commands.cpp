@@ -41,29 +41,40 @@ FrameNumber first_cold_frame(const Show& show, CameraOutlook& outlook, MonoTime 
   return cold;
 }
 
-void PendingCommands::add(MonoTime now, const Production& production, Id desk, Submission submission) {
+void PendingCommands::add(MonoTime now, const Production& production, Id from, Submission submission) {
+  const Show& show = node_.show();
+  const bool from_desk = show.nodes.at(from).role == Role::kDesk;
   const CommandKey key = key_of(submission.command);
   if (Pending* held = lookup(pending_, key)) {
-    held->desks.insert(desk);
+    if (from_desk) held->desks.insert(from);
     return;
   }
   if (pending_.size() >= kMaxPendingCommands) {
     ++turned_away_;
     return;
   }
-  Pending pending{
-      std::move(submission.command), {desk}, now, std::clamp(submission.spread, 0ns, kLongestSpread)};
-  pending.soonest_cold = soonest_cold_frame(now, production, changes_of(pending.command));
+  Pending pending{submission.command, {}, now, std::clamp(submission.spread, 0ns, kLongestSpread)};
+  ShowTime asked = node_.timebase().show(now);
+  if (from_desk) {
+    pending.desks.insert(from);
+    // A replica that the desk cannot reach would otherwise ask for a cold camera only once the tick is
+    // sealed.
+    for (const Id peer : production.routers) {
+      if (show.nodes.at(peer).site != node_.self().site) node_.send(now, peer, Topic::kCommand, submission);
+    }
+  } else {
+    asked -= 2 * node_.link(now, from).delay;  // Owners expected it to come here straight from the desk.
+  }
+  pending.soonest_cold = soonest_cold_frame(now, asked, production, changes_of(pending.command));
   pending_.emplace(key, std::move(pending));
   arrivals_ = true;
 }
 
 /// An owner allows for every replica, so it names no frame that this one could not get. The frame in hand is
 /// for their measures of the way to the venue to differ.
-FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, const Production& production,
+FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, ShowTime asked, const Production& production,
                                                 const Changes& changes) const {
   const Show& show = node_.show();
-  const ShowTime time = node_.timebase().show(now);
   FrameNumber soonest = 0;
   for (const auto& change : changes) {
     for (const Id id : change.second) {
@@ -71,7 +82,7 @@ FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, const Production& 
       if (camera == nullptr) continue;
       const Duration way =
           std::min(node_.link(now, camera->venue).delay, show.usual_delay(node_.self().site, camera->venue));
-      soonest = std::max(soonest, show.rate.frame_at(time + way));
+      soonest = std::max(soonest, show.rate.frame_at(asked + way));
     }
   }
   return soonest;

@@ -19,7 +19,8 @@ class PendingCommands {
   PendingCommands(Node& node, CameraOutlook& outlook, const schedule::Seat& seat)
       : node_(node), outlook_(outlook), seat_(seat) {}
 
-  void add(MonoTime now, const Production& production, Id desk, Submission submission);
+  /// `from` is a desk, or a peer that is passing it on.
+  void add(MonoTime now, const Production& production, Id from, Submission submission);
   /// Adds those that are neither in the state nor in one of this router's unsealed slots.
   void offer(MonoTime now, const Production& production, FrameNumber tick, CommandBatch& batch);
   /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.
@@ -39,7 +40,8 @@ class PendingCommands {
     bool decided = false;
   };
 
-  FrameNumber soonest_cold_frame(MonoTime now, const Production& production, const Changes& changes) const;
+  FrameNumber soonest_cold_frame(MonoTime now, ShowTime asked, const Production& production,
+                                 const Changes& changes) const;
   Judged judge(MonoTime now, const Production& production, const Pending& pending) const;
   std::optional<Answer> answer_for(const CommandKey& key, const Pending& pending) const;
 

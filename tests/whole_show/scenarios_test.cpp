@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "drill/file/drill_file.h"
+#include "sim/show/company.h"
 #include "sim/show/play.h"
 
 namespace framelock::sim {
@@ -40,6 +41,45 @@ INSTANTIATE_TEST_SUITE_P(Single, RandomDrills, shards("single", 6));
 INSTANTIATE_TEST_SUITE_P(Storm, RandomDrills, shards("storm", 3));
 INSTANTIATE_TEST_SUITE_P(FarHubs, RandomDrills, shards("far-hubs", 10));
 INSTANTIATE_TEST_SUITE_P(PowerCut, RandomDrills, shards("power-cut", 2));
+
+const std::string kFarHubs = R"(
+    video = { mbps = 0.1 }
+    venue = [{ name = "v1", cameras = 24 }]
+    hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+    production = [{ name = "world", outputs = 4, deliver = ["a", "b"] }]
+    network = { delay_ms = 80, loss = 0 }
+)";
+
+TEST(FarHubs, ReplicaThatTheDeskCannotReachStillGetsAColdCamerasFirstFrame) {
+  const Outcome outcome = play(drill::parse_drill(kFarHubs + R"(
+    duration_s = 6
+    operators = { per_minute = 600, zipf = 0 }
+    event = [{ at_s = 0, do = "cut", between = ["a", "b"], one_way = true }])"));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
+TEST(FarHubs, NextRouterMayGoAsSoonAsTheRestartedOneSaysThatItVotes) {
+  const drill::Drill drill =
+      drill::parse_drill(kFarHubs + R"(event = [{ at_s = 0, for_s = 0.01, do = "kill", node = "b/r1" }])");
+  const drill::Staging staging(drill);
+  World world(staging.network());
+  drill::Record record;
+  Company company(drill, staging, world, record);
+  world.run_for(3s);
+  company.start_events();
+  world.run_for(20ms);
+  Machine& restarted = world.machine(id_of("b/r1"));
+  const auto votes = [&] {
+    const Status status = restarted.node()->status(restarted.now());
+    return std::ranges::find(status.metrics, "schedule_votes", &Metric::name)->value == 1;
+  };
+  ASSERT_LT(world.run_until(votes, 3s), 3s);
+  world.machine(id_of("c/r1")).kill();
+  record.streams.clear();
+  world.run_for(3s);
+  const auto& rows = record.streams.at({id_of("world/out1"), id_of("a/receiver")}).rows;
+  EXPECT_EQ(std::ranges::count(rows, true, &drill::Row::picture), 150);
+}
 
 TEST(Simulator, SeedFixesTheWholeRun) {
   const Outcome one = play_seed("storm", 7);

@@ -1,0 +1,66 @@
+# Simulating the whole show
+
+## The problem
+
+The schedule, the clock and the media each had a simulation of their own. The faults that reach the air are often in
+the joins: a request made too late for a frame that was promised, or a desk that contradicts a router. Drills cover the
+joins, but take real seconds and do not repeat.
+
+## The choice
+
+The simulator has no scenario language and no checker. A seed writes an ordinary drill file, the production nodes play
+it, and the drill's judge reads their record. Faults that may cost time are written as excuses with a recovery time, so
+there is no lenient mode, and a storm is also held to recovering. One failure was then run on real processes from the
+same file, and failed on the same take by 2,052 ms against 2,047.
+
+The price is speed: about 0.13 s of a core for a `single` run, and 0.3 s for the others. The profile is flat (no function
+over 4%; encryption is 6% in all), so stubbing the cipher or the links would have gained little and tested less.
+
+## Does it have teeth?
+
+The first 900 runs all passed, which proved nothing. So the code was broken on purpose, one line at a time.
+
+| break | kind | runs of 200 that failed |
+| --- | --- | --- |
+| answer before the second disk | `power-cut` | 1, then 95 |
+| a cold start does not make old commands unknown | `power-cut` | 0, then 19 |
+| answers are forgotten, and retries carried out | `single` | 147 |
+| every camera counts as warm | `single` | 76 |
+| air frames that are not sealed | `single` | 40 |
+| an overtaken take is obeyed | `storm` | 21 |
+| ask for a cold camera only once it is sealed | `far-hubs` | 3 |
+
+The first two showed that the power cuts were too kind: disks were quick, and no retry came after the restart. The
+second figures are with slow disks before the cut, and retries up to 5 s later.
+
+## What it found
+
+| how often | fault |
+| --- | --- |
+| 2 in 5,000 | A large rise of the lead made many ticks look overdue at once, and sealing stalled. |
+| 1 in 1,500 | A venue that restarted in a jitter burst locked 13 ms wrong. |
+| 1 in 2,000 | A clock's first reading, taken across a delay step, was never unlearnt, and it ran away at 2,000 ppm. |
+| 3 in 1,500 | A desk refused the retry of an acknowledged take, after its output was removed. |
+| 3 in 5,000 | A router's worker with no other camera slept through the first frame of a cut. The other replica hid it. |
+| 7 in 5,000 | A short outage passed for congestion, and carried cameras were shed for seconds. |
+| 9 in 5,000 | A receiver recorded a late copy of an output that it no longer had. |
+| 3 in 1,000 | The judge timed an unrecorded copy by the wrong kill. |
+| 4 in 60,000 | The judge blamed a salvo for a picture that another unanswered take explained. |
+
+The worker's sleep appeared only once the random shows drew more than one worker.
+
+Two things were taken out of the random drills, because no system could pass them. Press to cut is not judged: a take
+that follows its operator's salvo waits out the queue on the salvo's other output, which the judge does not see as
+queueing. And a storm's delay steps go both ways: venues that locked during a one-way step of 35.8 and 180.5 ms were out
+by 18 and 91, which is the limit that the clock's design states.
+
+Two seeds are not explained. In `far-hubs` 1600054 one frame repeats 60 ms after a router is paused, with `duplicate`
+protection and 0.5% loss. In `storm` 1801389 a venue's clock is out by the whole of a two-way delay step that began just
+as the only hub's routers restarted.
+
+## Two days
+
+`framelock simulate drills/two-days.toml` at 71bba49: 48 hours, 2,880 faults, 169,167 acknowledged switches and no
+repeat. The heap stayed between 194.5 and 199.3 MB with no trend. Most of that is the script of 48 hours, which is made
+before the start. The first such run failed its last check, and showed that the as-run log does not outlive all three
+disks ([answers.md](answers.md)).
