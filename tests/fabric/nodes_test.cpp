@@ -110,7 +110,8 @@ TEST_P(Protected, HubsOfOneTwoAndSevenRoutersRideOutTheDeathOfAny) {
 }
 
 /// Has each batch of media also arrive as `alter` leaves it, `after` it was sent. Returns the packets so far.
-std::shared_ptr<double> echo_media(Fabric& fabric, Duration after, std::function<void(MutableBytes)> alter) {
+std::shared_ptr<double> echo_media(Fabric& fabric, Duration after,
+                                   const std::function<void(MutableBytes)>& alter) {
   auto packets = std::make_shared<double>();
   fabric.run_to(0s);
   fabric.tap_media([=, &fabric](const NodeConfig& /*sender*/, const Address& from, const Batch& batch) {

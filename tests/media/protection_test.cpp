@@ -67,6 +67,7 @@ TEST(Protection, HeavierLossSmallerFramesAndFewerPathsGetMoreParity) {
 RC_GTEST_PROP(Parcels, GiveEachLaneItsRowsAndSealEachSymbolOnce, (const std::vector<Rows>& rows)) {
   const Shape shape(*rc::gen::inRange(1, 100'000), kSymbolBytes);
   std::vector<Leg> legs;
+  legs.reserve(rows.size());
   for (const Rows each : rows) legs.push_back({{Id(legs.size())}, each});
   std::vector<std::set<std::uint32_t>> got(legs.size());
   std::set<std::uint32_t> sealed;
