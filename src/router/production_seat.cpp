@@ -185,6 +185,9 @@ void ProductionSeat::add_status(MonoTime now, Status& status) const {
   } else if (!on_time(now)) {
     status.alarm("schedule_stalled", name,
                  "Ticks are not being sealed in time, so this router sends no pictures.");
+  } else if (!seat_.votes()) {
+    status.alarm("schedule_not_joined", name,
+                 "This router does not vote yet, so neither of the others may be stopped.");
   }
 }
 
