@@ -1,5 +1,6 @@
 #include "media/picture.h"
 
+#include <emmintrin.h>
 #include <xxhash.h>
 
 #include <array>
@@ -16,6 +17,15 @@ struct LayerEntry {
 };
 using LayerList = std::array<LayerEntry, kMaxLayers>;
 
+/// Most cameras' frames are never read, and would only push other work out of the cache. It copies whole
+/// lines.
+void copy_past_cache(std::uint8_t* to, const std::uint8_t* from, std::size_t bytes) {
+  for (std::size_t at = 0; at < whole_lines(bytes); at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from + at)));
+  }
+}
+
 }  // namespace
 
 void Picture::copy_to(Buffer& out) const {
@@ -28,23 +38,30 @@ PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
                         std::span<const Bytes> pieces) {
   auto store = std::make_shared<Symbols>(pool);
   Picture picture{.symbol_bytes = pool->symbol_bytes(), .version = version, .owners = {store}};
-  MutableBytes room;
+  Buffer staged(picture.symbol_bytes + kCacheLine);
+  std::size_t staged_bytes = 0;
+  const auto put_away = [&](const std::uint8_t* from) {
+    std::uint8_t* symbol = store->add();
+    if (symbol != nullptr) copy_past_cache(symbol, from, picture.symbol_bytes);
+    picture.symbols.push_back(symbol);
+  };
   for (Bytes piece : pieces) {
     picture.bytes += piece.size();
-    while (!piece.empty()) {
-      if (room.empty()) {
-        std::uint8_t* symbol = store->add();
-        if (symbol == nullptr) return nullptr;
-        picture.symbols.push_back(symbol);
-        room = {symbol, picture.symbol_bytes};
+    for (std::size_t count = 0; !piece.empty(); piece = piece.subspan(count)) {
+      count = std::min(picture.symbol_bytes - staged_bytes, piece.size());
+      if (staged_bytes == 0 && piece.size() >= staged.size()) {
+        put_away(piece.data());
+        continue;
       }
-      const std::size_t count = std::min(room.size(), piece.size());
-      std::memcpy(room.data(), piece.data(), count);
-      room = room.subspan(count);
-      piece = piece.subspan(count);
+      std::memcpy(&staged[staged_bytes], piece.data(), count);
+      staged_bytes = (staged_bytes + count) % picture.symbol_bytes;
+      if (staged_bytes == 0) put_away(staged.data());
     }
   }
-  std::ranges::fill(room, 0);
+  std::fill(staged.begin() + static_cast<std::ptrdiff_t>(staged_bytes), staged.end(), 0);
+  if (staged_bytes > 0) put_away(staged.data());
+  _mm_sfence();
+  if (std::ranges::count(picture.symbols, nullptr) > 0) return nullptr;
   return picture.bytes == 0 ? nullptr : std::make_shared<const Picture>(std::move(picture));
 }
 

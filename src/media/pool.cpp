@@ -8,14 +8,13 @@
 namespace framelock {
 namespace {
 
-constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kHugePage = 2 << 20;
 
 }  // namespace
 
 SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes)
     : symbol_bytes_(symbol_bytes),
-      stride_((symbol_bytes + kCacheLine - 1) / kCacheLine * kCacheLine),
+      stride_(whole_lines(symbol_bytes)),
       limit_bytes_(limit_bytes),
       memory_(static_cast<std::uint8_t*>(mmap(nullptr, limit_bytes, PROT_READ | PROT_WRITE,
                                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {

@@ -10,9 +10,16 @@
 
 namespace framelock {
 
+inline constexpr std::size_t kCacheLine = 64;
+
+/// Each symbol has its cache lines to itself.
+constexpr std::size_t whole_lines(std::size_t bytes) {
+  return (bytes + kCacheLine - 1) / kCacheLine * kCacheLine;
+}
+
 /// Symbols lie apart and are seldom in cache, and the processor cannot guess which comes next.
 inline void prefetch(Bytes bytes) {
-  for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
+  for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
 }
 
 /// A symbol is one packet's worth of a frame. Any thread may use the pool.
