@@ -9,11 +9,12 @@ namespace {
 constexpr double kResendShare = 0.1;
 constexpr double kMostResendCreditPackets = 8000;
 
-/// Whether an asker that can fetch from `reachable` gets enough of a copy that `holders` share.
+/// Whether an asker that can fetch from `reachable` is served by a copy that `holders` share: it must get
+/// most of that copy, and the copy must be spread nearly as widely as its own would be.
 bool is_within_reach(const std::vector<Id>& holders, const std::vector<Id>& reachable) {
   const auto reached =
       std::ranges::count_if(holders, [&](Id id) { return std::ranges::count(reachable, id) > 0; });
-  return 3 * reached >= 2 * std::ssize(holders);
+  return 3 * reached >= 2 * std::max(std::ssize(holders), std::ssize(reachable));
 }
 
 }  // namespace
