@@ -9,8 +9,6 @@
 namespace framelock {
 namespace {
 
-/// Waking for each batch took a tenth of a router's time.
-constexpr Duration kMediaGather = 400us;
 constexpr int kControlBufferBytes = 4 << 20;
 constexpr int kLeastBufferBytes = 4 << 20;
 
@@ -19,6 +17,13 @@ std::string buffer_advice(int granted_bytes) {
       "The kernel grants {} bytes for a socket, so packets may be lost in bursts. "
       "Raise net.core.rmem_max and net.core.wmem_max to {}.",
       granted_bytes, kMediaBufferBytes);
+}
+
+/// A wake-up costs as much as sending forty packets. Only the threads that decide and answer switches are
+/// worth waking for each one.
+Duration gather_for(Role role, int lane) {
+  if (lane != kControlLane) return 1ms;
+  return role == Role::kVenue || role == Role::kReceiver ? 3ms : 0ms;
 }
 
 /// Control goes ahead of media, and media ahead of other programs, if the process has the right.
@@ -32,7 +37,7 @@ void raise_priority(int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane), clock_(clock), loop_(clock, lane == kControlLane ? 0us : kMediaGather) {
+      : lane_(lane), clock_(clock), loop_(clock, gather_for(config.role, lane)) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;

@@ -87,6 +87,7 @@ bool combine(const Shape& shape, std::uint32_t block, Rows from, Rows to, const 
     const std::uint32_t index = shape.index(row, block);
     sources[source_count++] =
         const_cast<std::uint8_t*>(shape.is_padding(index) ? zeros.data() : table[index]);
+    prefetch({sources[source_count - 1], zeros.size()});
   });
   for_each_row(to, [&](std::uint32_t) { results[result_count++] = store.add(); });
   if (std::count(results.begin(), results.begin() + result_count, nullptr) > 0) return false;

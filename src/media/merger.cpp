@@ -42,6 +42,7 @@ FrameSlot* Merger::take(MonoTime now, const Packet& packet, FrameWindow window) 
   Symbols& store = fresh ? *fresh : slot->assembly->store();
   std::uint8_t* symbol = store.add();
   if (symbol == nullptr) return nullptr;  // The pool counts it.
+  store.prefetch_next();
   if (!opener_.open(packet, symbol)) {
     store.undo();
     return refuse(Count::kForged);

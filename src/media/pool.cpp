@@ -66,4 +66,9 @@ std::uint8_t* Symbols::add() {
   return pages_.back() + count_++ % SymbolPool::kPageSymbols * pool_->stride_;
 }
 
+void Symbols::prefetch_next() const {
+  const std::size_t place = count_ % SymbolPool::kPageSymbols;
+  if (place != 0) prefetch({pages_.back() + place * pool_->stride_, pool_->symbol_bytes_});
+}
+
 }  // namespace framelock

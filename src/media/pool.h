@@ -64,6 +64,7 @@ class Symbols {
   std::size_t symbol_bytes() const { return pool_->symbol_bytes(); }
   /// Room for one more symbol, or null at the pool's limit.
   std::uint8_t* add();
+  void prefetch_next() const;
   /// Takes back the last `add`.
   void undo() { --count_; }
 

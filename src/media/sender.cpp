@@ -5,8 +5,8 @@
 namespace framelock {
 namespace {
 
-/// Batches may leave this far ahead of their pace, so that the thread wakes about once a millisecond.
-constexpr Duration kRunAhead = 1ms;
+/// Batches may leave this far ahead of their pace, so that the thread wakes only a few times for a frame.
+constexpr Duration kRunAhead = 2ms;
 
 }  // namespace
 

@@ -26,22 +26,22 @@ const Delivery* delivery_to(const Output& output, Id receiver) {
   return found == output.deliveries.end() ? nullptr : &*found;
 }
 
-double expected_bytes(const NodeSetup& setup) {
-  const Show& show = *setup.show;
+double expected_bytes(const Show& show, Id receiver, bool is_recording) {
   double bytes = 0;
   for (const auto& [id, output] : show.outputs) {
-    const Delivery* delivery = delivery_to(output, setup.self);
+    const Delivery* delivery = delivery_to(output, receiver);
     if (delivery == nullptr) continue;
     for (const Id camera : output.initial) {
       bytes += bytes_in(show.cameras.at(camera).mbps, delivery->window + 4 * show.rate.period());
     }
   }
-  return bytes * (setup.host.recording() ? 3 : 1.5);
+  return bytes * (is_recording ? 3 : 1.5);
 }
 
 }  // namespace
 
-Receiver::Receiver(NodeSetup setup) : Node(setup), crew_(*this, expected_bytes(setup), shared_) {
+Receiver::Receiver(NodeSetup setup)
+    : Node(std::move(setup)), crew_(*this, expected_bytes(show(), self().id, host().recording()), shared_) {
   shared_.show.publish(shared_show());
 }
 

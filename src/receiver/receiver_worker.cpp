@@ -38,9 +38,9 @@ void ReceiverWorker::on_relock() {
 void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   const PacketHeader& header = packet.header;
   Feed* feed = lookup(feeds_, header.stream);
-  if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0) {
-    kit_.counters.add(Count::kForged);
-  } else if (header.kind == PacketKind::kOutput) {
+  if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
+    return kit_.counters.add(Count::kForged);
+  if (header.kind == PacketKind::kOutput) {
     if (header.frame() >= feed->next) {
       merger_.take(now, packet, window_);
     } else {

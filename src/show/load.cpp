@@ -12,9 +12,7 @@ constexpr double kCodedExpansion = 2;
 
 /// What one worker carries with room to spare: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
-double worker_mbps(Role role) {
-  return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 3000 : 10'000;
-}
+double worker_mbps(Role role) { return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 2000 : 8000; }
 
 /// A hub takes each carried camera once, spread over its routers.
 void add_carried(const Show& show, std::map<Id, double>& mbps) {

@@ -7,8 +7,8 @@
 namespace framelock {
 namespace {
 
-/// What a thread is given, which is about two thirds of what it can do (journal/emulator.md).
-constexpr double kBatchedMbps = 10'500;
+/// What a thread is given, which is about half of what it can do (journal/emulator.md).
+constexpr double kBatchedMbps = 8'000;
 constexpr double kScatteredMbps = 2'200;
 constexpr double kSinglyMbps = 1'600;
 /// At a low rate it is the calls that count: one thread fell behind at 56,000 a second.
