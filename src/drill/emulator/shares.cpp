@@ -1,6 +1,7 @@
 #include "drill/emulator/shares.h"
 
 #include <cmath>
+#include <utility>
 
 #include "node/host.h"
 
@@ -113,18 +114,21 @@ void deal(const std::vector<Load>& loads, int most_threads, std::vector<Share>& 
 std::vector<Share> share_out(const Wiring& wiring, int cores) {
   Inflows inflows = inflows_of(wiring.plan().network);
   std::vector<Load> control;
-  std::vector<Load> media;
+  std::vector<Load> wan_media;
+  // A receiver waits only 10 ms for its own hub's routers, so they must not queue behind a burst from afar.
+  std::vector<Load> lan_media;
   for (const Front& front : wiring.fronts()) {
+    std::vector<Load>& media = front.path() == kLan ? lan_media : wan_media;
     (front.lane() == kControlLane ? control : media)
         .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan()));
   }
-  if (threads_for(media) < kLightMediaThreads) {
-    control.insert(control.end(), media.begin(), media.end());
-    media.clear();
+  if (threads_for(wan_media) + threads_for(lan_media) < kLightMediaThreads) {
+    for (std::vector<Load>* media : {&wan_media, &lan_media})
+      std::ranges::copy(std::exchange(*media, {}), std::back_inserter(control));
   }
   std::vector<Share> shares;
-  deal(control, std::max(cores / 2, 1), shares);
-  deal(media, std::max(cores / 2, 1), shares);
+  for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media})
+    deal(*loads, std::max(cores / 2, 1), shares);
   return shares;
 }
 
