@@ -16,7 +16,8 @@ constexpr double kSinglyMbps = 1'600;
 constexpr double kBatchesPerSecond = 20'000;
 /// Media this light holds up nothing, and a thread of its own would mostly add wake-ups.
 constexpr double kLightMediaThreads = 0.1;
-constexpr double kControlFronts = 100;
+/// A burst of switches doubles their traffic, and a late vote holds up every output.
+constexpr double kControlFronts = 50;
 /// In a large show each node has many peers, which all call it at the start.
 constexpr double kControlFrontsTimesNodes = 4000;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
