@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from commands import Command, certain_takes, commands_of
-from record import FPS, PERIOD_S, TAI_AHEAD_S, Exchange, Record
+from record import FPS, PERIOD_S, RESTART_S, TAI_AHEAD_S, Exchange, Record
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
 REMEMBERED_S = 29
@@ -61,7 +61,7 @@ def _owed_an_answer(record: Record, command: Command, exchange: Exchange) -> boo
     pressed = command.body["pressed_frame"] * PERIOD_S
     end = min(exchange.answered, exchange.sent + ANSWER_S)
     desk_out = any(exchange.desk in fault.stopped + fault.unreachable and fault.start <= end
-                   and exchange.sent <= fault.end + 4 for fault in record.faults)
+                   and exchange.sent <= fault.end + RESTART_S for fault in record.faults)
     return (exchange.due_status == 200 and not desk_out and exchange.answered - pressed < REMEMBERED_S
             and not record.excused({command.production}, pressed, end))
 

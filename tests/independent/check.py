@@ -36,8 +36,9 @@ def figures(record: Record) -> list[str]:
         f"{len(record.faults)} faults, {len(record.frames)} frames, {len(record.exchanges)} tries of commands: "
         + ", ".join(f"{results[result]} {result}" for result in ("ack", "refused", "unknown")),
         f"frames without a picture: {excuses['fault']} that a fault allows, {excuses['stall']} in stalls",
-        f"{len(record.stalls)} stalls of the machine, the longest "
-        f"{max((end - start for start, end in record.stalls), default=0) * 1000:.0f} ms",
+        f"{len(record.stalls)} stalls of {sum(end - start for start, end in record.stalls):.2f} s in all; "
+        f"a core had stopped for {sum(end - start for start, end in record.core_stalls):.2f} s, "
+        "and for the rest the harness was late",
         f"at worst, a router voted {max(fault.back_after_s or 0 for fault in record.faults):.1f} s after its restart, "
         f"and pictures were captured again {dark_s:.1f} s after a power cut"]
 

@@ -11,22 +11,21 @@ from multiprocessing.connection import Connection
 
 from cluster import Cluster
 from operators import Gallery, Operator
-from record import FPS, AsRun, Fault, frame_now, now, sleep_until
+from record import FPS, RESTART_S, AsRun, Fault, frame_now, now, sleep_until
 from relay import Damage
 from show import CAMERAS, DESKS, HUBS, NODES, PATHS, RECEIVERS, ROLES, ROUTERS, VENUES, nodes_at
 
 ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
 BURST_TAKES = 40
 BURST_S = 0.5
-RESTART_S = 3.5  # from restarting a venue, a receiver or several routers, to capture: within 4 s to playout
 RECONNECT_S = 2  # from mending the network, to pictures
 
 
 class Gremlin:
-    def __init__(self, cluster: Cluster, gallery: Gallery, relay: Connection, cameras: Connection) -> None:
+    def __init__(self, cluster: Cluster, gallery: Gallery, network: list[Connection], cameras: Connection) -> None:
         self._cluster = cluster
         self._gallery = gallery
-        self._relay = relay
+        self._network = network
         self._cameras = cameras
         self._draw = random.Random(gallery.show.seed)
         self._serial = itertools.count()
@@ -127,9 +126,13 @@ class Gremlin:
                 unreachable: list[str] | None = None) -> None:
         with self._fault(name, excuses or [], RECONNECT_S if excuses else 0) as fault:
             fault.unreachable = unreachable or []
-            self._relay.send(damages)
+            self._order_network(damages)
             time.sleep(self._draw.uniform(1, 2.5))
-            self._relay.send([])
+            self._order_network([])
+
+    def _order_network(self, damages: list[Damage]) -> None:
+        for relay in self._network:
+            relay.send(damages)
 
     def _pause(self, routers: list[str]) -> None:
         excuses = _off_air(routers)

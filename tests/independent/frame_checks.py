@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from commands import certain_takes, commands_of, possible_takes
-from record import PERIOD_S, Frame, Record, parent
+from record import PERIOD_S, RESTART_S, Frame, Record, parent
 
 Cameras = tuple[str, ...]
 
@@ -82,7 +82,7 @@ def never_late(record: Record) -> Iterator[str]:
     """Each frame is played out within half a period of the time that the desk states."""
     for frame in record.frames:
         late_s = lateness_s(record, frame)
-        if abs(late_s) > PERIOD_S / 2 and not 0 < late_s <= PERIOD_S / 2 + record.stalled_s(frame.at - late_s, frame.at):
+        if abs(late_s) > PERIOD_S / 2 and abs(late_s) > PERIOD_S / 2 + record.stalled_s(frame.at - late_s, frame.at):
             yield f"{_where(frame)} was played out {late_s * 1000:+.1f} ms from its time"
 
 
@@ -150,7 +150,8 @@ def gaps(record: Record) -> Iterator[Gap]:
             cameras = set(itertools.chain(*allowed))
             names = {receiver, parent(output), *cameras, *map(parent, cameras)}
             # Whatever else fails, a receiver that is running owes a marked repeat.
-            if record.excused(names, start, end) and (gap.repeated or _stopped(record, receiver, start - 4, end)):
+            restarting = _stopped(record, receiver, start - RESTART_S, end)
+            if record.excused(names, start, end) and (gap.repeated or restarting):
                 gap.excuse = "fault"
             for since, to in record.stalls if not gap.excuse else []:
                 # A stall holds up frames twice: as they leave the routers, and as they leave the receiver.
@@ -169,6 +170,6 @@ def no_missing_frame(record: Record) -> Iterator[str]:
             at = gap.number * PERIOD_S
             fault = max((fault for fault in record.faults if fault.start < at + 0.5), key=lambda fault: fault.start,
                         default=None)
-            yield (f"{gap.output} at {gap.receiver}, frame {gap.number} was {'repeated' if gap.repeated else 'not sent'}"
-                   + (f", {at - fault.start:.2f} s after '{fault.name}' for {fault.end - fault.start:.2f} s"
-                      if fault else ""))
+            fate = "repeated" if gap.repeated else "not sent"
+            cause = fault and f"{at - fault.start:.2f} s after '{fault.name}' for {fault.end - fault.start:.2f} s"
+            yield f"{gap.output} at {gap.receiver}, frame {gap.number} was {fate}, {cause or 'before any fault'}"

@@ -96,5 +96,5 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
 def _calm(record: Record, frame: Frame) -> bool:
     """Nothing excuses anything near this frame."""
     return (record.first < frame.number < record.last and not record.stalled_s(frame.at - 0.6, frame.at + 0.1)
-            and not any(fault.start - 2 < frame.at < fault.end + 5 for fault in record.faults
+            and not any(fault.start - 2 < frame.at < fault.end + fault.recover_s + 1 for fault in record.faults
                         if fault.excuses or fault.unreachable))

@@ -13,7 +13,7 @@ from cluster import Cluster
 from faults import Gremlin
 from operators import Gallery, open_gallery
 from record import Record, frame_now
-from relay import relay
+from relay import RELAY_SHARES, Relay
 from show import DELAY_MS, DESKS, INITIAL, NODES, Show
 from stalls import merged, watch_core
 
@@ -37,7 +37,9 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     show = Show(seed)
     cluster = Cluster(program, folder, show)
     gallery = Gallery(show, {name: cluster.command("token", "add", name, scope) for name, scope in SCOPES.items()})
-    network, cameras, monitors = (start(work, show) for work in (relay, video.cameras, video.monitors))
+    relay = Relay(show)
+    network = [start(relay.run, share) for share in range(RELAY_SHARES)]
+    cameras, monitors = start(video.cameras, show), start(video.monitors, show)
     watchers = [start(watch_core, core) for core in os.sched_getaffinity(0)]
     gremlin = Gremlin(cluster, gallery, network, cameras)
     try:
@@ -57,6 +59,8 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
         cluster.kill_all()
     playout_s = {output["name"]: {receiver: ms / 1000 for receiver, ms in output["playout_ms"].items()}
                  for production in stated["productions"] for output in production["outputs"]}
-    stalls = merged([stall for helper in [*watchers, network, cameras] for stall in finish(helper)])
+    core_stalls = merged([stall for watcher in watchers for stall in finish(watcher)])
+    stalls = merged(core_stalls + [stall for helper in [*network, cameras] for stall in finish(helper)])
     return Record(first, last, INITIAL, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
-                  finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, cluster.deaths)
+                  finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
+                  cluster.deaths)

@@ -11,6 +11,7 @@ Json = dict[str, Any]
 FPS = 50
 PERIOD_S = 1 / FPS
 TAI_AHEAD_S = 37
+RESTART_S = 3.5  # from restarting a venue, a receiver or several routers, to capture: within 4 s to playout
 
 
 def now() -> float:
@@ -92,7 +93,8 @@ class Record:
     exchanges: list[Exchange]
     faults: list[Fault]
     as_runs: list[AsRun]
-    stalls: list[tuple[float, float]]
+    stalls: list[tuple[float, float]]  # a core stopped, or the harness's relay or cameras were late
+    core_stalls: list[tuple[float, float]]  # the first kind alone
     deaths: list[str]  # nodes that exited unasked
 
     def save(self, path: Path) -> None:

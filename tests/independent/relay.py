@@ -11,7 +11,10 @@ from multiprocessing.connection import Connection
 from record import now, parent
 from show import FIRST_PORT, NODES, PATHS, PORTS_A_PATH, Address, Show
 from stalls import Span, note_lateness
+from udp import listen, receive
 
+# One process falls behind in a burst, and its lateness would excuse the very frames that matter.
+RELAY_SHARES = 3
 USUAL_LOSS = 0.005
 USUAL_JITTER_S = 0.003
 
@@ -45,15 +48,13 @@ class Relay:
         self._node_at = {show.host(node): node for node in NODES}
         self._fronts: dict[tuple[str, int], socket.socket] = {}
         for node, offset in itertools.product(NODES, range((PATHS + 1) * PORTS_A_PATH)):
-            front = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-            front.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-            front.bind((show.front(node), FIRST_PORT + offset))
-            self._fronts[node, FIRST_PORT + offset] = front
+            self._fronts[node, FIRST_PORT + offset] = listen((show.front(node), FIRST_PORT + offset))
         self._damages: list[Damage] = []
 
-    def run(self, orders: Connection) -> None:
+    def run(self, orders: Connection, share: int) -> None:
         """Each order is the list of damages now in force, or None to end."""
-        owners = {front.fileno(): (front, owner) for owner, front in self._fronts.items()}
+        destinations = sorted(NODES)[share::RELAY_SHARES]
+        owners = {front.fileno(): (front, owner) for owner, front in self._fronts.items() if owner[0] in destinations}
         poller = select.epoll()
         for descriptor in [*owners, orders.fileno()]:
             poller.register(descriptor, select.EPOLLIN)
@@ -63,8 +64,7 @@ class Relay:
         draw = random.Random(self._show.seed).random
         stalls: list[Span] = []
         while True:
-            began = now()
-            for descriptor, _ in poller.poll(0.001):
+            for descriptor, _ in poller.poll(max(0, held[0][0] - now()) if held else None):
                 if descriptor not in owners:
                     if (order := orders.recv()) is None:
                         return orders.send(stalls)
@@ -72,23 +72,19 @@ class Relay:
                     routes.clear()
                     continue
                 front, owner = owners[descriptor]
-                arrived = now()
-                try:
-                    while True:
-                        packet, source = front.recvfrom(2048)
-                        route = routes.get((source, descriptor))
-                        if route is None:
-                            route = routes[source, descriptor] = self._route(source, *owner)
-                        if draw() >= route.loss:
-                            due = arrived + route.delay_s + draw() * route.jitter_s
-                            heapq.heappush(held, (due, next(serial), packet, route))
-                except BlockingIOError:
-                    pass
+                packet, source, arrived = receive(front)
+                route = routes.get((source, descriptor))
+                if route is None:
+                    route = routes[source, descriptor] = self._route(source, *owner)
+                if draw() >= route.loss:
+                    due = arrived + route.delay_s + draw() * route.jitter_s
+                    heapq.heappush(held, (due, next(serial), packet, route))
             present = now()
+            if held:
+                note_lateness(stalls, held[0][0])
             while held and held[0][0] <= present:
                 _, _, packet, route = heapq.heappop(held)
                 route.way_out.sendto(packet, route.to)
-            note_lateness(stalls, began + 0.001)
 
     def _route(self, source: Address, destination: str, port: int) -> Route:
         sender = self._node_at[source[0]]
@@ -102,7 +98,3 @@ class Relay:
                 route.loss = max(route.loss, damage.loss)
                 route.jitter_s += damage.jitter_s
         return route
-
-
-def relay(orders: Connection, show: Show) -> None:
-    Relay(show).run(orders)

@@ -1,4 +1,4 @@
-"""Times at which the machine, and not the product, was late."""
+"""Times at which the machine or the harness, and not the product, was late."""
 
 import os
 import time

@@ -7,15 +7,15 @@ import struct
 import zlib
 from multiprocessing.connection import Connection
 
-from record import FPS, PERIOD_S, TAI_AHEAD_S, Frame, frame_now, sleep_until
+from record import FPS, PERIOD_S, Frame, frame_now, sleep_until
 from show import CAMERAS, STREAMS, Show
 from stalls import Span, note_lateness
+from udp import listen, receive
 
 LINES = 16
 LINE_BYTES = 96 * 2
 LINES_A_PACKET = 4
 TICKS_A_FRAME = 90000 // FPS
-SO_TIMESTAMPNS = 35
 LABEL = struct.Struct("!BQ")
 HEADER = struct.Struct("!BBHII")
 SEGMENT = struct.Struct("!HHH")
@@ -89,19 +89,12 @@ def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes]) ->
 
 def monitors(orders: Connection, show: Show) -> None:
     """Says when every stream has begun, and hands over all their frames at the first order."""
-    inputs = {}
-    for stream in STREAMS:
-        way_in = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        way_in.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-        way_in.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-        way_in.bind(show.monitor_input(stream))
-        inputs[way_in] = stream
+    inputs = {listen(show.monitor_input(stream)): stream for stream in STREAMS}
     frames: list[Frame] = []
     begun: dict[socket.socket, tuple[float, list[bytes]]] = {}
     while not orders.poll():
         for way_in in select.select(list(inputs), [], [], 0.1)[0]:
-            packet, ancillary, _, _ = way_in.recvmsg(2048, 64)
-            seconds, nanoseconds = struct.unpack("qq", ancillary[0][2])
+            packet, _, arrived = receive(way_in)
             if way_in not in begun and len(begun) + 1 == len(inputs):
                 orders.send("on air")
             if way_in in begun and begun[way_in][1][0][4:8] == packet[4:8]:
@@ -109,5 +102,5 @@ def monitors(orders: Connection, show: Show) -> None:
                 continue
             if way_in in begun:
                 frames.append(read_frame(inputs[way_in], *begun[way_in]))
-            begun[way_in] = (seconds + nanoseconds / 1e9 + TAI_AHEAD_S, [packet])
+            begun[way_in] = (arrived, [packet])
     orders.send(frames)
