@@ -1,6 +1,7 @@
 """The record's tries, gathered into commands, and what each command's answers oblige the outputs to do."""
 
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from record import FPS, Exchange, Json, Record, parent
@@ -72,6 +73,14 @@ def certain_takes(commands: list[Command]) -> list[Command]:
     return [take for take in commands if take.route == "takes" and take.result == "ack" and take.cancel == "refused"]
 
 
-def possible_takes(commands: list[Command]) -> list[Command]:
-    """Those that may or may not have happened."""
-    return [take for take in commands if take.route == "takes" and "unknown" in (take.result, take.cancel)]
+def possible_cuts(record: Record, commands: list[Command]) -> Iterator[tuple[Command, int]]:
+    """Where a take with no definite answer may show: where the as-run log has it, or where the log cannot know."""
+    logged = {(cut["sender"], cut["sequence"], cut["frame"]) for export in record.as_runs for cut in export.cuts}
+    for take in commands:
+        if take.route == "takes" and "unknown" in (take.result, take.cancel):
+            unsaved = [range(int(fault.start * FPS) - FPS, int(fault.end * FPS)) for fault in record.faults
+                       if fault.stopped and take.production in fault.excuses]
+            for number in take.accepted_frames(record):
+                if ((*take.name, number) in logged or number > record.as_runs[-1].last
+                        or any(number in frames for frames in unsaved)):
+                    yield take, number

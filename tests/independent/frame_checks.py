@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from commands import certain_takes, commands_of, possible_takes
+from commands import certain_takes, commands_of, possible_cuts
 from record import PERIOD_S, RESTART_S, Frame, Record, parent
 
 Cameras = tuple[str, ...]
@@ -96,8 +96,8 @@ def _follow(record: Record) -> Iterator[tuple[str, int, set[Cameras], dict[str, 
     cuts = {(output, take.frame): tuple(cameras) for take in certain_takes(commands)
             for output, cameras in take.body["changes"].items()}
     maybe: dict[tuple[str, int], set[Cameras]] = defaultdict(set)
-    for take in possible_takes(commands):
-        for number, (output, cameras) in itertools.product(take.accepted_frames(record), take.body["changes"].items()):
+    for take, number in possible_cuts(record, commands):
+        for output, cameras in take.body["changes"].items():
             maybe[output, number].add(tuple(cameras))
     for output, initial in record.initial.items():
         allowed = {tuple(initial)}

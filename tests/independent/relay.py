@@ -5,6 +5,7 @@ import itertools
 import random
 import select
 import socket
+import time
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 
@@ -64,7 +65,7 @@ class Relay:
         draw = random.Random(self._show.seed).random
         stalls: list[Span] = []
         while True:
-            for descriptor, _ in poller.poll(max(0, held[0][0] - now()) if held else None):
+            for descriptor, _ in (ready := poller.poll(0)):
                 if descriptor not in owners:
                     if (order := orders.recv()) is None:
                         return orders.send(stalls)
@@ -85,6 +86,9 @@ class Relay:
             while held and held[0][0] <= present:
                 _, _, packet, route = heapq.heappop(held)
                 route.way_out.sendto(packet, route.to)
+            # Waking for each packet would cost more than passing it on.
+            if not ready:
+                time.sleep(0.001)
 
     def _route(self, source: Address, destination: str, port: int) -> Route:
         sender = self._node_at[source[0]]

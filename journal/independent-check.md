@@ -1,0 +1,28 @@
+# A check from outside
+
+## The problem
+
+Drills and the simulator share one judge, which reads lines that the nodes write themselves, and their faults come at
+times that the authors chose. A promise that the docs make and no drill exercises could be false for ever. So
+`tests/independent` was written from the docs alone, and believes only RTP packets and HTTP answers.
+
+## What it found
+
+Its first three full runs, at 980df06, broke "no single point" twice. Neither showed a wrong frame or lost a switch.
+
+| finding | evidence | why drills had missed it |
+| --- | --- | --- |
+| Stopping a router the moment that the last one's `schedule_votes` was 1, as the docs advised, caused a cold start. | 15 repeats on each output, and 6 commands `unknown`, in 1 of 3 rolling restarts. | They restart routers by the clock, and this follows the gauge. |
+| With `duplicate`, a router's return cost a frame, the one captured about 0.2 s after its start. | Once in a full run, then in 1 of 24 restarts made for the purpose, and 0 of 24 with `coded`. | Not known. It is rare, and not in the default mode. |
+
+## What went wrong in the check itself
+
+| first try | what showed it | now |
+| --- | --- | --- |
+| One relay process, whose every long turn was a stall. | A router that wakes from a pause triples the traffic for a moment. The relay fell 429 ms behind, and so excused 25 frames on each stream, just where a fault was likeliest. | Three processes, and a stall only when a packet leaves late by the kernel's stamp on its arrival. |
+| The relay woke for each packet. | On two cores it was late for 15.5 s of a short run. | It sleeps 1 ms whenever it is idle: 0.5 s. |
+| An `unknown` take could show anywhere in its range. | Two planted faults went unseen in one run, in which 12% of pictures had more than one allowed answer. | It may show only where the as-run log has it, or in the second before a crash of two routers. |
+
+The last was found only because each run plants its faults in its own record. A fixed sample would have gone on passing.
+
+The as-run log is the product's own word, but here it can only narrow what the answers allow, and is itself held to them.
