@@ -6,6 +6,7 @@
 #include "desk/api.h"
 #include "desk/panels/panels.h"
 #include "desk/panels/tally.h"
+#include "io/priority.h"
 
 namespace framelock {
 namespace {
@@ -44,6 +45,7 @@ struct Door::Parts {
                  config.listen.to_string());
     files.every(kTokenCheckPeriod, [this] { check_tokens(); });
     files.start();
+    way.thread.post([] { set_urgency(Urgency::kSwitching); });
     way.thread.start();
   }
   ~Parts() { way.thread.stop(); }

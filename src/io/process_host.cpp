@@ -2,9 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
+
+#include "io/priority.h"
 
 namespace framelock {
 namespace {
@@ -26,10 +27,11 @@ Duration gather_for(Role role, int lane) {
   return role == Role::kVenue || role == Role::kReceiver ? 3ms : 0ms;
 }
 
-/// Control goes ahead of media, and media ahead of other programs, if the process has the right.
-void raise_priority(int lane) {
-  const sched_param priority{lane == kControlLane ? 2 : 1};
-  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+Urgency urgency_for(Role role, int lane) {
+  if (lane == kControlLane) return Urgency::kSwitching;
+  return role == Role::kVenue      ? Urgency::kCapture
+         : role == Role::kReceiver ? Urgency::kPlayout
+                                   : Urgency::kTransit;
 }
 
 }  // namespace
@@ -37,7 +39,10 @@ void raise_priority(int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane), clock_(clock), loop_(clock, gather_for(config.role, lane)) {
+      : lane_(lane),
+        urgency_(urgency_for(config.role, lane)),
+        clock_(clock),
+        loop_(clock, gather_for(config.role, lane)) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;
@@ -61,7 +66,7 @@ class ProcessHost::LanePort final : public Port {
     }
     loop_.start(lane_ == kControlLane ? "control" : fmt::format("worker {}", lane_),
                 [this, &actor, first = true](MonoTime now) mutable {
-                  if (std::exchange(first, false)) raise_priority(lane_);
+                  if (std::exchange(first, false)) set_urgency(urgency_);
                   MonoTime wake = kNever;
                   guarded([&] { wake = actor.poll(now); });
                   return wake;
@@ -99,6 +104,7 @@ class ProcessHost::LanePort final : public Port {
   }
 
   int lane_;
+  Urgency urgency_;
   FaultLayer clock_;
   std::vector<std::optional<UdpSocket>> sockets_;  ///< By Path.
   ReceiveSpace space_;

@@ -118,16 +118,28 @@ bool UdpSocket::send(const Batch& batch) const {
 
 std::size_t UdpSocket::receive(ReceiveSpace& space,
                                const std::function<void(const Batch&, Duration)>& take) const {
+  std::size_t total = 0;
+  for (bool has_more = true; has_more && total < ReceiveSpace::kBatches;) {
+    const std::size_t most = space.last_was_large ? ReceiveSpace::kLargeBatches : ReceiveSpace::kBatches;
+    const std::size_t count = receive_some(space, most, take);
+    total += count;
+    has_more = count == most;
+  }
+  return total;
+}
+
+std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
+                                    const std::function<void(const Batch&, Duration)>& take) const {
   constexpr std::size_t kBatches = ReceiveSpace::kBatches;
   std::array<mmsghdr, kBatches> messages;
   std::array<iovec, kBatches> data;
   std::array<sockaddr_storage, kBatches> from;
   std::array<ControlSpace, kBatches> controls;
-  for (std::size_t i = 0; i < kBatches; ++i) {
+  for (std::size_t i = 0; i < most; ++i) {
     data[i] = {&space.bytes[i * ReceiveSpace::kStride], ReceiveSpace::kStride};
     messages[i].msg_hdr = {&from[i], sizeof from[i], &data[i], 1, &controls[i], sizeof controls[i]};
   }
-  const std::size_t count = std::max(0, recvmmsg(fd(), messages.data(), kBatches, 0, nullptr));
+  const std::size_t count = std::max(0, recvmmsg(fd(), messages.data(), most, 0, nullptr));
   for (std::size_t i = 0; i < count; ++i) {
     msghdr& message = messages[i].msg_hdr;
     Batch batch{.peer = from_sockaddr(from[i]),
@@ -144,6 +156,7 @@ std::size_t UdpSocket::receive(ReceiveSpace& space,
               Duration(stamp.tv_nsec);
       }
     }
+    space.last_was_large = batch.bytes.size() > ReceiveSpace::kStride / 4;
     take(batch, std::max(age, 0ns));
   }
   return count;

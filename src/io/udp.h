@@ -21,9 +21,12 @@ struct UdpOptions {
 /// Scratch space for receiving. One serves all of a thread's sockets.
 struct ReceiveSpace {
   static constexpr std::size_t kBatches = 8;
+  /// Large batches are taken a few at a time, so that they are still in cache when their turn comes.
+  static constexpr std::size_t kLargeBatches = 2;
   /// A little over 64 KiB, so that the batches do not share cache sets.
   static constexpr std::size_t kStride = 65'536 + 1'600;
   Buffer bytes = Buffer(kBatches * kStride);
+  bool last_was_large = false;
 };
 
 class UdpSocket {
@@ -42,10 +45,13 @@ class UdpSocket {
   bool send(const Batch& batch) const;
 
   /// Hands over some of what is waiting, each batch with the time that it has waited in the kernel.
-  /// Returns the number of batches, which is ReceiveSpace::kBatches if there may be more.
+  /// Returns the number of batches, which is at least ReceiveSpace::kBatches if there may be more.
   std::size_t receive(ReceiveSpace& space, const std::function<void(const Batch&, Duration age)>& take) const;
 
  private:
+  std::size_t receive_some(ReceiveSpace& space, std::size_t most,
+                           const std::function<void(const Batch&, Duration age)>& take) const;
+
   Descriptor fd_;
 };
 

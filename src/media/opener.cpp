@@ -1,7 +1,5 @@
 #include "media/opener.h"
 
-#include <cstring>
-
 namespace framelock {
 namespace {
 
@@ -11,13 +9,6 @@ bool open_with(const Cipher& cipher, const Packet& packet, std::uint8_t* plain) 
 }
 
 }  // namespace
-
-std::optional<Packet> Packet::parse(Bytes bytes) {
-  if (bytes.size() < kPacketOverhead || bytes[0] != kWireVersion) return std::nullopt;
-  Packet packet{.bytes = bytes};
-  std::memcpy(&packet.header, bytes.data(), sizeof packet.header);
-  return packet;
-}
 
 Opener::Key* Opener::find(const PacketHeader& header) {
   auto* keys = lookup(keys_, header.sender);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <map>
 
 #include "media/packet.h"
@@ -11,7 +12,12 @@ struct Packet {
   PacketHeader header;
   Bytes bytes;
 
-  static std::optional<Packet> parse(Bytes bytes);
+  static std::optional<Packet> parse(Bytes bytes) {
+    if (bytes.size() < kPacketOverhead || bytes[0] != kWireVersion) return std::nullopt;
+    std::optional<Packet> packet = Packet{.bytes = bytes};
+    std::memcpy(&packet->header, bytes.data(), sizeof(PacketHeader));
+    return packet;
+  }
   std::size_t payload_bytes() const { return bytes.size() - kPacketOverhead; }
 };
 

@@ -1,7 +1,8 @@
 #include "rtp/gateway.h"
 
-#include <sched.h>
 #include <sys/resource.h>
+
+#include "io/priority.h"
 
 namespace framelock::rtp {
 namespace {
@@ -11,8 +12,7 @@ constexpr int kBackgroundNiceness = 5;
 
 void take_priority(Priority priority) {
   if (priority == Priority::kMedia) {
-    const sched_param lowest{1};
-    sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest);
+    set_urgency(Urgency::kPlayout);
   } else {
     setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceness);
   }

@@ -77,7 +77,7 @@ class Reader final : public GatewayThread {
       batch.for_each_packet([&](Bytes packet) { stream.input->receive(arrival, timebase, packet); });
     };
     int reads = 0;
-    while (reads < kMaxReads && stream.socket->receive(space_, take) == ReceiveSpace::kBatches) ++reads;
+    while (reads < kMaxReads && stream.socket->receive(space_, take) >= ReceiveSpace::kBatches) ++reads;
     has_read_ = true;
     is_behind_ = is_behind_ || reads == kMaxReads;
   }

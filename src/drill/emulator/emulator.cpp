@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include "io/priority.h"
+
 namespace framelock {
 namespace {
 
@@ -38,10 +40,8 @@ Emulator::Emulator(EmulatorPlan plan) : plan_(std::move(plan)), wiring_(plan_) {
       prctl(PR_SET_TIMERSLACK, 1);
       own.run(stop);
     });
-    // A network does not slow down when its hosts are busy. The lowest priority leaves room for the stall
-    // watch.
-    const sched_param lowest{.sched_priority = 1};
-    real_time_ &= pthread_setschedparam(thread.native_handle(), SCHED_FIFO, &lowest) == 0;
+    // A network does not slow down when its hosts are busy.
+    real_time_ &= set_urgency(Urgency::kTransit, thread.native_handle());
   }
 }
 

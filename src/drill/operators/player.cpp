@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "drill/report/switch_lines.h"
-#include "drill/run/haste.h"
 #include "io/fault_layer.h"
+#include "io/priority.h"
 
 namespace framelock::drill {
 namespace {
@@ -80,7 +80,7 @@ void Player::play(ShowPtr show, ShowTime start) {
   show_ = std::move(show);
   start_ = start;
   presser_ = std::jthread([this](const std::stop_token& stop) {
-    make_haste();
+    set_urgency(Urgency::kDrill);
     for (const Cue& cue : script_.cues) {
       for (Duration left; (left = start_ + cue.at - true_time()) > 0ns && !stop.stop_requested();) {
         std::this_thread::sleep_for(std::min<Duration>(left, 100ms));
@@ -119,7 +119,7 @@ void Player::hear(Line& line, const std::string& text) {
   auto message = nlohmann::json::parse(text, nullptr, false);
   const std::scoped_lock lock(mutex_);
   if (stopped_ || !message.is_object()) return;
-  if (!std::exchange(line.greeted, true)) make_haste();
+  if (!std::exchange(line.greeted, true)) set_urgency(Urgency::kDrill);
   const auto waiting = message["id"].is_number_unsigned()
                            ? line.waiting.extract(message["id"].get<std::size_t>())
                            : decltype(line.waiting)::node_type();

@@ -10,11 +10,11 @@
 #include "drill/emulator/process.h"
 #include "drill/judge/needed_bytes.h"
 #include "drill/operators/player.h"
-#include "drill/run/haste.h"
 #include "drill/run/meter.h"
 #include "drill/run/monitor.h"
 #include "drill/run/progress.h"
 #include "drill/run/stall_watch.h"
+#include "io/priority.h"
 #include "io/udp.h"
 #include "show/setting.h"
 
@@ -80,14 +80,14 @@ class Run {
     progress_.say(fmt::format("{}: {} nodes, {} cameras at {} Mbit/s, {} outputs, {} s, seed {}", drill_.name,
                               show_->nodes.size(), show_->cameras.size(), drill_.mbps, show_->outputs.size(),
                               to_seconds(drill_.duration), drill_.seed));
-    make_haste();
+    set_urgency(Urgency::kDrill);
     await_air();
     begin();
     Meter meter(cluster_, emulator_.pid());
     play(meter);
     more_.update(meter.report());
     end();
-    make_haste(false);
+    set_urgency(Urgency::kOrdinary);
     return conclude();
   }
 

@@ -8,14 +8,13 @@
 
 #include "io/descriptor.h"
 #include "io/fault_layer.h"
+#include "io/priority.h"
 
 namespace framelock::drill {
 namespace {
 
 constexpr Duration kSleep = 1ms;
 constexpr Duration kStall = 5ms;
-/// Above the emulator's and any node's.
-constexpr sched_param kPriority{.sched_priority = 80};
 
 }  // namespace
 
@@ -26,7 +25,7 @@ StallWatch::StallWatch() {
     if (!CPU_ISSET(core, &allowed)) continue;
     const pthread_t thread =
         threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); }).native_handle();
-    real_time_ &= pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
+    real_time_ &= set_urgency(Urgency::kStallWatch, thread);
     cpu_set_t one;
     CPU_ZERO(&one);
     CPU_SET(core, &one);
