@@ -15,12 +15,15 @@ Its first three full runs, at 980df06, broke "no single point" twice. Neither sh
 | Stopping a router the moment that the last one's `schedule_votes` was 1, as the docs advised, caused a cold start. | 15 repeats on each output, and 6 commands `unknown`, in 1 of 3 rolling restarts. | They restart routers by the clock, and this follows the gauge. |
 | With `duplicate`, a router's return cost a frame, the one captured about 0.2 s after its start. | Once in a full run, then in 1 of 24 restarts made for the purpose, and 0 of 24 with `coded`. | Not known. It is rare, and not in the default mode. |
 
+The gauge now waits until the floor is sealed (f269a65), and a newcomer's lone copy no longer stands for its hub's (9598767).
+
 ## What went wrong in the check itself
 
 | first try | what showed it | now |
 | --- | --- | --- |
 | One relay process, whose every long turn was a stall. | A router that wakes from a pause triples the traffic for a moment. The relay fell 429 ms behind, and so excused 25 frames on each stream, just where a fault was likeliest. | Three processes, and a stall only when a packet leaves late by the kernel's stamp on its arrival. |
 | The relay woke for each packet. | On two cores it was late for 15.5 s of a short run. | It sleeps 1 ms whenever it is idle: 0.5 s. |
+| Stalls could excuse any number of frames. | One run on a busy machine kept every promise, with 687 frames excused. | Over 1% is inconclusive. |
 | An `unknown` take could show anywhere in its range. | Two planted faults went unseen in one run, in which 12% of pictures had more than one allowed answer. | It may show only where the as-run log has it, or in the second before a crash of two routers. |
 
 The last was found only because each run plants its faults in its own record. A fixed sample would have gone on passing.

@@ -7,6 +7,7 @@ import shutil
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from enum import IntEnum
 from functools import partial
 from pathlib import Path
 
@@ -24,6 +25,15 @@ CHECKS: list[Check] = [
     answer_checks.locks, answer_checks.bad_requests, answer_checks.warnings, answer_checks.as_run_log,
     answer_checks.restarts]
 SHOWN_BREACHES = 5
+MOST_STALLED_SHARE = 0.01
+
+
+class Verdict(IntEnum):
+    """The exit status."""
+
+    PASSED = 0
+    FAILED = 1
+    INCONCLUSIVE = 77
 
 
 def figures(record: Record) -> list[str]:
@@ -43,7 +53,7 @@ def figures(record: Record) -> list[str]:
         f"and pictures were captured again {dark_s:.1f} s after a power cut"]
 
 
-def judge(record: Record) -> tuple[bool, list[str]]:
+def judge(record: Record) -> tuple[Verdict, list[str]]:
     lines = figures(record)
     breaches = {check: list(check(record)) for check in CHECKS}
     for check, found in breaches.items():
@@ -54,10 +64,15 @@ def judge(record: Record) -> tuple[bool, list[str]]:
     lines += [f"BLIND to {name}" for name in caught if not caught[name]]
     lines.append(f"{sum(not found for found in breaches.values())} of {len(CHECKS)} checks hold, "
                  f"and {sum(caught.values())} of {len(caught)} planted faults are caught")
-    return all(caught.values()) and not any(breaches.values()), lines
+    stalled_share = sum(gap.excuse == "stall" for gap in frame_checks.gaps(record)) / len(record.frames)
+    if spoilt := stalled_share > MOST_STALLED_SHARE:
+        lines.append(f"the machine was too busy: stalls cost {stalled_share:.0%} of the frames")
+    if any(breaches.values()) or not all(caught.values()):
+        return Verdict.FAILED, lines
+    return Verdict.INCONCLUSIVE if spoilt else Verdict.PASSED, lines
 
 
-def run(options: argparse.Namespace, seed: int) -> tuple[bool, list[str]]:
+def run(options: argparse.Namespace, seed: int) -> tuple[Verdict, list[str]]:
     folder = options.out.resolve() / f"seed-{seed}"
     if not options.again:
         if folder.exists():
@@ -66,7 +81,7 @@ def run(options: argparse.Namespace, seed: int) -> tuple[bool, list[str]]:
         try:
             play(options.program.resolve(), folder, seed, options.short).save(folder / "record.json")
         except TimeoutError as error:
-            return False, [f"BROKEN: {error}"]
+            return Verdict.FAILED, [f"BROKEN: {error}"]
     return judge(Record.load(folder / "record.json"))
 
 
@@ -80,9 +95,9 @@ def main() -> int:
     options = parser.parse_args()
     with ProcessPoolExecutor(len(options.seeds)) as pool:
         verdicts = list(pool.map(partial(run, options), options.seeds))
-    for seed, (passed, lines) in zip(options.seeds, verdicts):
-        print(f"seed {seed}: {'PASSED' if passed else 'FAILED'}", *lines, sep="\n  ")
-    return 0 if all(passed for passed, _ in verdicts) else 1
+    for seed, (verdict, lines) in zip(options.seeds, verdicts):
+        print(f"seed {seed}: {verdict.name}", *lines, sep="\n  ")
+    return min((verdict for verdict, _ in verdicts if verdict != Verdict.PASSED), default=Verdict.PASSED)
 
 
 if __name__ == "__main__":
