@@ -57,7 +57,11 @@ void play_rehearsal(const RehearsalFiles& files, const std::function<Seat(const 
   if (script.operators.empty())
     throw InputError(files.rehearsal.string() + ": a rehearsal needs an operator, and a desk");
   std::vector<Seat> seats;
-  for (const Operator& each : script.operators) seats.push_back(seat_at(*show, each.desk));
+  std::map<Id, Seat> by_desk;
+  for (const Operator& each : script.operators) {
+    if (!by_desk.contains(each.desk)) by_desk.emplace(each.desk, seat_at(*show, each.desk));
+    seats.push_back(by_desk.at(each.desk));
+  }
   std::filesystem::create_directories(files.out);
 
   Player player(std::move(script), seats, drill.operators.patience);
