@@ -17,15 +17,21 @@ std::string host_header(const Remote& remote) {
   return fmt::format("{}:{}", v6 ? "[" + remote.host + "]" : remote.host, remote.port);
 }
 
+std::shared_ptr<asio::ssl::context> trusting(const std::filesystem::path& authority) {
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  tls->set_default_verify_paths();
+  if (!authority.empty()) tls->load_verify_file(authority);
+  tls->set_verify_mode(asio::ssl::verify_peer);
+  return tls;
+}
+
 /// Calls `use` with a stream of the remote's kind, not yet connected.
 template <class Use>
-auto with_stream(asio::io_context& context, const Remote& remote, const Use& use) {
+auto with_stream(asio::io_context& context, TlsContexts& contexts, const Remote& remote, const Use& use) {
   if (!remote.tls) return use(Tcp::socket(context));
-  asio::ssl::context tls(asio::ssl::context::tls_client);
-  tls.set_default_verify_paths();
-  if (!remote.authority.empty()) tls.load_verify_file(remote.authority);
-  tls.set_verify_mode(asio::ssl::verify_peer);
-  TlsStream stream(context, tls);
+  auto& tls = contexts[remote.authority];
+  if (!tls) tls = trusting(remote.authority);
+  TlsStream stream(context, *tls);
   SSL_set_tlsext_host_name(stream.native_handle(), remote.host.c_str());
   SSL_set1_host(stream.native_handle(), remote.host.c_str());
   return use(std::move(stream));
@@ -105,9 +111,10 @@ Remote Remote::parse(const std::string& url) {
 
 Response fetch(const Remote& remote, const Request& request, Duration timeout) {
   asio::io_context context(1);
+  TlsContexts contexts;
   std::optional<Response> response;
   try {
-    with_stream(context, remote, [&](auto stream) {
+    with_stream(context, contexts, remote, [&](auto stream) {
       asio::co_spawn(context, exchange(std::move(stream), remote, request),
                      [&](const std::exception_ptr& failure, Response result) {
                        if (failure) std::rethrow_exception(failure);
@@ -123,11 +130,13 @@ Response fetch(const Remote& remote, const Request& request, Duration timeout) {
 }
 
 std::shared_ptr<Socket> Client::open(const Remote& remote, const Request& request, SocketEvents events) {
-  return with_stream(thread_.context(), remote, [&]<class Stream>(Stream stream) -> std::shared_ptr<Socket> {
-    auto socket = std::make_shared<BeastSocket<Stream>>(std::move(stream));
-    asio::co_spawn(thread_.context(), converse(socket, remote, request, std::move(events)), asio::detached);
-    return socket;
-  });
+  return with_stream(thread_.context(), contexts_, remote,
+                     [&]<class Stream>(Stream stream) -> std::shared_ptr<Socket> {
+                       auto socket = std::make_shared<BeastSocket<Stream>>(std::move(stream));
+                       asio::co_spawn(thread_.context(), converse(socket, remote, request, std::move(events)),
+                                      asio::detached);
+                       return socket;
+                     });
 }
 
 }  // namespace framelock::http

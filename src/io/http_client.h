@@ -1,9 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <memory>
 
 #include "io/http.h"
 #include "io/service_thread.h"
+
+namespace boost::asio::ssl {
+class context;
+}
 
 namespace framelock::http {
 
@@ -20,16 +26,20 @@ struct Remote {
 /// Makes one request on a connection of its own. Throws if there is no response in time.
 Response fetch(const Remote& remote, const Request& request, Duration timeout = 5s);
 
+/// By `Remote::authority`. Reading the system's certificates takes 50 ms, which is too long for each socket.
+using TlsContexts = std::map<std::filesystem::path, std::shared_ptr<boost::asio::ssl::context>>;
+
 /// One thread that serves any number of WebSockets. When it is destroyed it drops them, with no call to
 /// `on_close`, so let go of them first.
 class Client {
  public:
   Client() { thread_.start(); }
 
-  /// Returns at once. Text that is sent before the socket is open waits, in order.
+  /// Returns at once. Text that is sent before the socket is open waits, in order. One caller at a time.
   std::shared_ptr<Socket> open(const Remote& remote, const Request& request, SocketEvents events);
 
  private:
+  TlsContexts contexts_;
   ServiceThread thread_;
 };
 
