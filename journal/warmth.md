@@ -34,7 +34,7 @@ need much parity, so only the differences in bytes mean anything.
 | (no switches at all, seed 1) | 0 | 4.637 |
 
 The first is the third less the call to `add_standby`, and the second is the third less the call to
-`first_free_frame`, both in `src/router/production_*.cpp`. The third is in use. All of Kestrel's switching, burst
+`first_free_frame`, both in `src/router/production/`. The third is in use. All of Kestrel's switching, burst
 included, costs 4% more bytes than none.
 
 Two guesses were wrong. Asking late was expected to fail on most cold takes across three hubs, but it failed 3 of 200

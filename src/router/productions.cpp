@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "router/production_seat.h"
+#include "router/production/seat.h"
 
 namespace framelock {
 namespace {

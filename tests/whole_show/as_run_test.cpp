@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "router/production_log.h"
+#include "router/production/log.h"
 #include "sim/show/disk.h"
 
 namespace framelock::sim {

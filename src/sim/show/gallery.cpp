@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "router/production_log.h"
+#include "router/production/log.h"
 
 namespace framelock::sim {
 namespace {

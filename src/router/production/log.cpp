@@ -1,4 +1,4 @@
-#include "router/production_log.h"
+#include "router/production/log.h"
 
 #include <fmt/core.h>
 

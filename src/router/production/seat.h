@@ -1,8 +1,8 @@
 #pragma once
 
-#include "router/production_commands.h"
-#include "router/production_log.h"
-#include "router/production_watchers.h"
+#include "router/production/commands.h"
+#include "router/production/log.h"
+#include "router/production/watchers.h"
 
 namespace framelock {
 

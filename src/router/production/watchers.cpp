@@ -1,4 +1,4 @@
-#include "router/production_watchers.h"
+#include "router/production/watchers.h"
 
 namespace framelock {
 namespace {

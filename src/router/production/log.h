@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "router/production_saver.h"
+#include "router/production/saver.h"
 #include "schedule/view.h"
 
 namespace framelock {

@@ -1,4 +1,4 @@
-#include "router/production_commands.h"
+#include "router/production/commands.h"
 
 #include <algorithm>
 

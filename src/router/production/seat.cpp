@@ -1,4 +1,4 @@
-#include "router/production_seat.h"
+#include "router/production/seat.h"
 
 #include <algorithm>
 
