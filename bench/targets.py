@@ -6,6 +6,7 @@ It prints every run, and exits with 0 whether or not the targets hold: this is a
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import tempfile
@@ -16,6 +17,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 Report = dict[str, Any]
+Command = Sequence[str | Path]
 NEVER = float("inf")
 
 
@@ -30,6 +32,12 @@ class Bench:
         command += [f"--delay-ms={delay_ms}", f"--seconds={self.seconds}"]
         report: Report = json.loads(subprocess.check_output(command))
         return report
+
+    def show(self, title: str, command: Command, runs: int) -> None:
+        """For a program that prints its own figures."""
+        print(f"\n{title}", flush=True)
+        for _ in range(runs):
+            subprocess.run(command, check=True, env={**os.environ, "FRAMELOCK_PROGRAM": str(self.build / "framelock")})
 
     def drill(self, text: str, *options: str) -> Report:
         """A drill that could not run has a report with no figures."""
@@ -175,9 +183,21 @@ def measure_floor(bench: Bench) -> None:
 
 def measure_emulator(bench: Bench) -> None:
     for options in ("--gbps 125", "--gbps 60 --reorder"):
-        print(f"\nThe link emulator alone, {options}", flush=True)
-        for _ in range(bench.runs):
-            subprocess.run([str(bench.build / "bench/emulator_load"), *options.split()], check=True)
+        bench.show(f"The link emulator alone, {options}", [bench.build / "bench/emulator_load", *options.split()], bench.runs)
+
+
+def measure_console(bench: Bench) -> None:
+    for title, options in (
+        ("Takes that land on the frame that was seen, with routers in one hub and a 200 ms delay", "sight 200 router"),
+        ("The same from another hub, with routers in three and a 460 ms delay", "sight 460 hub"),
+        ("A multiviewer of 24 tiles, while 60 operators watch", "watch 60"),
+    ):
+        bench.show(title, ["node", ROOT / "bench/console.js", *options.split()], bench.runs)
+
+
+def measure_protection(bench: Bench) -> None:
+    command: Command = [ROOT / "bench/protection.py", "--program", bench.build / "framelock"]
+    bench.show("Coded against duplicate protection, simulated", command, runs=1)  # Its seeds fix every figure.
 
 
 PARTS = {
@@ -187,6 +207,8 @@ PARTS = {
     "rtp": measure_rtp,
     "floor": measure_floor,
     "emulator": measure_emulator,
+    "console": measure_console,
+    "protection": measure_protection,
 }
 
 
