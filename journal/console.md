@@ -7,7 +7,7 @@ before the frame's tick closes. With venues 80 ms away, a 200 ms delay and a 30 
 else: making proxies, gathering them into instants, decoding, drawing, and the frame's own 20 ms on screen.
 
 All figures are from `bench/console.js`: headless Chromium with no GPU, 24 test cards of 7 kB, 4 paths of 80 ms with 5 ms
-of jitter and 0.5% loss. Builds and other tests shared the 32-core machine, so each run gives its load average.
+of jitter and 0.5% loss. The 32-core virtual machine was shared and busy, so each run gives its load average.
 
 ## Decoding in the browser
 

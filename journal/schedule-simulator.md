@@ -11,7 +11,7 @@ a second, where a ceiling is a tick or two ahead and so is often reached. A **ma
 
 ## Mutants
 Each rule is taken out by a patch to the source, so the product has no switches for breaking it. Eighteen are the
-ways in which the design's two models were broken, and five are rules that timing and airing added. `no-lock` and
+ways in which two earlier models of the protocol were broken, and five are rules that timing and airing added. `no-lock` and
 `good-too-soon` are assumptions about disks, so they patch the simulator. The real lock has a test of its own.
 
 | mutant | first caught by | invariant |

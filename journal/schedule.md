@@ -38,7 +38,7 @@ In that burst, reports between hubs are about 5 kB, four a tick, since a batch i
 That is 1 MB/s to a peer on each path, under 3% of one camera, so it was left.
 
 ## The first tick is a median
-The starting design took the latest of the three routers' first ticks, each fixed when its router started. One fast
+The first plan took the latest of the three routers' first ticks, each fixed when its router started. One fast
 clock then darkens the show for as long as it is fast (the mutant `latest-first-tick`). A median of those would be no
 better: two routers may have waited an hour for the third, and their offers be long past. So an offer is fixed for each
 roster, not each incarnation. All three are then made after the last router started, and their median is safe from any
