@@ -39,7 +39,6 @@ class PathWatch {
   /// All but the address.
   PathHealth health(MonoTime now) const;
 
-  double loss_in() const { return loss_in_; }
   std::uint64_t probes_received() const { return received_; }
   std::uint64_t probes_lost() const { return highest_ - std::min(highest_, received_); }
 
