@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "desk/desk.h"
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "show/address_kind.h"
 #include "show/setting.h"
 #include "show/show_file.h"

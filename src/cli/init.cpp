@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "cli/commands.h"
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "show/starter.h"

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "desk/door.h"
+#include "desk/door/door.h"
 #include "io/metrics_server.h"
 #include "io/process_host.h"
 #include "io/store.h"

@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/desk_client.h"
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "show/show_file.h"
 
 namespace framelock {

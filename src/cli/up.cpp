@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "io/child.h"
 #include "io/fault_layer.h"
 #include "show/private_file.h"

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "desk/desk_commands.h"
-#include "desk/desk_queries.h"
-#include "desk/desk_views.h"
+#include "desk/commands.h"
+#include "desk/queries.h"
+#include "desk/views.h"
 
 namespace framelock {
 

@@ -1,8 +1,8 @@
-#include "desk/requests.h"
+#include "desk/door/requests.h"
 
 #include <fmt/format.h>
 
-#include "desk/guard.h"
+#include "desk/door/guard.h"
 #include "show/shows.h"
 
 namespace framelock {

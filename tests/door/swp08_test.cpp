@@ -1,9 +1,9 @@
-#include "desk/panels/swp08.h"
+#include "desk/door/panels/swp08.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "desk/panels/tally.h"
+#include "desk/door/panels/tally.h"
 
 namespace framelock::swp08 {
 namespace {

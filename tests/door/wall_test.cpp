@@ -1,4 +1,4 @@
-#include "desk/pictures/wall.h"
+#include "desk/door/pictures/wall.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // What a client can send a desk: a command's body, a query, and the headers that the guard reads.
-#include "desk/guard.h"
+#include "desk/door/guard.h"
 #include "show/show_file.h"
 
 namespace framelock {

@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   framelock::Grants grants;

@@ -7,7 +7,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "drill/emulator/process.h"
 #include "interop/monitors.h"
 #include "interop/patch.h"

@@ -183,7 +183,9 @@ describe("the desk's API", () => {
       description.components.schemas.Event.oneOf.length,
     );
     assert.deepEqual(exercised, new Set(Object.keys(description.paths)));
-    const routes = fs.readFileSync(`${ROOT}/src/desk/api.cpp`, "utf8").matchAll(/\{"[A-Z]+", "(\/[^"]+)"/g);
+    const routes = fs
+      .readFileSync(`${ROOT}/src/desk/door/api.cpp`, "utf8")
+      .matchAll(/\{"[A-Z]+", "(\/[^"]+)"/g);
     assert.deepEqual(new Set([...routes].map(([, path]) => path)), exercised);
   });
 });

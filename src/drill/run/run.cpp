@@ -6,7 +6,7 @@
 #include <csignal>
 #include <random>
 
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 #include "drill/emulator/process.h"
 #include "drill/judge/needed_bytes.h"
 #include "drill/operators/player.h"

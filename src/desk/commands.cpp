@@ -1,4 +1,4 @@
-#include "desk/desk_commands.h"
+#include "desk/commands.h"
 
 #include <algorithm>
 

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "desk/desk.h"
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 
 namespace framelock {
 

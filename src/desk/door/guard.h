@@ -1,6 +1,6 @@
 #pragma once
 
-#include "desk/requests.h"
+#include "desk/door/requests.h"
 #include "io/http.h"
 
 namespace framelock {

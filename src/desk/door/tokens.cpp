@@ -1,4 +1,4 @@
-#include "desk/tokens.h"
+#include "desk/door/tokens.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

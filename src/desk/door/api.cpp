@@ -1,9 +1,9 @@
-#include "desk/api.h"
+#include "desk/door/api.h"
 
 #include <fmt/core.h>
 
-#include "desk/files.h"
-#include "desk/reports.h"
+#include "desk/door/files.h"
+#include "desk/door/reports.h"
 
 namespace framelock {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "desk/guard.h"
-#include "desk/intercom.h"
+#include "desk/door/guard.h"
+#include "desk/door/intercom.h"
 #include "io/http_server.h"
 
 namespace framelock {

@@ -1,4 +1,4 @@
-#include "desk/desk_queries.h"
+#include "desk/queries.h"
 
 #include <algorithm>
 

@@ -1,8 +1,8 @@
 // What the desk tells its clients, in the shapes of docs/openapi.json.
 #pragma once
 
-#include "desk/intercom.h"
-#include "desk/requests.h"
+#include "desk/door/intercom.h"
+#include "desk/door/requests.h"
 
 namespace framelock {
 

@@ -1,8 +1,8 @@
-#include "desk/streams.h"
+#include "desk/door/streams.h"
 
 #include <fmt/core.h>
 
-#include "desk/reports.h"
+#include "desk/door/reports.h"
 
 namespace framelock {
 namespace {

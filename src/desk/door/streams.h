@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "desk/pictures/viewers.h"
+#include "desk/door/pictures/viewers.h"
 
 namespace framelock {
 

@@ -1,11 +1,11 @@
-#include "desk/door.h"
+#include "desk/door/door.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "desk/api.h"
-#include "desk/panels/panels.h"
-#include "desk/panels/tally.h"
+#include "desk/door/api.h"
+#include "desk/door/panels/panels.h"
+#include "desk/door/panels/tally.h"
 #include "io/priority.h"
 
 namespace framelock {

@@ -1,6 +1,6 @@
-#include "desk/panels/panels.h"
+#include "desk/door/panels/panels.h"
 
-#include "desk/reports.h"
+#include "desk/door/reports.h"
 
 namespace framelock {
 namespace {

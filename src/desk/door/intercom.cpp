@@ -1,4 +1,4 @@
-#include "desk/intercom.h"
+#include "desk/door/intercom.h"
 
 namespace framelock {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "desk/doorway.h"
-#include "desk/panels/swp08.h"
+#include "desk/door/doorway.h"
+#include "desk/door/panels/swp08.h"
 #include "io/byte_server.h"
 #include "router/rundown.h"
 

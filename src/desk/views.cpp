@@ -1,4 +1,4 @@
-#include "desk/desk_views.h"
+#include "desk/views.h"
 
 #include <algorithm>
 

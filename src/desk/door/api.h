@@ -1,6 +1,6 @@
 #pragma once
 
-#include "desk/streams.h"
+#include "desk/door/streams.h"
 
 namespace framelock {
 

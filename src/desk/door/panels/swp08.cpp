@@ -1,4 +1,4 @@
-#include "desk/panels/swp08.h"
+#include "desk/door/panels/swp08.h"
 
 #include <algorithm>
 #include <numeric>

@@ -1,6 +1,6 @@
-#include "desk/doorway.h"
+#include "desk/door/doorway.h"
 
-#include "desk/reports.h"
+#include "desk/door/reports.h"
 
 namespace framelock {
 

@@ -1,4 +1,4 @@
-#include "desk/pictures/viewers.h"
+#include "desk/door/pictures/viewers.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "desk/requests.h"
+#include "desk/door/requests.h"
 
 #include <fmt/core.h>
 

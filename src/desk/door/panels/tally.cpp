@@ -1,4 +1,4 @@
-#include "desk/panels/tally.h"
+#include "desk/door/panels/tally.h"
 
 #include <boost/locale/encoding_utf.hpp>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "desk/doorway.h"
+#include "desk/door/doorway.h"
 #include "io/udp.h"
 
 namespace framelock {

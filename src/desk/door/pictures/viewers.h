@@ -1,7 +1,7 @@
 #pragma once
 
-#include "desk/doorway.h"
-#include "desk/pictures/wall.h"
+#include "desk/door/doorway.h"
+#include "desk/door/pictures/wall.h"
 
 namespace framelock {
 

@@ -1,4 +1,4 @@
-#include "desk/reports.h"
+#include "desk/door/reports.h"
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "desk/guard.h"
+#include "desk/door/guard.h"
 
 #include <fmt/core.h>
 #include <strings.h>

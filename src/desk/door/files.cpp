@@ -1,4 +1,4 @@
-#include "desk/files.h"
+#include "desk/door/files.h"
 
 #include <filesystem>
 
