@@ -1,7 +1,8 @@
 #include "io/tcp.h"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
+
+#include "io/descriptor.h"
 
 namespace framelock {
 namespace {
@@ -18,14 +19,6 @@ asio::awaitable<void> accept_all(Tcp::acceptor acceptor, std::function<void(Tcp:
       serve(std::move(socket));
     }
   }
-}
-
-/// The usual soft limit of 1,024 is below the servers' own limits.
-void allow_all_descriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace

@@ -1,17 +1,11 @@
 #include "drill/emulator/wiring.h"
 
-#include <sys/resource.h>
-
 #include <set>
 
 namespace framelock {
 
 Wiring::Wiring(const EmulatorPlan& plan) : plan_(plan), network_(plan.network) {
-  // A large show has thousands of fronts, and the usual soft limit is 1,024 files.
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  allow_all_descriptors();  // A large show has thousands of fronts.
 
   for (const EmulatedNode& node : plan.nodes) {
     for (int lane = 0; lane <= node.workers; ++lane) {

@@ -1,7 +1,6 @@
 #include "drill/run/run.h"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <random>
@@ -39,14 +38,6 @@ std::pair<Addresses, UdpSocket> claim_addresses() {
       if (tries == 100) throw;
     }
   }
-}
-
-/// Each operator has a socket here, and the emulator one for each port of each node.
-void allow_many_sockets() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 std::vector<Seat> seat_operators(const Show& show, const Script& script) {
@@ -261,7 +252,7 @@ bool run_drill(const std::filesystem::path& file, const Overrides& overrides,
   const auto [addresses, claim] = claim_addresses();
   const Staging staging(drill, addresses);
   const Folder folder(out, text);
-  allow_many_sockets();
+  allow_all_descriptors();  // Each operator has a socket here.
   Run run(drill, staging, folder);
   const bool passed = run.run();
   if (stay) run.stay_on_air();
