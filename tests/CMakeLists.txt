@@ -2,11 +2,11 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-# A suite named Live* holds real processes or sockets to real deadlines, so CTest leaves it cores to spare.
+# A suite named Live* holds real processes or sockets to real deadlines, so CTest runs nothing beside it.
 function(discover_tests target label)
   set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 600)
   gtest_discover_tests(${target} TEST_FILTER -Live* ${common})
-  gtest_discover_tests(${target} TEST_FILTER Live* ${common} PROCESSORS 6)
+  gtest_discover_tests(${target} TEST_FILTER Live* ${common} RUN_SERIAL ON)
 endfunction()
 
 # Each folder is one test program, labelled with the folder's name, unless it has build rules of its own.

@@ -1,4 +1,4 @@
 add_library(stock_limits MODULE stock_limits.cpp)
 add_test(NAME LiveNamespaces
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:framelock> $<TARGET_FILE:stock_limits>)
-set_tests_properties(LiveNamespaces PROPERTIES LABELS namespaces PROCESSORS 6 TIMEOUT 300 SKIP_RETURN_CODE 77)
+set_tests_properties(LiveNamespaces PROPERTIES LABELS namespaces RUN_SERIAL ON TIMEOUT 300 SKIP_RETURN_CODE 77)
