@@ -1,0 +1,41 @@
+# Journal
+
+Why framelock is as it is. Each entry has one problem, the options that were tried with their numbers, the wrong guesses,
+and the choice. Figures are as they were then. Today's are in [docs/performance.md](../docs/performance.md).
+
+| media | |
+| --- | --- |
+| [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. |
+| [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. |
+| [warmth](warmth.md) | Which frame a take can have, and when to ask a venue for its camera. |
+| [peers](peers.md) | Giving SRT and RIST the same work, fairly. |
+
+| switching | |
+| --- | --- |
+| [schedule](schedule.md) | Consensus on every frame with no leader, and three plain choices that lost. |
+| [answers](answers.md) | One answer for each command, in bounded memory. |
+| [store](store.md) | Why any damaged disk counts as an empty one. |
+| [door](door.md) | The desk's threads, identity, and limits that were wrong at first. |
+| [console](console.md) | Getting a picture to the director in time to cut on it. |
+
+| time, links and set-up | |
+| --- | --- |
+| [clock](clock.md) | Three ways to read a path, who follows whom, and chrony beside it. |
+| [links](links.md) | Freshness with no handshake state, and what idle links cost. |
+| [show-file-defaults](show-file-defaults.md) | Placement that every node works out alone, and that a change on air does not move. |
+
+| real pictures | |
+| --- | --- |
+| [rtp-pictures-not-packets](rtp-pictures-not-packets.md) | Why the fabric carries pictures, and receivers make new packets. |
+| [rtp-frame-numbers](rtp-frame-numbers.md) | Numbering a camera that runs free, without flapping. |
+| [rtp-at-full-rate](rtp-at-full-rate.md) | Taking in 24 cameras with no loss. |
+| [proxies](proxies.md) | What a small picture costs from each kind of source. |
+
+| proof and scale | |
+| --- | --- |
+| [checker](checker.md) | Whose word the drills' judge takes, and what a stall excuses. |
+| [emulator](emulator.md) | Impairing 125 Gbit/s a packet at a time, punctually. |
+| [schedule-simulator](schedule-simulator.md) | 23 mutants, and a million storms. |
+| [show-simulator](show-simulator.md) | The whole show from a seed, and the faults that it found. |
+| [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. |
+| [ten-times-on-one-machine](ten-times-on-one-machine.md) | Why 184 nodes are dear even at a low bitrate. |
