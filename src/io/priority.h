@@ -12,10 +12,11 @@ namespace framelock {
 enum class Urgency : std::uint8_t {
   kOrdinary,
   kCapture,    ///< A venue's media, with most of the delay still in hand.
-  kTransit,    ///< A router's media, and a drill's links.
+  kTransit,    ///< A router's media, and the media on a drill's links.
   kPlayout,    ///< Handing frames on, and RTP.
   kSwitching,  ///< Control, and all that a take passes through.
-  kDrill,      ///< A drill's presses and faults, which must keep their times on a swamped machine.
+  kDrill,      ///< A drill's presses, faults and control packets, which must keep their times on a swamped
+               ///< machine.
   kStallWatch,
 };
 

@@ -20,11 +20,9 @@ std::string buffer_advice(int granted_bytes) {
       granted_bytes, kMediaBufferBytes);
 }
 
-/// A wake-up costs as much as sending forty packets. Only the threads that decide and answer switches are
-/// worth waking for each one.
+/// A wake-up costs as much as sending forty packets. Threads that decide and answer switches wait least.
 Duration gather_for(Role role, int lane) {
-  if (lane != kControlLane) return 1ms;
-  return role == Role::kVenue || role == Role::kReceiver ? 3ms : 0ms;
+  return lane == kControlLane && (role == Role::kVenue || role == Role::kReceiver) ? 4ms : 1ms;
 }
 
 Urgency urgency_for(Role role, int lane) {

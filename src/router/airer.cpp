@@ -11,7 +11,7 @@ namespace {
 /// Before a frame is due: no batch starts after the guard, and no picture after the last call.
 constexpr Duration kGuard = 500us;
 constexpr Duration kLastCall = 1500us;
-/// How often a missing layer or an unsealed tick is looked for again.
+/// A missing layer or an unsealed tick is looked for again, more often as its time runs out, down to this.
 constexpr Duration kRetry = 500us;
 
 }  // namespace
@@ -62,7 +62,7 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, Channel& channel) 
     if (!layers.emplace_back(shared_.shelf.get(camera, frame))) aired = {id, Airing::kRepeat, camera};
   }
   if (aired.how != Airing::kPicture && time < due - kLastCall)
-    return std::min(time + kRetry, due - kLastCall);
+    return std::min(time + std::max(kRetry, (due - time) / 6), due - kLastCall);
 
   if (aired.how == Airing::kPicture) {
     const PicturePtr picture =

@@ -117,7 +117,10 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
     kit_.host.port(kControlLane).wake();
     chase.next_resend = now + need.round_trip + send_span(show.rate);
   }
-  return chase.next_pull = now + (slack < 0ms ? kQuiet / 4 : std::clamp<Duration>(slack / 8, 1500us, 8ms));
+  // The first answer usually completes the frame. If not, it is late or lost, and asking often would not
+  // help.
+  const Duration pause = chase.pulls == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4;
+  return chase.next_pull = now + (slack < 0ms ? kQuiet / 2 : std::max<Duration>(pause, 1500us));
 }
 
 /// Until a later frame shows, this one is likelier to be in a queue than lost, and a resend would lengthen

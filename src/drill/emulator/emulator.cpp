@@ -6,6 +6,7 @@
 #include <future>
 
 #include "io/priority.h"
+#include "node/host.h"
 
 namespace framelock {
 namespace {
@@ -27,7 +28,8 @@ int usable_cores() {
 Emulator::Emulator(EmulatorPlan plan) : plan_(std::move(plan)), wiring_(plan_) {
   // Touching memory is slow, so all do it at once.
   std::vector<std::future<std::unique_ptr<Forwarder>>> making;
-  for (const Share& share : share_out(wiring_, usable_cores())) {
+  const std::vector<Share> shares = share_out(wiring_, usable_cores());
+  for (const Share& share : shares) {
     const std::uint64_t seed = Chance::bits_at(plan_.network.seed, making.size());
     making.push_back(std::async(std::launch::async, [this, share, seed] {
       return std::make_unique<Forwarder>(wiring_, share, seed);
@@ -41,7 +43,9 @@ Emulator::Emulator(EmulatorPlan plan) : plan_(std::move(plan)), wiring_(plan_) {
       own.run(stop);
     });
     // A network does not slow down when its hosts are busy.
-    real_time_ &= set_urgency(Urgency::kTransit, thread.native_handle());
+    const bool has_control = std::ranges::any_of(
+        shares[threads_.size() - 1].fronts, [](const Front* front) { return front->lane() == kControlLane; });
+    real_time_ &= set_urgency(has_control ? Urgency::kDrill : Urgency::kTransit, thread.native_handle());
   }
 }
 
