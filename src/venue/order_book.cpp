@@ -49,23 +49,22 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
 void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   std::ranges::stable_sort(requests, {}, [](const Request& request) { return request.want.priority; });
   std::map<Id, double> load_with;  // For each stream, the idle load once it and those before it are sent.
-  double idle_cameras = 0;
+  Pressure::Demand demand;
   Duration round_trip{};
   Duration longest_delay{};
   for (const auto& [asker, want] : requests) {
     round_trip = std::max(round_trip, 2 * node_.link(now, asker->id).delay);
     longest_delay = std::max(longest_delay, want.delay);
     if (want.priority == Priority::kOnAir) {
-      if (want.last == kForever) load_with[want.stream] = 0;
+      if (want.last == kForever && load_with.emplace(want.stream, 0).second) ++demand.on_air;
     } else if (!load_with.contains(want.stream)) {
-      load_with[want.stream] = idle_cameras += weight_in_cameras(want);
+      load_with[want.stream] = demand.idle += weight_in_cameras(want);
     }
   }
 
   Hub& hub = hubs_[site];
   hub.loss = monitor_.usual_loss(site);
-  hub.pressure.update(now, monitor_.loads(now, site), idle_cameras,
-                      std::clamp<Duration>(round_trip, 40ms, 200ms));
+  hub.pressure.update(now, monitor_.loads(now, site), demand, std::clamp<Duration>(round_trip, 40ms, 200ms));
 
   const Rate rate = node_.show().rate;
   const FrameNumber present = rate.frame_at(node_.timebase().show(now));
@@ -149,6 +148,9 @@ void OrderBook::report(Status& status) const {
                    hub.pressure.is_lean()
                        ? "The paths to this hub are full. Cameras on air go without spare protection."
                        : "The paths to this hub are full. Cameras that are not on air may be held back.");
+    } else if (const auto covered = hub.pressure.covered_path()) {
+      status.alarm("congested", name,
+                   "Path " + std::to_string(*covered) + " to this hub is full. The others make up for it.");
     }
   }
 }

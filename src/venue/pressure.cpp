@@ -6,14 +6,27 @@ namespace framelock {
 namespace {
 
 constexpr double kHeavyLoss = 0.15;
+constexpr double kSlightLoss = 0.05;
 constexpr Duration kGrowth = 5ms;
 constexpr Duration kRest = 3s;
+/// Most troubles are over within this, so until then cameras return briskly. One that has lasted longer is
+/// likely to stay, and its limit is tried seldom, a camera at a time.
+constexpr Duration kBriefTrouble = 3s;
 constexpr Duration kCalm = 2s;
-/// Slow enough that a step too far is found before a queue overflows. Each step doubles the cameras until one
-/// has gone too far, and then adds one.
-constexpr Duration kEasingStep = 250ms;
+/// A brisk step adds this share to the load. If all of it is too much, spare protection still covers the
+/// loss.
+constexpr double kBriskGrowth = 0.5;
 /// The limit is lifted once it is this far above the demand.
 constexpr double kHeadroomCameras = 8;
+
+/// The wait before the first step back after a brief trouble, and the time that a step too far takes to show.
+struct Pace {
+  Duration calm;
+  Duration step;
+};
+constexpr Pace kAfterQueue{700ms, 250ms};
+/// Loss is known half a second late, so most of the wait is over by then.
+constexpr Pace kAfterLoss{150ms, 500ms};
 
 }  // namespace
 
@@ -24,62 +37,77 @@ bool Pressure::ExtraDelay::is_queue(Duration extra) {
   return extra > std::max(kFullQueue, step + kFullQueue / 2);
 }
 
-void Pressure::update(MonoTime now, const Loads& loads, double idle_cameras, Duration round_trip) {
-  if (now >= rest_ends_) rested_path_.reset();
-  std::vector<Path> full;
-  int clear_paths = 0;
-  Duration queue{};
-  bool is_losing = false;
+Pressure::Survey Pressure::survey(const Loads& loads) {
+  Survey found;
   for (Path path = 1; path <= kMaxPaths; ++path) {
     const PathLoad& load = loads[path];
     if (!load.in_use || path == rested_path_) continue;
+    ++found.paths;
     const bool is_queueing = delays_[path].is_queue(load.queue);
     if (is_queueing || load.recent_loss > kHeavyLoss) {
-      full.push_back(path);
-      queue = std::max(queue, is_queueing ? load.queue : 0ms);
-      is_losing = is_losing || load.recent_loss > kHeavyLoss;
-    } else if (load.queue < kFullQueue / 4) {
-      ++clear_paths;
+      found.full.push_back(path);
+      found.queue = std::max(found.queue, is_queueing ? load.queue : 0ms);
+      found.is_losing = found.is_losing || load.recent_loss > kHeavyLoss;
+    } else if (load.queue < kFullQueue / 4 && load.recent_loss < kSlightLoss) {
+      ++found.clear_paths;
     }
+  }
+  return found;
+}
+
+void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration round_trip) {
+  if (now >= rest_ends_) rested_path_.reset();
+  covered_path_.reset();
+  const auto [paths, clear_paths, full, queue, is_losing] = survey(loads);
+  if (!full.empty() && clear_paths >= 2 && !rested_path_ && idle_allowance_ == kUnlimited) {
+    rested_path_ = full.front();
+    rest_ends_ = now + kRest;
+    return;
+  }
+  // Spare protection covers any one path. It stays in use, since it may yet be the better of two.
+  if (full.size() == 1 && paths > 1 && !lean_) {
+    covered_path_ = full.front();
+    is_queueing_ = false;
+    if (clear_paths > 0) take_back(now, demand, true);
+    return;
   }
 
   is_queueing_ = queue > 0ms;
   acted_on_queue_ = std::min(acted_on_queue_, queue);
   if (!is_losing && queue <= acted_on_queue_ + kGrowth) {
-    if (!is_queueing_) take_back(now, idle_cameras);
-  } else if (full.size() == 1 && clear_paths >= 2 && !rested_path_ && idle_allowance_ == kUnlimited) {
-    rested_path_ = full.front();
-    rest_ends_ = now + kRest;
-  } else {
-    next_easing_ = now + kCalm;
-    if (now < next_action_) {
-      if (now < next_action_ - round_trip / 2) acted_on_queue_ = queue;
-      return;
-    }
-    rested_path_.reset();
-    give_up_more(queue > kFullQueue, idle_cameras);
-    acted_on_queue_ = queue;
-    next_action_ = now + 2 * round_trip + queue;
+    if (!is_queueing_) take_back(now, demand, clear_paths > 0);
+    return;
   }
+  if (idle_allowance_ == kUnlimited) trouble_began_ = now;
+  is_wary_ = now - trouble_began_ > kBriefTrouble;
+  const Pace& pace = is_queueing_ ? kAfterQueue : kAfterLoss;
+  next_easing_ = now + (is_wary_ ? kCalm : pace.calm);
+  if (now < next_action_) {
+    if (now < next_action_ - round_trip / 2) acted_on_queue_ = queue;
+    return;
+  }
+  rested_path_.reset();
+  give_up_more(demand);
+  easing_step_ = pace.step;
+  acted_on_queue_ = queue;
+  next_action_ = now + 2 * round_trip + queue;
 }
 
-void Pressure::give_up_more(bool has_queue, double idle_cameras) {
-  const double sent = std::min(idle_allowance_, idle_cameras);
+void Pressure::give_up_more(Demand demand) {
+  const double sent = std::min(idle_allowance_, demand.idle);
   // Loss without a queue is more likely a bad link than a full one, and then parity is what saves the
   // picture.
-  lean_ = lean_ || (sent == 0 && has_queue);
-  // Loss takes half a second to show, so after it the steps are small and slow.
-  easing_step_ = has_queue ? kEasingStep : 2 * kEasingStep;
-  is_wary_ = !has_queue || (idle_allowance_ != kUnlimited && (is_wary_ || sent > 0));
+  lean_ = lean_ || (sent == 0 && is_queueing_);
   idle_allowance_ = idle_allowance_ == kUnlimited ? 0 : std::floor(sent / 2);
 }
 
-void Pressure::take_back(MonoTime now, double idle_cameras) {
+void Pressure::take_back(MonoTime now, Demand demand, bool is_clear) {
   if (now < next_easing_) return;
-  next_easing_ = now + (lean_ ? kCalm : easing_step_);
+  next_easing_ = now + (lean_ && is_wary_ ? kCalm : easing_step_);
   if (std::exchange(lean_, false)) return;
-  idle_allowance_ += is_wary_ ? 1 : std::max(idle_allowance_, 1.0);
-  if (idle_allowance_ > idle_cameras + kHeadroomCameras) idle_allowance_ = kUnlimited;
+  const double load = std::max(demand.on_air, 1.0) + idle_allowance_;
+  idle_allowance_ += is_clear && !is_wary_ ? std::ceil(kBriskGrowth * load) : 1;
+  if (idle_allowance_ > demand.idle + kHeadroomCameras) idle_allowance_ = kUnlimited;
 }
 
 }  // namespace framelock

@@ -11,9 +11,14 @@ class Pressure {
  public:
   using Loads = std::array<PathLoad, kMaxPaths + 1>;
 
-  /// `idle_cameras` is what it would send that is not on air. An action shows in `loads` a `round_trip`
-  /// later.
-  void update(MonoTime now, const Loads& loads, double idle_cameras, Duration round_trip);
+  /// What would be sent with no limit, in cameras.
+  struct Demand {
+    double on_air = 0;
+    double idle = 0;
+  };
+
+  /// An action shows in `loads` a `round_trip` later.
+  void update(MonoTime now, const Loads& loads, Demand demand, Duration round_trip);
 
   /// How many cameras that are not on air may be sent.
   double idle_allowance() const { return idle_allowance_; }
@@ -21,6 +26,8 @@ class Pressure {
   bool is_lean() const { return lean_; }
   /// A path that is left out, because it alone is full.
   std::optional<Path> rested_path() const { return rested_path_; }
+  /// A path that is full and still in use, while the others make up for it.
+  std::optional<Path> covered_path() const { return covered_path_; }
   bool is_queueing() const { return is_queueing_; }
   bool is_relaxed() const { return idle_allowance_ == kUnlimited && !rested_path_; }
 
@@ -33,8 +40,17 @@ class Pressure {
     bool is_queue(Duration extra);
   };
 
-  void give_up_more(bool has_queue, double idle_cameras);
-  void take_back(MonoTime now, double idle_cameras);
+  struct Survey {
+    int paths = 0;  ///< In use, and not rested.
+    int clear_paths = 0;
+    std::vector<Path> full;
+    Duration queue{};  ///< The longest.
+    bool is_losing = false;
+  };
+
+  Survey survey(const Loads& loads);
+  void give_up_more(Demand demand);
+  void take_back(MonoTime now, Demand demand, bool is_clear);
 
   double idle_allowance_ = kUnlimited;
   std::array<ExtraDelay, kMaxPaths + 1> delays_;
@@ -42,8 +58,10 @@ class Pressure {
   bool is_wary_ = false;  ///< Cameras return one at a time.
   bool lean_ = false;
   std::optional<Path> rested_path_;
+  std::optional<Path> covered_path_;
   MonoTime rest_ends_;
   Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
+  MonoTime trouble_began_;
   MonoTime next_action_;
   MonoTime next_easing_;
   Duration easing_step_{};
