@@ -7,6 +7,8 @@ namespace {
 
 /// Batches may leave this far ahead of their pace, so that the thread wakes only a few times for a frame.
 constexpr Duration kRunAhead = 2ms;
+/// Idle cameras behind them hurry the frames on air, which would then overflow a shallow queue in one burst.
+constexpr Duration kHurriedRunAhead = 500us;
 
 }  // namespace
 
@@ -43,7 +45,9 @@ void Sender::add(Shipment shipment) {
 
 MonoTime Sender::wake(MonoTime now) const {
   if (jobs_.empty()) return kNever;
-  return next_batch_ <= now + kRunAhead ? now : next_batch_;
+  const bool is_hurried = jobs_.front().shipment.priority == Priority::kOnAir &&
+                          jobs_.back().shipment.priority != Priority::kOnAir;
+  return next_batch_ <= now + (is_hurried ? kHurriedRunAhead : kRunAhead) ? now : next_batch_;
 }
 
 bool Sender::prepare(Job& job) {
