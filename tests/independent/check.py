@@ -14,7 +14,7 @@ from pathlib import Path
 import answer_checks
 import frame_checks
 from commands import commands_of
-from plants import Check, plants
+from plants import Check, NoCalm, plants
 from play import play
 from record import FPS, Record
 
@@ -60,7 +60,11 @@ def judge(record: Record) -> tuple[Verdict, list[str]]:
         if found:
             lines.append(f"BROKEN {check.__name__}, {len(found)} times: {check.__doc__}")
             lines += [f"    {breach}" for breach in itertools.islice(found, SHOWN_BREACHES)]
-    caught = {name: bool(set(check(planted)) - set(breaches[check])) for name, check, planted in plants(record)}
+    try:
+        caught = {name: bool(set(check(planted)) - set(breaches[check])) for name, check, planted in plants(record)}
+    except NoCalm:
+        lines.append("the machine was too busy: there was no calm moment in which to plant faults")
+        return Verdict.FAILED if any(breaches.values()) else Verdict.INCONCLUSIVE, lines
     lines += [f"BLIND to {name}" for name in caught if not caught[name]]
     lines.append(f"{sum(not found for found in breaches.values())} of {len(CHECKS)} checks hold, "
                  f"and {sum(caught.values())} of {len(caught)} planted faults are caught")

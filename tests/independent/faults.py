@@ -16,6 +16,7 @@ from relay import Damage
 from show import CAMERAS, DESKS, HUBS, NODES, PATHS, RECEIVERS, ROLES, ROUTERS, VENUES, nodes_at
 
 ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
+CALM_S = 5  # before the first fault, so that the record has somewhere to plant faults
 BURST_TAKES = 40
 BURST_S = 0.5
 RECONNECT_S = 2  # from mending the network, to pictures
@@ -36,6 +37,7 @@ class Gremlin:
         self._wait_for_votes(ALL_ROUTERS)
         for router in ALL_ROUTERS:
             self._cluster.keep_old_disk(router)
+        time.sleep(CALM_S)
         steps: list[Callable[[], None]] = [
             self.cut_path, partial(self.kill_router, "old"), partial(self.kill_hub, "london"), self.cut_venue,
             partial(self.power_cut, "empty")]

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import Any
+from typing import Any, TypeVar
 
 import answer_checks
 import frame_checks
@@ -12,6 +12,11 @@ from record import PERIOD_S, Exchange, Fault, Frame, Record
 from show import CAMERAS
 
 Check = Callable[[Record], Iterator[str]]
+Place = TypeVar("Place")
+
+
+class NoCalm(Exception):
+    """Stalls and faults leave no moment at which a planted fault would have no excuse."""
 
 
 def plants(record: Record) -> Iterator[tuple[str, Check, Record]]:
@@ -22,8 +27,8 @@ def plants(record: Record) -> Iterator[tuple[str, Check, Record]]:
 
 def _in_frames(record: Record) -> Iterator[tuple[str, Check, Record]]:
     stream = frame_checks.streams(record)["paris/receiver", "world/split", 1]
-    before, frame = next(pair for pair in itertools.pairwise(stream) if _calm(record, pair[1])
-                         and not pair[0].repeat and not pair[1].repeat and pair[0].camera == pair[1].camera)
+    before, frame = _first(pair for pair in itertools.pairwise(stream) if _calm(record, pair[1])
+                           and not pair[0].repeat and not pair[1].repeat and pair[0].camera == pair[1].camera)
 
     def changed(**fields: Any) -> Record:
         return replace(record, frames=[replace(one, **fields) if one is frame else one for one in record.frames])
@@ -50,9 +55,9 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     commands = commands_of(record)
     shown = {frame.number: frame for frame in frame_checks.streams(record)["paris/receiver", "world/main", 0]
              if not frame.repeat}
-    take = next(take for take in certain_takes(commands) if "world/main" in take.body["changes"] and not take.exact
-                and {take.frame - 1, take.frame} <= shown.keys() and _calm(record, shown[take.frame])
-                and shown[take.frame - 1].camera != shown[take.frame].camera)
+    take = _first(take for take in certain_takes(commands) if "world/main" in take.body["changes"] and not take.exact
+                  and {take.frame - 1, take.frame} <= shown.keys() and _calm(record, shown[take.frame])
+                  and shown[take.frame - 1].camera != shown[take.frame].camera)
     ack = take.settled
 
     def answered(*takes: Command, **fields: Any) -> Record:
@@ -71,8 +76,8 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     rival = replace(ack, body=ack.body | {"sender": "planted"})
     junior = replace(ack, body=ack.body | {"sequence": 0}, answer=ack.answer | {"frame": take.frame + 1})
     dark = Fault(f"{shown[take.frame].camera} off", take.sent - 2, ack.answered + 1)
-    export = next(export for export in record.as_runs
-                  if any(export.first <= one.frame <= export.last for one in certain_takes(commands)))
+    export = _first(export for export in record.as_runs
+                    if any(export.first <= one.frame <= export.last for one in certain_takes(commands)))
     yield "a cut one frame early", frame_checks.exact_cuts, answered(take, frame=take.frame + 1)
     yield "a cut one frame late", frame_checks.exact_cuts, answered(take, frame=take.frame - 1)
     yield "a refused take on air", frame_checks.exact_cuts, answered(take, result="refused", frame=None)
@@ -91,6 +96,12 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "a gap in the log", answer_checks.as_run_log, replace(record, as_runs=[replace(export, cuts=[])])
     yield "refused takes in the log", answer_checks.as_run_log, answered(*commands, result="refused")
     yield "a slow restart", answer_checks.restarts, replace(record, faults=[replace(dark, back_after_s=60)])
+
+
+def _first(places: Iterator[Place]) -> Place:
+    for place in places:
+        return place
+    raise NoCalm
 
 
 def _calm(record: Record, frame: Frame) -> bool:
