@@ -40,9 +40,11 @@ PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
   Picture picture{.symbol_bytes = pool->symbol_bytes(), .version = version, .owners = {store}};
   Buffer staged(picture.symbol_bytes + kCacheLine);
   std::size_t staged_bytes = 0;
+  bool refused = false;
   const auto put_away = [&](const std::uint8_t* from) {
-    std::uint8_t* symbol = store->add();
-    if (symbol != nullptr) copy_past_cache(symbol, from, picture.symbol_bytes);
+    std::uint8_t* symbol = refused ? nullptr : store->add();
+    refused = symbol == nullptr;
+    if (!refused) copy_past_cache(symbol, from, picture.symbol_bytes);
     picture.symbols.push_back(symbol);
   };
   for (Bytes piece : pieces) {
@@ -61,8 +63,7 @@ PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
   std::fill(staged.begin() + static_cast<std::ptrdiff_t>(staged_bytes), staged.end(), 0);
   if (staged_bytes > 0) put_away(staged.data());
   _mm_sfence();
-  if (std::ranges::count(picture.symbols, nullptr) > 0) return nullptr;
-  return picture.bytes == 0 ? nullptr : std::make_shared<const Picture>(std::move(picture));
+  return refused || picture.bytes == 0 ? nullptr : std::make_shared<const Picture>(std::move(picture));
 }
 
 PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt) {
