@@ -1,5 +1,6 @@
 #include "clock/drift_filter.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace framelock {
@@ -24,7 +25,7 @@ double DriftFilter::variance_at(double time) const {
          kWander * squared(span) * std::abs(span) / 3;
 }
 
-bool DriftFilter::measure(double time, double offset, double variance) {
+bool DriftFilter::measure(double time, double offset, double variance, double worst_variance) {
   const double span = std::max(time - time_, 1e-6);
   offset_ += drift_ * span;
   offset_variance_ = variance_at(time_ + span);
@@ -34,7 +35,8 @@ bool DriftFilter::measure(double time, double offset, double variance) {
 
   // Either the offset has stepped or the drift has changed, and the next measurements will show which.
   const double miss = offset - offset_;
-  const bool surprised = squared(miss) > squared(kSurprisingDeviations) * (offset_variance_ + variance);
+  const bool surprised = squared(miss) > squared(kSurprisingDeviations) *
+                                             (offset_variance_ + std::max(variance, worst_variance));
   if (surprised) {
     offset_variance_ += squared(miss);
     drift_variance_ += std::min(squared(miss / span), squared(kUnknownDrift));

@@ -11,8 +11,8 @@ class DriftFilter {
   double variance_at(double time) const;
   double drift() const { return likely_drift_; }
 
-  /// Returns whether the measurement was a surprise.
-  bool measure(double time, double offset, double variance);
+  /// Returns whether the measurement was a surprise, even if its variance were `worst_variance`.
+  bool measure(double time, double offset, double variance, double worst_variance = 0);
 
  private:
   /// Two crystals that are each 200 ppm out are within one and a half of this.

@@ -15,6 +15,8 @@ constexpr double kShowTimeError = 0.5e-3;
 constexpr double kImpossibleDelay = -20e-3;
 /// Paths that differ by less than this, noise apart, are averaged. Of others, the median is believed.
 constexpr double kAgreement = 0.3e-3;
+/// Ordinary jitter gives a reading less noise than this.
+constexpr double kCalmNoise = 1e-3;
 
 }  // namespace
 
@@ -79,8 +81,10 @@ void PeerClock::read_paths(double now) {
     offset += reading.weight * reading.offset;
     variance += squared(reading.weight * reading.noise);
   }
+  // A noisy run may straddle a change of route. Then all paths err alike, and together are no surer than one.
+  const double worst_variance = median.noise > kCalmNoise ? squared(median.noise) : 0;
   if (filter_.measure(run_middle_, filter_.offset_at(run_middle_) + offset / weight,
-                      variance / squared(weight)))
+                      variance / squared(weight), worst_variance))
     upset_at_ = now;
   doubt_ = std::lerp(doubt_.value_or(1 / weight), 1 / weight, 0.25);
 }

@@ -206,6 +206,18 @@ TEST(Clock, ARouteChangesBackAndForthAsATimekeeperRestarts) {
   }
 }
 
+TEST(Clock, EveryRouteLengthensAsEveryTimekeeperRestarts) {
+  for (Duration at = 0ms; at < 600ms; at += 20ms) {
+    ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "20"));
+    rig.settle(3s);
+    rig.world.impair({.kind = Kind::kDelay, .at = at, .site = id_of("v1"), .extra = 60ms});
+    for (sim::Machine* each : rig.machines()) {
+      if (each->config().role == Role::kRouter) each->start<BareNode>(rig.show);
+    }
+    EXPECT_THAT(rig.watch(4s, "v1"), StaysWithin(2ms)) << to_ms(at);
+  }
+}
+
 TEST(Clock, OnePathIsLopsidedFromTheStart) {
   ClockRig rig(rig_show() +
                "[[link]]\nbetween = [\"v1\", \"*\"]\npaths = 3\ndelay_ms = 75\nreturn_delay_ms = 45\n");
