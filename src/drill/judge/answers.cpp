@@ -1,5 +1,6 @@
 // Checks 5 and 6.
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "drill/judge/hearing.h"
@@ -81,6 +82,24 @@ std::string kind_of(const Hearing& hearing, const Switch& take) {
                      away(take.desk) ? ", remote operator" : "");
 }
 
+/// The first of the frames in a row that were taken ahead of `take`. It may not pass its own operator's
+/// earlier salvo, so it also stands in the queues of that salvo's other outputs.
+FrameNumber head_of_queue(const Hearing& hearing, const Switch& take) {
+  std::set<Id> outputs;
+  for (const auto& change : take.changes) outputs.insert(change.first);
+  for (FrameNumber head = take.frame;; --head) {
+    std::vector<const Switch*> ahead;
+    for (const Id output : outputs) {
+      if (const Switch* other = hearing.acked.landing(output, head - 1)) ahead.push_back(other);
+    }
+    if (ahead.empty()) return head;
+    for (const Switch* other : ahead) {
+      if (other->sender != take.sender || other->exact || other->pressed > take.pressed) continue;
+      for (const auto& change : other->changes) outputs.insert(change.first);
+    }
+  }
+}
+
 void measure_cuts(Hearing& hearing) {
   std::vector<Duration> waits;
   std::vector<Duration> cuts;
@@ -89,8 +108,7 @@ void measure_cuts(Hearing& hearing) {
   Duration longest{};
   for (const Switch& take : hearing.record.switches) {
     if (take.result != Result::kAck || take.exact || !counts(hearing, take)) continue;
-    FrameNumber head = take.frame;
-    while (is_taken(hearing, take, head - 1)) --head;
+    const FrameNumber head = head_of_queue(hearing, take);
     const Duration cut = std::max<Duration>(0ms, hearing.due(first_output(take), head) - take.pressed);
     cuts.push_back(cut);
     if (head == take.frame) unqueued[kind_of(hearing, take)].push_back(cut);

@@ -27,10 +27,8 @@ class Caster {
         "per_minute = {}\npreview_share = 0.4\nremote_share = 0.3\nexact_share = 0.2\n"
         "exact_ahead_ms = [-100, 2500]\nsalvo_share = 0.15\n",
         dice_.pick<int>({120, 400, 1200}));
-    // Press to cut is not judged here. A take that must follow its operator's salvo waits out the queue on
-    // the salvo's other output, which the judge does not see as queueing, and in a short run p99 is the worst
-    // case.
-    write("[expect]\nmin_acked_share = 0.9\nmax_cut_ms = 15000\n");
+    // A short run has too few switches for a share or a percentile, so these only catch what is stuck.
+    write("[expect]\nmin_acked_share = 0.9\nmax_cut_ms = 2000\n");
     return std::move(cast_);
   }
 
