@@ -84,13 +84,6 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
   checked(::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
 }
 
-Address UdpSocket::local_address() const {
-  sockaddr_storage address{};
-  socklen_t size = sizeof address;
-  getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size);
-  return from_sockaddr(address);
-}
-
 // The kernel reports twice what was asked for, to cover its own bookkeeping.
 int UdpSocket::buffer_bytes() const { return get_option<int>(fd(), SO_RCVBUF) / 2; }
 

@@ -35,7 +35,7 @@ class UdpSocket {
   explicit UdpSocket(const Address& bind, const UdpOptions& options = {});
 
   int fd() const { return fd_.get(); }
-  Address local_address() const;
+
   /// What the kernel granted for receiving.
   int buffer_bytes() const;
   /// Packets that the kernel dropped because the buffer was full. A GRO batch counts as one.
