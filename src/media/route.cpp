@@ -19,6 +19,11 @@ std::vector<Id> Route::peers() const {
   return all;
 }
 
+LinkHealth hoping_for_the_best(LinkHealth link) {
+  for (PathHealth& path : link.paths) path.up = path.delay > 0ms;
+  return link;
+}
+
 std::vector<Id> holders_of(const Site& hub, Id camera) {
   // With three, a dead router takes a third of the packets, which a code of twice the size rides out.
   constexpr std::size_t kHolders = 3;

@@ -33,6 +33,10 @@ struct Route {
   std::vector<Id> peers() const;
 };
 
+/// The same link, with all its paths taken to be up. When no path seems to be, it may be
+/// only that a few probes in a row were lost, and sending blind costs no frame if so.
+LinkHealth hoping_for_the_best(LinkHealth link);
+
 /// The routers of a hub over which a camera's packets are spread: all of them, or the three that it hashes
 /// to.
 std::vector<Id> holders_of(const Site& hub, Id camera);

@@ -140,7 +140,8 @@ void Router::plan_output(MonoTime now, const Output& output, const Rundown& rund
     keep(now, delivery.receiver, Attention::kActive);
     const NodeConfig& receiver = show().nodes.at(delivery.receiver);
     routes.push_back({.protection = show().protection, .loss = monitor_.usual_loss(receiver.site)});
-    routes.back().add_lanes(receiver, link(now, receiver.id), output.id,
+    const LinkHealth& health = link(now, receiver.id);
+    routes.back().add_lanes(receiver, health.up ? health : hoping_for_the_best(health), output.id,
                             delivery.window + show().rate.period());
   }
 

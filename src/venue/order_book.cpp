@@ -34,8 +34,10 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
   for (auto& [site, requests] : by_hub) {
     admit(now, site, requests);
     for (const auto& [asker, want] : requests) {
-      Route route = route_for(now, *asker, want, holders_for(*asker, want.stream));
+      const std::vector<Id> holders = holders_for(*asker, want.stream);
+      Route route = route_for(now, *asker, want, holders);
       if (route.lanes.empty()) route = route_for(now, *asker, want, {asker->id});
+      if (route.lanes.empty()) route = route_for(now, *asker, want, holders, true);
       orders[want.stream].push_back({want, std::move(route)});
     }
   }
@@ -93,13 +95,15 @@ std::vector<Id> OrderBook::holders_for(const NodeConfig& asker, Id stream) const
 }
 
 Route OrderBook::route_for(MonoTime now, const NodeConfig& asker, const Want& want,
-                           const std::vector<Id>& peers) {
+                           const std::vector<Id>& peers, bool blind) {
   const Show& show = node_.show();
   const Hub& hub = hubs_[asker.site];
   Route route{.protection = show.protection, .loss = hub.loss};
   for (const Id peer : peers) {
     node_.keep(now, peer, Attention::kActive);
-    LinkHealth link = node_.link(now, peer);
+    if (blind && !askers_.contains(peer)) continue;  // Only one that has lately asked is likely to be there.
+
+    LinkHealth link = blind ? hoping_for_the_best(node_.link(now, peer)) : node_.link(now, peer);
     if (const auto rested = hub.pressure.rested_path()) link.paths.at(*rested).up = false;
     route.add_lanes(show.nodes.at(peer), link, want.stream, want.delay);
   }
