@@ -12,6 +12,7 @@ TEST_P(Protected, AVenueRestartsWithItsOldPacketsStillOnTheirWay) {
   EXPECT_GT(fabric.finish().excused_repeats, 0);
 }
 
+// It stops and starts midway between frames, so that no clock's error can change the count.
 TEST_P(Protected, ACameraStopsForLessAndForMoreThanTheRing) {
   for (const double seconds : {0.02, 0.1, 0.64, 1.28, 5.0}) {
     SCOPED_TRACE(seconds);
@@ -20,9 +21,9 @@ TEST_P(Protected, ACameraStopsForLessAndForMoreThanTheRing) {
          .mbps = 2,
          .network = network(),
          .events = fmt::format(
-             R"({{ at_s = 1, for_s = {}, do = "camera_off", camera = "v1/cam1", excuses = ["v1/cam1"], recover_s = 0 }})",
+             R"({{ at_s = 1.01, for_s = {}, do = "camera_off", camera = "v1/cam1", excuses = ["v1/cam1"], recover_s = 0 }})",
              seconds)});
-    EXPECT_NEAR(fabric.finish().excused_repeats, seconds * 50, 1);
+    EXPECT_EQ(fabric.finish().excused_repeats, std::lround(seconds * 50));
     EXPECT_EQ(fabric.sum("a/receiver", "output_frames_total", {{"kind", "incomplete"}}), 0);
   }
 }

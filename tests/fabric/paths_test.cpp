@@ -144,16 +144,16 @@ double advice_ms(Scene scene, double delay_ms) {
 }
 
 TEST_P(Protected, TheAdvisedDelayIsCleanAndNotMuchTooLong) {
-  // A second run draws its jitter afresh, so its worst packet may be later than any that the adviser saw.
-  for (const auto& [trouble, allowance_ms] : {std::pair("delay", 0), std::pair("jitter", 20)}) {
+  // A longer step takes every path down for a moment, and the venue holds its frames until they are back.
+  for (const auto& [trouble, extra_ms] : {std::pair("delay", 80), std::pair("jitter", 150)}) {
     for (const double tried_ms : {120, 400}) {
       Scene scene{.network = network("delay_ms = 60"),
-                  .events = fmt::format(R"({{ at_s = 1, for_s = 2, do = "{}", site = "v1", extra_ms = 80 }})",
-                                        trouble)};
+                  .events = fmt::format(R"({{ at_s = 1, for_s = 2, do = "{}", site = "v1", extra_ms = {} }})",
+                                        trouble, extra_ms)};
       const double advised_ms = std::ceil(advice_ms(scene, tried_ms));
       SCOPED_TRACE(fmt::format("{} at {} ms: {} ms", trouble, tried_ms, advised_ms));
-      EXPECT_LT(advised_ms, 60 + 80 + 2 * 20);
-      scene.delay_ms = advised_ms + allowance_ms;
+      EXPECT_LT(advised_ms, 60 + extra_ms + 2 * 20);
+      scene.delay_ms = advised_ms;
       Fabric(scene).finish();
     }
   }
