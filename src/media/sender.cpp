@@ -3,14 +3,6 @@
 #include <tuple>
 
 namespace framelock {
-namespace {
-
-/// Batches may leave this far ahead of their pace, so that the thread wakes only a few times for a frame.
-constexpr Duration kRunAhead = 2ms;
-/// Idle cameras behind them hurry the frames on air, which would then overflow a shallow queue in one burst.
-constexpr Duration kHurriedRunAhead = 500us;
-
-}  // namespace
 
 std::vector<Parcel> make_parcels(const std::vector<Leg>& legs, const Shape& shape) {
   Rows left = 0;

@@ -33,6 +33,9 @@ struct Shipment {
 
 class Sender {
  public:
+  /// Batches may leave this far ahead of their pace, so that the thread wakes only a few times for a frame.
+  static constexpr Duration kRunAhead = 2ms;
+
   explicit Sender(WorkerKit& kit) : kit_(kit) {}
 
   void add(Shipment shipment);

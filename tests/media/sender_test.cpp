@@ -60,7 +60,8 @@ TEST_F(Sending, FramesAreSpreadEvenlyAndFinishInTime) {
   for (FrameNumber frame = 0; frame < 10; ++frame) add(frame, Priority::kOnAir, 15ms, 100ms);
   run_until(1s);
   ASSERT_EQ(sent.size(), 10 * 1080);
-  for (std::size_t i = 0; i < sent.size(); ++i) ASSERT_NEAR(to_ms(sent[i].at), 15.0 * i / sent.size(), 1.2);
+  for (std::size_t i = 0; i < sent.size(); ++i)
+    ASSERT_NEAR(to_ms(sent[i].at), 15.0 * i / sent.size(), to_ms(Sender::kRunAhead) + 0.2);
   EXPECT_LE(sent.back().at, 15ms);
 }
 
