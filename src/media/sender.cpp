@@ -3,6 +3,12 @@
 #include <tuple>
 
 namespace framelock {
+namespace {
+
+/// Idle cameras behind them hurry the frames on air, which would then overflow a shallow queue in one burst.
+constexpr Duration kHurriedRunAhead = 500us;
+
+}  // namespace
 
 std::vector<Parcel> make_parcels(const std::vector<Leg>& legs, const Shape& shape) {
   Rows left = 0;
