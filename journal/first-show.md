@@ -20,3 +20,14 @@ unless they say otherwise. The first three are of the commits just before the ta
 - **Nice is not enough.** Beside busy neighbours, media threads at nice -10 woke 30 to 100 ms late while using a
   third of a core. At real-time priority the worst was 18 ms, on a machine with no idle core.
 - **The emulator was the bottleneck before any node was**, at 100 Gbit/s of copies.
+
+## Against it
+Alternating runs on an idle 32-core Zen 3 machine: `kestrel.toml --mbps 75 --duration-s 25`, three each.
+
+| | result | venues' bytes / needed | cores of nodes | cores of the emulator |
+| --- | --- | --- | --- | --- |
+| `first-show` | failed all three, with 13,568 to 20,327 repeats | 8.6 to 9.1 | 6.52 to 6.63 | 3.2 |
+| b31cfad | passed all three, with no repeat | 2.26 | 6.38 to 6.62 | 1.7 |
+
+The nodes' cores are no measure of a gain here, since `first-show` was losing a third of its pictures. Its emulator had too
+few threads for that machine, which is the likely cause.

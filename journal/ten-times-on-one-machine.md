@@ -37,3 +37,6 @@ frames of one packet in `coded` mode.
 
 The same file passes in the simulator, where nothing waits for a core: 378,105 pictures, no repeat without an excuse, and press
 to cut of 389 ms at p99. Venues send 19 times what is needed there too, so that ratio comes from the small frames, not the overload.
+
+Two later runs, at 5bc8e01 and b31cfad, with fewer wake-ups, also filled the machine (31 and 30 cores, over 260 stalls) and failed, with 295,000 and 196,000
+repeats. In the second, a venue's clock was 24 ms out, so its pictures failed check 2. The show does run on [separate machines](separate-machines.md).
