@@ -55,9 +55,9 @@ void Productions::on_message(MonoTime now, const Message& message) {
           return seat.on_report(now, message.from, report);
         });
   } else if (message.topic == Topic::kCommand) {
-    good = pass_on<Submission>(seats_, message, [&](ProductionSeat& seat, Submission submission) {
+    good = pass_on<Submission>(seats_, message, [&](ProductionSeat& seat, const Submission& submission) {
       if (!is_well_formed(submission.command)) return false;
-      seat.on_submission(now, message.from, std::move(submission));
+      seat.on_submission(now, message.from, submission);
       return true;
     });
   } else {

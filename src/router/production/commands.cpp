@@ -41,7 +41,7 @@ FrameNumber first_cold_frame(const Show& show, CameraOutlook& outlook, MonoTime 
   return cold;
 }
 
-void PendingCommands::add(MonoTime now, const Production& production, Id from, Submission submission) {
+void PendingCommands::add(MonoTime now, const Production& production, Id from, const Submission& submission) {
   const Show& show = node_.show();
   const bool from_desk = show.nodes.at(from).role == Role::kDesk;
   const CommandKey key = key_of(submission.command);

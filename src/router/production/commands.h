@@ -20,7 +20,7 @@ class PendingCommands {
       : node_(node), outlook_(outlook), seat_(seat) {}
 
   /// `from` is a desk, or a peer that is passing it on.
-  void add(MonoTime now, const Production& production, Id from, Submission submission);
+  void add(MonoTime now, const Production& production, Id from, const Submission& submission);
   /// Adds those that are neither in the state nor in one of this router's unsealed slots.
   void offer(MonoTime now, const Production& production, FrameNumber tick, CommandBatch& batch);
   /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.

@@ -52,9 +52,9 @@ bool ProductionSeat::on_report(MonoTime now, Id from, const schedule::Report& re
   return false;
 }
 
-void ProductionSeat::on_submission(MonoTime now, Id from, Submission submission) {
+void ProductionSeat::on_submission(MonoTime now, Id from, const Submission& submission) {
   // Without show time it can neither judge a command nor close a slot.
-  if (node_.timebase().locked) commands_.add(now, *production_, from, std::move(submission));
+  if (node_.timebase().locked) commands_.add(now, *production_, from, submission);
 }
 
 void ProductionSeat::on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry) {

@@ -17,7 +17,7 @@ class ProductionSeat {
   void on_show();
   /// False if the sender has no seat here.
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
-  void on_submission(MonoTime now, Id from, Submission submission);
+  void on_submission(MonoTime now, Id from, const Submission& submission);
   void on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry);
   MonoTime poll(MonoTime now);
   void add_status(MonoTime now, Status& status) const;
