@@ -72,7 +72,14 @@ Sender::Step Sender::step(MonoTime now) {
     kit_.counters.add(Count::kFramesTooLate);
   }
   step.ended = !step.sent || job.packets_left == 0;
-  if (step.ended) jobs_.pop_front();
+  if (step.ended) {
+    // On a thread that cannot keep up, less urgent jobs never reach the front, and would keep their pictures.
+    const Priority priority = job.shipment.priority;
+    jobs_.pop_front();
+    kit_.counters.add(Count::kFramesTooLate, jobs_.remove_if([&](const Job& other) {
+      return other.shipment.priority > priority && other.shipment.deadline <= now;
+    }));
+  }
   return step;
 }
 

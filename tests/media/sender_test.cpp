@@ -56,6 +56,14 @@ TEST_F(Sending, TheMostUrgentGoesFirst) {
   EXPECT_EQ(commons.pool->used_bytes(), 0);
 }
 
+TEST_F(Sending, FramesThatNeverGetTheirTurnAreLetGo) {
+  add(1, Priority::kCarried, 1s, 1ms);
+  add(2, Priority::kOnAir, 15ms, 1s);
+  add(3, Priority::kOnAir, 1s, 2s);
+  run_until(100ms);
+  EXPECT_EQ(kit.counters[Count::kFramesTooLate], 1);
+}
+
 TEST_F(Sending, FramesAreSpreadEvenlyAndFinishInTime) {
   for (FrameNumber frame = 0; frame < 10; ++frame) add(frame, Priority::kOnAir, 15ms, 100ms);
   run_until(1s);
