@@ -45,6 +45,7 @@ on three, by at most 0.23 ms. Both happen while the drift is known only from the
 | a surprising reading was dropped as an outlier | a change of drift was still 2 ms out a minute later | a surprise loosens offset and drift, and quickens the probes |
 | under reordering a peer answers one probe several times, which looks like no jitter | a venue that started in a burst locked up to 38 ms wrong | repeats are not counted, and a lock waits for a 2 ms estimate |
 | a first run that straddled a route change gave a usual round trip that was far too short | one simulated storm in 2,000: a timekeeper ran off at full slew | excess within the usual value's own doubt is no excess, and a badly known source is left aside |
+| a run that straddled a two-way route change erred alike on four paths, and together they passed for a step | after the timekeepers restarted, a venue settled out by the whole change, 57 or 110 ms | a noisy run must be a surprise by one path's noise. Dropping such runs also cured it, but cost 1.6 ms in the jitter burst |
 | 5 s of probes leave the drift 50 ppm unsure | over 1 ms after 20 s of coasting | longer runs, and a drift near zero is shrunk by the odds that both hosts are steered |
 | a restarted timekeeper's paths had no history | found by reasoning, before it was seen | the usual round trip outlives a restart |
 

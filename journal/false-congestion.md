@@ -24,6 +24,28 @@ traffic, but the credit had been saved up while all was well.
 Waiting three stretches for all loss was tried first. It cost repeats at the start of a squeeze behind a 5 ms queue, where loss is the only
 sign. Taking cameras back by doubling cost 14 more there, as loss shows two steps late, so after loss they return one at a time, at half the pace.
 
+## One bad path, and coming back
+About one random drill in a thousand still lost carried cameras. Two sweeps aimed at it: 300 small shows that carry every camera, with
+up to 2 s of loss, jitter, delay or a limit, once on one of a venue's paths and once on all. All cameras had to be back 2 s later.
+
+With two paths, a bad one could not be rested, so the venue shed cameras that the other carried whole. Resting it anyway would leave
+nothing if the good one were then cut. So it stays in use, and one full path never sheds: spare protection is there for just that.
+
+The larger class was slow recovery. Two calm seconds, and two more for protection, followed even a squeeze of 0.12 s.
+
+| change | failures in 300, trouble on all paths |
+| --- | --- |
+| one full path never sheds | 61 |
+| a trouble under 3 s old is probed after 0.7 s, and each step adds half to the load | 3 |
+| late news of what a queue dropped no longer sets the slow pace that loss needs | FINAL |
+
+Half is what spare protection can lose if the whole step is too much. A trouble that has lasted is still tried a camera at a time.
+
+At 25 frames a second, receipts often fell between frames and said nothing of a path. A good path then seemed unused, and the bad one
+seemed the only one. A receipt now looks back 40 ms.
+
+Letting batches run 2 ms ahead of their pace, to save wake-ups, cost 8 or more repeats at the start of a squeeze behind a 5 ms queue: the
+pace is set by all twelve cameras, so the two on air left in one burst. With idle cameras behind them they now run only 0.5 ms ahead.
+
 ## What is left
-Behind a 5 ms queue, finding the limit again costs one or two repeats on 2 seeds of 8. Resending on one path instead of four did not help.
-A squeeze that begins amid previews and cuts costs one repeat on 1 seed of 8.
+LEFT

@@ -49,14 +49,15 @@ second figures are with slow disks before the cut, and retries up to 5 s later.
 
 The worker's sleep appeared only once the random shows drew more than one worker.
 
-Two things were taken out of the random drills, because no system could pass them. Press to cut is not judged: a take
-that follows its operator's salvo waits out the queue on the salvo's other output, which the judge does not see as
-queueing. And a storm's delay steps go both ways: venues that locked during a one-way step of 35.8 and 180.5 ms were out
-by 18 and 91, which is the limit that [clocks.md](../docs/clocks.md) states.
+A storm's delay steps go both ways, because no system could pass the other kind: venues that locked during a one-way step
+of 35.8 and 180.5 ms were out by 18 and 91, which is the limit that [clocks.md](../docs/clocks.md) states.
 
-Two seeds are not explained. In `far-hubs` 1600054 one frame repeats 60 ms after a router is paused, with `duplicate`
-protection and 0.5% loss. In `storm` 1801389 a venue's clock is out by the whole of a two-way delay step that began just
-as the only hub's routers restarted.
+Press to cut was left out for a while (c13b0da), since a take that follows its operator's salvo waits out the queue on the
+salvo's other output. That also left exact takes unchecked, as the same limit says which are timely. The judge now
+follows that queue, and the limit is back.
+
+In `far-hubs` 1600054 one frame repeats 60 ms after a router is paused, with `duplicate` protection and 0.5% loss. No
+other router had any of it, and a resend needed 103 ms with 92 left. Whole copies cannot rule that out.
 
 ## Two days
 

@@ -13,8 +13,8 @@ constexpr Duration kSettled = 600ms;
 }  // namespace
 
 std::optional<Duration> Receipts::PathArrivals::queue() const {
-  if (recent[0].least_us == Spell{}.least_us) return std::nullopt;
   const Duration least = std::min(recent[0].least_us, recent[1].least_us) * 1us;
+  if (least == Spell{}.least_us * 1us) return std::nullopt;
   const Duration most = std::max(recent[0].most_us, recent[1].most_us) * 1us;
   // A queue holds up every packet alike. Packets that pass each other are jitter, and shedding would not
   // help.

@@ -27,6 +27,8 @@ struct Pace {
 constexpr Pace kAfterQueue{700ms, 250ms};
 /// Loss is known half a second late, so most of the wait is over by then.
 constexpr Pace kAfterLoss{150ms, 500ms};
+/// What a queue dropped is still being reported this long after it has gone.
+constexpr Duration kLossLag = 700ms;
 
 }  // namespace
 
@@ -73,6 +75,7 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
   }
 
   is_queueing_ = queue > 0ms;
+  if (is_queueing_) last_queue_ = now;
   acted_on_queue_ = std::min(acted_on_queue_, queue);
   if (!is_losing && queue <= acted_on_queue_ + kGrowth) {
     if (!is_queueing_) take_back(now, demand, clear_paths > 0);
@@ -80,8 +83,8 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
   }
   if (idle_allowance_ == kUnlimited) trouble_began_ = now;
   is_wary_ = now - trouble_began_ > kBriefTrouble;
-  const Pace& pace = is_queueing_ ? kAfterQueue : kAfterLoss;
-  next_easing_ = now + (is_wary_ ? kCalm : pace.calm);
+  const Pace& pace = now - last_queue_ < kLossLag ? kAfterQueue : kAfterLoss;
+  next_easing_ = is_wary_ ? now + kCalm : std::max(last_queue_ + kAfterQueue.calm, now + kAfterLoss.calm);
   if (now < next_action_) {
     if (now < next_action_ - round_trip / 2) acted_on_queue_ = queue;
     return;

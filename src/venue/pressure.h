@@ -62,6 +62,7 @@ class Pressure {
   MonoTime rest_ends_;
   Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
   MonoTime trouble_began_;
+  MonoTime last_queue_ = MonoTime{} - 1h;
   MonoTime next_action_;
   MonoTime next_easing_;
   Duration easing_step_{};

@@ -46,6 +46,14 @@ TEST_F(Pressing, AfterABriefTroubleEachStepAddsHalfToTheLoad) {
   }
 }
 
+TEST_F(Pressing, LateNewsOfWhatAQueueDroppedDoesNotSlowTheReturn) {
+  run_for(80ms, 4, 8ms);
+  run_for(20ms);
+  run_for(400ms, 4, 0ms, 0.5);
+  run_for(900ms);
+  EXPECT_EQ(pressure.idle_allowance(), 6);
+}
+
 TEST_F(Pressing, AfterALongOneCamerasWaitAndReturnOneByOne) {
   run_for(4s, 4, 0ms, 0.3);
   run_for(1800ms);
