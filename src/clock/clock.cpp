@@ -69,6 +69,11 @@ std::map<Id, Duration> Clock::probing(MonoTime now) const {
     pace =
         std::clamp(sure ? (clock.settled_for(now) - kQuickFor) / 20 : 0s, kQuickestProbing, kSettledProbing);
   }
+  // A starting timekeeper waits for any node on air that it has heard, so it hurries with those of other hubs
+  // too.
+  for (const auto& [id, source] : sources_) {
+    if (!timebase_.locked && source.report.on_air && heard(id)) paces.try_emplace(id, kQuickestProbing);
+  }
   return paces;
 }
 
