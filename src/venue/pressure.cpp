@@ -8,6 +8,8 @@ namespace {
 constexpr double kHeavyLoss = 0.15;
 constexpr double kSlightLoss = 0.05;
 constexpr Duration kGrowth = 5ms;
+/// Too near to overflowing to be left to drain.
+constexpr Duration kDeepQueue = 3 * kFullQueue;
 constexpr Duration kRest = 3s;
 /// Most troubles are over within this, so until then cameras return briskly. One that has lasted longer is
 /// likely to stay, and its limit is tried seldom, a camera at a time.
@@ -77,7 +79,7 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
   is_queueing_ = queue > 0ms;
   if (is_queueing_) last_queue_ = now;
   acted_on_queue_ = std::min(acted_on_queue_, queue);
-  if (!is_losing && queue <= acted_on_queue_ + kGrowth) {
+  if (!is_losing && queue <= std::min(acted_on_queue_ + kGrowth, kDeepQueue)) {
     if (!is_queueing_) take_back(now, demand, clear_paths > 0);
     return;
   }
@@ -85,7 +87,9 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
   is_wary_ = now - trouble_began_ > kBriefTrouble;
   const Pace& pace = now - last_queue_ < kLossLag ? kAfterQueue : kAfterLoss;
   next_easing_ = is_wary_ ? now + kCalm : std::max(last_queue_ + kAfterQueue.calm, now + kAfterLoss.calm);
-  if (now < next_action_) {
+  // With few idle cameras to shed, waiting to see whether that was enough would let the queue overflow.
+  const bool cannot_wait = !lean_ && queue > 2 * kFullQueue && 2 * demand.idle <= demand.on_air;
+  if (now < next_action_ && !cannot_wait) {
     if (now < next_action_ - round_trip / 2) acted_on_queue_ = queue;
     return;
   }
@@ -101,7 +105,7 @@ void Pressure::give_up_more(Demand demand) {
   // Loss without a queue is more likely a bad link than a full one, and then parity is what saves the
   // picture.
   lean_ = lean_ || (sent == 0 && is_queueing_);
-  idle_allowance_ = idle_allowance_ == kUnlimited ? 0 : std::floor(sent / 2);
+  idle_allowance_ = idle_allowance_ == kUnlimited || is_queueing_ ? 0 : std::floor(sent / 2);
 }
 
 void Pressure::take_back(MonoTime now, Demand demand, bool is_clear) {
@@ -109,7 +113,9 @@ void Pressure::take_back(MonoTime now, Demand demand, bool is_clear) {
   next_easing_ = now + (lean_ && is_wary_ ? kCalm : easing_step_);
   if (std::exchange(lean_, false)) return;
   const double load = std::max(demand.on_air, 1.0) + idle_allowance_;
-  idle_allowance_ += is_clear && !is_wary_ ? std::ceil(kBriskGrowth * load) : 1;
+  // An allowance beyond the demand has not been put to the test.
+  const bool is_brisk = is_clear && !is_wary_ && idle_allowance_ <= demand.idle;
+  idle_allowance_ += is_brisk ? std::ceil(kBriskGrowth * load) : 1;
   if (idle_allowance_ > demand.idle + kHeadroomCameras) idle_allowance_ = kUnlimited;
 }
 

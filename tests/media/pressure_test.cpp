@@ -14,11 +14,12 @@ class Pressing : public testing::Test {
     for (const MonoTime end = now + span; now < end; now += 20ms) {
       for (Path path = 1; path <= paths_in_use; ++path)
         loads[path] = path <= paths ? PathLoad{true, loads[path].queue + growth, loss} : PathLoad{true};
-      pressure.update(now, loads, {.on_air = 2, .idle = kIdleCameras}, 60ms);
+      pressure.update(now, loads, demand, 60ms);
     }
   }
 
   Path paths_in_use = 4;
+  Pressure::Demand demand{.on_air = 2, .idle = kIdleCameras};
   Pressure pressure;
   Pressure::Loads loads{};
   MonoTime now{1h};
@@ -33,8 +34,28 @@ TEST_F(Pressing, IdleCamerasGoFirstThenProtectionAndTheyReturnInReverse) {
   run_for(800ms);
   EXPECT_FALSE(pressure.is_lean());
   EXPECT_EQ(pressure.idle_allowance(), 0);
-  run_for(3s);
+  run_for(1500ms);
+  EXPECT_GE(pressure.idle_allowance(), kIdleCameras);
+  run_for(1500ms);
   EXPECT_TRUE(pressure.is_relaxed());
+}
+
+TEST_F(Pressing, WithLittleToShedProtectionGoesAsSoonAsTheQueueHasDoubled) {
+  demand = {.on_air = 4, .idle = 1};
+  run_for(100ms, 4, 8ms);
+  EXPECT_EQ(pressure.idle_allowance(), 0);
+  EXPECT_FALSE(pressure.is_lean());
+  run_for(20ms, 4, 8ms);
+  EXPECT_TRUE(pressure.is_lean());
+}
+
+TEST_F(Pressing, AQueueThatReturnsShedsEveryIdleCameraAgain) {
+  run_for(80ms, 4, 8ms);
+  run_for(1400ms);
+  ASSERT_GT(pressure.idle_allowance(), 2);
+  run_for(80ms, 4, 8ms);
+  EXPECT_EQ(pressure.idle_allowance(), 0);
+  EXPECT_FALSE(pressure.is_lean());
 }
 
 TEST_F(Pressing, AfterABriefTroubleEachStepAddsHalfToTheLoad) {
