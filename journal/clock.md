@@ -46,6 +46,7 @@ on three, by at most 0.23 ms. Both happen while the drift is known only from the
 | under reordering a peer answers one probe several times, which looks like no jitter | a venue that started in a burst locked up to 38 ms wrong | repeats are not counted, and a lock waits for a 2 ms estimate |
 | a first run that straddled a route change gave a usual round trip that was far too short | one simulated storm in 2,000: a timekeeper ran off at full slew | excess within the usual value's own doubt is no excess, and a badly known source is left aside |
 | a run that straddled a two-way route change erred alike on four paths, and together they passed for a step | after the timekeepers restarted, a venue settled out by the whole change, 57 or 110 ms | a noisy run must be a surprise by one path's noise. Dropping such runs also cured it, but cost 1.6 ms in the jitter burst |
+| a starting timekeeper waited for a desk on air in another hub, but probed it at an idle link's pace | 16 storms in 253,000: a restarted hub took over 3 s to lock | it hurries with whoever it waits for |
 | 5 s of probes leave the drift 50 ppm unsure | over 1 ms after 20 s of coasting | longer runs, and a drift near zero is shrunk by the odds that both hosts are steered |
 | a restarted timekeeper's paths had no history | found by reasoning, before it was seen | the usual round trip outlives a restart |
 

@@ -37,7 +37,7 @@ The larger class was slow recovery. Two calm seconds, and two more for protectio
 | --- | --- |
 | one full path never sheds | 61 |
 | a trouble under 3 s old is probed after 0.7 s, and each step adds half to the load | 3 |
-| late news of what a queue dropped no longer sets the slow pace that loss needs | FINAL |
+| late news of what a queue dropped no longer sets the slow pace that loss needs | 2, with the changes below |
 
 Half is what spare protection can lose if the whole step is too much. A trouble that has lasted is still tried a camera at a time.
 
@@ -47,5 +47,11 @@ seemed the only one. A receipt now looks back 40 ms.
 Letting batches run 2 ms ahead of their pace, to save wake-ups, cost 8 or more repeats at the start of a squeeze behind a 5 ms queue: the
 pace is set by all twelve cameras, so the two on air left in one burst. With idle cameras behind them they now run only 0.5 ms ahead.
 
+## Brisk steps need a firm brake
+With brisk steps, `congested-venue.toml` failed three runs of three on real processes. Its squeezed venue alone, simulated, showed why:
+a relapse only halved the idle cameras and waited two round trips each time, while the queue crept to 94 ms of its 100. Now a queue
+sheds every idle camera at once, and one over 60 ms is never left to drain. That left 2 seeds of 24 with repeats, both at the start
+of the squeeze, with four cameras on air and little else to shed. There, protection now goes as soon as the queue passes 40 ms: 0 of 24.
+
 ## What is left
-LEFT
+Behind a 5 ms queue, loss is known too late for any of this to help, and a squeeze still costs a few repeats on some seeds.
