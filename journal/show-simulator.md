@@ -56,6 +56,10 @@ Press to cut was left out for a while (c13b0da), since a take that follows its o
 salvo's other output. That also left exact takes unchecked, as the same limit says which are timely. The judge now
 follows that queue, and the limit is back.
 
+Five runs in 253,000 of `single` lost up to 11 frames when the link between two hubs grew some 200 ms longer. The lead rose
+twice, a little and then a lot, and the second rise inherited what was left of the first one's grace. Routers then gave up on slots
+that had only just closed, and the vote had to cross the slow link. Each rise now starts the grace afresh.
+
 In `far-hubs` 1600054 one frame repeats 60 ms after a router is paused, with `duplicate` protection and 0.5% loss. No
 other router had any of it, and a resend needed 103 ms with 92 left. Whole copies cannot rule that out.
 

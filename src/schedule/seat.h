@@ -118,6 +118,7 @@ class Seat {
   std::optional<FrameNumber> closing_;
 
   Duration settled_lead_{};
+  Duration last_lead_{};
   MonoTime lead_settles_ = kNever;
 
   /// Classic ballots that have not sealed `tick` by `retry` are started afresh.

@@ -29,14 +29,12 @@ MonoTime Seat::vote(MonoTime now, const Conditions& conditions) {
 }
 
 /// When the lead rises, many slots close at once, but only as each owner seals the change. Until they have
-/// had time to be decided, lateness is judged by the old lead.
+/// had time to be decided, lateness is judged by the old lead. Each rise starts that time afresh.
 Conditions Seat::lenient_conditions(MonoTime now, Conditions conditions) {
-  if (conditions.lead <= settled_lead_ || settled_lead_ == 0ns || now > lead_settles_) {
-    settled_lead_ = conditions.lead;
-    lead_settles_ = kNever;
-  } else if (lead_settles_ == kNever) {
+  if (conditions.lead > std::exchange(last_lead_, conditions.lead))
     lead_settles_ = now + 2 * (decision_time(hops_) + kLeadMargin);
-  }
+  if (conditions.lead <= settled_lead_ || settled_lead_ == 0ns || now > lead_settles_)
+    settled_lead_ = conditions.lead;
   conditions.lead = settled_lead_;
   return conditions;
 }
