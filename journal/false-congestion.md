@@ -37,7 +37,7 @@ The larger class was slow recovery. Two calm seconds, and two more for protectio
 | --- | --- |
 | one full path never sheds | 61 |
 | a trouble under 3 s old is probed after 0.7 s, and each step adds half to the load | 3 |
-| late news of what a queue dropped no longer sets the slow pace that loss needs | 2, with the changes below |
+| late news of what a queue dropped no longer sets the slow pace that loss needs | 1, with the changes below |
 
 Half is what spare protection can lose if the whole step is too much. A trouble that has lasted is still tried a camera at a time.
 
@@ -54,4 +54,5 @@ sheds every idle camera at once, and one over 60 ms is never left to drain. That
 of the squeeze, with four cameras on air and little else to shed. There, protection now goes as soon as the queue passes 40 ms: 0 of 24.
 
 ## What is left
-Behind a 5 ms queue, loss is known too late for any of this to help, and a squeeze still costs a few repeats on some seeds.
+Behind a 5 ms queue, loss is known too late for any of this to help, and a squeeze still costs 1 to 6 repeats on 3 seeds of 6.
+Each sweep still has one failure: five carried frames come back late after 98% loss, and one is lost when one path of two slows by 130 ms.
