@@ -43,3 +43,5 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [show-simulator](show-simulator.md) | The whole show from a seed, and the faults that it found. |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | Why 184 nodes are dear even at a low bitrate. |
+| [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. |
+| [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. |
