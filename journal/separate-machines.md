@@ -54,7 +54,7 @@ of its own receiver, replicas and venue.
 
 | run | repeats | cause |
 | --- | --- | --- |
-| 2 | 14 | At two moments a receiver took in copies up to 140 ms after they had left. Stalls were noted on it at the first; at the second, both replicas' copies were 27 ms late together |
+| 2 | 14 | At two moments a receiver was slow to take in copies that had left on time. Stalls were noted on it at one. At the other, both replicas' copies took 27 ms over the LAN |
 | 4 | 135 | A replica stalled and sent nothing, mostly in the burst. Those that were looked at counted the frames as `late`, not `unsealed`. On one core the control thread goes ahead of the worker, and both ahead of the tunnel |
 | 4 | 118 | All but one had left both replicas. 107 met a stall of the receiver, a replica or the venue, and 11 met none |
 | 6 | 36 | 33 came while `madrid/r1` was gone, at two moments when one of the remaining routers stalled. Three came 1.5 s after it restarted, and had left both replicas |
