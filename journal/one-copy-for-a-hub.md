@@ -39,3 +39,10 @@ part of the matrix is inverted. Decoding and encoding together are 5% of the nod
 ## The price
 Both replicas in a hub now share one copy's fate. A router and a path that fail in the same 150 ms use up the code:
 see [coded-or-duplicate.md](coded-or-duplicate.md).
+
+## A router that stayed behind
+In a 300 s run of `768-flows.toml` at 25 Mbit/s, one stall of 103 ms left all three routers at a full core for the remaining four
+minutes, with 117,403 repeats. They had been at 0.6. A thread that is behind finds every frame missing, and looking for 64 carried
+cameras' frames, and asking for them, took the time that it needed to catch up. It now rests between looks, in proportion to their
+length, and asks three times at most for a frame that is not on air. `drills/catching-up.toml` stops the routers for 150 ms:
+8,421 unexcused repeats before, and none after.

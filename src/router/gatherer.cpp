@@ -11,6 +11,11 @@ constexpr Duration kQuiet = 40ms;
 /// A relayed symbol that has not arrived by then is taken to be lost.
 constexpr Duration kRelayTime = 40ms;
 
+/// A thread that has fallen behind finds every frame missing. These keep the chasing of them from taking the
+/// time that it needs to catch up.
+constexpr Duration kRestForEachNeed = 25us;
+constexpr int kPullsWhenCarried = 3;
+
 int share_held(const FrameSlot& slot) {
   const Assembly& assembly = *slot.assembly;
   const std::uint32_t fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
@@ -79,6 +84,7 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
       for (FrameNumber frame = first; frame <= last; ++frame)
         next_chase_ = std::min(next_chase_, chase(time, show, *need, frame));
     }
+    next_chase_ = std::max(next_chase_, time + kRestForEachNeed * std::ssize(needs_));
   }
   return std::min(sender_.wake(now), kit_.timebase.mono(next_chase_));
 }
@@ -92,7 +98,9 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
     chase.from_start = true;
     return capture + need.ripe;
   }
-  if (chase.done || (slack < 0ms && !chase.from_start)) return ShowTime::max();
+  const bool has_had_its_turns =
+      need.frames.priority == Priority::kCarried && chase.pulls >= kPullsWhenCarried;
+  if (chase.done || has_had_its_turns || (slack < 0ms && !chase.from_start)) return ShowTime::max();
   if (now < chase.next_pull) return chase.next_pull;
 
   FrameSlot* slot = merger_.find(camera, frame);
