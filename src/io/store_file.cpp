@@ -12,6 +12,8 @@ namespace {
 // A production's records have positions from 0, with no gap: these two, then its ticks.
 constexpr std::int64_t kRosterPosition = 0;
 constexpr std::int64_t kSnapshotPosition = 1;
+/// Enough for a commit. SQLite's own 2 MB would fill over hours, with pages that the kernel has too.
+constexpr int kCachedPages = 32;
 
 int check(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
@@ -34,6 +36,10 @@ class Statement {
   void bind(Bytes bytes) {
     check(database_, sqlite3_bind_blob64(statement_, 1, bytes.data(), bytes.size(), SQLITE_STATIC));
   }
+  void bind(int place, std::int64_t number) {
+    check(database_, sqlite3_bind_int64(statement_, place, number));
+  }
+  void reset() { sqlite3_reset(statement_); }
   /// Whether there is a row to read.
   bool step() { return check(database_, sqlite3_step(statement_)) == SQLITE_ROW; }
   std::int64_t number(int column) { return sqlite3_column_int64(statement_, column); }
@@ -60,6 +66,31 @@ std::int64_t checksum(Id production, std::int64_t position, Bytes bytes) {
   return static_cast<std::int64_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) >> 1);
 }
 
+std::int64_t checksum(Id production, const AsRun& entry, Bytes bytes) {
+  return checksum(production, entry.frame, bytes) ^ key_of(entry.output);
+}
+
+Id old_volume_key(Id production, int volume) {
+  return id_of(fmt::format("as-run {} {}", key_of(production), volume));
+}
+
+/// Takes version 1's volumes out of `productions`.
+std::map<Id, std::vector<AsRun>> take_old_logs(std::map<Id, schedule::Stored>& productions) {
+  std::map<Id, std::vector<AsRun>> logs;
+  for (const auto& production : productions) {
+    for (const int volume : {0, 1}) {
+      const auto taken = productions.extract(old_volume_key(production.first, volume));
+      if (taken.empty()) continue;
+      std::vector<AsRun>& log = logs[production.first];
+      for (const Buffer& chunk : taken.mapped().ticks) {
+        std::ranges::move(decode<std::vector<AsRun>>(chunk).value_or(std::vector<AsRun>()),
+                          std::back_inserter(log));
+      }
+    }
+  }
+  return logs;
+}
+
 }  // namespace
 
 StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sqlite3_close) {
@@ -67,18 +98,20 @@ StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sql
   const int result = sqlite3_open(path.c_str(), &opened);
   database_.reset(opened);
   check(opened, result);
-  execute("PRAGMA locking_mode = EXCLUSIVE");
-  const std::int64_t version = number_from(opened, "PRAGMA user_version");
-  if (version != 0 && version != kStoreVersion) {
+  int step_bytes = kStoreStepBytes;
+  sqlite3_file_control(opened, "main", SQLITE_FCNTL_CHUNK_SIZE, &step_bytes);
+  execute(fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = {}", kCachedPages));
+  version_ = number_from(opened, "PRAGMA user_version");
+  if (version_ < 0 || version_ > kStoreVersion) {
     throw std::runtime_error(
-        fmt::format("it has format version {}, and this framelock reads only version {}. Run the framelock "
+        fmt::format("it has format version {}, and this framelock reads only up to {}. Run the framelock "
                     "that wrote it, or remove it and let the router rejoin from its peers",
-                    version, kStoreVersion));
+                    version_, kStoreVersion));
   }
   if (sqlite3_db_readonly(opened, "main") == 1 && access(path.c_str(), W_OK) == 0) {
     throw CorruptStore("its header forbids writing");
   }
-  has_table_ = number_from(opened, "PRAGMA schema_version") != 0 || version != 0;
+  has_records_ = number_from(opened, "PRAGMA schema_version") != 0 || version_ != 0;
 }
 
 void StoreFile::execute(const std::string& sql) {
@@ -87,7 +120,7 @@ void StoreFile::execute(const std::string& sql) {
 
 std::map<Id, schedule::Stored> StoreFile::read() {
   std::map<Id, schedule::Stored> productions;
-  if (!has_table_) return productions;
+  if (!has_records_) return productions;
   if (number_from(database_.get(),
                   "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'") > 0) {
     throw CorruptStore("its pages are damaged");
@@ -110,17 +143,50 @@ std::map<Id, schedule::Stored> StoreFile::read() {
       stored.ticks.push_back(std::move(bytes));
     }
   }
+  if (version_ == 1) old_logs_ = take_old_logs(productions);
   return productions;
+}
+
+std::vector<AsRun> StoreFile::read_log(Id production, const AsRunQuery& query) {
+  std::vector<AsRun> entries;
+  if (version_ < kStoreVersion) return entries;
+  Statement rows(database_.get(), fmt::format("SELECT frame, output, checksum, cut FROM as_run WHERE "
+                                              "production = {} AND (frame, output) < ({}, {}) "
+                                              "ORDER BY 1 DESC, 2 DESC LIMIT {}",
+                                              key_of(production), query.before.first,
+                                              key_of(query.before.second), query.most));
+  while (rows.step()) {
+    AsRun& entry =
+        entries.emplace_back(AsRun{rows.number(0), Id{static_cast<std::uint32_t>(rows.number(1))}});
+    const Buffer bytes = rows.bytes(3);
+    auto cut = decode<Switch>(bytes);
+    if (!cut || rows.number(2) != checksum(production, entry, bytes))
+      throw CorruptStore("a cut fails its checksum");
+    entry.cut = *std::move(cut);
+  }
+  return entries;
 }
 
 void StoreFile::begin() {
   if (sqlite3_get_autocommit(database_.get()) == 0) execute("ROLLBACK");
+  if (std::exchange(is_writing_, true)) log_lengths_.clear();
   execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304; BEGIN");
-  if (has_table_) return;
+  if (version_ < kStoreVersion) upgrade();
+}
+
+void StoreFile::upgrade() {
   execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
-      "bytes BLOB, PRIMARY KEY (production, position)); PRAGMA user_version = {}",
+      "bytes BLOB, PRIMARY KEY (production, position)); "
+      "CREATE TABLE IF NOT EXISTS as_run (production INTEGER, frame INTEGER, output INTEGER, checksum "
+      "INTEGER, "
+      "cut BLOB, PRIMARY KEY (production, frame, output)) WITHOUT ROWID; PRAGMA user_version = {}",
       kStoreVersion));
+  for (const auto& [production, cuts] : old_logs_) {
+    execute(fmt::format("DELETE FROM records WHERE production IN ({}, {})",
+                        key_of(old_volume_key(production, 0)), key_of(old_volume_key(production, 1))));
+    log(production, cuts);
+  }
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
@@ -136,6 +202,32 @@ void StoreFile::add(Id production, const schedule::Save& save) {
   for (const Buffer& tick : save.ticks) put(production, ++position, tick);
 }
 
+void StoreFile::log(Id production, const std::vector<AsRun>& cuts) {
+  const std::string rows = fmt::format("as_run WHERE production = {}", key_of(production));
+  if (!log_lengths_.contains(production)) {
+    log_lengths_[production] = number_from(database_.get(), "SELECT count(*) FROM " + rows);
+  }
+  std::int64_t& length = log_lengths_[production];
+  Statement insert(database_.get(), fmt::format("INSERT OR IGNORE INTO as_run VALUES ({}, ?2, ?3, ?4, ?1)",
+                                                key_of(production)));
+  for (const AsRun& entry : cuts) {
+    const Buffer bytes = encode(entry.cut);
+    insert.bind(bytes);
+    insert.bind(2, entry.frame);
+    insert.bind(3, key_of(entry.output));
+    insert.bind(4, checksum(production, entry, bytes));
+    insert.step();
+    insert.reset();
+    length += sqlite3_changes(database_.get());
+  }
+  if (std::cmp_less_equal(length, kMaxAsRunEntries)) return;
+  const std::size_t excess = std::exchange(length, kMaxAsRunEntries) - kMaxAsRunEntries;
+  execute(
+      fmt::format("DELETE FROM {0} AND (frame, output) < (SELECT frame, output FROM {0} ORDER BY 1, 2 LIMIT "
+                  "1 OFFSET {1})",
+                  rows, excess));
+}
+
 void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
   Statement statement(database_.get(),
                       fmt::format("REPLACE INTO records VALUES ({}, {}, {}, ?)", key_of(production), position,
@@ -146,7 +238,10 @@ void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
 
 void StoreFile::commit() {
   execute("COMMIT");
-  has_table_ = true;
+  is_writing_ = false;
+  has_records_ = true;
+  version_ = kStoreVersion;
+  old_logs_.clear();
 }
 
 }  // namespace framelock

@@ -64,6 +64,8 @@ struct AsRunQuery {
 };
 
 inline constexpr std::size_t kMaxAsRunPage = 1000;
+/// For each production.
+inline constexpr std::size_t kMaxAsRunEntries = 32'768;
 
 struct AsRunPage {
   AsRunQuery asked;

@@ -62,11 +62,12 @@ void VenueWorker::on_packet(MonoTime /*now*/, const Packet& /*packet*/) {
 MonoTime VenueWorker::on_poll(MonoTime now) {
   const Rate rate = plan_->show->rate;
   if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
-    capture_synthetic(now);
+    // The old frames go first, so that catching up after a stall takes no more memory than usual.
     const FrameNumber oldest = rate.frame_from(kit_.timebase.show(now) - plan_->history);
     for (auto& [stream, frames] : history_) {
       while (!frames.empty() && frames.front().frame < oldest) frames.pop_front();
     }
+    capture_synthetic(now);
     return now;
   }
   for (Captured& captured : delivered_.take()) keep(now, std::move(captured));

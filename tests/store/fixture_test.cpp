@@ -39,6 +39,9 @@ std::vector<Command> commands(std::uint64_t sequence, Id output, const std::vect
 const std::vector<Command> kInSnapshot = commands(10, kOutput, {camera(2)});
 const std::vector<Command> kInTicks = commands(20, kSplit, {camera(3), camera(4)});
 
+const std::vector<AsRun> kAsRun{{kFirst + 9, kSplit, {{camera(3), camera(4)}, {"zoë/console", 20}, "zoë"}},
+                                {kFirst + 5, kOutput, {{camera(2)}, {"zoë/console", 10}, "zoë", true}}};
+
 SealedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Duration lead) {
   CommandBatch batch{Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}}}, lead};
   for (const Command& each : list) batch.commands.push_back({each});
@@ -52,10 +55,15 @@ TEST(StoreFixture, DISABLED_Write) {
   const auto folder = kFixtures / ("version-" + std::to_string(kStoreVersion));
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
-  StoreFile file(folder / "schedule.db");
-  file.begin();
-  file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, kInTicks, 277ms))}});
-  file.commit();
+  {
+    StoreFile file(folder / "schedule.db");
+    file.begin();
+    file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, kInTicks, 277ms))}});
+    file.log(kProduction, kAsRun);
+    file.commit();
+  }
+  // The rest is space that has yet to be used.
+  std::filesystem::resize_file(folder / "schedule.db", 16 << 10);
 }
 
 void expect_commands_in_force(const ScheduleState& state, const std::vector<Command>& list,
@@ -85,6 +93,27 @@ TEST(StoreFixture, EveryVersionOpensWhole) {
     EXPECT_EQ(ledger.state.answers.size(), kInSnapshot.size() + kInTicks.size());
     expect_commands_in_force(ledger.state, kInSnapshot, kFirst + 5);
     expect_commands_in_force(ledger.state, kInTicks, kFirst + 9);
+  }
+}
+
+/// After a save, which is what brings an older store up to date, and a restart.
+std::vector<AsRun> log_in(const std::filesystem::path& folder) {
+  {
+    StoreFile file(folder / "schedule.db");
+    file.read();
+    file.begin();
+    file.commit();
+  }
+  StoreFile file(folder / "schedule.db");
+  EXPECT_EQ(file.read().size(), 1);
+  return file.read_log(kProduction, {0, {kForever, Id{}}, 10});
+}
+
+TEST(StoreFixture, EveryVersionsAsRunLogOpensWhole) {
+  for (const char* fixture : {"version-1-with-log", "version-2"}) {
+    const Scratch scratch;
+    std::filesystem::copy(kFixtures / fixture, scratch.path());
+    EXPECT_EQ(encode(log_in(scratch.path())), encode(kAsRun)) << fixture;
   }
 }
 

@@ -24,6 +24,8 @@ using testing::ThrowsMessage;
 
 constexpr Id kWorld{0xfffffff0};
 constexpr Id kOther{7};
+constexpr Id kOutput{0xfffffff1};
+constexpr FrameNumber kToday = 90'000'000'000;
 
 Save save_of(std::uint8_t mark, bool snapshot) {
   Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(100, mark), Buffer{mark}}};
@@ -45,6 +47,32 @@ class StoreTest : public testing::Test {
     return done->get_future();
   }
   void save(Id production, const Save& save) { begin_save(production, save).get(); }
+
+  /// A cut on each of these frames.
+  void log(Id production, FrameNumber first, FrameNumber last) {
+    std::vector<AsRun> cuts;
+    for (FrameNumber frame = first; frame <= last; ++frame) {
+      cuts.push_back({kToday + frame,
+                      kOutput,
+                      {{kOutput}, {"anna/console-1a2b3c4d", static_cast<std::uint64_t>(frame)}, "anna"}});
+    }
+    std::promise<void> done;
+    store->log(production, std::move(cuts), [&] { done.set_value(); });
+    done.get_future().get();
+  }
+
+  std::vector<AsRun> read_log(Id production, FrameNumber before = kToday, std::uint32_t most = 100'000) {
+    std::promise<std::vector<AsRun>> done;
+    store->read_log(production, {0, {kToday + before, kOutput}, most},
+                    [&](std::vector<AsRun> cuts) { done.set_value(std::move(cuts)); });
+    return done.get_future().get();
+  }
+
+  std::uintmax_t bytes_on_disk() const {
+    std::uintmax_t bytes = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) bytes += entry.file_size();
+    return bytes;
+  }
 
   std::vector<std::string> alarms() const {
     Status status;
@@ -96,7 +124,7 @@ TEST_F(StoreTest, RefusesAnUnknownVersionAndLeavesItAlone) {
   edit("PRAGMA user_version = 99");
   EXPECT_THAT([&] { reopen(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("schedule.db: it has format version 99")));
-  edit("PRAGMA user_version = 1");
+  edit("PRAGMA user_version = 2");
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
 }
@@ -118,7 +146,9 @@ TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {
   save(kWorld, save_of(1, true));
   store.reset();
   std::ifstream in(file, std::ios::binary);
-  const std::string whole(std::istreambuf_iterator<char>(in), {});
+  std::string whole(std::istreambuf_iterator<char>(in), {});
+  constexpr std::size_t kPageBytes = 4096;
+  whole.resize((whole.find_last_not_of('\0') / kPageBytes + 1) * kPageBytes);  // The rest is yet to be used.
   constexpr std::size_t kHeaderBytes = 100;
   constexpr std::size_t kVersionField = 60;
   int set_aside = 0;
@@ -130,6 +160,7 @@ TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {
       if (!truncated) damaged[at] = static_cast<char>(~damaged[at]);
       store.reset();
       std::ofstream(file, std::ios::binary) << damaged;
+      if (!truncated) std::filesystem::resize_file(file, kStoreStepBytes);
       reopen();
       const Stored loaded = store->load(kWorld);
       ASSERT_TRUE(loaded == Stored{} || loaded == expected[kWorld]) << "at byte " << at;
@@ -204,9 +235,47 @@ TEST_F(StoreTest, AKillAtAnyMomentLeavesAWholeSaveNoOlderThanTheLastConfirmed) {
 
 TEST_F(StoreTest, DoesNotGrow) {
   for (int count = 0; count < 100; ++count) save(kWorld, {.snapshot = Buffer(300'000, count)});
-  std::uintmax_t bytes = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) bytes += entry.file_size();
-  EXPECT_LT(bytes, 6 << 20);
+  EXPECT_EQ(std::filesystem::file_size(file), kStoreStepBytes);
+  EXPECT_LT(bytes_on_disk() - kStoreStepBytes, 5 << 20);
+}
+
+TEST_F(StoreTest, KeepsTheNewestCutsOfThreeProductionsInTheSpaceThatItTookAtTheStart) {
+  save(kWorld, save_of(1, true));
+  EXPECT_EQ(std::filesystem::file_size(file), kStoreStepBytes);
+  constexpr FrameNumber kLast = 80'000;
+  for (FrameNumber last = 4000; last <= kLast; last += 4000) {
+    if (last % 20'000 == 0) reopen();
+    for (const Id production : {kWorld, kOther, Id{8}}) log(production, last - 4100, last);
+  }
+  reopen();
+  EXPECT_EQ(std::filesystem::file_size(file), kStoreStepBytes);
+  const std::vector<AsRun> cuts = read_log(kWorld);
+  ASSERT_EQ(cuts.size(), kMaxAsRunEntries);
+  EXPECT_EQ(cuts.front().frame, kToday + kLast);
+  EXPECT_EQ(cuts.back().cut.id.sequence, kLast + 1 - kMaxAsRunEntries);
+  const std::vector<AsRun> page = read_log(kOther, 70'000, 10);
+  ASSERT_EQ(page.size(), 10);
+  EXPECT_EQ(page.front().frame, kToday + 69'999);
+}
+
+TEST_F(StoreTest, AFullDiskIsStillRead) {
+  log(kWorld, 1, 3);
+  faults.faults().disk_full = true;
+  store->save(kWorld, save_of(1, true), [] {});
+  await_alarm();
+  EXPECT_EQ(read_log(kWorld).size(), 3);
+}
+
+TEST_F(StoreTest, ADamagedCutCostsTheLogButNotTheSchedule) {
+  save(kWorld, save_of(1, true));
+  log(kWorld, 1, 3);
+  edit("UPDATE as_run SET frame = frame + 10");
+  reopen();
+  store->read_log(kWorld, {0, {kForever, Id{}}, 10}, [](const std::vector<AsRun>&) { ADD_FAILURE(); });
+  EXPECT_THAT(read_log(kWorld), IsEmpty());
+  EXPECT_THAT(alarms(), ElementsAre("store_corrupt"));
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
 }
 
 }  // namespace

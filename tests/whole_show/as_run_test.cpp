@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "router/production/log.h"
 #include "sim/show/disk.h"
 
@@ -11,39 +13,64 @@ struct NoPort final : Port {
   void wake() override {}
 };
 
-std::vector<FrameNumber> read_all(const AsRunLog& log) {
+std::vector<FrameNumber> read_all(AsRunLog& log) {
   std::vector<FrameNumber> frames;
-  AsRunQuery query{.before = {kForever, Id{}}, .most = 700};
-  for (AsRunPage page = log.page(query); !page.entries.empty(); page = log.page(query)) {
-    for (const AsRun& entry : page.entries) frames.push_back(entry.frame);
-    query.before = page.entries.back().place();
+  for (AsRunQuery query{.before = {kForever, Id{}}, .most = 700};;) {
+    log.ask(Id{3}, query);
+    const std::vector<AsRun> entries = log.take_replies().at(0).page.entries;
+    if (entries.empty()) return frames;
+    for (const AsRun& entry : entries) frames.push_back(entry.frame);
+    query.before = entries.back().place();
   }
-  return frames;
 }
 
-TEST(AsRunLog, KeepsTheNewestCutsInBoundedSpaceOverRestarts) {
-  constexpr FrameNumber kStep = 1000;
-  constexpr FrameNumber kCuts = 150 * kStep;
-  World world({});
-  Disk disk(world, 1);
-  NoPort port;
-  std::optional<AsRunLog> log;
-  for (FrameNumber sealed = kStep; sealed <= kCuts; sealed += kStep) {
-    if (sealed % (20 * kStep) == kStep) log.emplace(Id{1}, disk, port);
+class AsRunLogTest : public testing::Test {
+ protected:
+  static constexpr FrameNumber kStep = 1000;
+
+  /// There is a cut on every frame, and the state's history reaches back over the last two steps.
+  void seal_step() {
+    sealed += kStep;
     ScheduleState state;
-    for (FrameNumber frame = sealed - kStep; frame <= sealed + 5; ++frame) state.outputs[Id{2}].cuts[frame];
+    for (FrameNumber frame = sealed - 2 * kStep; frame <= sealed + 5; ++frame)
+      state.outputs[Id{2}].cuts[frame];
     log->follow(MonoTime(world.now() - World::kStart), state, sealed);
     world.run_for(5s);
   }
 
-  const std::vector<FrameNumber> frames = read_all(AsRunLog(Id{1}, disk, port));
-  ASSERT_EQ(frames.size(), kMaxAsRunEntries);
-  EXPECT_EQ(frames.front(), kCuts);
-  EXPECT_EQ(frames.back(), kCuts + 1 - kMaxAsRunEntries);
-  EXPECT_EQ(frames, read_all(*log));
-  EXPECT_EQ(disk.contents.size(), 2);
-  for (const auto& [key, volume] : disk.contents)
-    EXPECT_LE(volume.ticks.size(), kMaxAsRunEntries / kStep + 1);
+  void expect_newest(std::size_t count) {
+    std::vector<FrameNumber> frames(count);
+    std::iota(frames.rbegin(), frames.rend(), sealed + 1 - count);
+    EXPECT_EQ(read_all(*log), frames);
+  }
+
+  World world{{}};
+  Disk disk{world, 1};
+  NoPort port;
+  std::optional<AsRunLog> log{std::in_place, Id{1}, disk, port};
+  FrameNumber sealed = 0;
+};
+
+TEST_F(AsRunLogTest, KeepsTheNewestCutsInBoundedSpaceOverRestarts) {
+  for (int step = 0; step < 150; ++step) {
+    if (step % 20 == 0) log.emplace(Id{1}, disk, port);
+    seal_step();
+  }
+  expect_newest(kMaxAsRunEntries);
+  log.emplace(Id{1}, disk, port);
+  expect_newest(kMaxAsRunEntries);
+}
+
+TEST_F(AsRunLogTest, HasEachCutOnceWhileAFullDiskHasOnlySome) {
+  for (int step = 0; step < 3; ++step) seal_step();
+  disk.full = 1;
+  log.emplace(Id{1}, disk, port);
+  for (int step = 0; step < 3; ++step) seal_step();
+  expect_newest(6 * kStep);
+  disk.full = 0;
+  for (int step = 0; step < 2; ++step) seal_step();
+  log.emplace(Id{1}, disk, port);
+  expect_newest(8 * kStep);
 }
 
 }  // namespace

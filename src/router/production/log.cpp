@@ -1,10 +1,6 @@
 #include "router/production/log.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
-
-#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -12,36 +8,16 @@ namespace {
 /// What a power cut loses is still in the state's history, and is logged again from there.
 constexpr Duration kSaveEvery = 2s;
 
+/// Adds to `page` what `query` asks for of `cuts`, which are oldest first.
+void add_newest(const auto& cuts, const AsRunQuery& query, std::vector<AsRun>& page) {
+  const auto end = std::ranges::lower_bound(cuts, query.before, std::less(), &AsRun::place);
+  page.insert(page.end(), end - std::min<std::ptrdiff_t>(end - cuts.begin(), query.most), end);
+}
+
 }  // namespace
 
 AsRunLog::AsRunLog(Id production, schedule::Store& store, Port& control)
-    : production_(production), saver_(store, control) {
-  std::map<std::uint64_t, schedule::Stored> volumes;
-  for (const std::uint64_t place : {0, 1}) {
-    schedule::Stored stored = store.load(volume_key(place));
-    if (const auto number = decode<std::uint64_t>(stored.snapshot)) volumes[*number] = std::move(stored);
-  }
-  for (const auto& [number, stored] : volumes) {
-    volume_ = number;
-    in_volume_ = 0;
-    for (const Buffer& chunk : stored.ticks) {
-      for (AsRun& entry : decode<std::vector<AsRun>>(chunk).value_or(std::vector<AsRun>())) {
-        logged_ = entry.frame;
-        add(std::move(entry));
-        ++in_volume_;
-      }
-    }
-  }
-}
-
-Id AsRunLog::volume_key(std::uint64_t volume) const {
-  return id_of(fmt::format("as-run {} {}", static_cast<std::uint32_t>(production_), volume % 2));
-}
-
-void AsRunLog::add(AsRun entry) {
-  if (entries_.size() == kMaxAsRunEntries) entries_.pop_front();
-  entries_.push_back(std::move(entry));
-}
+    : production_(production), store_(store), control_(control), saver_(store, control) {}
 
 void AsRunLog::follow(MonoTime now, const ScheduleState& state, FrameNumber sealed) {
   if (sealed > logged_) {
@@ -53,32 +29,35 @@ void AsRunLog::follow(MonoTime now, const ScheduleState& state, FrameNumber seal
       }
     }
     std::ranges::sort(fresh, std::less(), &AsRun::place);
-    for (AsRun& entry : fresh) add(std::move(entry));
-    unsaved_ = std::min(unsaved_ + fresh.size(), entries_.size());
+    std::ranges::move(fresh, std::back_inserter(unsaved_));
+    while (unsaved_.size() > kMaxAsRunEntries) unsaved_.pop_front();
     logged_ = sealed;
   }
-  if (unsaved_ > 0 && now >= next_save_ && !saver_.busy()) {
+  if (saver_.take_finished()) saving_ = std::vector<AsRun>();
+  if (!unsaved_.empty() && saving_.empty() && now >= next_save_) {
     next_save_ = now + kSaveEvery;
-    save();
+    std::ranges::move(std::exchange(unsaved_, {}), std::back_inserter(saving_));
+    store_.log(production_, saving_, saver_.begin());
   }
 }
 
-void AsRunLog::save() {
-  if (in_volume_ >= kMaxAsRunEntries) {
-    ++volume_;
-    in_volume_ = 0;
-  }
-  schedule::Save save;
-  if (in_volume_ == 0) save.snapshot = encode(volume_);
-  save.ticks = {encode(std::vector(entries_.end() - static_cast<std::ptrdiff_t>(unsaved_), entries_.end()))};
-  in_volume_ += std::exchange(unsaved_, 0);
-  saver_.start(volume_key(volume_), std::move(save));
-}
-
-AsRunPage AsRunLog::page(const AsRunQuery& query) const {
-  const auto end = std::ranges::lower_bound(entries_, query.before, std::less(), &AsRun::place);
-  const auto count = std::min<std::ptrdiff_t>({end - entries_.begin(), query.most, kMaxAsRunPage});
-  return {query, {std::reverse_iterator(end), std::reverse_iterator(end - count)}};
+void AsRunLog::ask(Id desk, const AsRunQuery& query) {
+  AsRunQuery limited = query;
+  limited.most = std::min<std::uint32_t>(query.most, kMaxAsRunPage);
+  std::vector<AsRun> in_memory;
+  add_newest(saving_, limited, in_memory);
+  add_newest(unsaved_, limited, in_memory);
+  store_.read_log(production_, limited,
+                  [=, in_memory = std::move(in_memory), replies = replies_,
+                   &control = control_](std::vector<AsRun> entries) {
+                    // The disk may have some of them too, by now or from before a restart.
+                    entries.insert(entries.end(), in_memory.begin(), in_memory.end());
+                    std::ranges::stable_sort(entries, std::greater(), &AsRun::place);
+                    entries.erase(std::ranges::unique(entries, {}, &AsRun::place).begin(), entries.end());
+                    entries.resize(std::min<std::size_t>(entries.size(), limited.most));
+                    replies->post({desk, {query, std::move(entries)}});
+                    control.wake();
+                  });
 }
 
 }  // namespace framelock

@@ -2,38 +2,40 @@
 
 #include <deque>
 
+#include "node/channel.h"
 #include "router/production/saver.h"
-#include "schedule/view.h"
 
 namespace framelock {
 
-/// For each production. The disk holds up to twice as many.
-inline constexpr std::size_t kMaxAsRunEntries = 32'768;
-
 /// Who cut what on which frame. It is too long to be part of the schedule's state, which is sent whole to a
-/// router that rejoins, so each router keeps its own. On disk it is two volumes, which replace each other in
-/// turn.
+/// router that rejoins, so each router keeps its own. It lives on disk: memory has only what is on its way
+/// there.
 class AsRunLog {
  public:
+  struct Reply {
+    Id desk{};
+    AsRunPage page;
+  };
+
   AsRunLog(Id production, schedule::Store& store, Port& control);
 
-  /// Adds the cuts that have been sealed since the last call, and saves them within a second or so.
+  /// Adds the cuts that have been sealed since the last call, and saves them within two seconds.
   void follow(MonoTime now, const ScheduleState& state, FrameNumber sealed);
-  AsRunPage page(const AsRunQuery& query) const;
+  /// Wakes the control thread when the page has been read.
+  void ask(Id desk, const AsRunQuery& query);
+  std::vector<Reply> take_replies() { return replies_->take(); }
 
  private:
-  Id volume_key(std::uint64_t volume) const;
-  void add(AsRun entry);
-  void save();
-
   Id production_;
+  schedule::Store& store_;
+  Port& control_;
   Saver saver_;
-  std::deque<AsRun> entries_;
+  std::vector<AsRun> saving_;
+  std::deque<AsRun> unsaved_;
   FrameNumber logged_ = 0;
-  std::size_t unsaved_ = 0;
-  std::uint64_t volume_ = 0;
-  std::size_t in_volume_ = 0;
   MonoTime next_save_;
+  std::shared_ptr<Mailbox<Reply>> replies_ =
+      std::make_shared<Mailbox<Reply>>();  ///< A read may outlive the log.
 };
 
 }  // namespace framelock

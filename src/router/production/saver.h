@@ -14,12 +14,14 @@ class Saver {
  public:
   Saver(schedule::Store& store, Port& control) : store_(store), control_(control) {}
 
-  void start(Id key, schedule::Save save) {
+  void start(Id key, schedule::Save save) { store_.save(key, std::move(save), begin()); }
+  /// Gives what the store must call when it is done.
+  std::function<void()> begin() {
     done_ = std::make_shared<std::atomic<bool>>(false);
-    store_.save(key, std::move(save), [done = done_, &control = control_] {
+    return [done = done_, &control = control_] {
       *done = true;
       control.wake();
-    });
+    };
   }
   bool busy() const { return done_ && !*done_; }
   /// True once for each save, when it is on disk.

@@ -61,7 +61,7 @@ void ProductionSeat::on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry) {
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
     watchers_.on_watch(now, desk, *watch);
   } else if (const auto* query = std::get_if<AsRunQuery>(&inquiry.what)) {
-    node_.send(now, desk, Topic::kView, Bulletin{id_, log_.page(*query)});
+    log_.ask(desk, *query);
   } else {
     seat_.give_order();
   }
@@ -83,6 +83,8 @@ MonoTime ProductionSeat::poll(MonoTime now) {
 
   update_rundown(commands_.settle(now));
   if (seat_.joined()) log_.follow(now, seat_.state(), seat_.sealed());
+  for (auto& [desk, page] : log_.take_replies())
+    node_.send(now, desk, Topic::kView, Bulletin{id_, std::move(page)});
   if (on_time(now)) watchers_.tell(now, seat_.state(), seat_.sealed());
   return std::min(effects.wake, now + 100ms);
 }

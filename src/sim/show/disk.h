@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "schedule/store.h"
 #include "sim/world.h"
@@ -10,12 +11,18 @@ namespace framelock::sim {
 /// A router's disk. Like the real store, it syncs all waiting saves together.
 class Disk final : public schedule::Store {
  public:
-  using Contents = std::map<Id, schedule::Stored>;
+  struct Contents {
+    std::map<Id, schedule::Stored> schedules;
+    std::map<Id, std::map<std::pair<FrameNumber, Id>, AsRun>> logs;
+  };
 
   Disk(World& world, std::uint64_t seed) : world_(world), chance_(seed) {}
 
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
+  void log(Id production, std::vector<AsRun> cuts, std::function<void()> done) override;
+  void read_log(Id production, const AsRunQuery& query,
+                std::function<void(std::vector<AsRun>)> done) override;
   void add_status(Status& /*status*/) const override {}
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
@@ -28,11 +35,13 @@ class Disk final : public schedule::Store {
  private:
   struct Waiting {
     Id production{};
-    schedule::Save save;
+    std::variant<schedule::Save, std::vector<AsRun>> what;
     std::function<void()> done;
     bool abandoned = false;
   };
 
+  void enqueue(Waiting waiting);
+  void write(const Waiting& waiting);
   void begin_sync();
   void end_sync();
 
