@@ -66,7 +66,7 @@ class Desk final : public Node {
   void gather_status(MonoTime now, std::function<void(const Statuses&)> done);
 
   /// The newest `most` cuts that went to air from frame `from` on, oldest first, merged from the three
-  /// routers' logs. Empty if none of them answered.
+  /// routers' logs. Empty if none of them answered, or one broke off.
   void fetch_as_run(MonoTime now, Id production, FrameNumber from, std::size_t most,
                     std::function<void(std::optional<std::vector<AsRun>>)> done);
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetry = 250ms;
 constexpr Duration kGiveUp = 1s;
+/// A router that has begun to give its log is waited for longer, since without the rest there is no log.
+constexpr Duration kGiveUpMidway = 5s;
 
 }  // namespace
 
@@ -59,7 +61,7 @@ void AsRunFetches::on_page(MonoTime now, Id router, const AsRunPage& page) {
   Fetch* fetch = lookup(fetches_, page.asked.query);
   Reader* reader = fetch == nullptr ? nullptr : lookup(fetch->readers, router);
   if (reader == nullptr || reader->before != page.asked.before) return;
-  fetch->answered = true;
+  fetch->begun.insert(router);
   if (page.entries.size() < page.asked.most) reader->left = std::min(reader->left, page.entries.size());
   for (const AsRun& entry : page.entries) {
     if (entry.frame < fetch->from) reader->left = 0;
@@ -69,7 +71,10 @@ void AsRunFetches::on_page(MonoTime now, Id router, const AsRunPage& page) {
     fetch->entries.try_emplace(reader->before, entry);
   }
   reader->next_try = now;
-  reader->expires = reader->left == 0 ? now : now + kGiveUp;
+  reader->expires = now + kGiveUpMidway;
+  if (reader->left > 0) return;
+  fetch->readers.erase(router);
+  ++fetch->finished;
 }
 
 MonoTime AsRunFetches::poll(MonoTime now) {
@@ -93,7 +98,8 @@ MonoTime AsRunFetches::poll(MonoTime now) {
     while (fetch.entries.size() > fetch.most) fetch.entries.erase(fetch.entries.begin());
     std::vector<AsRun> entries;
     for (auto& entry : fetch.entries) entries.push_back(std::move(entry.second));
-    fetch.done(fetch.answered ? std::optional(std::move(entries)) : std::nullopt);
+    const bool is_whole = fetch.finished > 0 && fetch.finished == fetch.begun.size();
+    fetch.done(is_whole ? std::optional(std::move(entries)) : std::nullopt);
     at = fetches_.erase(at);
     next = now;
   }

@@ -1,6 +1,8 @@
 // What a desk asks other nodes on demand.
 #pragma once
 
+#include <set>
+
 #include "desk/desk.h"
 
 namespace framelock {
@@ -51,7 +53,8 @@ class AsRunFetches {
     Done done;
     std::map<Id, Reader> readers;  ///< By router, until it has no more.
     std::map<Place, AsRun> entries;
-    bool answered = false;
+    std::set<Id> begun;
+    std::size_t finished = 0;
   };
 
   Node& node_;

@@ -172,7 +172,10 @@ describe("the desk's API", () => {
       silent.map((/** @type {any} */ { node }) => node),
       ROUTERS,
     );
-    assert.deepEqual([log.status, log.body.error], [503, "news: none of its routers answers"]);
+    assert.deepEqual(
+      [log.status, log.body.error],
+      [503, "news: none of its routers answers, or one broke off"],
+    );
   });
 
   test("every route and kind of event has been seen, and no route is left undescribed", () => {

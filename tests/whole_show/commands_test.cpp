@@ -170,6 +170,28 @@ TEST(Commands, BookingsLocksAndTheLogOutliveAPowerCut) {
   EXPECT_EQ(studio.as_run(first + 1, 100).value().size(), 2);
 }
 
+TEST(Commands, AnAsRunLogThatBreaksOffIsNotPassedOffAsWhole) {
+  constexpr std::size_t kCuts = kMaxAsRunPage + 1;
+  Studio studio;
+  studio.desk().post([&](MonoTime now) {
+    for (std::size_t cut = 0; cut < kCuts; ++cut) {
+      studio.desk().submit(now,
+                           {.operator_name = "anna",
+                            .sender = "anna",
+                            .patience = 1min,
+                            .production = kHome,
+                            .action = Take{to(1)}},
+                           [](const Answer& /*answer*/) {});
+    }
+  });
+  studio.world.run_for(22s);
+  // Each of these begins after the first page has left the routers.
+  studio.world.impair({.at = 70ms, .lasts = 2s, .site = id_of("b")});
+  EXPECT_EQ(studio.as_run(0, 2 * kCuts).value().size(), kCuts);
+  studio.world.impair({.at = 70ms, .site = id_of("b")});
+  EXPECT_FALSE(studio.as_run(0, 2 * kCuts));
+}
+
 TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   Studio studio(R"({ at_s = 1, for_s = 1, do = "kill", node = ["a/r1", "a/r2"], disk = "empty" },
                    { at_s = 1, for_s = 1, do = "kill", node = "a/r3" })");

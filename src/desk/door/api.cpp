@@ -34,7 +34,8 @@ struct AsRunMerge {
 
 http::Response as_run_response(const Show& show, AsRunMerge& merge, bool as_csv) {
   if (merge.unanswered) {
-    return http::error_response(503, show.name_of(*merge.unanswered) + ": none of its routers answers");
+    return http::error_response(
+        503, show.name_of(*merge.unanswered) + ": none of its routers answers, or one broke off");
   }
   if (!as_csv) return http::json_response(200, report_as_run(show, merge.merged()));
   return {200, {{"content-type", "text/csv; charset=utf-8"}}, as_run_csv(show, merge.merged())};
