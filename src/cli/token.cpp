@@ -28,7 +28,8 @@ void add(const TokenOptions& options) {
 void withdraw(const TokenOptions& options) {
   const ShowPtr show = load_show(options.show_file);
   withdraw_token(show->secrets, options.grant.name);
-  fmt::print("Withdrawn. Desks on other machines need a copy of {}.\n", token_file(show->secrets).string());
+  fmt::print("Withdrawn here. It still works at each desk on another machine, until you copy {} there.\n",
+             token_file(show->secrets).string());
 }
 
 void list(const TokenOptions& options) {

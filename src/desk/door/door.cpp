@@ -51,15 +51,17 @@ struct Door::Parts {
   ~Parts() { way.thread.stop(); }
 
   /// A damaged file leaves the old tokens in force, since locking every operator out would stop the show.
+  /// It is tried again, in case the fault was not in the file.
   void check_tokens() {
     const auto version = version_of(token_file(secrets));
-    if (std::exchange(tokens_version, version) == version) return;
+    if (version == tokens_version) return;
     std::string trouble;
     try {
       way.thread.post([this, grants = read_grants(secrets)] {
         way.guard.set_grants(grants);
         streams.close_withdrawn();
       });
+      tokens_version = version;
     } catch (const std::exception& error) {
       trouble = error.what();
     }
