@@ -25,7 +25,7 @@ export class Desk {
 
   #socket;
   #sequence = 0;
-  /** @type {Map<number, {message: {type: string}, settle: (answer: Answer) => void}>} */
+  /** @type {Map<number, {message: {type: string}, isRetried?: boolean, settle: (answer: Answer) => void}>} */
   #pending = new Map();
   /** Show time less this page's, by the quickest event so far. */
   #offsetMs = -Infinity;
@@ -96,8 +96,8 @@ export class Desk {
 
   /** A take names its sender, sequence and press, so a second copy gets the first one's answer. */
   #retryTakes() {
-    for (const { message } of this.#pending.values()) {
-      if (message.type === "take") this.#socket.send(message);
+    for (const pending of this.#pending.values()) {
+      if (pending.message.type === "take") pending.isRetried = this.#socket.send(pending.message);
     }
   }
 
@@ -114,7 +114,9 @@ export class Desk {
     if (event.type === "answer") {
       this.#pending.get(event.id)?.settle(event);
     } else if (event.type === "error") {
-      this.#pending.get(event.id ?? 0)?.settle({ result: "refused", reason: event.error });
+      // An error says only that this copy went to no router.
+      const pending = this.#pending.get(event.id ?? 0);
+      pending?.settle({ result: pending.isRetried ? "unknown" : "refused", reason: event.error });
     } else if (event.type === "hello") {
       this.grant = event;
     } else if (event.type === "show") {

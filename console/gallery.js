@@ -46,8 +46,10 @@ export class Gallery {
     const monitored = output
       ? [output.program, programAt(output, this.#desk.frame), this.switcher.previewOf(output)]
       : [];
+    // An output may still name a camera that has left the show, and the desk would refuse the whole list.
+    const extra = monitored.flat().filter((camera) => pages.some((some) => some.includes(camera)));
     const isWatched = !byId("gallery").hidden && !document.hidden;
-    this.#pictures.watch(isWatched ? [...new Set([...cameras, ...monitored.flat().sort()])] : []);
+    this.#pictures.watch(isWatched ? [...new Set([...cameras, ...extra.sort()])] : []);
     this.#drawSoon();
   }
 

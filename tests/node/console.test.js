@@ -1,6 +1,7 @@
 // The console in headless Chromium, with GStreamer cameras that draw their frame number as a barcode.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { launchBrowser } from "./browser.js";
 import { eventually, ROUTERS, Show } from "./show.js";
@@ -146,6 +147,49 @@ describe("the console", () => {
       return cuts.at(-1).frame === last.frame && cuts;
     });
     assert.equal(cuts.filter((/** @type {any} */ cut) => cut.operator === "cleo").length, 1);
+  });
+
+  test("a take that aired is not called refused when its retry is turned away", async () => {
+    let isLost = false;
+    const page = await openConsole(await show.admit("dora", "-p", "world"), (page) =>
+      page.routeWebSocket(/events/, (socket) => {
+        const desk = socket.connectToServer();
+        socket.onMessage((message) =>
+          desk.send(isLost ? String(message).replace("near/a", "gone") : message),
+        );
+        desk.onMessage((message) => {
+          if (JSON.parse(String(message)).type !== "answer") return socket.send(message);
+          isLost = true;
+          socket.close();
+        });
+      }),
+    );
+    await tileIs(page, "near/a", "tile:not(.missing)");
+    await page.keyboard.press("Shift+Digit1");
+    assert.equal(await page.getAttribute("#log [data-result]", "data-result"), "unknown");
+    await page.close();
+  });
+
+  test("a camera that was removed while on preview costs no other tile", async () => {
+    const whole = fs.readFileSync(show.file, "utf8");
+    /** @param {string} text @param {number} cameras */
+    const reload = async (text, cameras) => {
+      fs.writeFileSync(show.file, text);
+      for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+      await eventually(async () => (await show.call("/v1/show")).body.cameras.length === cameras);
+    };
+    const preview = (/** @type {string[]} */ cameras) =>
+      eventually(
+        async () =>
+          (await show.call("/v1/previews", { changes: { "world/out1": cameras } })).body.result === "ack",
+      );
+    await reload(whole.replace("mbps = 10", 'mbps = 10\ncameras = ["spare"]'), CAMERAS.length + 1);
+    await preview(["near/spare"]);
+    await reload(whole, CAMERAS.length);
+    const page = await openConsole(show.token);
+    await tileIs(page, "near/a", "tile:not(.missing)");
+    await page.close();
+    await preview([]);
   });
 
   test("operators see each other's salvos and locks, and names stay text", async () => {
