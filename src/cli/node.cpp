@@ -28,6 +28,19 @@ struct NodeOptions {
   std::filesystem::path faults_file;
 };
 
+/// A router that has been replaced must stay down. Any other failure on air is a crash, which a start may
+/// cure.
+[[noreturn]] void end_by(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Replaced&) {
+    throw;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    throw CLI::RuntimeError(1);
+  }
+}
+
 class NodeProcess {
  public:
   NodeProcess(NodeOptions options, Role role)
@@ -61,7 +74,7 @@ class NodeProcess {
     spdlog::info("{} has started", config_.name);
     for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) reload(node);
     host_.stop();
-    for (const auto& failure : failures_.take()) std::rethrow_exception(failure);
+    for (const auto& failure : failures_.take()) end_by(failure);
   }
 
  private:
