@@ -58,7 +58,7 @@ void check_change(const Show& running, const Show& next, Findings& findings) {
   }
   fmt::print("\nThe change can be made on air, by reloading every node\n");
   for (const Id id : running.node_order) {
-    if (const auto cause = restart_cause(running.nodes.at(id), next)) fmt::print("  {}\n", *cause);
+    if (const auto cause = restart_cause(running, running.nodes.at(id), next)) fmt::print("  {}\n", *cause);
   }
   for (const Id id : next.node_order) {
     if (!running.nodes.contains(id)) fmt::print("  {} is new, and must be started\n", next.name_of(id));

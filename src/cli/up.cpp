@@ -46,7 +46,7 @@ class LocalShow {
     ShowPtr next = load();
     check_reload(*show_, *next, nullptr, true_time());
     for (const auto& [id, node] : show_->nodes) {
-      if (restart_cause(node, *next)) {
+      if (restart_cause(*show_, node, *next)) {
         children_.at(id).stop();
         children_.erase(id);
       } else {

@@ -58,6 +58,20 @@ void check_output(const Output& was, const Output& output) {
       fmt::format("{} cannot change its number of layers on air; add an output of another name", was.name));
 }
 
+/// Playout would jump by the difference, and leave the audio behind. A new usual delay is enough to cause it.
+std::optional<std::string> window_change(const Show& running, const NodeConfig& receiver, const Show& next) {
+  for (const auto& [id, output] : next.outputs) {
+    const Output* before = lookup(running.outputs, id);
+    const Delivery* was = before != nullptr ? before->delivery_to(receiver.id) : nullptr;
+    const Delivery* delivery = output.delivery_to(receiver.id);
+    if (was == nullptr || delivery == nullptr || was->window == delivery->window) continue;
+    return fmt::format(
+        "{} must be restarted to change its window from {} ms to {}; {}'s window_ms can keep it",
+        receiver.name, to_ms(was->window), to_ms(delivery->window), next.name_of(output.production));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void check_reload(const Show& running, const Show& next, const NodeConfig* self,
@@ -76,10 +90,10 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     if (const auto* was = lookup(running.outputs, id)) check_output(*was, output);
   }
   if (self == nullptr) return;
-  if (const auto cause = restart_cause(*self, next)) throw InputError(*cause);
+  if (const auto cause = restart_cause(running, *self, next)) throw InputError(*cause);
 }
 
-std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next) {
+std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next) {
   const NodeConfig* successor = lookup(next.nodes, node.id);
   if (successor == nullptr) return fmt::format("{} is no longer in the show, and must be stopped", node.name);
   // Sockets, listeners and the store are opened once, at the start.
@@ -98,7 +112,7 @@ std::optional<std::string> restart_cause(const NodeConfig& node, const Show& nex
   for (const auto& [same, what] : kept) {
     if (!same) return fmt::format("{} must be restarted to change its {}", node.name, what);
   }
-  return std::nullopt;
+  return window_change(running, node, next);
 }
 
 }  // namespace framelock

@@ -10,6 +10,6 @@ namespace framelock {
 void check_reload(const Show& running, const Show& next, const NodeConfig* self, std::optional<ShowTime> now);
 
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
-std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next);
+std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
 
 }  // namespace framelock

@@ -11,6 +11,11 @@ std::string_view role_name(Role role) {
   return kNames.at(static_cast<std::size_t>(role));
 }
 
+const Delivery* Output::delivery_to(Id receiver) const {
+  const auto found = std::ranges::find(deliveries, receiver, &Delivery::receiver);
+  return found == deliveries.end() ? nullptr : &*found;
+}
+
 Duration Production::delay_at(Rate rate, FrameNumber frame) const {
   if (!delay_change || frame < delay_change->frame) return delay;
   const Duration step = rate.period() / 10;

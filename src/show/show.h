@@ -108,6 +108,9 @@ struct Output {
   std::array<Id, 2> replicas{};
   std::vector<Delivery> deliveries;
   std::optional<VideoFormat> format;
+
+  /// Null if that receiver does not take it.
+  const Delivery* delivery_to(Id receiver) const;
 };
 
 /// A new delay, from a named frame on.

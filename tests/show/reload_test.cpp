@@ -36,6 +36,16 @@ TEST(Reload, OnlyTheRouterThatMovesMustRestart) {
   EXPECT_EQ(verdict(small_show(), moved, "london/r2"), "london/r2 must be restarted to change its addresses");
 }
 
+TEST(Reload, AReceiverMustRestartToChangeItsWindow) {
+  const std::string slower = three_hub_show() + "[network]\ndelay_ms = 90";
+  EXPECT_EQ(verdict(three_hub_show(), slower, "london/r1"), kAccepted);
+  EXPECT_EQ(verdict(three_hub_show(), slower, "madrid/receiver"), kAccepted);
+  EXPECT_THAT(verdict(three_hub_show(), slower, "london/receiver"),
+              HasSubstr("london/receiver must be restarted to change its window from 110 ms to 120"));
+  const std::string pinned = replaced(slower, "outputs = 3", "outputs = 3\nwindow_ms = { london = 110 }");
+  EXPECT_EQ(verdict(three_hub_show(), pinned, "london/receiver"), kAccepted);
+}
+
 TEST(Reload, RefusesWhatEveryNodeWouldHaveToChangeAtOnce) {
   EXPECT_THAT(verdict(small_show(), small_show() + "[video]\nfps = 25"),
               HasSubstr("video.fps cannot change"));
