@@ -12,11 +12,16 @@ constexpr double kSureWithin = 0.6e-3;
 constexpr Duration kSettledProbing = 500ms;
 /// A source that has been silent for this long is not heeded.
 constexpr Duration kSourceLife = 2s;
+/// Long runs of probes find the floor of the jitter better, and short ones see sooner that a queue has gone.
+constexpr Duration kLongestRun = 2s;
+constexpr Duration kLongestRunToLock = 600ms;
 
 // How long a starting timekeeper listens for nodes on air, before it takes the time from host clocks.
 constexpr Duration kPatienceWithAll = 250ms;
 constexpr Duration kPatienceWithMost = 700ms;
 constexpr Duration kPatienceWithFew = 3s;
+/// When most hosts are this close, the rest could hardly move the median.
+constexpr Duration kHostsAgreeWithin = 2ms;
 
 constexpr double kFitToLock = 2e-3;
 constexpr double kSlewSeconds = 2;
@@ -31,12 +36,24 @@ constexpr Duration kWrongFor = 1s;
 
 Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
 
-/// The largest error with which a node goes on air. A burst of jitter is waited out, but not for ever.
+/// The largest error with which a node goes on air. A queue or a burst of jitter is waited out, but not for
+/// ever.
 double fit_to_lock(Duration waited) { return kFitToLock * std::exp2(std::max(to_seconds(waited) - 2, 0.0)); }
 
 /// Timekeepers give the time to all. A timekeeper may also take it from routers and desks that stayed on air.
 bool gives_time(const NodeConfig& from, const NodeConfig& to) {
   return from.timekeeper || (to.timekeeper && from.circle() == kHubCircle);
+}
+
+/// Indexed by Path.
+std::vector<Duration> stated_round_trips(const Show& show, const NodeConfig& one, const NodeConfig& other) {
+  std::vector<Duration> round_trips(kMaxPaths + 1);
+  if (one.site == other.site) return round_trips;
+  for (Path path = 1; path <= show.paths; ++path) {
+    round_trips.at(path) = show.usual_delays.at({one.site, other.site}).at(path) +
+                           show.usual_delays.at({other.site, one.site}).at(path);
+  }
+  return round_trips;
 }
 
 }  // namespace
@@ -88,7 +105,8 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
   if (!gives_time(peer, self()) || (timebase_.locked && !peer.timekeeper)) return;
   Source* source = lookup(sources_, peer.id);
   if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
-    Source fresh{session, PeerClock(exchange), report, exchange.peer_sent};
+    Source fresh{session, PeerClock(exchange, stated_round_trips(*show_, self(), peer)), report,
+                 exchange.peer_sent};
     if (timebase_.locked && source != nullptr) {
       // It has restarted, perhaps while a queue hides the offset. Once on air, it should keep this node's
       // time.
@@ -97,41 +115,56 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
     }
     source = &sources_.insert_or_assign(peer.id, fresh).first->second;
   }
-  source->clock.add(path, exchange);
+  source->clock.add(path, exchange, timebase_.locked ? kLongestRun : kLongestRunToLock);
   if (exchange.peer_sent < source->reported) return;
   source->report = report;
   source->reported = exchange.peer_sent;
+  if (source->heard < exchange.received - kSourceLife) source->heard_since = exchange.received;
   source->heard = exchange.received;
 }
 
+/// Empty unless the peer's clock is known well enough to be heeded.
+std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) const {
+  const Source& source = sources_.at(peer);
+  const PeerClock& clock = source.clock;
+  // On air, coasting is better than following a source that is known far less well than the node's own time.
+  const double most_error = timebase_.locked ? kFitToLock + 2 * to_seconds(timebase_.error)
+                                             : fit_to_lock(now - std::max(*changed_at_, source.heard_since));
+  if (!clock.ready() || clock.error(now) > most_error) return std::nullopt;
+
+  const double elapsed = to_seconds(clock.peer_time(now) - source.reported);
+  const double offset = to_seconds(said.time - timebase_.show(now)) + elapsed * (1 + said.skew);
+  // A queue on one way looks like an offset. So while the paths are slower than usual, an offset counts only
+  // if the node's own time bears it out, or on air if it is too large for a queue to explain. Off the air,
+  // its own time is the host's.
+  const bool in_doubt = std::min(clock.leeway(), std::abs(offset)) > most_error;
+  const bool proven = timebase_.locked && std::abs(offset) > clock.leeway() + most_error;
+  if (in_doubt && !proven) return std::nullopt;
+
+  const double error = clock.error(now) + to_seconds(said.error);
+  return Opinion{.offset = offset,
+                 .skew = clock.drift() + said.skew,
+                 .error = error,
+                 .bound = clock.bound() + error,
+                 .weight = clock.weight(now),
+                 .rank = {said.since, peer}};
+}
+
 Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
-  const ShowTime own = timebase_.show(now);
-  Survey found{.own_host = {.offset = to_seconds(host - own)}};
+  Survey found{.own_host = {.offset = to_seconds(host - timebase_.show(now))}};
   if (self().timekeeper) found.hosts.push_back(found.own_host);
   for (const auto& [id, source] : sources_) {
     if (now - source.heard > kSourceLife) continue;
-    const auto& on_air = source.report.on_air;
-    const PeerClock& clock = source.clock;
-    // On air, coasting is better than following a source that is known far less well than the node's own
-    // time.
-    const double most_error =
-        timebase_.locked ? kFitToLock + 2 * to_seconds(timebase_.error) : fit_to_lock(now - *changed_at_);
-    if (!clock.ready() || clock.error(now) > most_error) {
-      found.more_to_come |= on_air.has_value();
-      continue;
-    }
-    const double elapsed = to_seconds(clock.peer_time(now) - source.reported);
-    const auto opinion_of = [&, peer = id](const OnAir& said) {
-      return Opinion{.offset = to_seconds(said.time - own) + elapsed * (1 + said.skew),
-                     .skew = clock.drift() + said.skew,
-                     .error = clock.error(now) + to_seconds(said.error),
-                     .bound = clock.bound() + clock.error(now) + to_seconds(said.error),
-                     .weight = clock.weight(now),
-                     .rank = {said.since, peer}};
+    found.slow_paths |= source.clock.leeway() > kFitToLock;
+    const auto add = [&, peer = id](const OnAir& said, std::vector<Opinion>& opinions, bool& to_come) {
+      const auto heeded = opinion(now, peer, said);
+      if (heeded) opinions.push_back(*heeded);
+      to_come |= !heeded;
     };
     const bool timekeeper = show_->nodes.at(id).timekeeper;
-    if (timekeeper) found.hosts.push_back(opinion_of({.time = source.report.host}));
-    if (on_air) (timekeeper ? found.timekeepers : found.others).push_back(opinion_of(*on_air));
+    if (timekeeper) add({.time = source.report.host}, found.hosts, found.hosts_to_come);
+    if (const auto& on_air = source.report.on_air)
+      add(*on_air, timekeeper ? found.timekeepers : found.others, found.time_to_come);
   }
   return found;
 }
@@ -139,11 +172,12 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
 std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& survey) const {
   const auto& on_air = survey.timekeepers.empty() && self().timekeeper ? survey.others : survey.timekeepers;
   if (!on_air.empty()) return Target{blend(largest_camp(on_air)), Reference::kTimekeepers};
-  if (!self().timekeeper || survey.more_to_come) return std::nullopt;
+  if (!self().timekeeper || survey.time_to_come) return std::nullopt;
 
   const std::size_t timekeepers = other_timekeepers_.size() + 1;
-  Duration patience = kPatienceWithFew;
-  if (2 * largest_camp(survey.hosts).size() > timekeepers) patience = kPatienceWithMost;
+  const bool most_agree = 2 * largest_camp(survey.hosts, kHostsAgreeWithin).size() > timekeepers;
+  if (survey.hosts_to_come && !most_agree) return std::nullopt;
+  Duration patience = most_agree ? kPatienceWithMost : kPatienceWithFew;
   if (survey.hosts.size() == timekeepers) patience = kPatienceWithAll;
   if (now - *changed_at_ < patience) return std::nullopt;
   // Of two middles, all pick the earlier.
@@ -198,6 +232,7 @@ MonoTime Clock::update(MonoTime now, ShowTime host) {
       heed_own_host(now, found, timebase_.locked ? next_target(found) : first_target(now, found));
   state_.reference = target ? target->reference : Reference::kNothing;
   state_.sources = found.timekeepers.size();
+  state_.slow_paths = found.slow_paths;
   if (target) {
     state_.followed_at = now;
     state_.bound = from_seconds(target->time.bound);

@@ -26,6 +26,7 @@ struct ClockState {
   Duration correction{};               ///< What is still to be slewed out.
   Duration bound{};                    ///< On the error, however lopsided the paths are.
   std::size_t sources = 0;             ///< Timekeepers on air that it hears.
+  bool slow_paths = false;  ///< Some source's paths are all slower than usual, and may hide an offset.
 };
 
 class Clock {
@@ -55,14 +56,17 @@ class Clock {
     PeerClock clock;
     ClockReport report;
     MonoTime reported;  ///< On the peer's clock.
-    MonoTime heard;
+    MonoTime heard = MonoTime::min();
+    MonoTime heard_since;  ///< With no silence as long as a source's life.
   };
   struct Survey {
     std::vector<Opinion> timekeepers;  ///< Those on air.
     std::vector<Opinion> others;       ///< Other nodes on air, heeded only by a timekeeper that is starting.
     std::vector<Opinion> hosts;        ///< The timekeepers' host clocks, this node's included.
     Opinion own_host;
-    bool more_to_come = false;  ///< A node on air has been heard, but not yet measured well.
+    bool time_to_come = false;   ///< A node on air has been heard, but not yet measured well.
+    bool hosts_to_come = false;  ///< The same, of any timekeeper.
+    bool slow_paths = false;
   };
   struct Target {
     Opinion time;
@@ -70,6 +74,7 @@ class Clock {
   };
 
   const NodeConfig& self() const { return show_->nodes.at(self_); }
+  std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
   std::optional<Target> first_target(MonoTime now, const Survey& survey) const;
   std::optional<Target> next_target(const Survey& survey) const;

@@ -7,18 +7,18 @@
 
 namespace framelock {
 
-bool agree(const Opinion& one, const Opinion& other) {
-  return std::abs(one.offset - other.offset) <= to_seconds(kGrossError);
+bool agree(const Opinion& one, const Opinion& other, Duration within) {
+  return std::abs(one.offset - other.offset) <= to_seconds(within);
 }
 
-std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions) {
+std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration within) {
   std::vector<Opinion> by_rank = opinions;
   std::ranges::sort(by_rank, {}, &Opinion::rank);
   std::vector<Opinion> largest;
   for (const Opinion& centre : by_rank) {
     std::vector<Opinion> camp;
     std::ranges::copy_if(by_rank, std::back_inserter(camp),
-                         [&](const Opinion& other) { return agree(centre, other); });
+                         [&](const Opinion& other) { return agree(centre, other, within); });
     if (camp.size() > largest.size()) largest = std::move(camp);
   }
   return largest;

@@ -21,10 +21,10 @@ struct Opinion {
   std::pair<ShowTime, Id> rank;  ///< Whoever locked first is senior, and has the lower rank.
 };
 
-bool agree(const Opinion& one, const Opinion& other);
+bool agree(const Opinion& one, const Opinion& other, Duration within = kGrossError);
 
 /// The largest group that keeps one time, or of equal groups the one with the most senior member.
-std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions);
+std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration within = kGrossError);
 
 /// The weighted mean of those near the weighted median. There must be at least one.
 Opinion blend(const std::vector<Opinion>& opinions);

@@ -17,6 +17,8 @@ constexpr double kLeastNoise = 20e-6;
 constexpr double kUsualLopsidedness = 0.005;
 /// Coasting for longer than this is worse than taking a new route to be symmetric.
 constexpr double kLongestCoast = 300;
+/// Jitter alone leaves the quickest round trip of a run with less excess than this.
+constexpr double kCalmExcess = 4e-3;
 
 // A story's cost is in squared standard deviations.
 constexpr double kCostOfSlowing = 2;
@@ -29,6 +31,7 @@ void PathReader::carry_on(const PathReader& earlier) {
   story_ = earlier.story_;
   usual_ = earlier.usual_;
   usual_variance_ = earlier.usual_variance_;
+  quickest_ = earlier.quickest_;
 }
 
 void PathReader::add(const Exchange& exchange, double out, double back) {
@@ -70,11 +73,18 @@ std::optional<PathReading> PathReader::read(double now, double prediction_error)
   return reading;
 }
 
+void PathReader::set_bracket(double now, double out, double back) {
+  round_trip_ = std::max(out + back, 0.0);
+  if (*round_trip_ < quickest_ || now - calm_at_ > kLongestCoast) quickest_ = *round_trip_;
+  bracket_ = {.middle = (out - back) / 2, .excess = *round_trip_ - quickest_};
+  if (bracket_.excess < kCalmExcess) calm_at_ = now;
+}
+
 /// When a queue or a new route slows one way, the other still tells the time, as in NTP's huff-n'-puff
 /// filter. Which way it was shows from the prediction. If no story fits that, the clock coasts.
 std::optional<PathReading> PathReader::explain(double now, const Floor& out, const Floor& back,
                                                double prediction_error) {
-  round_trip_ = std::max(out_.delays.front() + back_.delays.front(), 0.0);
+  set_bracket(now, out_.delays.front(), back_.delays.front());
   const double round_trip = out.delay + back.delay;
   const double variance = squared(out.noise) + squared(back.noise);
   if (!usual_ || now - explained_at_ > kLongestCoast ||
@@ -112,8 +122,7 @@ std::optional<PathReading> PathReader::explain(double now, const Floor& out, con
   explained_at_ = now;
   // Ways that jitter differently are loaded differently, and the load may hide the floor of one.
   const double doubt = squared(noise) + squared(*round_trip_ * kUsualLopsidedness) +
-                       squared(story_ == Story::kAsUsual ? 0 : excess / 4) +
-                       squared((out.spread - back.spread) / 4);
+                       squared(bracket_.excess / 4) + squared((out.spread - back.spread) / 4);
   return PathReading{best.offset, noise, 1 / doubt};
 }
 

@@ -1,6 +1,7 @@
 // Turns a run of probes on one path into one reading of a peer's clock. Times are in seconds.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -15,8 +16,20 @@ struct PathReading {
   double weight = 0;  ///< The inverse of its variance, counting what a lopsided path might hide.
 };
 
+/// Where the peer's clock must lie, against the prediction, unless a way has become quicker than usual.
+struct Bracket {
+  double middle = 0;
+  double excess = 0;  ///< Of the round trip. It may all be on either way, so this is the bracket's width.
+
+  /// The most by which `offset` can be wrong.
+  double leeway(double offset) const { return std::abs(offset - middle) + excess / 2; }
+};
+
 class PathReader {
  public:
+  /// The show file's round trip is all that a node knows of a path when it starts.
+  explicit PathReader(Duration stated_round_trip) : quickest_(to_seconds(stated_round_trip)) {}
+
   /// Takes over the usual round trip, and why it is longer now.
   void carry_on(const PathReader& earlier);
   /// `out` and `back` are how long the two probes took, by the predicted offset.
@@ -24,6 +37,8 @@ class PathReader {
   std::size_t probes() const { return back_.delays.size(); }
   /// Of the last reading. Half of it is the only hard bound on the error.
   std::optional<double> round_trip() const { return round_trip_; }
+  /// Of the last run that had enough probes for a `round_trip`.
+  const Bracket& bracket() const { return bracket_; }
 
   /// Uses up the probes. Empty if they are too few, or the path is slower in a way that hides the offset.
   std::optional<PathReading> read(double now, double prediction_error);
@@ -44,6 +59,7 @@ class PathReader {
   /// Why a round trip is as long as it is.
   enum class Story : std::uint8_t { kAsUsual, kOutSlowed, kBackSlowed, kBothSlowed };
 
+  void set_bracket(double now, double out, double back);
   std::optional<PathReading> explain(double now, const Floor& out, const Floor& back,
                                      double prediction_error);
   void learn(double round_trip, double variance);
@@ -56,6 +72,9 @@ class PathReader {
   std::optional<double> usual_;  ///< The round trip with no queue, on the quickest route seen.
   double usual_variance_ = 0;
   double explained_at_ = 0;
+  Bracket bracket_;
+  double quickest_;  ///< The quickest round trip that has been stated or seen.
+  double calm_at_ = 0;
 };
 
 }  // namespace framelock

@@ -1,14 +1,15 @@
 #include "clock/peer_clock.h"
 
+#include <limits>
+#include <utility>
+
 namespace framelock {
 namespace {
 
-// A run of probes is read once it has enough of them, and has lasted a share of the clock's age. Long runs
-// find the floor of the jitter better, and short ones lock sooner.
+// A run of probes is read once it has enough of them, and has lasted a share of the clock's age.
 constexpr std::size_t kRunProbes = 8;
 constexpr std::size_t kMaxRunProbes = 64;
 constexpr double kRunShareOfAge = 0.55;
-constexpr double kLongestRun = 2;
 
 /// How far two nodes on air usually differ.
 constexpr double kShowTimeError = 0.5e-3;
@@ -20,8 +21,10 @@ constexpr double kCalmNoise = 1e-3;
 
 }  // namespace
 
-PeerClock::PeerClock(const Exchange& first)
-    : origin_(first.received), first_offset_(first.peer_sent - first.received + first.round_trip() / 2) {}
+PeerClock::PeerClock(const Exchange& first, const std::vector<Duration>& stated_round_trips)
+    : origin_(first.received),
+      first_offset_(first.peer_sent - first.received + first.round_trip() / 2),
+      paths_(stated_round_trips.begin(), stated_round_trips.end()) {}
 
 void PeerClock::carry_on(const PeerClock& earlier, const Exchange& first, MonoTime expected) {
   if (expected < first.sent || expected > first.received + 1ms) return;
@@ -46,31 +49,40 @@ bool PeerClock::contradicted_by(const Exchange& exchange) const {
   return ready() && std::min(out_delay(exchange), back_delay(exchange)) < kImpossibleDelay;
 }
 
-void PeerClock::add(Path path, const Exchange& exchange) {
+void PeerClock::add(Path path, const Exchange& exchange, Duration longest_run) {
   const double now = age(exchange.received);
   if (run_probes_++ == 0) run_start_ = now;
   run_middle_ += (now - run_middle_) / run_probes_;
 
   PathReader& reader = paths_.at(path);
   reader.add(exchange, out_delay(exchange), back_delay(exchange));
-  const bool long_enough = now - run_start_ >= std::min((now - upset_at_) * kRunShareOfAge, kLongestRun);
+  const bool long_enough =
+      now - run_start_ >= std::min((now - upset_at_) * kRunShareOfAge, to_seconds(longest_run));
   if (reader.probes() >= (long_enough ? kRunProbes : kMaxRunProbes)) read_paths(now);
 }
 
 void PeerClock::read_paths(double now) {
   run_probes_ = 0;
   std::vector<PathReading> readings;
-  std::optional<double> quickest;
   for (PathReader& path : paths_) {
     if (const auto reading = path.read(now, std::sqrt(filter_.variance_at(run_middle_)))) {
       readings.push_back(*reading);
     }
-    if (const auto round_trip = path.round_trip())
-      quickest = std::min(*round_trip, quickest.value_or(*round_trip));
   }
-  if (quickest) bound_ = *quickest / 2;
-  if (readings.empty()) return;
+  const double predicted = filter_.offset_at(run_middle_);
+  if (!readings.empty()) measure(now, readings);
+  const double moved = filter_.offset_at(run_middle_) - predicted;
 
+  bool first = true;
+  for (const PathReader& path : paths_) {
+    if (!path.round_trip()) continue;
+    if (std::exchange(first, false)) bound_ = leeway_ = std::numeric_limits<double>::max();
+    bound_ = std::min(bound_, *path.round_trip() / 2);
+    leeway_ = std::min(leeway_, path.bracket().leeway(moved));
+  }
+}
+
+void PeerClock::measure(double now, const std::vector<PathReading>& readings) {
   const PathReading median = weighted_median(readings);
   double weight = 0;
   double offset = 0;

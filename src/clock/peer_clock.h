@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <cmath>
+#include <vector>
 
 #include "clock/drift_filter.h"
 #include "clock/exchange.h"
@@ -14,7 +14,8 @@ namespace framelock {
 /// it is good from before the peer locks, and no feedback can build up between nodes.
 class PeerClock {
  public:
-  explicit PeerClock(const Exchange& first);
+  /// `stated_round_trips` are the show file's, indexed by Path.
+  PeerClock(const Exchange& first, const std::vector<Duration>& stated_round_trips);
 
   /// Keeps what an earlier clock learnt of the paths, and expects that the peer sent `first` at this time of
   /// ours.
@@ -22,7 +23,7 @@ class PeerClock {
 
   /// Whether a probe arrived well before it was sent, as happens after either machine has been suspended.
   bool contradicted_by(const Exchange& exchange) const;
-  void add(Path path, const Exchange& exchange);
+  void add(Path path, const Exchange& exchange, Duration longest_run);
 
   bool ready() const { return doubt_.has_value(); }
   /// How long it is since the first probe, or the last surprise.
@@ -36,22 +37,26 @@ class PeerClock {
   double weight(MonoTime now) const { return 1 / (*doubt_ + filter_.variance_at(age(now))); }
   /// In seconds, however lopsided the paths are.
   double bound() const { return bound_; }
+  /// In seconds, if the paths are lopsided only by what they now take longer than usual.
+  double leeway() const { return leeway_; }
 
  private:
   double age(MonoTime now) const { return to_seconds(now - origin_); }
   double out_delay(const Exchange& exchange) const;
   double back_delay(const Exchange& exchange) const;
   void read_paths(double now);
+  void measure(double now, const std::vector<PathReading>& readings);
 
   MonoTime origin_;
   Duration first_offset_;  ///< Kept out of the filter, whose doubles would lose the nanoseconds.
   DriftFilter filter_;
-  std::array<PathReader, kMaxPaths + 1> paths_;
+  std::vector<PathReader> paths_;
   int run_probes_ = 0;
   double run_start_ = 0;
   double run_middle_ = 0;
   std::optional<double> doubt_;
   double bound_ = 0;
+  double leeway_ = 0;
   double upset_at_ = 0;
 };
 

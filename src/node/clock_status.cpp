@@ -30,8 +30,11 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
   status.add("clock_locked", {}, timebase.locked ? 1 : 0);
   status.add("clock_locks_total", {}, timebase.lock);
   status.add("clock_sources", {}, static_cast<double>(state.sources));
+  const std::string_view slow_paths =
+      state.slow_paths ? " Round trips are longer than the show file says." : "";
   if (!timebase.locked) {
-    status.alarm("clock_unlocked", self.name, "It has no show time yet, so it is off the air.");
+    status.alarm("clock_unlocked", self.name,
+                 fmt::format("It has no show time yet, so it is off the air.{}", slow_paths));
     return;
   }
   status.add("clock_error_seconds", {}, to_seconds(timebase.error));
@@ -42,8 +45,8 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
   const Duration tolerance = show.rate.period() / 2;
   if (now - state.followed_at > kCoastingAlarmAfter) {
     status.alarm("clock_coasting", self.name,
-                 fmt::format("No timekeeper has been heard for {} s. Show time may be {:.1f} ms out.",
-                             (now - state.followed_at) / 1s, to_ms(timebase.error)));
+                 fmt::format("No timekeeper has given the time for {} s. Show time may be {:.1f} ms out.{}",
+                             (now - state.followed_at) / 1s, to_ms(timebase.error), slow_paths));
   } else if (std::chrono::abs(state.correction) > tolerance) {
     status.alarm(
         "clock_slewing", self.name,

@@ -17,8 +17,9 @@ struct ClockErrors {
 class ClockRig : public Rig {
  public:
   /// bench/clock_seeds.py runs the scenarios on other seeds, and gathers their figures.
-  explicit ClockRig(const std::string& text = rig_show())
-      : Rig(text, kRough, 1 + GTEST_FLAG_GET(random_seed)) {}
+  explicit ClockRig(const std::string& text = rig_show(),
+                    std::uint64_t seed = 1 + GTEST_FLAG_GET(random_seed))
+      : Rig(text, kRough, seed) {}
 
   void set_clocks(std::string_view site, Duration offset, double drift_ppm = 0) {
     for (sim::Machine* each : machines(site)) {

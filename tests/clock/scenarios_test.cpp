@@ -88,6 +88,18 @@ TEST(Clock, EveryTimekeeperRestartsWhileDesksStayOnAir) {
   EXPECT_THAT(rig.watch(3s), StaysWithin(1ms));
 }
 
+TEST(Clock, EveryTimekeeperRestartsWhileOnlyAFarDeskIsOnAir) {
+  ClockRig rig(small_show() + hub_text("madrid", 2, 0));
+  rig.start_site();
+  rig.node("madrid/desk").idle = {id_of("london/r1"), id_of("london/r2"), id_of("london/r3")};
+  rig.world.run_for(20s);
+  for (sim::Machine* each : rig.machines("london")) {
+    each->step_clock(10s);
+    each->config().role == Role::kRouter ? void(each->start<BareNode>(rig.show)) : each->kill();
+  }
+  EXPECT_LT(rig.lock(), 1500ms);
+}
+
 TEST(Clock, AHostClockStepsOnAir) {
   ClockRig rig;
   rig.settle();
@@ -187,6 +199,46 @@ TEST(Clock, ANodeStartsDuringABurstAndWaitsItOut) {
   EXPECT_THAT(rig.watch(10s), StaysWithin(2ms));
 }
 
+TEST(Clock, ANodeStartsBehindAQueueAndWaitsItOut) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .lasts = 3s, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.start("v1");
+  EXPECT_LT(rig.lock(), 4500ms);
+  EXPECT_THAT(rig.watch(10s), StaysWithin(1ms));
+}
+
+TEST(Clock, ANodeStartsWithAQueueOnItsShortestPath) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .paths = {1}, .one_way = true, .extra = 15ms});
+  rig.start("v1");
+  EXPECT_LT(rig.lock(), 1s);
+  EXPECT_THAT(rig.watch(10s), StaysWithin(1500us));
+}
+
+TEST(Clock, EveryPathIsLongerThanStatedSoOnlyANodeWithAWrongHostWaits) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s, 200);
+  rig.world.impair({.kind = Kind::kDelay, .site = NetworkEvent::kAnySite, .extra = 20ms});
+  rig.settle(1500ms);
+  EXPECT_THAT(rig.watch(1s, "v2"), StaysWithin(1ms));
+  EXPECT_THAT(rig.alarms("v1", "clock_unlocked"), HasSubstr("longer than the show file says"));
+  EXPECT_LT(rig.lock(), 3500ms);
+  EXPECT_THAT(rig.watch(400s), StaysWithin(1ms));
+}
+
+TEST(Clock, AHubWhoseHostIsALittleWrongMeasuresOneOtherFirst) {
+  ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "80"));
+  rig.set_clocks("oslo", -28ms);
+  rig.world.impair({.kind = Kind::kCut, .lasts = 500ms, .site = id_of("london")});
+  rig.start_site();
+  EXPECT_LT(rig.lock(), 2s);
+  EXPECT_THAT(rig.watch(5s), StaysWithin(1ms));
+}
+
 TEST(Clock, ARouteChangesBackAndForthAsATimekeeperRestarts) {
   for (Duration at = 0ms; at < 800ms; at += 100ms) {
     ClockRig rig;
@@ -244,7 +296,7 @@ TEST(Clock, ANodeIsCutOffAndCoasts) {
   rig.settle(60s);
   rig.world.impair({.kind = Kind::kCut, .lasts = 60s, .site = id_of("v1")});
   EXPECT_THAT(rig.watch(59s), StaysWithin(1ms));
-  EXPECT_THAT(rig.alarms("v1", "clock_coasting"), HasSubstr("No timekeeper has been heard"));
+  EXPECT_THAT(rig.alarms("v1", "clock_coasting"), HasSubstr("No timekeeper has given the time"));
   EXPECT_GT(rig.metric("v1", "clock_error_seconds") * 1e3, std::abs(rig.error_ms(rig.machine("v1"))));
   EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
   EXPECT_EQ(rig.alarms("v1"), "");
