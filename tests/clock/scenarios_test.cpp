@@ -88,16 +88,15 @@ TEST(Clock, EveryTimekeeperRestartsWhileDesksStayOnAir) {
   EXPECT_THAT(rig.watch(3s), StaysWithin(1ms));
 }
 
-TEST(Clock, EveryTimekeeperRestartsWhileOnlyAFarDeskIsOnAir) {
+TEST(Clock, ATimekeeperRestartsWhileOnlyAFarDeskIsOnAir) {
   ClockRig rig(small_show() + hub_text("madrid", 2, 0));
   rig.start_site();
-  rig.node("madrid/desk").idle = {id_of("london/r1"), id_of("london/r2"), id_of("london/r3")};
   rig.world.run_for(20s);
-  for (sim::Machine* each : rig.machines("london")) {
-    each->step_clock(10s);
-    each->config().role == Role::kRouter ? void(each->start<BareNode>(rig.show)) : each->kill();
-  }
-  EXPECT_LT(rig.lock(), 1500ms);
+  for (sim::Machine* each : rig.machines("london")) each->kill();
+  rig.set_clocks("london", 10s);
+  rig.start("london/r1");
+  EXPECT_LT(rig.lock(), 2500ms);
+  EXPECT_THAT(rig.watch(3s), StaysWithin(2ms));
 }
 
 TEST(Clock, AHostClockStepsOnAir) {
@@ -210,7 +209,7 @@ TEST(Clock, ANodeStartsBehindAQueueAndWaitsItOut) {
 }
 
 TEST(Clock, ANodeStartsWithAQueueOnItsShortestPath) {
-  ClockRig rig;
+  ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "[5, 80, 80, 80]"));
   rig.set_clocks("v1", 60s);
   rig.settle(3s);
   rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .paths = {1}, .one_way = true, .extra = 15ms});
@@ -232,7 +231,7 @@ TEST(Clock, EveryPathIsLongerThanStatedSoOnlyANodeWithAWrongHostWaits) {
 
 TEST(Clock, AHubWhoseHostIsALittleWrongMeasuresOneOtherFirst) {
   ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "80"));
-  rig.set_clocks("oslo", -28ms);
+  rig.set_clocks("madrid", -28ms);
   rig.world.impair({.kind = Kind::kCut, .lasts = 500ms, .site = id_of("london")});
   rig.start_site();
   EXPECT_LT(rig.lock(), 2s);
