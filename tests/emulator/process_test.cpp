@@ -4,10 +4,12 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <numeric>
 #include <set>
+#include <thread>
 
 #include "drill/emulator/front.h"
 #include "io/udp.h"
@@ -106,6 +108,7 @@ class EmulatorTest : public testing::Test {
     const std::array sites{kVenueSite, kHubSite, kHubSite, kFarHubSite};
     for (std::size_t who = 0; who < sites.size(); ++who) {
       EmulatedNode& node = plan.nodes.emplace_back(EmulatedNode{id(who), sites.at(who), who != kVenue});
+      node.inbound_mbps = inbound_mbps;
       for (const Path path : {kLan, Path{1}})
         node.paths.push_back({address_of(who, path, true), address_of(who, path, false)});
     }
@@ -141,6 +144,7 @@ class EmulatorTest : public testing::Test {
 
   static Id id(std::size_t who) { return static_cast<Id>(100 + who); }
 
+  double inbound_mbps = 0;
   EmulatorPlan plan;
   std::filesystem::path plan_file = testing::TempDir() + fmt::format("emulator-{}.plan", getpid());
   std::optional<EmulatorProcess> emulator;
@@ -290,6 +294,37 @@ TEST_F(EmulatorTest, CountsStraysAndForwardsNone) {
   venue.send_numbers(kRouter, 20);
   EXPECT_EQ(router.hear(20).size(), 20);
   EXPECT_EQ(emulator->finish().strays, 1);
+}
+
+TEST_F(EmulatorTest, CountsADelayFromTheSendingEvenIfItWasStopped) {
+  start({.delay = 100ms});
+  kill(emulator->pid(), SIGSTOP);
+  waitid(P_PID, static_cast<id_t>(emulator->pid()), nullptr, WSTOPPED);
+  venue.send_numbers(kRouter, 20);
+  std::this_thread::sleep_for(200ms);
+  kill(emulator->pid(), SIGCONT);
+  EXPECT_EQ(router.hear(20).size(), 20);
+  EXPECT_GE(emulator->finish().late_max, 100ms);
+}
+
+TEST_F(EmulatorTest, KeepsEachFlowInOrderWhileThreadsShareABacklog) {
+  plan.gso = false;
+  inbound_mbps = 1000;
+  start({.delay = 10ms, .jitter = 5ms});
+  End neighbour(kNeighbour);
+  End far(kFarRouter);
+  constexpr std::uint32_t kSent = 2000;
+  kill(emulator->pid(), SIGSTOP);
+  venue.send_numbers(kRouter, kSent);
+  far.send_numbers(kNeighbour, kSent);
+  router.send_numbers(kVenue, kSent);
+  neighbour.send_numbers(kFarRouter, kSent);
+  kill(emulator->pid(), SIGCONT);
+  for (End* end : {&venue, &router, &neighbour, &far}) {
+    const auto heard = end->hear(kSent);
+    EXPECT_EQ(heard.size(), kSent);
+    EXPECT_TRUE(in_order(heard));
+  }
 }
 
 TEST_F(EmulatorTest, OwnsUpToWhatItDroppedWhileItWasStopped) {

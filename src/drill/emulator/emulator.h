@@ -1,10 +1,7 @@
 // The link emulator. Nodes send to each other's fronts, and it delivers each packet as the links would have.
 #pragma once
 
-#include <memory>
-#include <thread>
-
-#include "drill/emulator/forwarder.h"
+#include "drill/emulator/crew.h"
 
 namespace framelock {
 
@@ -20,9 +17,7 @@ class Emulator {
  private:
   EmulatorPlan plan_;
   Wiring wiring_;
-  std::vector<std::unique_ptr<Forwarder>> forwarders_;
-  std::vector<std::jthread> threads_;
-  bool real_time_ = true;
+  std::deque<Crew> crews_;
 };
 
 }  // namespace framelock

@@ -2,17 +2,13 @@
 
 #include <sys/epoll.h>
 
-#include <thread>
-#include <utility>
-
 namespace framelock {
 namespace {
 
-constexpr Duration kLongestNap = 4ms;
-constexpr Duration kLongestWait = 50ms;
 /// A thread that is this far behind drops what it reads, and so catches up instead of adding seconds of
 /// delay.
 constexpr Duration kLongestBacklog = 1s;
+constexpr int kFrontsInTurn = 64;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
 
@@ -45,7 +41,6 @@ Forwarder::Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed)
       store_(share.held_bytes + 2 * PacketStore::kPageBytes, kMaxStoreBytes),
       timetable_(wiring.plan().gso),
       chance_(seed),
-      nap_(share.shortest_delay >= 2 * kLongestNap ? kLongestNap : Timetable::kTick),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {
   for (const Front* front : share.fronts) {
     epoll_event event{.events = EPOLLIN, .data = {.ptr = const_cast<Front*>(front)}};
@@ -53,24 +48,16 @@ Forwarder::Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed)
   }
 }
 
-void Forwarder::run(const std::stop_token& stop) {
-  std::array<epoll_event, 64> ready{};
-  for (bool behind = false; !stop.stop_requested();) {
-    Duration wait = behind ? 0ns : std::min(timetable_.next_tick() - emulator_time(), kLongestWait);
-    // Packets bear the kernel's stamp, so they can wait to be read. Sleeping without watching the fronts
-    // spares their senders the cost of waking this thread.
-    if (wait <= nap_ || (nap_ == kLongestNap && timetable_.next_tick() != kNever)) {
-      std::this_thread::sleep_for(std::min(std::exchange(wait, 0ns), nap_));
-    }
+MonoTime Forwarder::serve() {
+  send_due();
+  std::array<epoll_event, kFrontsInTurn> ready;
+  const int count = std::max(epoll_wait(epoll_.get(), ready.data(), ready.size(), 0), 0);
+  bool behind = count == kFrontsInTurn;
+  for (const epoll_event& event : std::span(ready).first(static_cast<std::size_t>(count))) {
+    behind |= read(*static_cast<const Front*>(event.data.ptr));
     send_due();
-    const timespec timeout{.tv_nsec = wait.count()};
-    const int count = epoll_pwait2(epoll_.get(), ready.data(), ready.size(), &timeout, nullptr);
-    behind = count == ready.size();
-    for (const epoll_event& event : std::span(ready).first(static_cast<std::size_t>(std::max(count, 0)))) {
-      behind |= read(*static_cast<const Front*>(event.data.ptr));
-      send_due();
-    }
   }
+  return behind ? emulator_time() : timetable_.next_tick();
 }
 
 void Forwarder::send_due() {
@@ -144,7 +131,8 @@ void Forwarder::meddle(const Meddling& meddling, HeldParcel original) {
   meddled_ += 1;
 }
 
-void Forwarder::count(EmulatorReport& report) const {
+void Forwarder::count(EmulatorReport& report, LatenessTotals& lateness) const {
+  lateness.add(timetable_.lateness());
   report.emulator_dropped += dropped_ + timetable_.refused();
   report.strays += strays_;
   report.meddled += meddled_;

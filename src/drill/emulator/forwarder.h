@@ -1,7 +1,5 @@
-// One of the emulator's threads. It takes in what arrives at its own fronts, and delivers it.
+// Takes in what arrives at a share of the fronts, and delivers it. One thread at a time may serve it.
 #pragma once
-
-#include <stop_token>
 
 #include "drill/emulator/packet_store.h"
 #include "drill/emulator/shares.h"
@@ -13,11 +11,13 @@ class Forwarder {
  public:
   Forwarder(Wiring& wiring, const Share& share, std::uint64_t seed);
 
-  void run(const std::stop_token& stop);
+  /// Sends what is due and reads some of what has come. Returns when it next has work, if no more comes.
+  MonoTime serve();
+  /// Readable while a front is.
+  int arrivals_fd() const { return epoll_.get(); }
 
-  /// Any thread may call these.
-  void count(EmulatorReport& report) const;
-  const Lateness& lateness() const { return timetable_.lateness(); }
+  /// Any thread may call this.
+  void count(EmulatorReport& report, LatenessTotals& lateness) const;
 
  private:
   void send_due();
@@ -30,7 +30,6 @@ class Forwarder {
   PacketStore store_;
   Timetable timetable_;
   Chance chance_;
-  Duration nap_;  ///< The longest that it leaves its fronts unread.
   Descriptor epoll_;
   std::vector<HeldParcel> passed_;  ///< Of the batch in hand, while someone meddles.
   std::atomic<std::uint64_t> dropped_ = 0;

@@ -36,7 +36,12 @@ Front::Front(const EmulatedNode& node, Path path, int lane)
       path_(path),
       lane_(lane),
       real_(socket_address(node.paths[path].real.plus(lane))),
-      socket_(node.paths[path].front.plus(lane), {.buffer_bytes = kReceiveBufferBytes}) {}
+      socket_(node.paths[path].front.plus(lane), {.buffer_bytes = kReceiveBufferBytes}) {
+  // A packet that may not be fragmented needs no IP id, whose counters all cores would share.
+  const int never_fragment = IP_PMTUDISC_DO;
+  checked(setsockopt(socket_.fd(), SOL_IP, IP_MTU_DISCOVER, &never_fragment, sizeof never_fragment),
+          "a front's options");
+}
 
 std::optional<Front::Arrival> Front::receive(MutableBytes room) const {
   sockaddr_in source{};

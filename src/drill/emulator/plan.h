@@ -20,8 +20,7 @@ struct EmulatedNode {
   int workers = 1;
   std::vector<EmulatedEndpoint>
       paths;                ///< Indexed by Path. A site's LAN is emulated for all its nodes or none.
-  double inbound_mbps = 0;  ///< A guess at what reaches it through the emulator. It sizes threads and memory.
-  double inbound_frames_per_second = 0;  ///< Of all those streams together. Each takes a batch on each path.
+  double inbound_mbps = 0;  ///< A guess at what reaches it through the emulator. It sizes shares and memory.
 };
 
 /// Someone on the way who sends nodes extra packets, made from a share of those that they really get.

@@ -8,24 +8,15 @@
 namespace framelock {
 namespace {
 
-/// What a thread is given, which is about half of what it can do (journal/emulator.md).
-constexpr double kBatchedMbps = 8'000;
-constexpr double kScatteredMbps = 2'200;
-constexpr double kSinglyMbps = 1'600;
-/// At a low rate it is the calls that count: one thread fell behind at 56,000 a second.
-constexpr double kBatchesPerSecond = 20'000;
-/// Media this light holds up nothing, and a thread of its own would mostly add wake-ups.
-constexpr double kLightMediaThreads = 0.1;
-/// A burst of switches doubles their traffic, and a late vote holds up every output.
-constexpr double kControlFronts = 50;
-/// In a large show each node has many peers, which all call it at the start.
-constexpr double kControlFrontsTimesNodes = 4000;
+/// A share is less than a thread can do at worst, with every packet sent singly (journal/emulator.md).
+constexpr double kShareMbps = 3'000;
+constexpr double kShareFronts = 25;
+/// Media this light holds up nothing, and a crew of its own would mostly add wake-ups.
+constexpr double kLightMediaMbps = 800;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
 /// What a plan's links into one site do to a path.
 struct Inflow {
-  int links = 0;
-  int scattered_links = 0;  ///< Those whose batches an event breaks up.
   Duration shortest_delay{};
   Duration longest_hold{};
 };
@@ -36,18 +27,14 @@ Inflows inflows_of(const NetworkPlan& network) {
   Inflows inflows;
   for (const LinkSettings& link : network.links) {
     Duration longest_event{};
-    bool scattered = false;
     for (const NetworkEvent& event : network.events) {
       if (!event.touches(link.name)) continue;
       longest_event =
           std::max(longest_event, event.kind == NetworkEvent::Kind::kLimit ? event.queue : event.extra);
-      scattered |= event.kind == NetworkEvent::Kind::kJitter;
     }
-    Inflow& inflow = inflows[{link.name.to, link.name.path}];
-    inflow.shortest_delay = inflow.links == 0 ? link.delay : std::min(inflow.shortest_delay, link.delay);
+    Inflow& inflow = inflows.try_emplace({link.name.to, link.name.path}, Inflow{link.delay}).first->second;
+    inflow.shortest_delay = std::min(inflow.shortest_delay, link.delay);
     inflow.longest_hold = std::max(inflow.longest_hold, link.delay + link.jitter + longest_event);
-    inflow.links += 1;
-    inflow.scattered_links += scattered ? 1 : 0;
   }
   return inflows;
 }
@@ -56,63 +43,59 @@ Inflows inflows_of(const NetworkPlan& network) {
 struct Load {
   std::vector<const Front*> fronts;
   double mbps = 0;
-  double threads = 0;
   Duration shortest_delay = Duration::max();
   Duration longest_hold{};
+
+  double shares() const { return mbps / kShareMbps + static_cast<double>(fronts.size()) / kShareFronts; }
 
   void add(const Load& other) {
     fronts.insert(fronts.end(), other.fronts.begin(), other.fronts.end());
     mbps += other.mbps;
-    threads += other.threads;
     shortest_delay = std::min(shortest_delay, other.shortest_delay);
     longest_hold = std::max(longest_hold, other.longest_hold);
   }
 };
 
-Load load_of(const Front& front, const Inflow& inflow, const EmulatorPlan& plan) {
-  const double control_threads =
-      std::max(1 / kControlFronts, static_cast<double>(plan.nodes.size()) / kControlFrontsTimesNodes);
-  Load load{{&front}, 0, control_threads, inflow.shortest_delay, inflow.longest_hold};
+Load load_of(const Front& front, const Inflow& inflow) {
+  Load load{{&front}, 0, inflow.shortest_delay, inflow.longest_hold};
   if (front.lane() == kControlLane) return load;
   const EmulatedNode& node = front.node();
   const auto paths = std::count_if(node.paths.begin() + 1, node.paths.end(),
                                    [](const EmulatedEndpoint& end) { return end.front != end.real; });
-  load.mbps = std::max(node.inbound_mbps, 1.0) / std::max(static_cast<double>(paths * node.workers), 1.0);
-  const double scattered = inflow.scattered_links / std::max<double>(inflow.links, 1);
-  load.threads =
-      load.mbps * (plan.gso ? scattered / kScatteredMbps + (1 - scattered) / kBatchedMbps : 1 / kSinglyMbps);
-  load.threads = std::max(load.threads, node.inbound_frames_per_second / node.workers / kBatchesPerSecond);
+  load.mbps = node.inbound_mbps / std::max(static_cast<double>(paths * node.workers), 1.0);
   return load;
 }
 
-double threads_for(const std::vector<Load>& loads) {
-  double threads = 0;
-  for (const Load& load : loads) threads += load.threads;
-  return threads;
+Load sum_of(const std::vector<Load>& loads) {
+  Load sum;
+  for (const Load& load : loads) sum.add(load);
+  return sum;
 }
 
 /// Lays the loads end to end and cuts them into equal shares. The paths of a node's thread thus mostly stay
 /// together: waking a thread costs as much as copying a batch, and it is then woken once a tick.
-void deal(const std::vector<Load>& loads, int most_threads, std::vector<Share>& shares) {
-  const double needed = threads_for(loads);
-  std::vector<Load> dealt(static_cast<std::size_t>(std::min<double>(std::ceil(needed), most_threads)));
+std::vector<Share> deal(const std::vector<Load>& loads, int most_shares) {
+  const double needed = sum_of(loads).shares();
+  std::vector<Load> dealt(static_cast<std::size_t>(std::min<double>(std::ceil(needed), most_shares)));
   double before = 0;
   for (const Load& load : loads) {
-    const double middle = (before + load.threads / 2) / needed;
+    const double middle = (before + load.shares() / 2) / needed;
     dealt.at(static_cast<std::size_t>(middle * static_cast<double>(dealt.size()))).add(load);
-    before += load.threads;
+    before += load.shares();
   }
+  std::vector<Share> shares;
   for (const Load& load : dealt) {
     // One slow packet keeps its whole page, and a third more is for bursts and failed paths.
     const auto bytes = static_cast<std::size_t>(load.mbps * 1e6 / 8 * to_seconds(load.longest_hold) * 4 / 3);
     if (!load.fronts.empty())
       shares.push_back({load.fronts, std::min(bytes, kMaxTouchedBytes), load.shortest_delay});
   }
+  return shares;
 }
 
 }  // namespace
 
-std::vector<Share> share_out(const Wiring& wiring, int cores) {
+std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   Inflows inflows = inflows_of(wiring.plan().network);
   std::vector<Load> control;
   std::vector<Load> wan_media;
@@ -121,16 +104,19 @@ std::vector<Share> share_out(const Wiring& wiring, int cores) {
   for (const Front& front : wiring.fronts()) {
     std::vector<Load>& media = front.path() == kLan ? lan_media : wan_media;
     (front.lane() == kControlLane ? control : media)
-        .push_back(load_of(front, inflows[{front.node().site, front.path()}], wiring.plan()));
+        .push_back(load_of(front, inflows[{front.node().site, front.path()}]));
   }
-  if (threads_for(wan_media) + threads_for(lan_media) < kLightMediaThreads) {
+  if (sum_of(wan_media).mbps + sum_of(lan_media).mbps < kLightMediaMbps) {
     for (std::vector<Load>* media : {&wan_media, &lan_media})
       std::ranges::copy(std::exchange(*media, {}), std::back_inserter(control));
   }
-  std::vector<Share> shares;
-  for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media})
-    deal(*loads, std::max(cores / 2, 1), shares);
-  return shares;
+  std::vector<Duty> duties;
+  for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media}) {
+    if (loads->empty()) continue;
+    duties.push_back(
+        {deal(*loads, std::max(cores / 2, 1)), loads == &control ? Urgency::kDrill : Urgency::kTransit});
+  }
+  return duties;
 }
 
 }  // namespace framelock

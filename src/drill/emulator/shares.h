@@ -1,17 +1,25 @@
-// How many threads a plan needs, and what each of them does.
+// How a plan's fronts are divided, so that several threads can work at once.
 #pragma once
 
 #include "drill/emulator/wiring.h"
+#include "io/priority.h"
 
 namespace framelock {
 
+/// What one thread at a time works on.
 struct Share {
   std::vector<const Front*> fronts;
   std::size_t held_bytes = 0;  ///< Expected to be on their way at once, at worst.
   Duration shortest_delay = Duration::max();
 };
 
-/// Under load, control ports get threads of their own, so that a clock's probe never waits behind media.
-std::vector<Share> share_out(const Wiring& wiring, int cores);
+/// The work of one crew. A network does not slow down when its hosts are busy, so it has an urgency.
+struct Duty {
+  std::vector<Share> shares;
+  Urgency urgency = Urgency::kOrdinary;
+};
+
+/// Under load, control ports get a crew of their own, so that a clock's probe never waits behind media.
+std::vector<Duty> share_out(const Wiring& wiring, int cores);
 
 }  // namespace framelock

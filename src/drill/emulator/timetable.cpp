@@ -21,12 +21,6 @@ bool continues(const HeldParcel& parcel, const HeldParcel& packet) {
 
 }  // namespace
 
-void Lateness::add(Duration late, std::size_t count) {
-  auto& step = packets.at(std::min(static_cast<std::size_t>(std::max(late, 0ns) / kStep), kSteps - 1));
-  step.store(step.load() + count, std::memory_order_relaxed);
-  if (late > worst.load()) worst = late;
-}
-
 MonoTime Timetable::add(const HeldParcel& packet, bool at_once) {
   const MonoTime rounded = at_once ? packet.due : packet.due + kTick - 1ns;
   const MonoTime tick = rounded - rounded.time_since_epoch() % kTick;

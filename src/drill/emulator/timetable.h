@@ -7,6 +7,7 @@
 #include <map>
 
 #include "drill/emulator/front.h"
+#include "drill/emulator/lateness.h"
 
 namespace framelock {
 
@@ -19,17 +20,6 @@ struct HeldParcel {
   MonoTime due;
 
   std::size_t packets() const { return bytes.empty() ? 1 : (bytes.size() + packet_bytes - 1) / packet_bytes; }
-};
-
-/// How late packets were delivered. One thread adds, and any may read.
-struct Lateness {
-  static constexpr Duration kStep = 10us;
-  static constexpr std::size_t kSteps = 10'000;
-
-  std::array<std::atomic<std::uint64_t>, kSteps> packets{};  ///< The last step has all that were later still.
-  std::atomic<Duration> worst{};
-
-  void add(Duration late, std::size_t count);
 };
 
 class Timetable {

@@ -35,11 +35,18 @@ class Wiring {
   void count(EmulatorReport& report);
 
  private:
+  struct LinkHash {
+    std::size_t operator()(const LinkName& name) const noexcept {
+      return Chance::bits_at(static_cast<std::uint64_t>(name.from), name.path) ^
+             static_cast<std::uint64_t>(name.to);
+    }
+  };
+
   const EmulatorPlan& plan_;
   NetworkModel network_;
   std::deque<Front> fronts_;
   std::unordered_map<std::uint64_t, const Front*> by_real_address_;
-  std::map<LinkName, SharedLink> links_;
+  std::unordered_map<LinkName, SharedLink, LinkHash> links_;
 };
 
 }  // namespace framelock

@@ -168,15 +168,9 @@ EmulatorPlan Staging::emulator_plan() const {
   EmulatorPlan plan{.network = network_, .gso = drill_.network.gso};
   const auto add = [&](const std::string& name, int machine) {
     const NodeConfig& node = show->nodes.at(id_of(name));
-    const double streams = inbound_streams(*show, node);
     const int copies = show->protection == Protection::kCoded ? 2 : show->paths;
-    EmulatedNode emulated{node.id,
-                          node.site,
-                          node.role != Role::kVenue,
-                          node.workers,
-                          {},
-                          streams * drill_.mbps * copies,
-                          streams * drill_.rate.per_second()};
+    EmulatedNode emulated{node.id, node.site, node.role != Role::kVenue, node.workers};
+    emulated.inbound_mbps = inbound_streams(*show, node) * drill_.mbps * copies;
     for (Path path = 0; path <= show->paths; ++path)
       emulated.paths.push_back(endpoint(machine, node.site, path));
     plan.nodes.push_back(std::move(emulated));
