@@ -23,6 +23,7 @@ The gauge now waits until the floor is sealed (f269a65), and a newcomer's lone c
 | --- | --- | --- |
 | One relay process, whose every long turn was a stall. | A router that wakes from a pause triples the traffic for a moment. The relay fell 429 ms behind, and so excused 25 frames on each stream, just where a fault was likeliest. | Three processes, and a stall only when a packet leaves late by the kernel's stamp on its arrival. |
 | The relay woke for each packet. | On two cores it was late for 15.5 s of a short run. | It sleeps 1 ms whenever it is idle: 0.5 s. |
+| The relay and cameras ran at ordinary priority, and the watchers of cores at the lowest real-time one. | The nodes came to outrank them all. Two short runs on two shared cores had the harness late for 2.6 and 7.6 s, and the second was inconclusive. The nodes took 0.14 of a core, so it was the order and not the load. | They outrank the nodes, where that is allowed: 0 s in the next run, and so no frame excused. |
 | Stalls could excuse any number of frames. | One run on a busy machine kept every promise, with 687 frames excused. | Over 1% is inconclusive. |
 | An `unknown` take could show anywhere in its range. | Two planted faults went unseen in one run, in which 12% of pictures had more than one allowed answer. | It may show only where the as-run log has it, or in the second before a crash of two routers. |
 

@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 
 from record import now, parent
 from show import FIRST_PORT, NODES, PATHS, PORTS_A_PATH, Address, Show
-from stalls import Span, note_lateness
+from stalls import Span, note_lateness, outrank_the_show
 from udp import listen, receive
 
 # One process falls behind in a burst, and its lateness would excuse the very frames that matter.
@@ -54,6 +54,7 @@ class Relay:
 
     def run(self, orders: Connection, share: int) -> None:
         """Each order is the list of damages now in force, or None to end."""
+        outrank_the_show()
         destinations = sorted(NODES)[share::RELAY_SHARES]
         owners = {front.fileno(): (front, owner) for owner, front in self._fronts.items() if owner[0] in destinations}
         poller = select.epoll()

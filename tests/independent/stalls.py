@@ -15,11 +15,16 @@ def note_lateness(stalls: list[Span], due: float) -> None:
         stalls.append((due, woke))
 
 
-def watch_core(orders: Connection, core: int) -> None:
-    """At real-time priority, where that is allowed, so that the product's own load excuses nothing."""
-    os.sched_setaffinity(0, {core})
+def outrank_the_show(places_below_the_top: int = 1) -> None:
+    """Where that is allowed. Whatever is late excuses frames, so the show's own load must not make it late."""
     if os.geteuid() == 0:
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        priority = os.sched_get_priority_max(os.SCHED_FIFO) - places_below_the_top
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+
+def watch_core(orders: Connection, core: int) -> None:
+    os.sched_setaffinity(0, {core})
+    outrank_the_show(0)
     stalls: list[Span] = []
     due = now()
     while not orders.poll():

@@ -9,7 +9,7 @@ from multiprocessing.connection import Connection
 
 from record import FPS, PERIOD_S, Frame, frame_now, sleep_until
 from show import CAMERAS, STREAMS, Show
-from stalls import Span, note_lateness
+from stalls import Span, note_lateness, outrank_the_show
 from udp import listen, receive
 
 LINES = 16
@@ -42,6 +42,7 @@ def packets_of(camera: int, number: int) -> list[bytes]:
 
 def cameras(orders: Connection, show: Show) -> None:
     """Each order is the list of cameras that are switched off, or None to end."""
+    outrank_the_show()
     way_out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     stalls: list[Span] = []
     off: list[str] = []
