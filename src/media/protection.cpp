@@ -1,6 +1,8 @@
 #include "media/protection.h"
 
+#include <bitset>
 #include <cmath>
+#include <utility>
 
 namespace framelock {
 namespace {
@@ -16,6 +18,9 @@ constexpr double kMostLoss = 0.2;
 /// Loss comes in runs. One this long must not take more from a block than is allowed for.
 constexpr std::uint32_t kRunPackets = 8;
 
+/// Two paths lose the same packet too often for a sudden failure to leave a frame on only two.
+constexpr int kPathsLeftByAFailure = 3;
+
 /// The chance of more than `spare` losses in `tries`.
 double binomial_tail(std::uint32_t tries, std::uint32_t spare, double loss) {
   double term = std::pow(1 - loss, tries);
@@ -27,10 +32,12 @@ double binomial_tail(std::uint32_t tries, std::uint32_t spare, double loss) {
   return tail;
 }
 
+std::uint32_t rows_in_a_run(const Shape& shape) { return (kRunPackets + shape.blocks - 1) / shape.blocks; }
+
 /// The chance that some block is short, when `rows` are on their way. In a small frame the rows are shorter
 /// than a run, and so are lost several at a time.
 double risk(const Shape& shape, std::uint32_t rows, std::uint32_t rows_on_a_path, double loss) {
-  const std::uint32_t together = std::min((kRunPackets + shape.blocks - 1) / shape.blocks, rows_on_a_path);
+  const std::uint32_t together = std::min(rows_in_a_run(shape), rows_on_a_path);
   const std::uint32_t groups = rows / together;
   const std::uint32_t needed = (shape.data_rows + together - 1) / together;
   if (groups < needed) return 1;
@@ -109,12 +116,40 @@ std::vector<Leg> duplicate(const Route& route, const Shape& shape, std::uint64_t
   return legs;
 }
 
+/// With more paths than peers, one peer may get all that goes down two paths, and would take both with it. So
+/// another gets some parity down one of them: enough for a run of loss.
+void back_up_peers(const Route& route, const Shape& shape, std::vector<Leg>& legs) {
+  using Paths = std::bitset<kMaxPaths + 1>;
+  const auto paths_without = [&](Id peer) {
+    Paths paths;
+    for (const Leg& leg : legs) {
+      if (leg.rows != 0 && leg.lane.peer != peer) paths.set(leg.lane.path);
+    }
+    return paths;
+  };
+  const int wanted = std::min(kPathsLeftByAFailure, static_cast<int>(paths_without(Id{}).count()) - 1);
+  const std::uint32_t spare = std::min(rows_in_a_run(shape), shape.data_rows);
+  std::uint32_t rows = 0;
+  for (const Leg& leg : legs) rows = std::max<std::uint32_t>(rows, std::bit_width(leg.rows));
+  for (const Id peer : route.peers()) {
+    Paths left = paths_without(peer);
+    for (const Lane& lane : route.lanes) {
+      if (std::cmp_greater_equal(left.count(), wanted)) break;
+      if (lane.peer == peer || left[lane.path]) continue;
+      left.set(lane.path);
+      legs.push_back({lane, first_rows(rows + spare) & ~first_rows(rows)});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Leg> allot_rows(const Route& route, const Shape& shape, std::uint64_t turn) {
   const bool is_plain =
       route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate;
-  return is_plain ? duplicate(route, shape, turn) : code(route, shape, turn);
+  std::vector<Leg> legs = is_plain ? duplicate(route, shape, turn) : code(route, shape, turn);
+  if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, legs);
+  return legs;
 }
 
 }  // namespace framelock

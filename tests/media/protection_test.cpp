@@ -49,6 +49,19 @@ RC_GTEST_PROP(Protection, EnoughRowsOutliveAnyOnePathOrHolder, (std::uint32_t tu
   }
 }
 
+RC_GTEST_PROP(Protection, ADeadHolderLeavesAFrameOnThreePaths, (std::uint32_t turn, bool duplicate)) {
+  Route route = route_of(*rc::gen::inRange(4, kMaxPaths + 1), *rc::gen::inRange(2, 4), Cover::kAnyPathOrPeer);
+  route.protection = duplicate ? Protection::kDuplicate : Protection::kCoded;
+  const auto legs = allot_rows(route, draw_shape(), turn);
+  for (const Id dead : route.peers()) {
+    std::set<Path> paths;
+    for (const Leg& leg : legs) {
+      if (leg.lane.peer != dead && leg.rows != 0) paths.insert(leg.lane.path);
+    }
+    RC_ASSERT(paths.size() >= 3U);
+  }
+}
+
 TEST(Protection, AFullRateCameraCostsTwiceItsBytesAndLessUnderCongestion) {
   EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2, 0.1);
   EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2, 0.1);
