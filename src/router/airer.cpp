@@ -17,38 +17,39 @@ constexpr Duration kRetry = 500us;
 }  // namespace
 
 void Airer::assign(const std::vector<Id>& outputs) {
-  std::erase_if(channels_, [&](const auto& entry) { return std::ranges::count(outputs, entry.first) == 0; });
-  for (const Id output : outputs) channels_.try_emplace(output);
+  std::erase_if(next_frames_,
+                [&](const auto& entry) { return std::ranges::count(outputs, entry.first) == 0; });
+  for (const Id output : outputs) next_frames_.try_emplace(output);
   next_try_ = {};
 }
 
 void Airer::restart() {
-  for (auto& [id, channel] : channels_) channel = {};
+  for (auto& [id, next] : next_frames_) next = 0;
   next_try_ = {};
 }
 
 MonoTime Airer::poll(MonoTime now, const AirPlan& plan) {
   if (kit_.timebase.show(now) >= next_try_) {
     next_try_ = kit_.timebase.show(now) + 1s;
-    for (auto& [id, channel] : channels_) next_try_ = std::min(next_try_, air(now, plan, id, channel));
+    for (auto& [id, next] : next_frames_) next_try_ = std::min(next_try_, air(now, plan, id, next));
   } else if (sender_.wake(now) <= now) {
-    send_batch(now, *plan.show);
+    send_batch(now);
   }
   return std::min(sender_.wake(now), kit_.timebase.mono(next_try_));
 }
 
-ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, Channel& channel) {
+ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, FrameNumber& next) {
   const Show& show = *plan.show;
   const Production& production = show.productions.at(show.outputs.at(id).production);
   const ShowTime time = kit_.timebase.show(now);
   const auto start_of = [&](FrameNumber frame) {
     return production.due(show.rate, frame) - show.rate.period();
   };
-  if (production.due(show.rate, channel.next) - kGuard <= time) {
-    if (channel.next != 0) shared_.aired.post({id, Airing::kLate});
-    channel.next = production.first_due_from(show.rate, time + kLastCall);
+  if (production.due(show.rate, next) - kGuard <= time) {
+    if (next != 0) shared_.aired.post({id, Airing::kLate});
+    next = production.first_due_from(show.rate, time + kLastCall);
   }
-  const FrameNumber frame = channel.next;
+  const FrameNumber frame = next;
   const ShowTime due = production.due(show.rate, frame);
   if (time < start_of(frame)) return start_of(frame);
 
@@ -71,6 +72,7 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, Channel& channel) 
     std::vector<Leg> legs;
     for (const Route& route : plan.routes.at(id))
       std::ranges::copy(allot_rows(route, shape, frame), std::back_inserter(legs));
+    if (kit_.host.recording()) departures_[id].output = show.name_of(id);
     // The second half of the period is kept in hand, for a thread that is held up.
     sender_.add({PacketKind::kOutput, id, frame, picture, make_parcels(legs, shape), Priority::kOnAir,
                  kit_.timebase.mono(due - show.rate.period() * 3 / 5), kit_.timebase.mono(due - kGuard)});
@@ -78,7 +80,7 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, Channel& channel) 
     send_marker(time, plan, id, frame);
   }
   shared_.aired.post(aired);
-  return start_of(++channel.next);
+  return start_of(++next);
 }
 
 void Airer::send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumber frame) {
@@ -91,15 +93,15 @@ void Airer::send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumbe
     kit_.host.record(sent_line(plan.show->name_of(output), frame, false, kit_.host.true_time()));
 }
 
-void Airer::send_batch(MonoTime now, const Show& show) {
+void Airer::send_batch(MonoTime now) {
   const Sender::Step step = sender_.step(now);
-  Channel* channel = lookup(channels_, step.stream);
-  if (channel == nullptr) return;
-  if (!step.sent) shared_.aired.post({step.stream, Airing::kLate});
-  if (step.sent && kit_.host.recording()) channel->last_packet = kit_.host.true_time();
-  if (step.ended && channel->last_packet) {
-    kit_.host.record(sent_line(show.name_of(step.stream), step.frame, true, *channel->last_packet));
-    channel->last_packet.reset();
+  if (!step.sent && next_frames_.contains(step.stream)) shared_.aired.post({step.stream, Airing::kLate});
+  Departure* departure = lookup(departures_, step.stream);
+  if (departure == nullptr) return;
+  if (step.sent) departure->last_packet = kit_.host.true_time();
+  if (step.ended && departure->last_packet) {
+    kit_.host.record(sent_line(departure->output, step.frame, true, *departure->last_packet));
+    departure->last_packet.reset();
   }
 }
 

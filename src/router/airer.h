@@ -17,20 +17,22 @@ class Airer {
   MonoTime poll(MonoTime now, const AirPlan& plan);
 
  private:
-  struct Channel {
-    FrameNumber next = 0;
-    std::optional<ShowTime> last_packet;  ///< Of the picture that is leaving, by the judge's clock.
+  /// For the record, of an output's picture that is leaving. A reload may remove the output meanwhile.
+  struct Departure {
+    std::string output;
+    std::optional<ShowTime> last_packet;  ///< By the judge's clock.
   };
 
   /// Returns when to try this output again.
-  ShowTime air(MonoTime now, const AirPlan& plan, Id id, Channel& channel);
+  ShowTime air(MonoTime now, const AirPlan& plan, Id id, FrameNumber& next);
   void send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumber frame);
-  void send_batch(MonoTime now, const Show& show);
+  void send_batch(MonoTime now);
 
   WorkerKit& kit_;
   RouterShared& shared_;
   Sender sender_;
-  std::map<Id, Channel> channels_;
+  std::map<Id, FrameNumber> next_frames_;  ///< Of each output that it makes.
+  std::map<Id, Departure> departures_;     ///< Only when recording.
   ShowTime next_try_;
 };
 
