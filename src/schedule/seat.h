@@ -121,11 +121,12 @@ class Seat {
   Duration last_lead_{};
   MonoTime lead_settles_ = kNever;
 
-  /// Classic ballots that have not sealed `tick` by `retry` are started afresh.
+  /// Classic ballots that are slow to seal `tick` are started afresh, and given longer each time.
   struct Contest {
     FrameNumber tick = kNoTick;
-    MonoTime retry;
-    int tries = 0;
+    MonoTime began;
+    int doublings = 0;
+    PerSeat<bool> voters{};  ///< The peers that could vote on it at the last look.
   } contest_;
 };
 

@@ -72,15 +72,23 @@ MonoTime Seat::contest(MonoTime now, const Conditions& conditions) {
   const TickRange ticks = franchise().up_to(overdue);
   if (ticks.empty()) return wake;
 
-  if (contest_.tick != ledger_.next) contest_ = {.tick = ledger_.next};
-  const bool afresh = contest_.tries > 0 && now >= contest_.retry;
-  if (contest_.tries == 0 || afresh) {
-    // Each seat waits a different time, so that they do not outbid each other for ever.
-    contest_.retry = now + wait * (self_ + 2) * (1 << contest_.tries);
-    contest_.tries = std::min(contest_.tries + 1, kMostDoublings);
+  if (contest_.tick != ledger_.next) contest_ = {.tick = ledger_.next, .began = now};
+  // The ballot's leader may have gone, or a majority come back, so earlier failures say nothing of the next
+  // try.
+  PerSeat<bool> voters{};
+  for (const int peer : peers_of(self_)) voters[peer] = votes_from(peer, now, conditions) <= ledger_.next;
+  if (std::exchange(contest_.voters, voters) != voters) contest_.doublings = 0;
+
+  // Each seat waits a different time, so that they do not outbid each other for ever. It follows the delays
+  // as they are now, which may be far shorter than when the ballot began.
+  const auto retry = [&] { return contest_.began + wait * (self_ + 2) * (1 << contest_.doublings); };
+  const bool afresh = now >= retry();
+  if (afresh) {
+    contest_.began = now;
+    contest_.doublings = std::min(contest_.doublings + 1, kMostDoublings);
   }
   slots_.contest(ticks, afresh);
-  return std::min(wake, contest_.retry);
+  return std::min(wake, retry());
 }
 
 }  // namespace framelock::schedule

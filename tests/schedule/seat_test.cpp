@@ -130,6 +130,31 @@ TEST_F(SeatTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
   }
 }
 
+// Its peers close those slots only once they too have sealed the new lead.
+TEST_F(SeatTest, EachRiseOfTheLeadGetsItsOwnTimeToSettle) {
+  const auto gives_up_within = [&](Duration span) {
+    bool gave_up = false;
+    for (; span > 0ns; span -= 2ms) {
+      cluster.pass(2ms);
+      for (const ProcessPtr& sender : cluster.processes()) {
+        for (const Packet& packet : cluster.poll(*sender)) {
+          const Report report = decode<Report>(packet.bytes).value();
+          gave_up |= std::ranges::any_of(
+              report.lanes[1], [](const StanceRun& run) { return run.stance.promised >= kGiveUpBallot; });
+          cluster.deliver(packet, *process(packet.to));
+        }
+      }
+    }
+    return gave_up;
+  };
+  const Duration settling = 2 * kLeadMargin;
+  process(0)->extra_lead = 1ms;
+  EXPECT_FALSE(gives_up_within(settling - 4ms));
+  process(0)->extra_lead = 200ms;
+  EXPECT_FALSE(gives_up_within(settling - 4ms));
+  EXPECT_TRUE(gives_up_within(settling));
+}
+
 TEST_F(SeatTest, AnAnswerWaitsForASecondDisk) {
   const std::uint64_t take = press();
   run_with_one_disk(200ms);
