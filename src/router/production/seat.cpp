@@ -69,13 +69,10 @@ void ProductionSeat::on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry) {
 
 MonoTime ProductionSeat::poll(MonoTime now) {
   now_ = now;
-  schedule::Conditions conditions{node_.timebase(), node_.show().rate, *production_, lead()};
-  for (const int peer : schedule::peers_of(place_)) {
-    node_.keep(now, production_->routers.at(peer), Attention::kActive);
-    conditions.delays.at(peer) = node_.link(now, production_->routers.at(peer)).delay;
-  }
+  measure_delays(now);
   if (saver_.take_finished()) seat_.saved();
-  schedule::Effects effects = seat_.poll(now, conditions);
+  schedule::Effects effects =
+      seat_.poll(now, {node_.timebase(), node_.show().rate, *production_, lead(), delays_});
   for (const auto& report : effects.reports) {
     node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
   }
@@ -87,6 +84,17 @@ MonoTime ProductionSeat::poll(MonoTime now) {
     node_.send(now, desk, Topic::kView, Bulletin{id_, std::move(page)});
   if (on_time(now)) watchers_.tell(now, seat_.state(), seat_.sealed());
   return std::min(effects.wake, now + 100ms);
+}
+
+/// A link that is down gives a cautious guess. Waiting that long for a dead or restarting peer would overrun
+/// the lead, which was set by the measure.
+void ProductionSeat::measure_delays(MonoTime now) {
+  for (const int peer : schedule::peers_of(place_)) {
+    const Id router = production_->routers.at(peer);
+    node_.keep(now, router, Attention::kActive);
+    const LinkHealth& link = node_.link(now, router);
+    delays_.at(peer) = link.up ? link.delay : std::min(delays_.at(peer), link.delay);
+  }
 }
 
 Duration ProductionSeat::lead() const { return seat_.state().lead > 0ns ? seat_.state().lead : usual_lead_; }

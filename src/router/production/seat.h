@@ -26,6 +26,7 @@ class ProductionSeat {
   const Rundown& rundown() const { return rundown_; }
 
  private:
+  void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
   bool is_ahead(MonoTime now) const;
@@ -50,6 +51,7 @@ class ProductionSeat {
   Changes outputs_;
   Duration usual_lead_{};
 
+  schedule::PerSeat<Duration> delays_{schedule::kLongestHop, schedule::kLongestHop, schedule::kLongestHop};
   MonoTime now_;  ///< Of the poll that is under way.
   FrameNumber settings_offered_ =
       schedule::kNoTick;  ///< The last tick in which it put a lead or a declaration.
