@@ -54,10 +54,10 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   Command command = make_command(now, std::move(press));
   const CommandKey key = key_of(command);
   if (!is_well_formed(command)) return answer_here(key, Result::kRefused, Reason::kMalformed);
-  InFlight flight{production, std::move(command), now + kAnswerTimeout, now, kFirstRetry, std::move(done)};
-  send(now, flight);
-  next_due_ = std::min(next_due_, flight.next_try);
-  in_flight_.emplace(key, std::move(flight));
+  const auto entry = in_flight_.emplace(
+      key, InFlight{production, std::move(command), now + kAnswerTimeout, now, kFirstRetry, std::move(done)});
+  send(now, entry);
+  next_due_ = std::min(next_due_, entry->second.next_try);
 }
 
 Command DeskCommands::make_command(MonoTime now, Press press) {
@@ -87,14 +87,17 @@ Command DeskCommands::make_command(MonoTime now, Press press) {
           std::move(press.action)};
 }
 
-void DeskCommands::send(MonoTime now, InFlight& flight) {
+void DeskCommands::send(MonoTime now, Flights::iterator entry) {
+  InFlight& flight = entry->second;
   flight.next_try = std::min(now + flight.interval, flight.expires);
   flight.interval = std::min(2 * flight.interval, kLongestRetry);
   const Production* production = lookup(node_.show().productions, flight.production);
   if (production == nullptr) return;
+  const auto train = with_earlier_takes(in_flight_, entry);
   for (const Id router : production->routers) {
-    node_.send(now, router, Topic::kCommand,
-               Submission{production->id, flight.command, spread(node_, now, *production, router)});
+    Submission submission{production->id, {}, spread(node_, now, *production, router)};
+    for (const InFlight* each : train) submission.commands.push_back(each->command);
+    node_.send(now, router, Topic::kCommand, submission);
   }
 }
 
@@ -116,7 +119,7 @@ MonoTime DeskCommands::poll(MonoTime now) {
         at = in_flight_.erase(at);
         continue;
       }
-      if (now >= flight.next_try) send(now, flight);
+      if (now >= flight.next_try) send(now, at);
       next_due_ = std::min(next_due_, flight.next_try);
       ++at;
     }

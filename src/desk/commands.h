@@ -25,14 +25,15 @@ class DeskCommands {
     Duration interval{};
     Done done;
   };
+  /// A client's retry may find its first try still here.
+  using Flights = std::multimap<CommandKey, InFlight>;
 
   Command make_command(MonoTime now, Press press);
-  void send(MonoTime now, InFlight& flight);
+  void send(MonoTime now, Flights::iterator entry);
   void finish(const Answer& answer, const Done& done);
 
   Node& node_;
-  /// A client's retry may find its first try still here.
-  std::multimap<CommandKey, InFlight> in_flight_;
+  Flights in_flight_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   MonoTime next_due_ = kNever;
   std::uint64_t last_sequence_ = 0;

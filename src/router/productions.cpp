@@ -56,7 +56,8 @@ void Productions::on_message(MonoTime now, const Message& message) {
         });
   } else if (message.topic == Topic::kCommand) {
     good = pass_on<Submission>(seats_, message, [&](ProductionSeat& seat, const Submission& submission) {
-      if (!is_well_formed(submission.command)) return false;
+      if (!std::ranges::all_of(submission.commands, [](const Command& each) { return is_well_formed(each); }))
+        return false;
       seat.on_submission(now, message.from, submission);
       return true;
     });

@@ -47,6 +47,14 @@ bool is_well_formed(const Command& command) {
   return true;
 }
 
+bool keep_their_order(const Command& one, const Command& other) {
+  const auto* first = std::get_if<Take>(&one.action);
+  const auto* second = std::get_if<Take>(&other.action);
+  return first != nullptr && second != nullptr && !first->exact && !second->exact &&
+         std::ranges::any_of(first->changes,
+                             [&](const auto& change) { return second->changes.contains(change.first); });
+}
+
 std::string_view to_string(Result result) {
   return result == Result::kAck ? "ack" : result == Result::kRefused ? "refused" : "unknown";
 }

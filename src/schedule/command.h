@@ -1,6 +1,7 @@
 // What operators ask of a production's schedule, and what it answers.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <map>
 #include <optional>
@@ -78,6 +79,28 @@ CommandKey key_of(const Command& command);
 bool is_well_formed(const Command& command);
 /// Empty unless it is a take or a preview.
 const Changes& changes_of(const Command& command);
+/// Whether two commands of one sender are takes, neither exact, that have an output in common.
+bool keep_their_order(const Command& one, const Command& other);
+
+/// The sender's earlier commands that `with_earlier_takes` looks through.
+inline constexpr int kMaxEarlierTakes = 8;
+
+/// A take is refused if its sender's next on one of its outputs gets there first, so it travels again with
+/// that one. Given an entry of a map by CommandKey, whose values have a `command`, this lists the values of
+/// the takes that it could overtake, in order, and then its own.
+template <class Held>
+auto with_earlier_takes(Held& held, typename Held::iterator entry) {
+  std::vector train{&entry->second};
+  const std::string& sender = entry->first.id.sender;
+  for (int looked = 0; looked < kMaxEarlierTakes && entry != held.begin(); ++looked) {
+    if ((--entry)->first.id.sender != sender) break;
+    const auto follows = [&](const auto* later) {
+      return keep_their_order(entry->second.command, later->command);
+    };
+    if (std::ranges::any_of(train, follows)) train.insert(train.begin(), &entry->second);
+  }
+  return train;
+}
 
 /// A command, with all that the slot's owner knew of its cameras. The machine knows nothing else of them.
 struct Judged {

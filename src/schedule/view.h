@@ -8,8 +8,8 @@ namespace framelock {
 /// Topic::kCommand. Topic::kAnswer carries a list of Answers back.
 struct Submission {
   Id production{};
-  Command command;
-  Duration spread{};  ///< How much later than this router the last replica may get it.
+  std::vector<Command> commands;  ///< One, after any of its sender's unanswered takes that it could overtake.
+  Duration spread{};              ///< How much later than this router the last replica may get it.
 };
 
 struct OutputView {

@@ -43,31 +43,39 @@ FrameNumber first_cold_frame(const Show& show, CameraOutlook& outlook, MonoTime 
 
 void PendingCommands::add(MonoTime now, const Production& production, Id from, const Submission& submission) {
   const Show& show = node_.show();
-  const bool from_desk = show.nodes.at(from).role == Role::kDesk;
-  const CommandKey key = key_of(submission.command);
+  bool is_news = false;
+  for (const Command& command : submission.commands)
+    is_news |= hold(now, production, from, command, submission.spread);
+  if (!is_news || show.nodes.at(from).role != Role::kDesk) return;
+  // A replica that the desk cannot reach would otherwise ask for a cold camera only once the tick is sealed.
+  for (const Id peer : production.routers) {
+    if (show.nodes.at(peer).site != node_.self().site) node_.send(now, peer, Topic::kCommand, submission);
+  }
+}
+
+bool PendingCommands::hold(MonoTime now, const Production& production, Id from, const Command& command,
+                           Duration spread) {
+  const bool from_desk = node_.show().nodes.at(from).role == Role::kDesk;
+  const CommandKey key = key_of(command);
   if (Pending* held = lookup(pending_, key)) {
     if (from_desk) held->desks.insert(from);
-    return;
+    return false;
   }
   if (pending_.size() >= kMaxPendingCommands) {
     ++turned_away_;
-    return;
+    return false;
   }
-  Pending pending{submission.command, {}, now, std::clamp(submission.spread, 0ns, kLongestSpread)};
+  Pending pending{command, {}, now, std::clamp(spread, 0ns, kLongestSpread)};
   ShowTime asked = node_.timebase().show(now);
   if (from_desk) {
     pending.desks.insert(from);
-    // A replica that the desk cannot reach would otherwise ask for a cold camera only once the tick is
-    // sealed.
-    for (const Id peer : production.routers) {
-      if (show.nodes.at(peer).site != node_.self().site) node_.send(now, peer, Topic::kCommand, submission);
-    }
   } else {
     asked -= 2 * node_.link(now, from).delay;  // Owners expected it to come here straight from the desk.
   }
-  pending.soonest_cold = soonest_cold_frame(now, asked, production, changes_of(pending.command));
+  pending.soonest_cold = soonest_cold_frame(now, asked, production, changes_of(command));
   pending_.emplace(key, std::move(pending));
   arrivals_ = true;
+  return true;
 }
 
 /// An owner allows for every replica, so it names no frame that this one could not get. The frame in hand is
@@ -91,14 +99,18 @@ FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, ShowTime asked, co
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
                             CommandBatch& batch) {
   std::size_t bytes = 0;
-  for (auto& [key, pending] : pending_) {
-    if (bytes >= kMaxSlotBytes) break;
+  for (auto at = pending_.begin(); at != pending_.end() && bytes < kMaxSlotBytes; ++at) {
+    const auto& [key, pending] = *at;
     if (pending.offered > seat_.sealed() || seat_.state().answers.contains(key)) continue;
     // Such a command leaves no trace in the state, so `answer_for` needs to see that it has had its turn.
     if (pending.offered != schedule::kNoTick && answer_for(key, pending)) continue;
-    pending.offered = tick;
-    batch.commands.push_back(judge(now, production, pending));
-    bytes += encode(batch.commands.back()).size();
+    // An earlier take is in an earlier slot, which may yet be given up.
+    for (Pending* each : with_earlier_takes(pending_, at)) {
+      if (each != &pending && (each->decided || each->offered == tick)) continue;
+      each->offered = tick;
+      batch.commands.push_back(judge(now, production, *each));
+      bytes += encode(batch.commands.back()).size();
+    }
   }
 }
 

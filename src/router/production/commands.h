@@ -21,7 +21,8 @@ class PendingCommands {
 
   /// `from` is a desk, or a peer that is passing it on.
   void add(MonoTime now, const Production& production, Id from, const Submission& submission);
-  /// Adds those that are neither in the state nor in one of this router's unsealed slots.
+  /// Adds those that are neither in the state nor in one of this router's unsealed slots, and any that they
+  /// could overtake.
   void offer(MonoTime now, const Production& production, FrameNumber tick, CommandBatch& batch);
   /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.
   bool settle(MonoTime now);
@@ -40,6 +41,8 @@ class PendingCommands {
     bool decided = false;
   };
 
+  /// Returns whether the command is new here.
+  bool hold(MonoTime now, const Production& production, Id from, const Command& command, Duration spread);
   FrameNumber soonest_cold_frame(MonoTime now, ShowTime asked, const Production& production,
                                  const Changes& changes) const;
   Judged judge(MonoTime now, const Production& production, const Pending& pending) const;

@@ -1,0 +1,112 @@
+// Faults that random drills meet once in a hundred thousand runs, each in a drill that makes it common.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "drill/file/drill_file.h"
+#include "media/packet.h"
+#include "show/show_file.h"
+#include "sim/show/company.h"
+#include "sim/show/play.h"
+
+namespace framelock::sim {
+namespace {
+
+const std::string kThreeHubs = R"(
+    venue = [{ name = "v1", cameras = 4 }]
+    hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+    production = [{ name = "world", outputs = 1, delay_ms = 350 }]
+)";
+
+void expect_to_pass(const std::string& text, int seeds) {
+  spdlog::set_level(spdlog::level::off);
+  for (int seed = 1; seed <= seeds; ++seed) {
+    const Outcome outcome = play(drill::parse_drill(fmt::format("seed = {}\n{}", seed, text)));
+    EXPECT_TRUE(outcome.passed()) << "seed " << seed << "\n" << outcome.to_string();
+  }
+}
+
+TEST(RareFaults, RouterThatRestartsAtOnceIsNotWaitedForAsIfOnItsSlowestPath) {
+  expect_to_pass(kThreeHubs + R"(
+    duration_s = 1
+    video = { mbps = 0.1, fps = "25" }
+    network = { delay_ms = 40, loss = 0 }
+    link = [{ between = ["*", "*"], paths = [4], delay_ms = 120 }]
+    operators = { per_minute = 0 }
+    event = [{ at_s = 0.3, for_s = 0.001, do = "kill", node = "a/r1" }])",
+                 3);
+}
+
+TEST(RareFaults, BallotWhoseLeaderDiesAmidLongDelaysIsSoonStartedAfresh) {
+  expect_to_pass(kThreeHubs + R"(
+    duration_s = 6
+    video = { mbps = 0.1 }
+    operators = { per_minute = 1200 }
+    expect = { max_cut_ms = 2000, min_acked_share = 0.9 }
+    event = [
+      { at_s = 0, for_s = 2.1, do = "delay", site = "a", extra_ms = 290, excuses = ["world"], recover_s = 3 },
+      { at_s = 0.1, for_s = 0.8, do = "pause", node = "c/r1" },
+      { at_s = 1.6, for_s = 0.07, do = "kill", node = "c/r1" }])",
+                 8);
+}
+
+const std::string kQuickFingers = kThreeHubs + R"(
+    duration_s = 1.5
+    video = { mbps = 0.1 }
+    operators = { count = 3, per_minute = 2400, exact_share = 0 }
+    expect = { min_acked_share = 1, max_cut_ms = 2000 }
+)";
+
+TEST(RareFaults, TakeThatADeskMustSendAgainIsNotOvertaken) {
+  expect_to_pass(kQuickFingers + R"(
+    network = { delay_ms = 10 }
+    event = [{ at_s = 0.5, for_s = 0.15, do = "isolate", node = "a/desk" }])",
+                 5);
+}
+
+TEST(RareFaults, TakeWhoseSlotIsGivenUpIsNotOvertaken) {
+  expect_to_pass(kQuickFingers + R"(
+    network = { delay_ms = 80 }
+    event = [{ at_s = 0.5, for_s = 0.07, do = "isolate", node = "a" }])",
+                 25);
+}
+
+TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
+  spdlog::set_level(spdlog::level::off);
+  const drill::Drill drill = drill::parse_drill(R"(
+    video = { mbps = 3 }
+    venue = [{ name = "v1", cameras = 2 }]
+    hub = [{ name = "a" }, { name = "b", routers = 0 }]
+    production = [{ name = "home", outputs = 2, deliver = ["b"] }]
+    event = [{ at_s = 0, do = "remove_output", output = "home/out2" }])");
+  const drill::Staging staging(drill);
+  drill::Lineup lineup = staging.opening();
+  const Id output = id_of("home/out2");
+  const Id replica = staging.whole_show(lineup)->outputs.at(output).replicas[0];
+  lineup.apply(drill, drill.events.front(), 0);
+  World world(staging.network());
+  drill::Record record;
+  const Company company(drill, staging, world, record);
+  world.run_for(3s);
+
+  std::optional<FrameNumber> leaving;
+  world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
+    if (leaving || sender.config().id != replica || from == sender.config().paths.at(batch.path).address)
+      return true;
+    PacketHeader header;
+    std::memcpy(&header, batch.bytes.data(), sizeof header);
+    if (header.kind != PacketKind::kOutput || header.stream != output) return true;
+    leaving = header.frame();
+    world.after(0s, [&] {
+      world.machine(replica).node()->reload(parse_show(staging.show_text(lineup), "the show"));
+    });
+    return true;
+  };
+  world.run_for(1s);
+  EXPECT_EQ(record.streams.at({.output = output, .from = replica}).rows.back().frame, leaving);
+}
+
+}  // namespace
+}  // namespace framelock::sim
