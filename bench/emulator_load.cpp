@@ -163,7 +163,7 @@ void measure(const Options& options) {
   emulator->report();
 
   const CoreMeter meter(emulator->pid());
-  const Duration lasts = from_ms(options.seconds * 1000);
+  const Duration lasts = from_seconds(options.seconds);
   for (Generator& generator : generators) {
     generator.media.packets_a_second = options.gbps * 1e9 / 8 / kMediaBytes / options.threads;
     generator.control.packets_a_second = options.control_kpps * 1000 / options.threads;

@@ -169,7 +169,7 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
         file.parent_path() / "log");
   }
   const FrameNumber first = kRate.frame_at(true_time() + kWarmUp);
-  const FrameNumber end = first + kRate.frames_in(from_ms(1000 * options.seconds));
+  const FrameNumber end = first + kRate.frames_in(from_seconds(options.seconds));
   std::list<Encoders> encoders;
   std::list<Monitor> monitors;
   for (int i = 0; i < options.cameras; i += kCamerasPerThread) encoders.emplace_back(options, i);

@@ -51,7 +51,7 @@ nlohmann::json measure(const Options& options) {
   const auto emulator = run_emulator(plan_of(options, course));
 
   const FrameNumber first = kRate.frame_from(true_time() + kWarmUp);
-  const FrameNumber frames = kRate.frames_in(from_ms(options.seconds * 1000));
+  const FrameNumber frames = kRate.frames_in(from_seconds(options.seconds));
   std::vector<Duration> whole_after(static_cast<std::size_t>(frames), Duration::max());
   auto carrier = options.make(course, [&](const Picture& picture) {
     const ShowTime now = true_time();

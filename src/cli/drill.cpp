@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/overrides.h"
 #include "drill/run/run.h"
 
 namespace framelock {
@@ -16,12 +17,7 @@ void add_drill(CLI::App& app) {
       app.add_subcommand("drill", "Rehearse a show with faults on this machine, and check every promise");
   command->add_option("FILE", options->file, "The drill file")->required();
   command->add_option("--out", options->out, "The folder for the record and the logs (default: out/NAME)");
-  command->add_option("--mbps", overrides.mbps, "Each camera's mean rate")
-      ->check(CLI::Range(drill::kMinMbps, drill::kMaxMbps));
-  command->add_option("--duration-s", overrides.duration_s, "How long it runs, once on air")
-      ->check(CLI::Range(0.1, to_seconds(drill::kMaxDuration)));
-  command->add_option("--delay-ms", overrides.delay_ms, "Every production's delay")
-      ->check(CLI::Range(1.0, to_ms(kMaxDelay)));
+  add_overrides(*command, overrides);
   command->add_option("--seed", overrides.seed, "Draws delays, losses, frame sizes and operators' choices")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
   command->add_flag("--stay", options->stay,

@@ -1,9 +1,8 @@
 // The commands that run one node: venue, router, receiver and desk.
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "cli/commands.h"
+#include "cli/signals.h"
 #include "desk/door/door.h"
 #include "io/metrics_server.h"
 #include "io/process_host.h"
@@ -49,12 +48,7 @@ class NodeProcess {
         config_(find_node(*show_, options_.name, role)),
         bundle_(load_bundle(*show_, config_)),
         faults_(options_.faults_file.empty() ? FaultLayer() : FaultLayer(options_.faults_file)),
-        host_(config_, faults_, options_.record_file) {
-    // Before any thread starts, so that all inherit it.
-    sigemptyset(&signals_);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, signal);
-    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
-  }
+        host_(config_, faults_, options_.record_file) {}
 
   NodeSetup setup() { return {show_, config_.id, bundle_, host_}; }
   rtp::Setup gateway_setup() const { return {show_, config_.id, faults_}; }
@@ -102,6 +96,7 @@ class NodeProcess {
       status.alarm("show_refused", config_.name, *refusal);
   }
 
+  sigset_t signals_ = hold_signals();  ///< First, so that a reload does not end a node that is starting.
   NodeOptions options_;
   ShowPtr show_;
   NodeConfig config_;
@@ -109,7 +104,6 @@ class NodeProcess {
   FaultLayer faults_;
   ProcessHost host_;
   std::vector<rtp::Gateway*> gateways_;
-  sigset_t signals_{};
   Mailbox<std::exception_ptr> failures_;
   Latest<std::string> refusal_;
 };

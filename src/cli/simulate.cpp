@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "cli/commands.h"
+#include "cli/overrides.h"
 #include "drill/file/drill_file.h"
 #include "show/setting.h"
 #include "sim/show/play.h"
@@ -106,12 +107,7 @@ void add_simulate(CLI::App& app) {
   command->add_option("--runs", options->runs, "How many seeds to run, one after another")
       ->check(CLI::Range(1, 1'000'000'000));
   command->add_option("--jobs", options->jobs, "How many to run at once")->check(CLI::Range(1, 1024));
-  command->add_option("--mbps", options->overrides.mbps, "Each camera's rate")
-      ->check(CLI::Range(drill::kMinMbps, drill::kMaxMbps));
-  command->add_option("--duration-s", options->overrides.duration_s, "The drill's length")
-      ->check(CLI::Range(0.1, to_seconds(drill::kMaxDuration)));
-  command->add_option("--delay-ms", options->overrides.delay_ms, "Every production's delay")
-      ->check(CLI::Range(1.0, to_ms(kMaxDelay)));
+  add_overrides(*command, options->overrides);
   command->add_flag("--print", options->print, "Print the drill file, and do not play it");
   command->add_flag("--log", options->log, "Show the nodes' logs");
   command->callback([options] { simulate(*options); });

@@ -1,9 +1,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "cli/commands.h"
+#include "cli/signals.h"
 #include "desk/door/tokens.h"
 #include "io/child.h"
 #include "io/fault_layer.h"
@@ -85,10 +84,7 @@ class LocalShow {
 };
 
 void up(const std::filesystem::path& file) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = hold_signals();
 
   LocalShow show(file);
   show.tend();

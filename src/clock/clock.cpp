@@ -34,8 +34,6 @@ constexpr double kMaxSkew = 5000e-6;
 constexpr double kCoastingDrift = 15e-6;
 constexpr Duration kWrongFor = 1s;
 
-Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
-
 /// The largest error with which a node goes on air. A queue or a burst of jitter is waited out, but not for
 /// ever.
 double fit_to_lock(Duration waited) { return kFitToLock * std::exp2(std::max(to_seconds(waited) - 2, 0.0)); }

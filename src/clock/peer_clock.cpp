@@ -34,7 +34,7 @@ void PeerClock::carry_on(const PeerClock& earlier, const Exchange& first, MonoTi
 }
 
 MonoTime PeerClock::peer_time(MonoTime now) const {
-  return now + first_offset_ + from_ms(filter_.offset_at(age(now)) * 1e3);
+  return now + first_offset_ + from_seconds(filter_.offset_at(age(now)));
 }
 
 double PeerClock::out_delay(const Exchange& exchange) const {

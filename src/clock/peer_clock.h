@@ -27,7 +27,7 @@ class PeerClock {
 
   bool ready() const { return doubt_.has_value(); }
   /// How long it is since the first probe, or the last surprise.
-  Duration settled_for(MonoTime now) const { return now - origin_ - from_ms(upset_at_ * 1e3); }
+  Duration settled_for(MonoTime now) const { return now - origin_ - from_seconds(upset_at_); }
   MonoTime peer_time(MonoTime now) const;
   /// The peer's clock runs at 1 + drift times this node's.
   double drift() const { return filter_.drift(); }

@@ -3,13 +3,6 @@
 #include <cmath>
 
 namespace framelock {
-namespace {
-
-Duration share_of(Duration span, double share) {
-  return Duration(static_cast<Duration::rep>(static_cast<double>(span.count()) * share));
-}
-
-}  // namespace
 
 std::optional<MonoTime> Bottleneck::pass(MonoTime now, std::size_t wire_bytes) {
   const Duration on_line(std::llround(ns_per_byte_ * static_cast<double>(wire_bytes)));
@@ -115,12 +108,12 @@ Duration LinkModel::jitter_at(MonoTime time) const {
   const double arc = Chance::share_at(seed_, since / leg_ns + 1) - from;
   const double progress = static_cast<double>(since % leg_ns) / static_cast<double>(leg_ns);
   const double place = from + (arc - std::round(arc)) * progress;
-  return share_of(leg, 2 * std::abs(place - std::round(place)));
+  return scaled(leg, 2 * std::abs(place - std::round(place)));
 }
 
 Duration LinkModel::draw_hold() {
   Duration hold{};
-  for (const Duration most : conditions_.holds) hold += share_of(most, chance_.share());
+  for (const Duration most : conditions_.holds) hold += scaled(most, chance_.share());
   return hold;
 }
 

@@ -28,12 +28,6 @@ void NetworkModel::add(const NetworkEvent& event) {
   }
 }
 
-Fate NetworkModel::carry(MonoTime now, Place from, Place to, Path path, std::size_t payload_bytes) {
-  if (isolated(now, from.node, to.node)) return {Drop::kIsolated};
-  if (LinkModel* model = link({from.site, to.site, path})) return model->carry(now, zero(), payload_bytes);
-  return Fate::untouched(now);
-}
-
 bool NetworkModel::isolated(MonoTime now, Id from_node, Id to_node) const {
   if (from_node == to_node) return false;
   return std::any_of(isolations_.begin(), isolations_.end(), [&](const NetworkEvent& event) {

@@ -7,12 +7,6 @@
 
 namespace framelock {
 
-/// Where a packet comes from, or goes to.
-struct Place {
-  Id site{};
-  Id node{};
-};
-
 class NetworkModel {
  public:
   explicit NetworkModel(const NetworkPlan& plan);
@@ -23,12 +17,8 @@ class NetworkModel {
   void start(MonoTime zero) { zero_ = zero; }
   MonoTime zero() const { return zero_; }
 
-  /// The fate of a UDP payload that is sent at `now`. Where the plan has no link, as inside a site, it
-  /// arrives at once unless a node is isolated.
-  Fate carry(MonoTime now, Place from, Place to, Path path, std::size_t payload_bytes);
-
-  /// The two halves of `carry`, for a caller with many packets on one link. A link may be null.
   bool isolated(MonoTime now, Id from_node, Id to_node) const;
+  /// Null where the plan has none, as inside a site.
   LinkModel* link(const LinkName& name);
 
  private:

@@ -21,15 +21,10 @@ constexpr std::array<Wording, 5> kWordings{{
     {"skipped", "Frames were skipped: this receiver's process was held up."},
 }};
 
-const Delivery* delivery_to(const Output& output, Id receiver) {
-  const auto found = std::ranges::find(output.deliveries, receiver, &Delivery::receiver);
-  return found == output.deliveries.end() ? nullptr : &*found;
-}
-
 double expected_bytes(const Show& show, Id receiver, bool is_recording) {
   double bytes = 0;
   for (const auto& [id, output] : show.outputs) {
-    const Delivery* delivery = delivery_to(output, receiver);
+    const Delivery* delivery = output.delivery_to(receiver);
     if (delivery == nullptr) continue;
     for (const Id camera : output.initial) {
       bytes += bytes_in(show.cameras.at(camera).mbps, delivery->window + 4 * show.rate.period());
@@ -48,7 +43,7 @@ Receiver::Receiver(NodeSetup setup)
 void Receiver::on_show(MonoTime now) {
   auto old = std::exchange(tallies_, {});
   for (const auto& [id, output] : show().outputs) {
-    if (delivery_to(output, self().id) == nullptr) continue;
+    if (output.delivery_to(self().id) == nullptr) continue;
     tallies_[id] = old[id];
     for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
   }
@@ -85,7 +80,7 @@ void Receiver::on_status(MonoTime now, Status& status) {
                                .productions.at(output.production)
                                .delay_at(show().rate, show().rate.frame_at(timebase().show(now)));
     status.add("output_playout_seconds", {{"output", output.name}},
-               to_seconds(delay + delivery_to(output, self().id)->window));
+               to_seconds(delay + output.delivery_to(self().id)->window));
     if (now < tally.trouble_until) {
       status.alarm("repeats", output.name, kWordings.at(static_cast<std::size_t>(tally.last_trouble)).cause);
     }

@@ -11,9 +11,8 @@ void ReceiverWorker::refresh(MonoTime now) {
   if (ShowPtr show = *shared_.show.get(); show != show_) {
     auto old = std::exchange(feeds_, {});
     for (const auto& [id, output] : show->outputs) {
-      const auto delivery = std::ranges::find(output.deliveries, kit_.self, &Delivery::receiver);
-      if (delivery == output.deliveries.end() || show->nodes.at(kit_.self).worker_for(id) != kit_.index)
-        continue;
+      const Delivery* delivery = output.delivery_to(kit_.self);
+      if (delivery == nullptr || show->nodes.at(kit_.self).worker_for(id) != kit_.index) continue;
       Feed& feed = feeds_[id] = std::move(old[id]);
       feed.output = &output;
       feed.production = &show->productions.at(output.production);

@@ -47,17 +47,16 @@ class Sender final : public GatewayThread {
   void on_show() override {
     std::map<Id, Stream> kept;
     for (const auto& [id, output] : show().outputs) {
-      for (const Delivery& delivery : output.deliveries) {
-        if (delivery.receiver != self() || !delivery.rtp || !serves(id)) continue;
-        const Stream* const old = lookup(streams_, id);
-        if (old != nullptr && old->setting == delivery.rtp && old->format == output.format) {
-          kept.insert(streams_.extract(id));
-        }
-        Stream& stream = kept[id];
-        if (!stream.output) start(stream, output, *delivery.rtp);
-        const std::string sdp = describe(show(), output, delivery);
-        if (std::exchange(stream.sdp, sdp) != sdp) open(stream);
+      const Delivery* const delivery = output.delivery_to(self());
+      if (delivery == nullptr || !delivery->rtp || !serves(id)) continue;
+      const Stream* const old = lookup(streams_, id);
+      if (old != nullptr && old->setting == delivery->rtp && old->format == output.format) {
+        kept.insert(streams_.extract(id));
       }
+      Stream& stream = kept[id];
+      if (!stream.output) start(stream, output, *delivery->rtp);
+      const std::string sdp = describe(show(), output, *delivery);
+      if (std::exchange(stream.sdp, sdp) != sdp) open(stream);
     }
     streams_ = std::move(kept);
     const std::scoped_lock lock(mutex_);

@@ -10,10 +10,6 @@
 namespace framelock {
 namespace {
 
-std::optional<Address> parse_ip(const std::string& text) {
-  return Address::parse(text.find(':') == std::string::npos ? text + ":1" : "[" + text + "]:1");
-}
-
 /// Those that the setting names, or `all` if it is left out.
 template <class Thing>
 std::vector<Id> read_some(const Setting& setting, const std::map<Id, Thing>& things, const std::string& kind,
@@ -35,7 +31,7 @@ std::vector<Id> read_scope(const Show& show, const Setting& table) {
 PanelConfig read_panels(const Show& show, const Setting& table) {
   PanelConfig panels{.listen = table["listen"].address(), .productions = read_scope(show, table)};
   for (const Setting& item : table["accept"].list()) {
-    const auto address = parse_ip(item.text());
+    const auto address = Address::parse_ip(item.text());
     if (!address) item.fail("an IP address without a port is needed, such as \"192.0.2.7\"");
     panels.accept.push_back(address->ip_string());
   }
@@ -72,7 +68,7 @@ DoorConfig read_door(const Show& show, const Setting& desk, const Address& usual
 }  // namespace
 
 bool names_loopback(const std::string& host) {
-  const auto address = parse_ip(host);
+  const auto address = Address::parse_ip(host);
   return address ? is_loopback(*address) : strcasecmp(host.c_str(), "localhost") == 0;
 }
 

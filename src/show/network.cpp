@@ -7,9 +7,6 @@
 namespace framelock {
 namespace {
 
-constexpr int kLeastMtu = 576;
-constexpr int kMostMtu = 9216;
-
 /// One number for all of `count` paths, or one for each. Empty if it is left out.
 std::vector<Duration> read_delays(const Setting& setting, std::size_t count) {
   std::vector<Duration> delays;
@@ -41,7 +38,7 @@ void read_link(Show& show, const Setting& link) {
   const auto paths = read_paths(link["paths"], show.paths);
   const auto out = read_delays(link["delay_ms"], paths.size());
   const auto back = link["return_delay_ms"] ? read_delays(link["return_delay_ms"], paths.size()) : out;
-  show.mtu = std::min(show.mtu, link["mtu"].count(kLeastMtu, kMostMtu, kMostMtu));
+  show.mtu = std::min(show.mtu, link["mtu"].count(kMinMtu, kMaxMtu, kMaxMtu));
 
   const auto set = [&](Id from, Id to, const std::vector<Duration>& delays) {
     auto* usual = lookup(show.usual_delays, std::pair(from, to));
@@ -62,7 +59,7 @@ void read_network(Draft& draft, const Setting& file) {
   Show& show = draft.show;
   const Setting network = file["network"];
   show.paths = static_cast<Path>(network["paths"].count(1, kMaxPaths, show.paths));
-  show.mtu = network["mtu"].count(kLeastMtu, kMostMtu, show.mtu);
+  show.mtu = network["mtu"].count(kMinMtu, kMaxMtu, show.mtu);
   show.protection = network["protection"].choice<Protection>(
       {{"duplicate", Protection::kDuplicate}, {"coded", Protection::kCoded}}, show.protection);
 

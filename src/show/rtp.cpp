@@ -54,8 +54,9 @@ RtpInput read_input(Draft& draft, const Setting& table, const Setting& venue, Rt
     input.offset = table["offset_ms"].milliseconds(-kMaxOffset, kMaxOffset, input.offset);
   }
   if (const Setting sender = table["sender"]) {
-    input.sender = Address::parse(input.listen.v6 ? "[" + sender.text() + "]:1" : sender.text() + ":1");
-    if (!input.sender) sender.fail("must be an IP address of the same kind as rtp's, with no port");
+    input.sender = Address::parse_ip(sender.text());
+    if (!input.sender || input.sender->v6 != input.listen.v6)
+      sender.fail("must be an IP address of the same kind as rtp's, with no port");
   }
   return input;
 }

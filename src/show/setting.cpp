@@ -186,7 +186,7 @@ Duration Setting::milliseconds(Duration least, Duration most, std::optional<Dura
 }
 
 Duration Setting::seconds(Duration least, Duration most, std::optional<Duration> fallback) const {
-  return !*this && fallback ? *fallback : from_ms(1000 * number(to_seconds(least), to_seconds(most)));
+  return !*this && fallback ? *fallback : from_seconds(number(to_seconds(least), to_seconds(most)));
 }
 
 Address Setting::address(std::optional<Address> fallback) const {

@@ -22,6 +22,8 @@ namespace framelock {
 
 inline constexpr std::size_t kMaxFrameBytes = 16 << 20;
 inline constexpr std::size_t kMaxLayers = 4;
+inline constexpr int kMinMtu = 576;
+inline constexpr int kMaxMtu = 9216;
 inline constexpr int kMaxWorkers = 16;
 inline constexpr Duration kMaxDelay = 2s;
 /// One way between two sites, where the file gives none.

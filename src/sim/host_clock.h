@@ -26,10 +26,6 @@ class HostClock {
   }
 
  private:
-  static Duration scaled(Duration span, double factor) {
-    return Duration(static_cast<Duration::rep>(static_cast<double>(span.count()) * factor));
-  }
-
   ShowTime since_;
   MonoTime mono_;
   Duration wall_ahead_;

@@ -27,5 +27,10 @@ constexpr double to_seconds(Duration span) { return std::chrono::duration<double
 constexpr Duration from_ms(double ms) {
   return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(ms));
 }
+constexpr Duration from_seconds(double seconds) { return from_ms(seconds * 1e3); }
+/// Rounded toward zero.
+constexpr Duration scaled(Duration span, double factor) {
+  return Duration(static_cast<Duration::rep>(static_cast<double>(span.count()) * factor));
+}
 
 }  // namespace framelock

@@ -24,11 +24,6 @@ struct Timebase {
     const Duration since = time - show_origin;
     return mono_origin + since - scaled(since, skew / (1 + skew)) + 2ns;
   }
-
- private:
-  static Duration scaled(Duration span, double factor) {
-    return Duration(static_cast<Duration::rep>(static_cast<double>(span.count()) * factor));
-  }
 };
 
 }  // namespace framelock

@@ -9,14 +9,20 @@ namespace framelock {
 
 std::optional<Address> Address::parse(std::string_view text) {
   const auto colon = text.rfind(':');
-  if (colon == std::string_view::npos || text.find('\0') != std::string_view::npos) return std::nullopt;
-  Address address;
-  std::string_view host = text.substr(0, colon);
-  address.v6 = host.starts_with('[') && host.ends_with(']');
-  if (address.v6) host = host.substr(1, host.size() - 2);
-  const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), address.port);
-  if (error != std::errc{} || end != text.end() || !address.is_set()) return std::nullopt;
-  if (inet_pton(address.v6 ? AF_INET6 : AF_INET, std::string(host).c_str(), address.ip.data()) != 1) {
+  if (colon == std::string_view::npos) return std::nullopt;
+  const std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  auto address = parse_ip(bracketed ? host.substr(1, host.size() - 2) : host);
+  if (!address || address->v6 != bracketed) return std::nullopt;
+  const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), address->port);
+  if (error != std::errc{} || end != text.end() || !address->is_set()) return std::nullopt;
+  return address;
+}
+
+std::optional<Address> Address::parse_ip(std::string_view text) {
+  Address address{.v6 = text.find(':') != std::string_view::npos};
+  if (text.find('\0') != std::string_view::npos ||
+      inet_pton(address.v6 ? AF_INET6 : AF_INET, std::string(text).c_str(), address.ip.data()) != 1) {
     return std::nullopt;
   }
   return address;

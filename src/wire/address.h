@@ -17,6 +17,8 @@ struct Address {
 
   /// Reads "192.0.2.1:7000" or "[2001:db8::1]:7000".
   static std::optional<Address> parse(std::string_view text);
+  /// Reads "192.0.2.1" or "2001:db8::1", and leaves the port at 0.
+  static std::optional<Address> parse_ip(std::string_view text);
   std::string to_string() const;
   std::string ip_string() const;
 

@@ -104,7 +104,7 @@ TEST(DrillFile, EveryShippedDrillStagesAndEachChangeIsOneThatNodesAccept) {
       const Staging staging(drill);
       Lineup lineup = staging.opening();
       const ShowPtr running = parse_show(staging.show_text(lineup));
-      for (const Event& event : drill.events) lineup.apply(drill, event, 1000);
+      for (const Event& event : drill.events) lineup.apply(drill, event, ShowTime(event.at));
       EXPECT_NO_THROW(check_reload(*running, *parse_show(staging.show_text(lineup)), nullptr, ShowTime()));
     }
   }

@@ -9,6 +9,19 @@ namespace {
 
 using Kind = NetworkEvent::Kind;
 
+/// Where a packet comes from, or goes to.
+struct Place {
+  Id site{};
+  Id node{};
+};
+
+/// As the emulator and the simulator use the model.
+Fate carry(NetworkModel& network, MonoTime now, Place from, Place to, Path path, std::size_t payload_bytes) {
+  if (network.isolated(now, from.node, to.node)) return {Drop::kIsolated};
+  LinkModel* link = network.link({from.site, to.site, path});
+  return link != nullptr ? link->carry(now, network.zero(), payload_bytes) : Fate::untouched(now);
+}
+
 constexpr Place kVenue{Id{1}, Id{11}};
 constexpr Place kHub{Id{2}, Id{21}};
 constexpr Place kNeighbour{Id{2}, Id{22}};
@@ -43,7 +56,7 @@ struct Trial {
     int runs = 0;
     MonoTime latest;
     for (MonoTime now = kZero; std::ssize(fates) < count; now += gap) {
-      const Fate fate = network.carry(now, kVenue, kHub, 1, kPayloadBytes);
+      const Fate fate = carry(network, now, kVenue, kHub, 1, kPayloadBytes);
       if (fate.copies == 0) {
         lost += 1;
         runs += fates.empty() || fates.back().copies > 0 ? 1 : 0;
@@ -72,7 +85,7 @@ struct Trial {
 Drop drop_of(const NetworkEvent& event, Place from, Place to, Path path, Duration after_zero = 0s) {
   NetworkModel network(plan_of({}, {event}));
   network.start(kZero);
-  return network.carry(kZero + after_zero, from, to, path, kPayloadBytes).drop;
+  return carry(network, kZero + after_zero, from, to, path, kPayloadBytes).drop;
 }
 
 TEST(LinkModel, LosesItsShareInRunsOfItsLength) {
@@ -102,8 +115,8 @@ TEST(LinkModel, JitterIsUniformAndKeepsOrderAtAnyLoad) {
 
 TEST(LinkModel, CountsHeadersAgainstTheMtu) {
   NetworkModel network(plan_of({.mtu = 1400}));
-  EXPECT_EQ(network.carry(kZero, kVenue, kHub, 1, 1372).drop, Drop::kNone);
-  EXPECT_EQ(network.carry(kZero, kVenue, kHub, 1, 1373).drop, Drop::kTooLarge);
+  EXPECT_EQ(carry(network, kZero, kVenue, kHub, 1, 1372).drop, Drop::kNone);
+  EXPECT_EQ(carry(network, kZero, kVenue, kHub, 1, 1373).drop, Drop::kTooLarge);
 }
 
 TEST(LinkModel, TheSeedFixesEveryDraw) {
@@ -154,7 +167,7 @@ TEST(NetworkEvents, ASitesLimitIsOneQueueForEachPathOutOfIt) {
   NetworkModel network(plan_of({}, {{.kind = Kind::kLimit, .site = kVenue.site, .mbps = 10}}));
   network.start(kZero);
   const auto delay = [&](Place from, Place to, Path path) {
-    return network.carry(kZero, from, to, path, kPayloadBytes).arrivals[0] - kZero;
+    return carry(network, kZero, from, to, path, kPayloadBytes).arrivals[0] - kZero;
   };
   EXPECT_EQ(delay(kVenue, kHub, 1), 1ms);
   EXPECT_EQ(delay(kVenue, kOtherHub, 1), 2ms);
@@ -179,7 +192,7 @@ TEST(NetworkEvents, TouchOnlyTheirOwnLinksAndTime) {
 
 TEST(NetworkEvents, NoneHappensBeforeTheZeroIsKnown) {
   NetworkModel network(plan_of({}, {{.site = kHub.site}}));
-  EXPECT_EQ(network.carry(kZero, kVenue, kHub, 1, kPayloadBytes).drop, Drop::kNone);
+  EXPECT_EQ(carry(network, kZero, kVenue, kHub, 1, kPayloadBytes).drop, Drop::kNone);
 }
 
 TEST(NetworkEvents, IsolationReachesInsideTheSite) {

@@ -85,7 +85,7 @@ TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
   drill::Lineup lineup = staging.opening();
   const Id output = id_of("home/out2");
   const Id replica = staging.whole_show(lineup)->outputs.at(output).replicas[0];
-  lineup.apply(drill, drill.events.front(), 0);
+  lineup.apply(drill, drill.events.front(), {});
   World world(staging.network());
   drill::Record record;
   const Company company(drill, staging, world, record);

@@ -11,7 +11,7 @@ std::string without_port(const std::string& host) {
   return host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
 }
 
-Duration time_to_earn(double requests) { return from_ms(1000 * requests / kRequestsPerSecond); }
+Duration time_to_earn(double requests) { return from_seconds(requests / kRequestsPerSecond); }
 
 }  // namespace
 

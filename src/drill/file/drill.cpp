@@ -8,6 +8,10 @@ std::string numbered(std::string_view owner, std::string_view stem, int number) 
   return fmt::format("{}/{}{}", owner, stem, number);
 }
 
+const SiteSpec& Drill::site_of(const NodeConfig& node) const {
+  return *find_named(node.role == Role::kVenue ? venues : hubs, node.name.substr(0, node.name.find('/')));
+}
+
 bool Drill::has_receiver(std::string_view hub) const {
   return std::ranges::any_of(
       productions, [&](const ProductionSpec& spec) { return std::ranges::count(spec.deliver, hub) > 0; });

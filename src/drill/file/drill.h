@@ -164,6 +164,8 @@ struct Drill {
   std::vector<Event> events;  ///< In order of `at`.
   Expect expect;
 
+  /// The node must be of this drill's show.
+  const SiteSpec& site_of(const NodeConfig& node) const;
   bool has_receiver(std::string_view hub) const;
   /// The routers of a hub, a venue's gateway, or the one node of that full name. Empty for any other name.
   std::vector<std::string> nodes_named(std::string_view wanted) const;

@@ -9,13 +9,9 @@
 namespace framelock::drill {
 namespace {
 
-constexpr int kMaxCameras = 1000;
 constexpr int kMaxRouters = 200;
-constexpr int kMaxOutputs = 500;
 constexpr int kMaxOperators = 5000;
 constexpr std::size_t kMaxSites = 500;
-constexpr int kMinMtu = 576;
-constexpr int kMaxMtu = 9216;
 constexpr auto kMaxInteger = std::numeric_limits<std::int64_t>::max();
 
 /// A number, or the two ends of a range.
@@ -46,7 +42,7 @@ SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
 void read_sites(const Setting& file, Drill& drill) {
   for (const Setting& table : file["venue"].list()) {
     drill.venues.push_back(read_site_spec(table, drill));
-    drill.venues.back().cameras = table["cameras"].count(1, kMaxCameras, 24);
+    drill.venues.back().cameras = table["cameras"].count(1, kMaxVenueCameras, 24);
   }
   for (const Setting& table : file["hub"].list()) {
     drill.hubs.push_back(read_site_spec(table, drill));
@@ -90,7 +86,7 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
     table["name"].fail(fmt::format("there is already a production called \"{}\"", spec.name));
   }
   spec.hub = table["hub"] ? read_name_of(table["hub"], drill.hubs, "hub") : drill.hubs.front().name;
-  spec.outputs = table["outputs"].count(1, kMaxOutputs, spec.outputs);
+  spec.outputs = table["outputs"].count(1, kMaxProductionOutputs, spec.outputs);
   spec.layers = table["layers"].count(1, kMaxLayers, spec.layers);
   spec.delay = table["delay_ms"].milliseconds(1ms, kMaxDelay, spec.delay);
   read_survive(table, drill, spec);
@@ -106,7 +102,7 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
 
 NetworkSpec read_network(const Setting& table) {
   NetworkSpec spec;
-  spec.paths = table["paths"].count(1, 8, spec.paths);
+  spec.paths = table["paths"].count(1, kMaxPaths, spec.paths);
   if (table["protection"]) {
     spec.protection = table["protection"].choice<std::optional<Protection>>(
         {{"default", std::nullopt}, {"duplicate", Protection::kDuplicate}, {"coded", Protection::kCoded}});
@@ -143,7 +139,7 @@ void read_heading(const Setting& file, const Overrides& overrides, Drill& drill)
   drill.name = file["name"].text(drill.name);
   drill.seed = overrides.seed.value_or(file["seed"].integer(0, kMaxInteger, 1));
   drill.duration = file["duration_s"].seconds(100ms, kMaxDuration, drill.duration);
-  if (overrides.duration_s) drill.duration = from_ms(1000 * *overrides.duration_s);
+  if (overrides.duration_s) drill.duration = from_seconds(*overrides.duration_s);
 }
 
 OperatorsSpec read_operators(const Setting& table, Duration duration) {

@@ -13,8 +13,8 @@ std::optional<Duration> window_of(const Show& show, const StreamKey& key) {
   if (output == nullptr) return std::nullopt;
   if (!key.handed_on() && std::ranges::count(output->replicas, key.from) == 0) return std::nullopt;
   if (key.sent()) return 0ms;
-  const auto delivery = std::ranges::find(output->deliveries, key.receiver, &Delivery::receiver);
-  return delivery != output->deliveries.end() ? std::optional(delivery->window) : std::nullopt;
+  const Delivery* delivery = output->delivery_to(key.receiver);
+  return delivery != nullptr ? std::optional(delivery->window) : std::nullopt;
 }
 
 void drop_strays(const Show& show, Record& record, Finding& finding) {

@@ -65,17 +65,18 @@ Lineup Lineup::fullest(const Drill& drill) const {
   Lineup all = *this;
   for (const Event& event : drill.events) {
     if (event.kind == EventKind::kAddCamera || event.kind == EventKind::kAddOutput)
-      all.apply(drill, event, 0);
+      all.apply(drill, event, {});
   }
   return all;
 }
 
-void Lineup::apply(const Drill& drill, const Event& event, FrameNumber soon) {
+void Lineup::apply(const Drill& drill, const Event& event, ShowTime now) {
   if (event.kind == EventKind::kAddCamera) cameras.push_back(event.cameras.front());
   if (event.kind == EventKind::kRemoveCamera) std::erase(cameras, event.cameras.front());
   if (event.kind == EventKind::kAddOutput) outputs.push_back(event.output);
   if (event.kind == EventKind::kRemoveOutput) std::erase(outputs, event.output);
-  if (event.kind == EventKind::kSetDelay) delay_changes[event.production] = {soon, event.amount};
+  if (event.kind == EventKind::kSetDelay)
+    delay_changes[event.production] = {drill.rate.frame_from(now + kTimeToAir), event.amount};
   if (event.kind == EventKind::kMove) machines[event.nodes.front()] = spare_machine(drill, event);
 }
 

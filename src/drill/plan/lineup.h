@@ -20,8 +20,8 @@ struct Lineup {
   /// With all that is ever added, and nothing removed.
   Lineup fullest(const Drill& drill) const;
 
-  /// Makes the change, if it is one. A new delay glides in from frame `soon`.
-  void apply(const Drill& drill, const Event& event, FrameNumber soon);
+  /// Makes the change, if it is one. A new delay glides in once every node has had kTimeToAir to reload.
+  void apply(const Drill& drill, const Event& event, ShowTime now);
   /// The machine of its own on which this one of the drill's events starts a router.
   int spare_machine(const Drill& drill, const Event& event) const;
 };

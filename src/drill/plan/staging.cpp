@@ -54,8 +54,7 @@ double inbound_streams(const Show& show, const NodeConfig& node) {
       const auto layers = static_cast<double>(output.initial.size());
       const auto local = static_cast<double>(std::ranges::count_if(output.replicas, is_here));
       if (local > 0) layers_made_here += layers;
-      if (std::ranges::count(output.deliveries, node.id, &Delivery::receiver) > 0)
-        streams += layers * (2 - local);
+      if (output.delivery_to(node.id) != nullptr) streams += layers * (2 - local);
     }
     if (node.role != Role::kRouter || layers_made_here == 0) continue;
     // A hub's routers share each camera. Previews and cuts under way add to those on air.

@@ -12,10 +12,6 @@
 
 namespace framelock::drill {
 
-FrameNumber change_frame(const Drill& drill, const Event& event, ShowTime start) {
-  return drill.rate.frame_from(start + event.at + kTimeToAir);
-}
-
 Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folder)
     : drill_(drill), staging_(staging), folder_(folder), lineup_(staging.opening()) {
   write_private_file(folder.show_file(), staging.show_text(lineup_));
@@ -25,8 +21,7 @@ Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folde
     std::filesystem::remove(folder.log(node));
     Faults& faults =
         machines_.try_emplace(node.name, folder, node, folder.show_file()).first->second.faults();
-    const SiteSpec& site =
-        *find_named(node.role == Role::kVenue ? drill.venues : drill.hubs, show_->sites.at(node.site).name);
+    const SiteSpec& site = drill.site_of(node);
     faults.wall_offset_ns = site.clock_offset.count();
     faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
     faults.drift_origin_ns = true_time().time_since_epoch().count();
@@ -111,7 +106,7 @@ void Cluster::start_twin(const Event& event) {
 }
 
 void Cluster::rewrite_show(const Event& event, ShowTime start) {
-  lineup_.apply(drill_, event, change_frame(drill_, event, start));
+  lineup_.apply(drill_, event, start + event.at);
   write_private_file(folder_.show_file(), staging_.show_text(lineup_));
   for (auto& [name, machine] : machines_) machine.reload();
 }

@@ -43,7 +43,4 @@ class Cluster {
   std::map<std::string, int> full_disks_;
 };
 
-/// The frame from which a delay that this event sets glides in. Every node has reloaded by then.
-FrameNumber change_frame(const Drill& drill, const Event& event, ShowTime start);
-
 }  // namespace framelock::drill

@@ -118,7 +118,7 @@ class Run {
     emulator_.start(start);
     terms_ = Terms::of(drill_, {start, kEndOfTime});
     Lineup last = staging_.opening();
-    for (const Event& event : drill_.events) last.apply(drill_, event, change_frame(drill_, event, start));
+    for (const Event& event : drill_.events) last.apply(drill_, event, start + event.at);
     if (!last.delay_changes.empty()) show_ = staging_.whole_show(last);
     player_->play(show_, start);
     monitor_.counts = {};

@@ -15,12 +15,6 @@ using drill::EventKind;
 constexpr double kStartWithinMs = 200;
 /// Nodes take up a new show file one by one.
 constexpr double kReloadWithinMs = 300;
-constexpr Duration kDelayChangeNotice = 2s;
-
-const drill::SiteSpec& site_of(const drill::Drill& drill, const Show& show, const NodeConfig& node) {
-  return *drill::find_named(node.role == Role::kVenue ? drill.venues : drill.hubs,
-                            show.sites.at(node.site).name);
-}
 
 bool votes_everywhere(const Status& status) {
   return std::ranges::none_of(status.metrics, [](const Metric& metric) {
@@ -53,7 +47,7 @@ Desk* Company::desk(Id id) const { return dynamic_cast<Desk*>(by_node_.at(id)->m
 
 Company::Member& Company::add_member(const Show& show, Id node) {
   Machine& machine = world_.add_machine(show.nodes.at(node));
-  const drill::SiteSpec& site = site_of(drill_, show, machine.config());
+  const drill::SiteSpec& site = drill_.site_of(machine.config());
   machine.step_clock(site.clock_offset);
   machine.set_drift(site.clock_drift_ppm);
   Member& member = members_.emplace_back(Member{machine, Disk(world_, machine.random())});
@@ -155,7 +149,7 @@ void Company::set(const drill::Event& event, bool on) {
     }
   } else if (event.kind >= EventKind::kAddCamera && event.kind <= EventKind::kSetDelay) {
     if (!on) return;
-    lineup_.apply(drill_, event, show_->rate.frame_at(world_.now() + kDelayChangeNotice));
+    lineup_.apply(drill_, event, world_.now());
     reload();
   } else {
     for (const std::string& node : event.nodes) set_on_node(event, on, *by_node_.at(id_of(node)));
@@ -174,7 +168,7 @@ void Company::set_on_node(const drill::Event& event, bool on, Member& member) {
       return time_rejoin(member, world_.now());
     case EventKind::kMove: {
       if (on) return stop(member);
-      lineup_.apply(drill_, event, 0);
+      lineup_.apply(drill_, event, world_.now());
       reload();
       const Id id = member.machine.config().id;
       Member& moved = *(by_node_[id] = &add_member(*show_, id));

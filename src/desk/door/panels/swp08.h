@@ -35,7 +35,6 @@ enum class Command : std::uint8_t {
   kDump = 0x15,
   kDumped = 0x17,
   kList = 0x61,
-  kListed = 0x62,
   kSourceNames = 0x64,
   kDestinationNames = 0x66,
   kSourcesNamed = 0x6a,
