@@ -49,8 +49,8 @@ second figures are with slow disks before the cut, and retries up to 5 s later.
 
 The worker's sleep appeared only once the random shows drew more than one worker.
 
-A storm's delay steps go both ways, because no system could pass the other kind: venues that locked during a one-way step
-of 35.8 and 180.5 ms were out by 18 and 91, which is the limit that [clocks.md](../docs/clocks.md) states.
+At first a storm's delay steps went both ways, because venues that locked during a one-way step of 35.8 and 180.5 ms were
+out by 18 and 91, and stayed so. The clock now rides out a step of that length ([clock.md](clock.md)), and storms draw both kinds.
 
 Press to cut was left out for a while (c13b0da), since a take that follows its operator's salvo waits out the queue on the
 salvo's other output. That also left exact takes unchecked, as the same limit says which are timely. The judge now

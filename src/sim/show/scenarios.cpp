@@ -36,7 +36,6 @@ class Playwright {
   }
 
   void storm() {
-    stormy_ = true;
     const double at = between(0.2, 1);
     burst(at + 1);
     for (auto count = 2 + dice_.below(6); count > 0; --count) {
@@ -122,9 +121,7 @@ class Playwright {
          fmt::format("duplicate\"\nshare = {:.3f}", size),
          fmt::format("limit\"\nmbps = {:.3f}", 0.1 + 5 * size),
          fmt::format("corrupt\"\nshare = {:.3f}", size)});
-    // A node that locks while a route is lopsided is out by half of it, and no protocol could tell.
-    const bool lopsided = one_way && stormy_ && what.starts_with("delay");
-    return fmt::format("do = \"{}\n{}one_way = {}\n", what, where, one_way && !lopsided);
+    return fmt::format("do = \"{}\n{}one_way = {}\n", what, where, one_way);
   }
 
   std::string path_fault() {
@@ -208,7 +205,6 @@ class Playwright {
   double end_s_ = 0;
   bool disk_lost_ = false;
   bool changed_ = false;
-  bool stormy_ = false;
 };
 
 }  // namespace
