@@ -34,7 +34,7 @@ test: test-programs
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all node_modules
 	@packaging/install-packages bench
-	$(BUILD) --target clock_contest one_camera emulator_load rtp_load
+	$(BUILD) --target clock_contest one_camera emulator_load rtp_load full_logs
 	bench/targets.py $(BENCH)
 
 package: all

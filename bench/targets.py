@@ -195,6 +195,10 @@ def measure_console(bench: Bench) -> None:
         bench.show(title, ["node", ROOT / "bench/console.js", *options.split()], bench.runs)
 
 
+def measure_interfaces(bench: Bench) -> None:
+    bench.show("Each feature through each interface", ["node", ROOT / "bench/interfaces/main.js"], bench.runs)
+
+
 def measure_protection(bench: Bench) -> None:
     command: Command = [ROOT / "bench/protection.py", "--program", bench.build / "framelock"]
     bench.show("Coded against duplicate protection, simulated", command, runs=1)  # Its seeds fix every figure.
@@ -208,6 +212,7 @@ PARTS = {
     "floor": measure_floor,
     "emulator": measure_emulator,
     "console": measure_console,
+    "interfaces": measure_interfaces,
     "protection": measure_protection,
 }
 

@@ -7,6 +7,7 @@ import { createRequire } from "node:module";
 import net from "node:net";
 import { after, before, describe, test } from "node:test";
 import { eventually, Show } from "./show.js";
+import { framed } from "./swp08.js";
 
 const show = new Show();
 const lampSocket = dgram.createSocket("udp4");
@@ -14,14 +15,6 @@ const lampSocket = dgram.createSocket("udp4");
 const displays = new Map();
 const [OFF, RED, GREEN] = [0, 1, 2];
 const ACK = "1006";
-
-/** @param {number[]} data */
-function framed(...data) {
-  const counted = [...data, data.length];
-  const body = [...counted, -counted.reduce((sum, byte) => sum + byte) & 0xff];
-  const doubled = body.flatMap((byte) => (byte === 0x10 ? [byte, byte] : [byte]));
-  return Buffer.from([0x10, 0x02, ...doubled, 0x10, 0x03]).toString("hex");
-}
 
 /** @param {number} command @param {number} output @param {number} camera */
 const crosspoint = (command, output, camera, level = 0) =>

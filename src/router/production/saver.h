@@ -5,9 +5,15 @@
 #include <utility>
 
 #include "schedule/store.h"
+#include "show/show.h"
 #include "wire/port.h"
 
 namespace framelock {
+
+/// Frame numbers at another rate are other times, so a change of rate begins a new schedule.
+inline Id store_key(const Show& show, Id production) {
+  return id_of(show.name_of(production) + " at " + show.rate.to_string());
+}
 
 /// One save at a time, whose end wakes the control thread. It may be destroyed with a save under way.
 class Saver {

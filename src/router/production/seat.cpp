@@ -13,11 +13,6 @@ constexpr Duration kStalledAfter = 200ms;
 /// Sealing that is further ahead of the air than this was done by clocks that were wrong.
 constexpr Duration kFurthestAhead = kMaxLead + 3s;
 
-/// Frame numbers at another rate are other times, so a change of rate begins a new schedule.
-Id store_key(const Show& show, Id production) {
-  return id_of(show.name_of(production) + " at " + show.rate.to_string());
-}
-
 }  // namespace
 
 ProductionSeat::ProductionSeat(Node& node, CameraOutlook& outlook, schedule::Store& store, Id production,
