@@ -8,6 +8,7 @@ import { byId, make, setOptions, styled } from "./dom.js";
 
 const POLL_MS = 1000;
 const STALE_AFTER_MS = 4000;
+const METRICS = ["clock_host_offset_seconds", "slack_seconds", "clean_delay_seconds", "output_frames_total"];
 
 /** By the kind that a receiver counts. @type {Record<string, string>} */
 const REPEAT_CAUSES = {
@@ -48,7 +49,7 @@ export class Engineer {
     this.#listAsRun();
     /** @type {Status | null} */
     const status = await this.#desk
-      .get("/v1/status")
+      .get(`/v1/status?metric=${METRICS.join("&metric=")}`)
       .then((response) => response.json())
       .catch(() => null);
     this.#isAsking = false;
@@ -60,8 +61,10 @@ export class Engineer {
     const at = (this.#updatedAt = performance.now());
     for (const path of status.paths) {
       const key = [path.node, path.peer, path.path].join();
-      const kept = (this.#history.get(key) ?? []).filter((sample) => at - sample.at < HISTORY_MS);
-      this.#history.set(key, [...kept, { ...path, at }]);
+      const samples = this.#history.get(key) ?? [];
+      while (at - samples[0]?.at >= HISTORY_MS) samples.shift();
+      samples.push({ ...path, at });
+      this.#history.set(key, samples);
     }
     this.#listPaths();
     const alarms = status.alarms.map(({ kind, node, subject, text }) => [

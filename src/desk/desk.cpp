@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "desk/as_run.h"
 #include "desk/commands.h"
-#include "desk/queries.h"
+#include "desk/status_round.h"
 #include "desk/views.h"
 
 namespace framelock {
@@ -23,12 +24,11 @@ struct Desk::Parts {
       if (auto* pulse = std::get_if<Pulse>(&bulletin->what)) {
         views.on_pulse(now, bulletin->production, std::move(*pulse));
       } else {
-        as_run.on_page(now, message.from, std::get<AsRunPage>(bulletin->what));
+        as_run.on_page(now, message.from, bulletin->production,
+                       std::get<AsRunPage>(std::move(bulletin->what)));
       }
     } else if (message.topic == Topic::kStatus) {
-      auto status = decode<Status>(message.body);
-      if (!status) return false;
-      statuses.on_status(message.from, std::move(*status));
+      statuses.on_status(message.from, message.body);
     }
     return true;
   }
@@ -65,9 +65,8 @@ void Desk::gather_status(MonoTime now, std::function<void(const Statuses&)> done
   parts_->statuses.gather(now, std::move(done));
 }
 
-void Desk::fetch_as_run(MonoTime now, Id production, FrameNumber from, std::size_t most,
-                        std::function<void(std::optional<std::vector<AsRun>>)> done) {
-  parts_->as_run.fetch(now, production, from, most, std::move(done));
+void Desk::fetch_as_run(const AsRunRequest& request, std::function<void(AsRunResult)> done) {
+  parts_->as_run.fetch(request, std::move(done));
 }
 
 void Desk::order_start(MonoTime now, Id production) {

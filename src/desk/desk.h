@@ -38,8 +38,22 @@ struct Watched {
 
 /// By production. It has those that are being watched.
 using Views = std::map<Id, Watched>;
-/// By node, the desk included. Empty for a node that did not answer.
-using Statuses = std::map<Id, std::optional<Status>>;
+/// Each node's encoded Status, the desk's included. Empty for a node that did not answer. Decoding a large
+/// show's would hold up takes, so that is left to another thread.
+using Statuses = std::map<Id, Buffer>;
+
+/// The newest `most` cuts of these productions that went to air from frame `from` on.
+struct AsRunRequest {
+  std::vector<Id> productions;
+  FrameNumber from = 0;
+  std::size_t most = 0;
+};
+
+struct AsRunResult {
+  std::vector<AsRun> cuts;  ///< Oldest first.
+  /// A production of whose routers none answered, or one broke off. There are then no cuts.
+  std::optional<Id> unanswered;
+};
 
 /// Only `shared_views` is for any thread. Call the rest on the control thread (Node::post), where each
 /// callback is also called: once, from a later poll or message.
@@ -65,10 +79,7 @@ class Desk final : public Node {
   /// Asks every node. It takes a second if one is down. Calls that overlap share one round.
   void gather_status(MonoTime now, std::function<void(const Statuses&)> done);
 
-  /// The newest `most` cuts that went to air from frame `from` on, oldest first, merged from the three
-  /// routers' logs. Empty if none of them answered, or one broke off.
-  void fetch_as_run(MonoTime now, Id production, FrameNumber from, std::size_t most,
-                    std::function<void(std::optional<std::vector<AsRun>>)> done);
+  void fetch_as_run(const AsRunRequest& request, std::function<void(AsRunResult)> done);
 
   /// Tells routers that raise `start_needs_order` to start from the one disk that still holds a schedule.
   void order_start(MonoTime now, Id production);

@@ -8,7 +8,7 @@
 namespace framelock {
 namespace {
 
-/// However many ask, the control thread makes at most one status in this time.
+/// However many ask, the control thread makes at most two statuses in this time.
 constexpr Duration kAskPeriod = 100ms;
 constexpr int kPeriodsUntilStuck = 20;
 /// Few, since a router's store needs descriptors too.
@@ -59,7 +59,10 @@ std::string to_prometheus(const Status& status) {
 
 MetricsServer::MetricsServer(Node& node, const Address& address) : node_(node) {
   http::serve(thread_, {.listen = address, .max_connections = kMaxConnections}, *this);
-  thread_.every(kAskPeriod, [this] { ask_node(); });
+  thread_.every(kAskPeriod, [this] {
+    is_rested_ = waiting_.empty();
+    ask_node();
+  });
   thread_.start();
 }
 
@@ -67,6 +70,7 @@ void MetricsServer::handle(const http::Request& request, http::Reply reply) {
   const std::string path = request.path();
   if (path == "/metrics" || path == "/health") {
     waiting_.emplace_back(path, std::move(reply));
+    if (std::exchange(is_rested_, false)) ask_node();
   } else {
     reply(http::error_response(404, "a node serves /metrics and /health"));
   }

@@ -1,6 +1,7 @@
 #include "plan/budget.h"
 
 #include <algorithm>
+#include <set>
 
 #include "schedule/timing.h"
 
@@ -21,9 +22,11 @@ Id farthest_venue(const Show& show, const Production& production, Id hub) {
 Budget budget_of(const Show& show, const Production& production) {
   Budget budget{.sending = show.rate.period() + kRouterSending,
                 .lead = schedule::usual_lead(show, production)};
+  std::set<Id> hubs;
   for (const Id output : production.outputs) {
     for (const Id replica : show.outputs.at(output).replicas) {
       const Id hub = show.nodes.at(replica).site;
+      if (!hubs.insert(hub).second) continue;
       const Id venue = farthest_venue(show, production, hub);
       if (budget.farthest_venue != Id{} && show.usual_delay(venue, hub) <= budget.way) continue;
       budget.farthest_venue = venue;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <charconv>
+#include <limits>
+#include <unordered_map>
 
 namespace framelock {
 namespace {
@@ -66,25 +68,25 @@ std::array<Id, 2> choose_replicas(Survive survive, const Production& production,
 }
 
 void choose_initial_cameras(Show& show) {
-  std::map<Id, int> uses;
+  std::unordered_map<Id, int> uses;
   for (const auto& [id, output] : show.outputs) {
     for (const Id camera : output.initial) ++uses[camera];
   }
   for (const Id id : show.production_order) {
     const Production& production = show.productions.at(id);
     const std::vector<Id> usable = cameras_across_venues(show, production);
-    for (const Id output : production.outputs) {
-      std::vector<Id> cameras = usable;
-      std::erase_if(cameras, [&, &config = show.outputs.at(output)](Id camera) {
-        return format_conflict(config, show.cameras.at(camera)).has_value();
-      });
-      for (Id& camera : show.outputs.at(output).initial) {
-        if (camera != Id{}) continue;
-        const auto unused = std::ranges::find_if(cameras, [&](Id other) { return !uses.contains(other); });
-        camera = unused != cameras.end()
-                     ? *unused
-                     : std::ranges::min(cameras, {}, [&](Id other) { return uses[other]; });
-        ++uses[camera];
+    for (const Id output_id : production.outputs) {
+      Output& output = show.outputs.at(output_id);
+      for (Id& chosen : output.initial) {
+        if (chosen != Id{}) continue;
+        // The first of the least used.
+        int fewest = std::numeric_limits<int>::max();
+        for (auto camera = usable.begin(); camera != usable.end() && fewest > 0; ++camera) {
+          if (uses[*camera] >= fewest || format_conflict(output, show.cameras.at(*camera))) continue;
+          chosen = *camera;
+          fewest = uses[chosen];
+        }
+        ++uses[chosen];
       }
     }
   }

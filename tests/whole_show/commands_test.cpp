@@ -25,14 +25,14 @@ struct Studio {
   drill::Record record;
   Company company{drill, staging, world, record};
 
-  explicit Studio(const std::string& events = "")
+  explicit Studio(const std::string& events = "", const std::string& more_productions = "")
       : drill(drill::parse_drill(R"(
           video = { mbps = 0.1 }
           venue = [{ name = "v1", cameras = 4 }]
           hub = [{ name = "a" }, { name = "b", routers = 0 }]
-          production = [{ name = "home", outputs = 1 }]
           network = { delay_ms = 40, loss = 0 }
-          event = [)" + events + "]")) {
+          production = [{ name = "home", outputs = 1 })" +
+                                 more_productions + "]\nevent = [" + events + "]")) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     company.start_events();
@@ -65,8 +65,10 @@ struct Studio {
     return ask<Statuses>("a", [](Desk& desk, MonoTime now, auto done) { desk.gather_status(now, done); });
   }
   std::optional<std::vector<AsRun>> as_run(FrameNumber from, std::size_t most) {
-    return ask<std::optional<std::vector<AsRun>>>(
-        "b", [&](Desk& desk, MonoTime now, auto done) { desk.fetch_as_run(now, kHome, from, most, done); });
+    auto log = ask<AsRunResult>("b", [&](Desk& desk, MonoTime /*now*/, auto done) {
+      desk.fetch_as_run({{kHome}, from, most}, done);
+    });
+    return log.unanswered ? std::nullopt : std::optional(std::move(log.cuts));
   }
 
   /// What the receiver hands on as this frame.
@@ -192,12 +194,50 @@ TEST(Commands, AnAsRunLogThatBreaksOffIsNotPassedOffAsWhole) {
   EXPECT_FALSE(studio.as_run(0, 2 * kCuts));
 }
 
+TEST(Commands, AnAsRunLogOfManyProductionsReadsLittleMoreThanItGives) {
+  std::string others;
+  for (int number = 1; number <= 8; ++number)
+    others += fmt::format(R"(, {{ name = "p{}", outputs = 1 }})", number);
+  Studio studio("", others);
+  // An output takes one cut a frame, so the productions fall quiet one after another.
+  std::vector<std::pair<FrameNumber, Id>> cuts;
+  studio.desk().post([&](MonoTime now) {
+    for (int count = 170; const Id production : studio.show->production_order) {
+      const Id output = studio.show->productions.at(production).outputs.front();
+      for (int cut = 0; cut < count; ++cut) {
+        studio.desk().submit(now,
+                             {"anna", "anna", {}, {}, 1min, production, Take{{{output, to(1).at(kOutput)}}}},
+                             [&, output](const Answer& answer) { cuts.emplace_back(answer.frame, output); });
+      }
+      count -= 20;
+    }
+  });
+  studio.world.run_for(5s);
+  std::ranges::sort(cuts);
+  const auto bytes_sent = [&] {
+    const Status status = decode<Status>(studio.statuses().at(id_of("a/r1"))).value();
+    return std::ranges::find(status.metrics, "control_sent_bytes_total", &Metric::name)->value;
+  };
+  const auto read = [&](std::size_t most) {
+    const double before = bytes_sent();
+    const auto log = studio.ask<AsRunResult>("b", [&](Desk& desk, MonoTime /*now*/, auto done) {
+      desk.fetch_as_run({studio.show->production_order, 0, most}, done);
+    });
+    std::vector<std::pair<FrameNumber, Id>> places;
+    std::ranges::transform(log.cuts, std::back_inserter(places), &AsRun::place);
+    EXPECT_EQ(places, std::vector(cuts.end() - std::ssize(places), cuts.end()));
+    EXPECT_EQ(places.size(), std::min(most, cuts.size()));
+    return bytes_sent() - before;
+  };
+  EXPECT_LT(read(50), read(100'000) * 0.6);
+}
+
 TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   Studio studio(R"({ at_s = 1, for_s = 1, do = "kill", node = ["a/r1", "a/r2"], disk = "empty" },
                    { at_s = 1, for_s = 1, do = "kill", node = "a/r3" })");
   studio.press(Take{to(2)});
   EXPECT_EQ(studio.shown(studio.leaving_in(8s)), "nothing");
-  EXPECT_THAT(studio.statuses().at(id_of("a/r3")).value().alarms,
+  EXPECT_THAT(decode<Status>(studio.statuses().at(id_of("a/r3"))).value().alarms,
               testing::Contains(testing::Field(&Alarm::kind, "start_needs_order")));
   studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
   EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
@@ -211,7 +251,7 @@ TEST(Commands, ScheduleThatWrongClocksLeftInTheFutureRaisesAnAlarm) {
                   all));
   studio.world.run_for(8s);
   EXPECT_FALSE(studio.view().live);
-  EXPECT_THAT(studio.statuses().at(id_of("a/r1")).value().alarms,
+  EXPECT_THAT(decode<Status>(studio.statuses().at(id_of("a/r1"))).value().alarms,
               testing::Contains(testing::Field(&Alarm::kind, "schedule_ahead")));
 }
 
@@ -244,9 +284,9 @@ TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
   studio.world.run_for(1300ms);
   EXPECT_FALSE(studio.view().live);
   const Statuses statuses = studio.statuses();
-  EXPECT_FALSE(statuses.at(id_of("a/r1")));
-  EXPECT_TRUE(statuses.at(id_of("v1")));
-  EXPECT_THAT(statuses.at(id_of("a/r3")).value().alarms,
+  EXPECT_FALSE(decode<Status>(statuses.at(id_of("a/r1"))));
+  EXPECT_TRUE(decode<Status>(statuses.at(id_of("v1"))));
+  EXPECT_THAT(decode<Status>(statuses.at(id_of("a/r3"))).value().alarms,
               testing::Contains(testing::Field(&Alarm::kind, "schedule_stalled")));
   studio.world.run_for(5s);
   EXPECT_TRUE(studio.view().live);

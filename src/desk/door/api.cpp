@@ -11,34 +11,17 @@ namespace {
 constexpr std::int64_t kUsualAsRunCuts = 10'000;
 constexpr std::size_t kMaxAsRunsUnderWay = 16;
 
-/// The newest cuts of several productions, as their logs come in.
-struct AsRunMerge {
-  std::size_t logs_awaited = 0;
-  std::size_t most = 0;
-  std::vector<std::vector<AsRun>> logs;
-  std::optional<Id> unanswered;
+http::Response json_text_response(std::string text) {
+  return {200, {{"content-type", "application/json"}}, std::move(text)};
+}
 
-  void add(Id production, std::optional<std::vector<AsRun>> log) {
-    --logs_awaited;
-    if (!log) unanswered = production;
-    if (log) logs.push_back(std::move(*log));
-  }
-  std::vector<AsRun> merged() {
-    std::vector<AsRun> cuts;
-    for (auto& log : logs) std::ranges::move(log, std::back_inserter(cuts));
-    std::ranges::sort(cuts, {}, &AsRun::place);
-    cuts.erase(cuts.begin(), cuts.end() - static_cast<std::ptrdiff_t>(std::min(most, cuts.size())));
-    return cuts;
-  }
-};
-
-http::Response as_run_response(const Show& show, AsRunMerge& merge, bool as_csv) {
-  if (merge.unanswered) {
+http::Response as_run_response(const Show& show, const AsRunResult& log, bool as_csv) {
+  if (log.unanswered) {
     return http::error_response(
-        503, show.name_of(*merge.unanswered) + ": none of its routers answers, or one broke off");
+        503, show.name_of(*log.unanswered) + ": none of its routers answers, or one broke off");
   }
-  if (!as_csv) return http::json_response(200, report_as_run(show, merge.merged()));
-  return {200, {{"content-type", "text/csv; charset=utf-8"}}, as_run_csv(show, merge.merged())};
+  if (!as_csv) return json_text_response(report_as_run(show, log.cuts));
+  return {200, {{"content-type", "text/csv; charset=utf-8"}}, as_run_csv(show, log.cuts)};
 }
 
 }  // namespace
@@ -113,24 +96,36 @@ void Api::get_outputs(const Call& call) {
   const auto productions = Query(call.request.target, {"production"}).productions(*way_.intercom.show());
   way_.intercom.follow_all([this, productions, reply = call.reply] {
     render([snapshot = way_.intercom.snapshot(),
-            productions] { return http::json_response(200, report_outputs(snapshot, productions)); },
+            productions] { return json_text_response('{' + outputs_fields(snapshot, productions) + '}'); },
            reply);
   });
 }
 
+/// All who ask while a round is under way share it, and those who want the same metrics share a text.
 void Api::get_status(const Call& call) {
-  awaiting_status_.push_back(call.reply);
-  if (awaiting_status_.size() > 1) return;
+  const MetricNames wanted = Query(call.request.target, {"metric"}).all("metric");
+  awaiting_status_[wanted].push_back(call.reply);
+  if (!std::exchange(is_gathering_status_, true)) gather_status();
+}
+
+void Api::gather_status() {
   way_.intercom.follow_all([this] {
     way_.intercom.gather_status([this](const std::shared_ptr<const Statuses>& statuses) {
-      const auto make = [statuses, snapshot = way_.intercom.snapshot()] {
-        Json report = report_outputs(snapshot, snapshot.show->production_order);
-        report_nodes(*snapshot.show, *statuses, report);
-        return http::json_response(200, report);
-      };
-      render(make, [this](const http::Outcome& outcome) {
-        for (const http::Reply& reply : std::exchange(awaiting_status_, {})) reply(outcome);
-      });
+      const auto left = std::make_shared<std::size_t>(awaiting_status_.size());
+      for (const auto& waiting : awaiting_status_) {
+        const MetricNames& wanted = waiting.first;
+        render(
+            [=, snapshot = way_.intercom.snapshot()] {
+              return json_text_response(report_status(snapshot, *statuses, wanted));
+            },
+            [=, this](const http::Outcome& outcome) {
+              const auto answered = awaiting_status_.extract(wanted);
+              for (const http::Reply& reply : answered.mapped()) reply(outcome);
+              if (--*left > 0) return;
+              is_gathering_status_ = !awaiting_status_.empty();
+              if (is_gathering_status_) gather_status();
+            });
+      }
     });
   });
 }
@@ -145,22 +140,15 @@ void Api::get_as_run(const Call& call) {
                    fmt::format("as-run: {} are under way already", kMaxAsRunsUnderWay));
   }
   ++as_runs_under_way_;
-  const auto merge = std::make_shared<AsRunMerge>(AsRunMerge{productions.size(), most});
-  const auto finish = [this, merge, as_csv = call.request.path().ends_with(".csv"), reply = call.reply] {
-    if (merge->logs_awaited > 0) return;
-    render([merge, as_csv, show = way_.intercom.show()] { return as_run_response(*show, *merge, as_csv); },
+  way_.intercom.fetch_as_run({productions, from, most}, [this, as_csv = call.request.path().ends_with(".csv"),
+                                                         reply = call.reply](AsRunResult log) {
+    render([log = std::move(log), as_csv,
+            show = way_.intercom.show()] { return as_run_response(*show, log, as_csv); },
            [this, reply](http::Outcome outcome) {
              --as_runs_under_way_;
              reply(std::move(outcome));
            });
-  };
-  finish();
-  for (const Id production : productions) {
-    way_.intercom.fetch_as_run(production, from, most, [=](std::optional<std::vector<AsRun>> log) {
-      merge->add(production, std::move(log));
-      finish();
-    });
-  }
+  });
 }
 
 void Api::open_socket(const Call& call) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "desk/door/status_report.h"
 #include "desk/door/streams.h"
 
 namespace framelock {
@@ -32,6 +33,7 @@ class Api final : public http::Handler {
   void get_show(const Call& call);
   void get_outputs(const Call& call);
   void get_status(const Call& call);
+  void gather_status();
   void get_as_run(const Call& call);
   void open_socket(const Call& call);
   /// Makes a large response on the clerk's thread, so that no take waits for it.
@@ -39,7 +41,8 @@ class Api final : public http::Handler {
 
   Doorway& way_;
   Streams& streams_;
-  std::vector<http::Reply> awaiting_status_;
+  std::map<MetricNames, std::vector<http::Reply>> awaiting_status_;
+  bool is_gathering_status_ = false;
   std::size_t as_runs_under_way_ = 0;
   ServiceThread clerk_;
 };

@@ -82,11 +82,11 @@ void Intercom::gather_status(std::function<void(const std::shared_ptr<const Stat
   });
 }
 
-void Intercom::fetch_as_run(Id production, FrameNumber from, std::size_t most,
-                            std::function<void(std::optional<std::vector<AsRun>>)> done) {
-  desk_.post([=, this, done = std::move(done)](MonoTime now) {
-    desk_.fetch_as_run(now, production, from, most, [this, done](std::optional<std::vector<AsRun>> log) {
-      thread_.post([done, log = std::move(log)]() mutable { done(std::move(log)); });
+void Intercom::fetch_as_run(AsRunRequest request, std::function<void(AsRunResult)> done) {
+  desk_.post([this, request = std::move(request), done = std::move(done)](MonoTime /*now*/) {
+    desk_.fetch_as_run(request, [this, done](AsRunResult result) {
+      thread_.post(
+          [done, shared = std::make_shared<AsRunResult>(std::move(result))] { done(std::move(*shared)); });
     });
   });
 }

@@ -40,8 +40,7 @@ class Intercom {
   /// Calls back when every production's view is live, or has had its chance to be.
   void follow_all(std::function<void()> done);
   void gather_status(std::function<void(const std::shared_ptr<const Statuses>&)> done);
-  void fetch_as_run(Id production, FrameNumber from, std::size_t most,
-                    std::function<void(std::optional<std::vector<AsRun>>)> done);
+  void fetch_as_run(AsRunRequest request, std::function<void(AsRunResult)> done);
 
  private:
   Desk& desk_;

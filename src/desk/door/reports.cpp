@@ -3,23 +3,28 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "desk/door/json_text.h"
 #include "plan/budget.h"
 
 namespace framelock {
 namespace {
 
-Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+/// Room that is not written to costs nothing, and a text that outgrew its room would be held twice.
+constexpr std::size_t kRoomForCutBytes = 320;
 
-Json report_cut(const Show& show, FrameNumber frame, const Switch& cut) {
-  Json report;
-  report["frame"] = frame;
-  report["timecode"] = show.rate.timecode(frame);
-  report["cameras"] = names_of(show, cut.cameras);
-  report["operator"] = text_or_null(cut.operator_name);
-  report["sender"] = text_or_null(cut.id.sender);
-  report["sequence"] = cut.id.sequence;
-  report["exact"] = cut.exact;
-  return report;
+std::string text_or_null(const std::string& text) { return text.empty() ? "null" : json_string(text); }
+
+std::string report_cameras(const Show& show, const std::vector<Id>& cameras) {
+  std::string names = "[";
+  for (const Id camera : cameras) add_item(names, json_string(show.name_of(camera)));
+  return names + ']';
+}
+
+std::string cut_fields(const Show& show, FrameNumber frame, const Switch& cut) {
+  return fmt::format(
+      R"("frame":{},"timecode":"{}","cameras":{},"operator":{},"sender":{},"sequence":{},"exact":{})", frame,
+      show.rate.timecode(frame), report_cameras(show, cut.cameras), text_or_null(cut.operator_name),
+      text_or_null(cut.id.sender), cut.id.sequence, cut.exact);
 }
 
 Json describe_output(const Show& show, const Output& output) {
@@ -50,40 +55,6 @@ Json describe_production(const Show& show, const Production& production) {
           {"routers", names_of(show, production.routers)},
           {"venues", names_of(show, production.venues)},
           {"outputs", std::move(outputs)}};
-}
-
-/// The metrics of a node's clock and paths get fields of their own, and the rest are passed on.
-void report_metrics(const Status& status, Json& node, Json& all_paths) {
-  node["clock"] = {{"locked", false}, {"error_ms", nullptr}};
-  node["metrics"] = Json::array();
-  std::map<Labels, Json> paths;
-  for (const auto& [name, labels, value] : status.metrics) {
-    if (!std::isfinite(value * 1000)) continue;  // JSON has no such numbers.
-    if (name == "clock_locked") {
-      node["clock"]["locked"] = value != 0;
-    } else if (name == "clock_error_seconds") {
-      node["clock"]["error_ms"] = value * 1000;
-    } else if (name == "path_up") {
-      paths[labels]["up"] = value != 0;
-    } else if (name == "path_delay_seconds") {
-      paths[labels]["delay_ms"] = value * 1000;
-    } else if (name == "path_jitter_seconds") {
-      paths[labels]["jitter_ms"] = value * 1000;
-    } else if (name == "path_loss_ratio") {
-      paths[labels]["loss"] = value;
-    } else {
-      node["metrics"].push_back({{"name", name}, {"labels", labels}, {"value", value}});
-    }
-  }
-  for (auto& [labels, path] : paths) {
-    Labels named = labels;
-    path.emplace("up", false);
-    for (const char* figure : {"delay_ms", "jitter_ms", "loss"}) path.emplace(figure, 0);
-    path["node"] = node["name"];
-    path["peer"] = named["peer"];
-    path["path"] = std::strtol(named["path"].c_str(), nullptr, 10);
-    all_paths.push_back(std::move(path));
-  }
 }
 
 /// Quoted as RFC 4180 says. A spreadsheet would run a cell that begins like a formula, so that gets an
@@ -146,87 +117,72 @@ Json report_show(const Show& show, const NodeConfig& desk) {
           {"productions", std::move(productions)}};
 }
 
-Json report_clock(const Snapshot& snapshot) {
+std::string clock_fields(const Snapshot& snapshot) {
   const auto frame = snapshot.frame();
-  return {{"frame", frame ? Json(*frame) : Json()},
-          {"timecode", frame ? Json(snapshot.show->rate.timecode(*frame)) : Json()}};
+  if (!frame) return R"("frame":null,"timecode":null)";
+  return fmt::format(R"("frame":{},"timecode":"{}")", *frame, snapshot.show->rate.timecode(*frame));
 }
 
-Json report_production(const Snapshot& snapshot, const Production& production) {
+std::string report_production(const Snapshot& snapshot, const Production& production) {
   const Watched* watched = lookup(*snapshot.views, production.id);
-  return {{"name", production.name},
-          {"live", snapshot.is_live(production.id)},
-          {"delay_ms", to_ms(production.delay_at(snapshot.show->rate, snapshot.aired(production)))},
-          {"lead_ms", watched == nullptr ? 0 : to_ms(watched->view->lead)}};
+  return fmt::format(R"({{"name":{},"live":{},"delay_ms":{},"lead_ms":{}}})", json_string(production.name),
+                     snapshot.is_live(production.id),
+                     to_ms(production.delay_at(snapshot.show->rate, snapshot.aired(production))),
+                     watched == nullptr ? 0 : to_ms(watched->view->lead));
 }
 
-Json report_output(const Snapshot& snapshot, const Output& output) {
+std::string report_output(const Snapshot& snapshot, const Output& output) {
+  static const OutputView kUnheardOf;
   const Show& show = *snapshot.show;
-  Json report;
-  report["name"] = output.name;
-  report["production"] = show.name_of(output.production);
-  const OutputView* view = snapshot.view(output);
-  report["live"] = view != nullptr && snapshot.is_live(output.production);
-  for (const char* list : {"program", "preview", "cuts", "bookings"}) report[list] = Json::array();
-  report["locked_by"] = nullptr;
-  if (view == nullptr) return report;
-
-  const auto& [since, program] = *snapshot.program(output);
-  report["program"] = names_of(show, program.cameras);
-  report["preview"] = names_of(show, view->preview);
-  report["locked_by"] = text_or_null(view->locked_by);
-  for (auto cut = view->cuts.find(since); cut != view->cuts.end(); ++cut) {
-    report["cuts"].push_back(report_cut(show, cut->first, cut->second));
-    if (cut->second.exact && cut->first != since) report["bookings"].push_back(report["cuts"].back());
+  const auto* program = snapshot.program(output);
+  const OutputView& view = program == nullptr ? kUnheardOf : *snapshot.view(output);
+  std::string cuts;
+  std::string bookings;
+  for (const auto& [frame, cut] : view.cuts) {
+    if (frame < program->first) continue;
+    const std::string text = '{' + cut_fields(show, frame, cut) + '}';
+    add_item(cuts, text);
+    if (cut.exact && frame != program->first) add_item(bookings, text);
   }
-  return report;
+  return fmt::format(
+      R"({{"name":{},"production":{},"live":{},"program":{},"preview":{},"locked_by":{},"cuts":[{}],"bookings":[{}]}})",
+      json_string(output.name), json_string(show.name_of(output.production)),
+      program != nullptr && snapshot.is_live(output.production),
+      program == nullptr ? "[]" : report_cameras(show, program->second.cameras),
+      report_cameras(show, view.preview), text_or_null(view.locked_by), cuts, bookings);
 }
 
-Json report_outputs(const Snapshot& snapshot, const std::vector<Id>& productions) {
-  Json report = report_clock(snapshot);
-  report["productions"] = report["outputs"] = Json::array();
-  for (const Id id : productions) {
+std::string outputs_fields(const Snapshot& snapshot, std::string_view productions, std::string_view outputs) {
+  return fmt::format(R"({},"productions":[{}],"outputs":[{}])", clock_fields(snapshot), productions, outputs);
+}
+
+std::string outputs_fields(const Snapshot& snapshot, const std::vector<Id>& ids) {
+  std::string productions;
+  std::string outputs;
+  for (const Id id : ids) {
     const Production* production = lookup(snapshot.show->productions, id);
     if (production == nullptr) continue;
-    report["productions"].push_back(report_production(snapshot, *production));
-    for (const Id output : production->outputs) {
-      report["outputs"].push_back(report_output(snapshot, snapshot.show->outputs.at(output)));
-    }
+    add_item(productions, report_production(snapshot, *production));
+    for (const Id output : production->outputs)
+      add_item(outputs, report_output(snapshot, snapshot.show->outputs.at(output)));
   }
-  return report;
+  return outputs_fields(snapshot, productions, outputs);
 }
 
-void report_nodes(const Show& show, const Statuses& statuses, Json& report) {
-  report["nodes"] = report["paths"] = report["alarms"] = Json::array();
-  for (const Id id : show.node_order) {
-    const NodeConfig& node = show.nodes.at(id);
-    const auto* answered = lookup(statuses, id);
-    const bool up = answered != nullptr && answered->has_value();
-    Status silent;
-    silent.alarm("node_silent", node.name, "it does not answer this desk");
-    const Status& status = up ? **answered : silent;
-
-    Json& entry =
-        report["nodes"].emplace_back(Json{{"name", node.name}, {"role", role_name(node.role)}, {"up", up}});
-    report_metrics(status, entry, report["paths"]);
-    for (const Alarm& alarm : status.alarms) {
-      report["alarms"].push_back(
-          {{"node", node.name}, {"kind", alarm.kind}, {"subject", alarm.subject}, {"text", alarm.text}});
-    }
+std::string report_as_run(const Show& show, const std::vector<AsRun>& log) {
+  std::string text = R"({"cuts":[)";
+  text.reserve(kRoomForCutBytes * log.size());
+  for (const auto& [frame, output, cut] : log) {
+    add_item(text, fmt::format(R"({{"output":{},{}}})", json_string(show.name_of(output)),
+                               cut_fields(show, frame, cut)));
   }
-}
-
-Json report_as_run(const Show& show, const std::vector<AsRun>& log) {
-  Json cuts = Json::array();
-  for (const AsRun& entry : log) {
-    Json& cut = cuts.emplace_back(report_cut(show, entry.frame, entry.cut));
-    cut["output"] = show.name_of(entry.output);
-  }
-  return {{"cuts", std::move(cuts)}};
+  text += "]}";
+  return text;
 }
 
 std::string as_run_csv(const Show& show, const std::vector<AsRun>& log) {
   std::string text = "frame,date,timecode,output,cameras,operator,sender,sequence,exact\r\n";
+  text.reserve(kRoomForCutBytes * log.size());
   for (const auto& [frame, output, cut] : log) {
     text += fmt::format("{},{},{},{},{},{},{},{},{:d}\r\n", frame, utc_date(show, frame),
                         show.rate.timecode(frame), csv_cell(show.name_of(output)),

@@ -11,15 +11,17 @@ std::vector<std::string> names_of(const Show& show, std::span<const Id> ids);
 Json report_answer(const Show& show, bool is_take, const Answer& answer);
 Json report_grant(const Grant& grant);
 Json report_show(const Show& show, const NodeConfig& desk);
-Json report_clock(const Snapshot& snapshot);
-Json report_production(const Snapshot& snapshot, const Production& production);
-Json report_output(const Snapshot& snapshot, const Output& output);
-/// The clock, and these productions with their outputs.
-Json report_outputs(const Snapshot& snapshot, const std::vector<Id>& productions);
-/// Adds "nodes", "paths" and "alarms" to `report`.
-void report_nodes(const Show& show, const Statuses& statuses, Json& report);
 
-Json report_as_run(const Show& show, const std::vector<AsRun>& log);
+// These give JSON text. Fields are the inside of an object, to which the caller adds.
+std::string clock_fields(const Snapshot& snapshot);
+std::string report_production(const Snapshot& snapshot, const Production& production);
+std::string report_output(const Snapshot& snapshot, const Output& output);
+/// The clock, and these productions with their outputs.
+std::string outputs_fields(const Snapshot& snapshot, const std::vector<Id>& ids);
+/// The same, from the insides of the two lists.
+std::string outputs_fields(const Snapshot& snapshot, std::string_view productions, std::string_view outputs);
+std::string report_as_run(const Show& show, const std::vector<AsRun>& log);
+
 std::string as_run_csv(const Show& show, const std::vector<AsRun>& log);
 
 }  // namespace framelock

@@ -246,10 +246,16 @@ Query::Query(std::string_view target, std::initializer_list<std::string_view> kn
   }
 }
 
+std::set<std::string> Query::all(const std::string& key) const {
+  std::set<std::string> values;
+  for (auto [at, end] = values_.equal_range(key); at != end; ++at) values.insert(at->second);
+  return values;
+}
+
 std::vector<Id> Query::productions(const Show& show) const {
   std::set<Id> named;
-  for (const auto& [key, name] : values_) {
-    if (key == "production") named.insert(find_named(show.productions, "production", name, key).id);
+  for (const std::string& name : all("production")) {
+    named.insert(find_named(show.productions, "production", name, "production").id);
   }
   std::vector<Id> productions;
   for (const Id id : show.production_order) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "desk/desk.h"
 #include "desk/door/tokens.h"
@@ -38,6 +39,7 @@ class Query {
   Query(std::string_view target, std::initializer_list<std::string_view> known_keys);
 
   bool has(const std::string& key) const { return values_.contains(key); }
+  std::set<std::string> all(const std::string& key) const;
   /// Those that it names, or else all of them.
   std::vector<Id> productions(const Show& show) const;
   std::int64_t integer(const std::string& key, std::int64_t most, std::int64_t fallback) const;

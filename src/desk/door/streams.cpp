@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "desk/door/json_text.h"
 #include "desk/door/reports.h"
 
 namespace framelock {
@@ -14,6 +15,10 @@ constexpr Duration kClockPeriod = 250ms;
 http::Socket::Message event(const char* type, Json body) {
   body["type"] = type;
   return std::make_shared<const std::string>(http::json_text(body));
+}
+
+http::Socket::Message event_of_fields(const char* type, std::string_view fields) {
+  return std::make_shared<const std::string>(fmt::format(R"({{"type":"{}",{}}})", type, fields));
 }
 
 }  // namespace
@@ -32,8 +37,8 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
   const bool asks_protocol = request.header("sec-websocket-protocol").find("framelock") != std::string::npos;
   return {asks_protocol ? "framelock" : "",
           [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
-            const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash, following});
-            greet(*client);
+            const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash});
+            greet(*client, following);
             return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
                                       [this, client](const std::string& /*reason*/) {
                                         viewers_.watch(client->socket, {});
@@ -48,20 +53,29 @@ void Streams::close_withdrawn() {
   }
 }
 
-void Streams::greet(const Client& client) {
+/// It is given the texts that the others were last given, so a crowd that joins at once holds up no take.
+void Streams::greet(Client& client, Following following) {
   const Grant* grant = way_.guard.grant(client.token_hash);
   if (grant == nullptr) return client.socket->close("the token has been withdrawn");
+  follow_show();
   const Snapshot snapshot = way_.intercom.snapshot();
   Json hello = report_grant(*grant);
-  hello.update(report_clock(snapshot));
+  hello.update(Json::parse('{' + clock_fields(snapshot) + '}'));
   client.socket->send(event("hello", std::move(hello)));
-  if (!client.following.events) return;
-  client.socket->send(event("show", report_show(*snapshot.show, way_.self())));
-  // Its state may be newer than what the others were told, and a change may be undone before they are.
-  told_.clear();
-  const std::vector<Id>& only = client.following.only;
-  client.socket->send(
-      event("outputs", report_outputs(snapshot, only.empty() ? snapshot.show->production_order : only)));
+  if (!following.events) return;
+  client.socket->send(show_event());
+  std::string productions;
+  std::string outputs;
+  for (const Id id : show_->production_order) {
+    if (!following.includes(id)) continue;
+    const Production& production = show_->productions.at(id);
+    announce(snapshot, production);
+    const Told& told = told_.at(id);
+    add_item(productions, told.production);
+    for (const Id output : production.outputs) add_item(outputs, told.outputs.at(output).text);
+  }
+  client.socket->send(event_of_fields("outputs", outputs_fields(snapshot, productions, outputs)));
+  client.following = std::move(following);
 }
 
 void Streams::on_message(const Client& client, const std::string& text) {
@@ -86,22 +100,31 @@ void Streams::on_message(const Client& client, const std::string& text) {
   }
 }
 
+const http::Socket::Message& Streams::show_event() {
+  if (!show_event_) show_event_ = event("show", report_show(*show_, way_.self()));
+  return show_event_;
+}
+
+void Streams::follow_show() {
+  if (show_ == way_.intercom.show()) return;
+  show_ = way_.intercom.show();
+  show_event_ = nullptr;
+  told_.clear();
+  for (const Client& client : clients_) {
+    if (client.following.events) client.socket->send(show_event());
+  }
+}
+
 void Streams::announce() {
+  follow_show();
   const Snapshot snapshot = way_.intercom.snapshot();
-  const bool is_reloaded = std::exchange(show_, snapshot.show) != snapshot.show;
-  if (is_reloaded) told_.clear();
-  http::Socket::Message clock;
   if (way_.intercom.now() >= next_clock_) {
     next_clock_ = way_.intercom.now() + kClockPeriod;
-    clock = event("clock", report_clock(snapshot));
     way_.status->set("desk_sockets", static_cast<double>(clients_.size()));
-  }
-  const auto new_show = is_reloaded ? event("show", report_show(*show_, way_.self())) : nullptr;
-
-  for (const Client& client : clients_) {
-    if (!client.following.events) continue;
-    if (new_show) client.socket->send(new_show);
-    if (clock) client.socket->send(clock);
+    const auto clock = event_of_fields("clock", clock_fields(snapshot));
+    for (const Client& client : clients_) {
+      if (client.following.events) client.socket->send(clock);
+    }
   }
   for (const auto& [id, production] : show_->productions) {
     const auto follows = [id = id](const Client& client) { return client.following.includes(id); };
@@ -116,32 +139,27 @@ void Streams::announce() {
 void Streams::announce(const Snapshot& snapshot, const Production& production) {
   way_.intercom.follow(production.id);
   Told& told = told_[production.id];
-  const Json summary = report_production(snapshot, production);
+  const std::string summary = report_production(snapshot, production);
   const bool tell_all = std::exchange(told.production, summary) != summary;
   const Watched* watched = lookup(*snapshot.views, production.id);
   const bool is_new_view = watched != nullptr && std::exchange(told.view, watched->view) != watched->view;
 
-  Json outputs = Json::array();
+  std::string outputs;
   for (const Id id : production.outputs) {
     const Output& output = show_->outputs.at(id);
-    auto& [since, bytes] = told.outputs[id];
-    bool changed = tell_all;
-    if (const OutputView* view = snapshot.view(output)) {
-      const FrameNumber on_air = snapshot.program(output)->first;
-      changed |= std::exchange(since, on_air) != on_air;
-      if (is_new_view) {
-        const Buffer before = std::exchange(bytes, encode(*view));
-        changed |= before != bytes;
-      }
+    auto& [since, bytes, text] = told.outputs[id];
+    const auto* program = snapshot.program(output);
+    const auto on_air = program == nullptr ? std::nullopt : std::optional(program->first);
+    bool changed = std::exchange(since, on_air) != on_air || tell_all;
+    if (is_new_view && program != nullptr) {
+      const Buffer before = std::exchange(bytes, encode(*snapshot.view(output)));
+      changed |= before != bytes;
     }
-    if (changed) outputs.push_back(report_output(snapshot, output));
+    if (changed) add_item(outputs, text = report_output(snapshot, output));
   }
   if (outputs.empty() && !tell_all) return;
 
-  Json body = report_clock(snapshot);
-  body["productions"] = Json::array({summary});
-  body["outputs"] = std::move(outputs);
-  const auto message = event("outputs", std::move(body));
+  const auto message = event_of_fields("outputs", outputs_fields(snapshot, summary, outputs));
   for (const Client& client : clients_) {
     if (client.following.includes(production.id)) client.socket->send(message);
   }

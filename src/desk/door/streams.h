@@ -35,13 +35,21 @@ class Streams {
   };
   /// What every client that follows a production has been told of it.
   struct Told {
-    Json production;
+    struct Output {
+      std::optional<FrameNumber> on_air;  ///< The frame of the cut.
+      Buffer view;
+      std::string text;
+    };
+    std::string production;
     std::shared_ptr<const View> view;
-    std::map<Id, std::pair<FrameNumber, Buffer>> outputs;  ///< The frame of the cut on air, and the view.
+    std::map<Id, Output> outputs;
   };
 
-  void greet(const Client& client);
+  void greet(Client& client, Following following);
   void on_message(const Client& client, const std::string& text);
+  /// Tells of a reload, if there has been one.
+  void follow_show();
+  const http::Socket::Message& show_event();
   void announce();
   void announce(const Snapshot& snapshot, const Production& production);
 
@@ -49,6 +57,7 @@ class Streams {
   Viewers& viewers_;
   std::list<Client> clients_;
   ShowPtr show_;
+  http::Socket::Message show_event_;  ///< Made when it is first needed.
   std::map<Id, Told> told_;
   MonoTime next_clock_;
 };

@@ -90,10 +90,10 @@ void Gallery::audit() {
       }
     });
     for (const auto& production : show_.productions) {
-      desk->fetch_as_run(now, production.first, 0, kMaxAsRunEntries,
-                         [=, this, id = production.first](const auto& log) {
+      desk->fetch_as_run({{production.first}, 0, kMaxAsRunEntries},
+                         [=, this, id = production.first](const AsRunResult& log) {
                            --*left;
-                           audit_log(id, log.value_or(std::vector<AsRun>()), until);
+                           audit_log(id, log.cuts, until);
                          });
     }
   });

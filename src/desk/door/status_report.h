@@ -1,0 +1,15 @@
+#pragma once
+
+#include <set>
+
+#include "desk/door/intercom.h"
+
+namespace framelock {
+
+/// The names of the metrics that a client wants. Empty for all.
+using MetricNames = std::set<std::string>;
+
+/// The answer to /v1/status, as JSON text.
+std::string report_status(const Snapshot& snapshot, const Statuses& statuses, const MetricNames& wanted);
+
+}  // namespace framelock
