@@ -5,7 +5,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <span>
 
 namespace framelock {
 
@@ -21,6 +20,7 @@ Loop::Loop(FaultLayer clock, Duration gather)
     : clock_(std::move(clock)),
       gather_(gather),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
+      doze_epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   watch(bell_.get(), [this] {
     eventfd_t rings = 0;
@@ -29,9 +29,10 @@ Loop::Loop(FaultLayer clock, Duration gather)
   });
 }
 
-void Loop::watch(int fd, std::function<void()> on_readable) {
+void Loop::watch(int fd, std::function<void()> on_readable, bool ends_doze) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = &handlers_.emplace_back(std::move(on_readable))}};
   checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll");
+  if (ends_doze) checked(epoll_ctl(doze_epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll");
 }
 
 void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
@@ -61,20 +62,30 @@ void Loop::wake() {
 }
 
 void Loop::wait(MonoTime now, MonoTime due) {
-  const auto look = [&](std::span<epoll_event> events, Duration timeout) {
-    const timespec span{.tv_sec = 0, .tv_nsec = std::clamp<Duration>(timeout, 0s, 500ms).count()};
-    return epoll_pwait2(epoll_.get(), events.data(), static_cast<int>(events.size()), &span, nullptr);
-  };
   std::array<epoll_event, 32> events;
+  const auto look = [&](const Descriptor& epoll, Duration timeout) {
+    const timespec span{.tv_sec = 0, .tv_nsec = std::clamp<Duration>(timeout, 0s, 500ms).count()};
+    return epoll_pwait2(epoll.get(), events.data(), events.size(), &span, nullptr);
+  };
+  const auto handle = [&](int count) {
+    for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
+    return count > 0;
+  };
+  const bool dozes = is_dozing_ && is_emptied_;
+  const Descriptor& watched = dozes ? doze_epoll_ : epoll_;
   const bool gathers = now < std::min(gather_until_, due);
-  int count = look(events, gathers ? 0s : due - now);
+  int count = look(watched, gathers ? 0s : due - now);
   if (gathers && count <= 0) {
     std::this_thread::sleep_for(std::min(gather_until_, due) - now);
-    count = look(events, 0s);
+    count = look(watched, 0s);
   }
-  if (const MonoTime woke = clock_.now(); count > 0 && (gathers || woke - now < gather_ / 2))
-    gather_until_ = woke + gather_;
-  for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
+  const MonoTime woke = clock_.now();
+  if (count > 0 && (gathers || woke - now < gather_ / 2)) gather_until_ = woke + gather_;
+  handle(count);
+  if (!is_dozing_) return;
+  do {
+    is_emptied_ = !handle(look(epoll_, 0s));
+  } while (!is_emptied_ && clock_.now() < woke + kTurn);
 }
 
 }  // namespace framelock

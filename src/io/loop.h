@@ -18,7 +18,10 @@ class Loop {
   ~Loop() { stop(); }
 
   /// Call before `start`, or from the loop's own thread. Closing the descriptor ends the watch.
-  void watch(int fd, std::function<void()> on_readable);
+  void watch(int fd, std::function<void()> on_readable, bool ends_doze = true);
+  /// A dozing loop sleeps through descriptors that do not end a doze, and empties them whenever it wakes. For
+  /// its own thread.
+  void set_dozing(bool is_dozing) { is_dozing_ = is_dozing; }
   /// Calls `poll` after every event, and by the time that it last returned.
   void start(std::string name, std::function<MonoTime(MonoTime now)> poll);
   /// Waits for the thread to end.
@@ -35,7 +38,10 @@ class Loop {
   FaultLayer clock_;
   Duration gather_;
   MonoTime gather_until_;
+  bool is_dozing_ = false;
+  bool is_emptied_ = true;
   Descriptor epoll_;
+  Descriptor doze_epoll_;  ///< Of the descriptors that end a doze.
   Descriptor bell_;
   std::deque<std::function<void()>> handlers_;
   std::atomic<bool> rung_ = false;

@@ -60,13 +60,16 @@ class ProcessHost::LanePort final : public Port {
     on_failure_ = std::move(on_failure);
     for (std::size_t path = 0; path < sockets_.size(); ++path) {
       if (sockets_[path])
-        loop_.watch(sockets_[path]->fd(), [this, &actor, path] { drain(actor, static_cast<Path>(path)); });
+        loop_.watch(
+            sockets_[path]->fd(), [this, &actor, path] { drain(actor, static_cast<Path>(path)); },
+            path == kLan);
     }
     loop_.start(lane_ == kControlLane ? "control" : fmt::format("worker {}", lane_),
                 [this, &actor, first = true](MonoTime now) mutable {
                   if (std::exchange(first, false)) set_urgency(urgency_);
                   MonoTime wake = kNever;
                   guarded([&] { wake = actor.poll(now); });
+                  loop_.set_dozing(actor.is_dozing());
                   return wake;
                 });
   }

@@ -5,7 +5,9 @@
 namespace framelock {
 
 void tidy(std::vector<Want>& wants) {
-  const auto kind = [](const Want& want) { return std::tuple(want.stream, want.priority, want.delay); };
+  const auto kind = [](const Want& want) {
+    return std::tuple(want.stream, want.priority, want.delay, want.production);
+  };
   std::ranges::sort(wants, {}, [&](const Want& want) { return std::pair(kind(want), want.first); });
   std::vector<Want> joined;
   for (const Want& want : wants) {

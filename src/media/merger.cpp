@@ -19,7 +19,8 @@ FrameSlot* Merger::refuse(Count why) {
 
 FrameSlot* Merger::take(MonoTime now, const Packet& packet, FrameWindow window) {
   const PacketHeader& header = packet.header;
-  if (packet.payload_bytes() != pool_->symbol_bytes()) return refuse(Count::kMalformed);
+  if (packet.payload_bytes() != payload_bytes(header.frame_bytes, pool_->symbol_bytes()))
+    return refuse(Count::kMalformed);
   if (!window.contains(header.frame())) return refuse(Count::kUntimely);
 
   FrameSlot* slot = find(header.stream, header.frame());
@@ -47,6 +48,7 @@ FrameSlot* Merger::take(MonoTime now, const Packet& packet, FrameWindow window) 
     store.undo();
     return refuse(Count::kForged);
   }
+  std::fill(symbol + packet.payload_bytes(), symbol + pool_->symbol_bytes(), 0);
 
   if (fresh) {
     slot = &claim(header.stream, header.frame(), window);

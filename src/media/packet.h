@@ -49,6 +49,14 @@ inline constexpr std::size_t kMaxStreamFrameBytes = (kMaxLayers + 1) * kMaxFrame
 
 inline std::size_t symbol_bytes(const Show& show) { return show.packet_bytes() - kPacketOverhead; }
 
+/// What each packet of a frame carries. A frame that is shorter than a symbol goes without its padding.
+inline std::size_t payload_bytes(std::size_t frame_bytes, std::size_t symbol_bytes) {
+  return std::min(frame_bytes, symbol_bytes);
+}
+
+/// The bytes that `mbps` amounts to over `span`.
+inline double bytes_in(double mbps, Duration span) { return mbps * 1e6 / 8 * to_seconds(span); }
+
 inline std::uint32_t stamp_us(ShowTime time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
 }

@@ -67,35 +67,52 @@ PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
 }
 
 PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt) {
-  Picture joined{.symbol_bytes = layers.front()->symbol_bytes};
+  LayerList list{};
+  for (std::size_t i = 0; i < layers.size(); ++i)
+    list.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
+  Picture joined{.symbol_bytes = layers.front()->symbol_bytes,
+                 .version = XXH32(list.data(), sizeof list, salt)};
   auto first = std::make_shared<Buffer>(joined.symbol_bytes);
+  std::memcpy(first->data(), list.data(), sizeof list);
   joined.symbols = {first->data()};
   joined.owners = {first};
-  LayerList list{};
-  for (std::size_t i = 0; i < layers.size(); ++i) {
-    list.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
-    joined.symbols.insert(joined.symbols.end(), layers[i]->symbols.begin(), layers[i]->symbols.end());
-    joined.owners.push_back(layers[i]);
+  std::size_t used = sizeof list;
+  for (const PicturePtr& layer : layers) {
+    if (layer->bytes <= joined.symbol_bytes - used) {
+      std::memcpy(first->data() + used, layer->symbols.front(), layer->bytes);
+      used += layer->bytes;
+    } else {
+      joined.symbols.insert(joined.symbols.end(), layer->symbols.begin(), layer->symbols.end());
+      joined.owners.push_back(layer);
+    }
   }
-  std::memcpy(first->data(), list.data(), sizeof list);
-  joined.bytes = joined.symbols.size() * joined.symbol_bytes;
-  joined.version = XXH32(list.data(), sizeof list, salt);
+  joined.bytes = joined.symbols.size() == 1 ? used : joined.symbols.size() * joined.symbol_bytes;
   return std::make_shared<const Picture>(std::move(joined));
 }
 
 std::vector<PicturePtr> split_layers(const PicturePtr& joined) {
   LayerList list;
   std::memcpy(list.data(), joined->symbols.front(), sizeof list);
-  std::vector<PicturePtr> layers;
+  Bytes beside_list = Bytes(joined->symbols.front(), joined->symbol_bytes).subspan(sizeof list);
   auto rest = std::span(joined->symbols).subspan(1);
+  std::vector<PicturePtr> layers;
   for (const auto [bytes, version] : list) {
     if (bytes == 0) break;
-    const std::size_t count = (bytes + joined->symbol_bytes - 1) / joined->symbol_bytes;
-    if (count > rest.size()) return {};
-    const auto own = rest.first(count);
-    layers.push_back(std::make_shared<const Picture>(
-        Picture{bytes, joined->symbol_bytes, version, {own.begin(), own.end()}, {joined}}));
-    rest = rest.subspan(count);
+    Picture layer{
+        .bytes = bytes, .symbol_bytes = joined->symbol_bytes, .version = version, .owners = {joined}};
+    if (bytes <= beside_list.size()) {
+      auto padded = std::make_shared<Buffer>(layer.symbol_bytes);
+      std::memcpy(padded->data(), beside_list.data(), bytes);
+      layer.symbols = {padded->data()};
+      layer.owners = {padded};
+      beside_list = beside_list.subspan(bytes);
+    } else {
+      const std::size_t count = (bytes + joined->symbol_bytes - 1) / joined->symbol_bytes;
+      if (count > rest.size()) return {};
+      layer.symbols.assign(rest.begin(), rest.begin() + static_cast<std::ptrdiff_t>(count));
+      rest = rest.subspan(count);
+    }
+    layers.push_back(std::make_shared<const Picture>(std::move(layer)));
   }
   return layers;
 }

@@ -36,8 +36,9 @@ using PicturePtr = std::shared_ptr<const Picture>;
 PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t version,
                         std::span<const Bytes> pieces);
 
-/// An output frame: a symbol that lists the layers' sizes, then the layers' own symbols, uncopied.
-/// Every replica makes the same bytes and the same version from the same layers.
+/// An output frame: a symbol that lists the layers' sizes and holds those that fit beside the list, then the
+/// others' own symbols, uncopied. Every replica makes the same bytes and the same version from the same
+/// layers.
 PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt);
 /// Empty if `joined` is not what `join_layers` makes.
 std::vector<PicturePtr> split_layers(const PicturePtr& joined);

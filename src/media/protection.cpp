@@ -149,6 +149,10 @@ std::vector<Leg> allot_rows(const Route& route, const Shape& shape, std::uint64_
       route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate;
   std::vector<Leg> legs = is_plain ? duplicate(route, shape, turn) : code(route, shape, turn);
   if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, legs);
+  // A frame of one symbol is its own parity, so it is sealed once, and whole wherever it arrives.
+  for (Leg& leg : legs) {
+    if (shape.symbols == 1 && count_rows(leg.rows) == 1) leg.rows = first_rows(1);
+  }
   return legs;
 }
 

@@ -1,13 +1,20 @@
 #include "media/route.h"
 
+#include "media/packet.h"
+
 namespace framelock {
 
-void Route::add_lanes(const NodeConfig& peer, const LinkHealth& link, Id stream, Duration budget) {
-  for (Path path = 0; path <= kMaxPaths; ++path) {
-    const PathHealth& health = link.paths[path];
-    if (!health.up || health.delay >= budget) continue;
-    lanes.push_back(Lane::to(peer, path, health.address, stream));
-    quickest = std::min(quickest, health.delay);
+void Route::lay_lanes(const std::vector<Way>& ways, Id stream, Duration budget) {
+  for (const bool is_blind : {false, true}) {
+    for (const auto& [peer, link] : ways) {
+      for (Path path = 0; path <= kMaxPaths; ++path) {
+        const PathHealth& health = link.paths[path];
+        if (!(is_blind ? health.delay > 0ms : health.up) || health.delay >= budget) continue;
+        lanes.push_back(Lane::to(*peer, path, health.address, stream));
+        quickest = std::min(quickest, health.delay);
+      }
+    }
+    if (!lanes.empty()) return;
   }
 }
 
@@ -17,11 +24,6 @@ std::vector<Id> Route::peers() const {
     if (all.empty() || all.back() != lane.peer) all.push_back(lane.peer);
   }
   return all;
-}
-
-LinkHealth hoping_for_the_best(LinkHealth link) {
-  for (PathHealth& path : link.paths) path.up = path.delay > 0ms;
-  return link;
 }
 
 std::vector<Id> holders_of(const Site& hub, Id camera) {
@@ -34,6 +36,22 @@ std::vector<Id> holders_of(const Site& hub, Id camera) {
     return XXH32(&router, sizeof router, static_cast<std::uint32_t>(camera));
   });
   holders.resize(kHolders);
+  return holders;
+}
+
+bool is_light(const Show& show, Id stream) {
+  const Camera* camera = lookup(show.cameras, stream);
+  return camera != nullptr &&
+         bytes_in(camera->mbps, show.rate.period()) <= static_cast<double>(symbol_bytes(show));
+}
+
+std::vector<Id> holders_of(const Show& show, Id hub, const Want& want) {
+  const Production* production = lookup(show.productions, want.production);
+  if (production == nullptr || !is_light(show, want.stream))
+    return holders_of(show.sites.at(hub), want.stream);
+  std::vector<Id> holders;
+  std::ranges::copy_if(show.sites.at(hub).routers, std::back_inserter(holders),
+                       [&](Id router) { return std::ranges::count(production->routers, router) > 0; });
   return holders;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/health.h"
+#include "media/wants.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -17,6 +18,12 @@ struct Lane {
   }
 };
 
+/// A node that is to get a share of a copy, and the state of the paths to it.
+struct Way {
+  const NodeConfig* peer = nullptr;
+  LinkHealth link;
+};
+
 /// The sudden failure that a copy has the parity to ride out, on top of its usual loss.
 enum class Cover : std::uint8_t { kLossOnly, kAnyPath, kAnyPathOrPeer };
 
@@ -27,18 +34,22 @@ struct Route {
   std::vector<Lane> lanes;
   Duration quickest = kMaxDelay;  ///< The delay of its best lane.
 
-  /// Adds the paths to `peer` that are up, and quick enough to arrive within `budget`.
-  void add_lanes(const NodeConfig& peer, const LinkHealth& link, Id stream, Duration budget);
+  /// Takes the paths that are up, and quick enough to arrive within `budget`. If none seems to be, it takes
+  /// them all: it may be only that a few probes in a row were lost, and sending blind costs no frame if so.
+  void lay_lanes(const std::vector<Way>& ways, Id stream, Duration budget);
   /// In order, each once.
   std::vector<Id> peers() const;
 };
 
-/// The same link, with all its paths taken to be up. When no path seems to be, it may be
-/// only that a few probes in a row were lost, and sending blind costs no frame if so.
-LinkHealth hoping_for_the_best(LinkHealth link);
-
 /// The routers of a hub over which a camera's packets are spread: all of them, or the three that it hashes
 /// to.
 std::vector<Id> holders_of(const Site& hub, Id camera);
+
+/// Whether the stream is a camera whose usual frame fits in one packet. Fetching such a frame from a holder
+/// would take more packets than the venue needs to send it again, so productions do not share it.
+bool is_light(const Show& show, Id stream);
+
+/// Where a hub's router finds what it wants. A light camera goes straight to its production's own routers.
+std::vector<Id> holders_of(const Show& show, Id hub, const Want& want);
 
 }  // namespace framelock

@@ -7,6 +7,12 @@ namespace {
 
 /// Idle cameras behind them hurry the frames on air, which would then overflow a shallow queue in one burst.
 constexpr Duration kHurriedRunAhead = 500us;
+/// This little fits any queue, and pacing it would only wake the thread more often.
+constexpr std::size_t kUnpacedBytes = 32 << 10;
+
+std::size_t payload_bytes(const Picture& picture) {
+  return framelock::payload_bytes(picture.bytes, picture.symbol_bytes);
+}
 
 }  // namespace
 
@@ -67,7 +73,6 @@ Sender::Step Sender::step(MonoTime now) {
     next_batch_ = std::max(next_batch_, now);
     next_batch_ += time_for(packets, next_batch_);
     job.packets_left -= packets;
-
   } else {
     kit_.counters.add(Count::kFramesTooLate);
   }
@@ -88,7 +93,8 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
   const Picture& picture = *shipment.picture;
   const Parcel& parcel = shipment.parcels[job.parcel];
   const std::size_t left = parcel.indexes.size() - job.offset;
-  const std::size_t most = Sealer::batch_packets(picture.symbol_bytes);
+  const std::size_t bytes = payload_bytes(picture);
+  const std::size_t most = Sealer::batch_packets(bytes);
   const std::size_t count = left / ((left + most - 1) / most);  // Even batches, with no runt at the end.
 
   PacketHeader header = PacketHeader::of(shipment.kind, shipment.stream, shipment.frame);
@@ -96,9 +102,9 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
   header.version = picture.version;
   kit_.sealer.begin(header, now);
   for (std::size_t at = job.offset; at < job.offset + count; ++at) {
-    if (at + 2 < parcel.indexes.size()) prefetch({job.symbols[parcel.indexes[at + 2]], picture.symbol_bytes});
+    if (at + 2 < parcel.indexes.size()) prefetch({job.symbols[parcel.indexes[at + 2]], bytes});
     const std::uint32_t index = parcel.indexes[at];
-    kit_.sealer.add(index, {job.symbols[index], picture.symbol_bytes});
+    kit_.sealer.add(index, {job.symbols[index], bytes});
   }
   for (const Lane& lane : parcel.lanes) kit_.send(lane);
 
@@ -114,12 +120,14 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
 Duration Sender::time_for(std::size_t packets, MonoTime from) const {
   Duration span = Duration::max();
   std::size_t ahead = 0;
+  std::size_t bytes = 0;
   for (const Job& job : jobs_) {
     ahead += job.packets_left;
+    bytes += job.packets_left * (payload_bytes(*job.shipment.picture) + kPacketOverhead);
     span = std::min(span, (job.shipment.finish_by - from) * static_cast<Duration::rep>(packets) /
                               static_cast<Duration::rep>(ahead));
   }
-  return std::max(span, 0ns);
+  return bytes <= kUnpacedBytes ? 0ns : std::max(span, 0ns);
 }
 
 }  // namespace framelock

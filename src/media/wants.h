@@ -17,6 +17,7 @@ struct Want {
   FrameNumber last = kForever;
   Priority priority = Priority::kOnAir;
   Duration delay{};  ///< A frame is of no use later than this after its capture.
+  Id production{};   ///< For which a router wants it.
 
   bool covers(FrameNumber frame) const { return frame >= first && frame <= last; }
   bool operator==(const Want&) const = default;

@@ -14,6 +14,7 @@ class MediaWorker : public Actor {
   /// Does nothing until the clock has locked.
   void receive(MonoTime now, const Batch& batch) final;
   MonoTime poll(MonoTime now) final;
+  bool is_dozing() const final { return is_dozing_; }
 
  protected:
   MediaWorker(Node& node, int index, Commons& commons)
@@ -25,6 +26,8 @@ class MediaWorker : public Actor {
   virtual void on_relock() = 0;
   virtual void on_packet(MonoTime now, const Packet& packet) = 0;
   virtual MonoTime on_poll(MonoTime now) = 0;
+  /// Whether it acts on packets from other sites only at times that it has set itself.
+  virtual bool may_doze() const { return false; }
 
   WorkerKit kit_;
 
@@ -33,13 +36,13 @@ class MediaWorker : public Actor {
 
   const Latest<Timebase>& shared_timebase_;
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
+  MonoTime spell_ends_;
+  std::size_t spell_bytes_ = 0;
+  bool is_dozing_ = false;
 };
 
 /// A node's pool, given the bytes of frames that it expects to hold at once.
 std::shared_ptr<SymbolPool> make_pool(const Show& show, double expected_bytes);
-
-/// The bytes that `mbps` amounts to over `span`.
-inline double bytes_in(double mbps, Duration span) { return mbps * 1e6 / 8 * to_seconds(span); }
 
 /// A node's workers, with the memory that they share.
 template <class Worker>

@@ -36,6 +36,8 @@ void Gatherer::set_time(MonoTime now, const AirPlan& plan) {
   const FrameWindow window = FrameWindow::around(show.rate, time, plan.hold + kLateWatch);
   if (std::exchange(window_, window).first == window.first) return;
 
+  // A look while the thread is awake anyway finds whole frames, for which it then need not wake.
+  next_chase_ = {};
   std::erase_if(chases_, [&](const auto& entry) { return !window.contains(entry.first.first); });
   std::erase_if(relayed_, [&](const auto& entry) { return entry.second.forgotten < now; });
   const FrameNumber oldest_due = show.rate.frame_from(time - plan.hold);
@@ -78,11 +80,13 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
     for (const Need* need : needs_) {
       const FrameNumber first = std::max(
           {need->frames.first, window_.first, show.rate.frame_from(time - need->frames.delay - kLateWatch)});
-      // The next frame to ripen sets the wake-up, even if the need begins some frames ahead.
-      const FrameNumber last =
-          std::min(need->frames.last, std::max(first, show.rate.frame_at(time - need->ripe) + 1));
-      for (FrameNumber frame = first; frame <= last; ++frame)
-        next_chase_ = std::min(next_chase_, chase(time, show, *need, frame));
+      // Of the frames that have yet to ripen, the first that is not whole sets the wake-up.
+      const FrameNumber last_ripe = show.rate.frame_at(time - need->ripe);
+      for (FrameNumber frame = first; frame <= need->frames.last; ++frame) {
+        const ShowTime again = chase(time, show, *need, frame);
+        next_chase_ = std::min(next_chase_, again);
+        if (frame > last_ripe && again != ShowTime::max()) break;
+      }
     }
     next_chase_ = std::max(next_chase_, time + kRestForEachNeed * std::ssize(needs_));
   }
@@ -94,31 +98,34 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
   const ShowTime capture = show.rate.capture(frame);
   const Duration slack = capture + need.frames.delay - now;
   Chase& chase = chases_[{frame, camera}];
+  if (chase.done) return ShowTime::max();
+  FrameSlot* slot = merger_.find(camera, frame);
   if (now < capture + need.ripe) {
     chase.from_start = true;
-    return capture + need.ripe;
+    if (slot == nullptr || !slot->picture()) return capture + need.ripe;
   }
   const bool has_had_its_turns =
       need.frames.priority == Priority::kCarried && chase.pulls >= kPullsWhenCarried;
-  if (chase.done || has_had_its_turns || (slack < 0ms && !chase.from_start)) return ShowTime::max();
+  if (has_had_its_turns || (slack < 0ms && !chase.from_start)) return ShowTime::max();
   if (now < chase.next_pull) return chase.next_pull;
 
-  FrameSlot* slot = merger_.find(camera, frame);
   const bool is_open = slot != nullptr && !slot->closed;
   if (is_open && !slot->picture() && merger_.rebuild(*slot))
     shared_.shelf.put(camera, frame, slot->picture());
   const bool is_whole = is_open && slot->picture();
   if (is_whole || (!is_open && slack < 0ms)) {
     chase.done = true;
-    if (chase.from_start)
-      shared_.arrivals.post(
-          {camera, frame, is_whole ? kit_.timebase.show(slot->last_arrival) - capture : need.usual_arrival});
+    // Whole copies come by the quickest path, but the advice must hold when only the slowest is left.
+    const Duration after = is_whole ? std::max(kit_.timebase.show(slot->last_arrival) - capture,
+                                               need.usual_arrival - send_span(show.rate))
+                                    : need.usual_arrival;
+    if (chase.from_start) shared_.arrivals.post({camera, frame, after});
     return ShowTime::max();
   }
 
   const Gaps gaps = is_open ? Gaps{camera, frame, slot->assembly->version(), 0, slot->assembly->held()}
                             : Gaps{camera, frame};
-  pull(now, show, gaps);
+  pull(now, show, need, gaps);
   // The venue is asked only once the hub has shown that it cannot make the frame.
   if (++chase.pulls > 1 && now >= chase.next_resend && slack > need.round_trip && is_overtaken(need, frame)) {
     shared_.resends.post(gaps);
@@ -140,11 +147,11 @@ bool Gatherer::is_overtaken(const Need& need, FrameNumber frame) {
   return frame == need.frames.last;
 }
 
-void Gatherer::pull(ShowTime now, const Show& show, const Gaps& gaps) {
+void Gatherer::pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps) {
   for (const Gaps& part : gaps.split(symbol_bytes(show))) {
     kit_.sealer.begin(PacketHeader::of(PacketKind::kPull, gaps.stream, gaps.frame), now);
     kit_.sealer.add(0, encode(part));
-    for (const Id id : holders_of(show.sites.at(kit_.site), gaps.stream)) {
+    for (const Id id : holders_of(show, kit_.site, need.frames)) {
       const NodeConfig& holder = show.nodes.at(id);
       if (id != kit_.self) kit_.send(Lane::to(holder, kLan, holder.paths[kLan].address, gaps.stream));
     }

@@ -38,7 +38,7 @@ class Gatherer {
   /// Returns when to look at this frame again.
   ShowTime chase(ShowTime now, const Show& show, const Need& need, FrameNumber frame);
   bool is_overtaken(const Need& need, FrameNumber frame);
-  void pull(ShowTime now, const Show& show, const Gaps& gaps);
+  void pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps);
   void answer_pull(MonoTime now, const NodeConfig& asker, const Packet& packet);
 
   WorkerKit& kit_;

@@ -29,6 +29,7 @@ std::vector<Want> frames_kept_warm(const Production& production, const Rundown& 
   }
   for (const Id camera : production.carried)
     wants.push_back({camera, 0, kForever, Priority::kCarried, delay});
+  for (Want& want : wants) want.production = production.id;
   return wants;
 }
 

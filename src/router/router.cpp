@@ -140,8 +140,7 @@ void Router::plan_output(MonoTime now, const Output& output, const Rundown& rund
     keep(now, delivery.receiver, Attention::kActive);
     const NodeConfig& receiver = show().nodes.at(delivery.receiver);
     routes.push_back({.protection = show().protection, .loss = monitor_.usual_loss(receiver.site)});
-    const LinkHealth& health = link(now, receiver.id);
-    routes.back().add_lanes(receiver, health.up ? health : hoping_for_the_best(health), output.id,
+    routes.back().lay_lanes({{&receiver, link(now, receiver.id)}}, output.id,
                             delivery.window + show().rate.period());
   }
 
@@ -150,8 +149,9 @@ void Router::plan_output(MonoTime now, const Output& output, const Rundown& rund
   const Production& production = show().productions.at(output.production);
   const ShowTime time = timebase().show(now);
   const Duration delay = production.delay_at(show().rate, production.first_due_from(show().rate, time));
-  for (const Want& want : frames_on_air(*cuts, delay, show().rate.frame_from(time - delay - kLateWatch),
-                                        show().rate.frame_at(time + kPlanInterval))) {
+  for (Want want : frames_on_air(*cuts, delay, show().rate.frame_from(time - delay - kLateWatch),
+                                 show().rate.frame_at(time + kPlanInterval))) {
+    want.production = production.id;
     add_need(now, want, output.id, plan);
   }
 }
@@ -167,7 +167,8 @@ void Router::plan_carried(MonoTime now, const Production& production, AirPlan& p
   });
   for (const Id camera : production.carried) {
     if (replicas[static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size()] != self().id) continue;
-    add_need(now, {camera, 0, kForever, Priority::kCarried, production.longest_delay()}, Id{}, plan);
+    add_need(now, {camera, 0, kForever, Priority::kCarried, production.longest_delay(), production.id}, Id{},
+             plan);
   }
 }
 

@@ -7,8 +7,8 @@
 namespace framelock {
 namespace {
 
-/// The bytes that coded protection usually sends for each byte of picture.
-constexpr double kCodedExpansion = 2;
+/// The bytes that protection usually sends for each byte of picture.
+double expansion(const Show& show) { return show.protection == Protection::kCoded ? 2 : show.paths; }
 
 /// What one worker carries with room to spare: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
@@ -27,7 +27,7 @@ void add_carried(const Show& show, std::map<Id, double>& mbps) {
     for (const Id camera : cameras) carried_mbps += show.cameras.at(camera).mbps;
     const std::vector<Id>& routers = show.sites.at(hub).routers;
     for (const Id router : routers)
-      mbps[router] += kCodedExpansion * carried_mbps / static_cast<double>(routers.size());
+      mbps[router] += expansion(show) * carried_mbps / static_cast<double>(routers.size());
   }
 }
 
@@ -53,7 +53,7 @@ std::map<Id, int> workers_needed(const Show& show) {
       const double output_mbps = layer_mbps * static_cast<double>(output.initial.size());
       // A replica takes in program and preview, and sends a copy to each receiver.
       const auto streams = static_cast<double>(2 + output.deliveries.size());
-      for (const Id replica : output.replicas) mbps[replica] += kCodedExpansion * streams * output_mbps;
+      for (const Id replica : output.replicas) mbps[replica] += expansion(show) * streams * output_mbps;
       for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += output_mbps;
     }
   }

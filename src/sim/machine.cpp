@@ -106,6 +106,7 @@ void Machine::Lane::poll() {
     const MonoTime now = machine.now();
     due = kNever;
     const MonoTime wanted = actor.poll(now);
+    is_dozing = actor.is_dozing();
     due = std::min(due, wanted > now ? wanted : now + kBusyPoll);
     // A process that was paused may well look at the time before it reads its sockets.
     for (; !waiting.empty(); waiting.pop_front()) {

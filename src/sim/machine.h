@@ -92,6 +92,7 @@ class Machine final : public Host {
     Machine& machine;
     int index;
     MonoTime due = kNever;
+    bool is_dozing = false;
     ShowTime timer = ShowTime::max();  ///< The earliest that the world holds for it.
     std::deque<Waiting> waiting;
     std::size_t waiting_bytes = 0;

@@ -11,7 +11,6 @@ namespace framelock {
 
 struct Order {
   Want want;
-
   Route route;
 };
 

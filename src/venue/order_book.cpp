@@ -34,11 +34,7 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
   for (auto& [site, requests] : by_hub) {
     admit(now, site, requests);
     for (const auto& [asker, want] : requests) {
-      const std::vector<Id> holders = holders_for(*asker, want.stream);
-      Route route = route_for(now, *asker, want, holders);
-      if (route.lanes.empty()) route = route_for(now, *asker, want, {asker->id});
-      if (route.lanes.empty()) route = route_for(now, *asker, want, holders, true);
-      orders[want.stream].push_back({want, std::move(route)});
+      orders[want.stream].push_back({want, route_for(now, *asker, want, holders_for(now, *asker, want))});
     }
   }
   for (auto& [stream, list] : orders) {
@@ -86,27 +82,30 @@ void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   }
 }
 
-std::vector<Id> OrderBook::holders_for(const NodeConfig& asker, Id stream) const {
+std::vector<Id> OrderBook::holders_for(MonoTime now, const NodeConfig& asker, const Want& want) {
   if (asker.role != Role::kRouter) return {asker.id};
-  std::vector<Id> holders = holders_of(node_.show().sites.at(asker.site), stream);
+  std::vector<Id> holders = holders_of(node_.show(), asker.site, want);
   const auto& out_of_reach = askers_.at(asker.id).wants.out_of_reach;
   std::erase_if(holders, [&](Id holder) { return std::ranges::count(out_of_reach, holder) > 0; });
-  return holders;
+  for (const Id holder : holders) node_.keep(now, holder, Attention::kActive);
+  const auto is_up = [&](Id peer) { return node_.link(now, peer).up; };
+  if (std::ranges::any_of(holders, is_up)) return holders;
+  // Only one that has lately asked is likely to be there.
+  std::erase_if(holders, [&](Id holder) { return !askers_.contains(holder); });
+  return is_up(asker.id) || holders.empty() ? std::vector{asker.id} : holders;
 }
 
 Route OrderBook::route_for(MonoTime now, const NodeConfig& asker, const Want& want,
-                           const std::vector<Id>& peers, bool blind) {
+                           const std::vector<Id>& peers) {
   const Show& show = node_.show();
   const Hub& hub = hubs_[asker.site];
-  Route route{.protection = show.protection, .loss = hub.loss};
+  std::vector<Way> ways;
   for (const Id peer : peers) {
-    node_.keep(now, peer, Attention::kActive);
-    if (blind && !askers_.contains(peer)) continue;  // Only one that has lately asked is likely to be there.
-
-    LinkHealth link = blind ? hoping_for_the_best(node_.link(now, peer)) : node_.link(now, peer);
-    if (const auto rested = hub.pressure.rested_path()) link.paths.at(*rested).up = false;
-    route.add_lanes(show.nodes.at(peer), link, want.stream, want.delay);
+    ways.push_back({&show.nodes.at(peer), node_.link(now, peer)});
+    if (const auto rested = hub.pressure.rested_path()) ways.back().link.paths.at(*rested) = {};
   }
+  Route route{.protection = show.protection, .loss = hub.loss};
+  route.lay_lanes(ways, want.stream, want.delay);
   // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
   // bytes.
   const bool has_all_holders =

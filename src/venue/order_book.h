@@ -41,9 +41,8 @@ class OrderBook {
   };
 
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
-  Route route_for(MonoTime now, const NodeConfig& asker, const Want& want, const std::vector<Id>& peers,
-                  bool blind = false);
-  std::vector<Id> holders_for(const NodeConfig& asker, Id stream) const;
+  Route route_for(MonoTime now, const NodeConfig& asker, const Want& want, const std::vector<Id>& peers);
+  std::vector<Id> holders_for(MonoTime now, const NodeConfig& asker, const Want& want);
 
   Node& node_;
   const PathMonitor& monitor_;

@@ -137,9 +137,11 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured) {
       continue;
     load.deadline = std::max(load.deadline, deadline(order, captured.frame));
     auto peers = order.route.peers();
-    if (std::ranges::any_of(captured.copies,
-                            [&](const auto& holders) { return is_within_reach(holders, peers); }))
-      continue;
+    const auto serves = [&](const std::vector<Id>& holders) {
+      return holders == peers ||
+             (is_within_reach(holders, peers) && !is_light(*plan_->show, captured.stream));
+    };
+    if (std::ranges::any_of(captured.copies, serves)) continue;
     if (legs.empty()) load.priority = order.want.priority;
     std::ranges::copy(
         allot_rows(order.route, shape, captured.frame + static_cast<std::uint32_t>(captured.stream)),

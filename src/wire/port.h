@@ -10,7 +10,7 @@
 namespace framelock {
 
 /// The first byte of every packet.
-inline constexpr std::uint8_t kWireVersion = 1;
+inline constexpr std::uint8_t kWireVersion = 2;
 
 /// Paths between sites count from 1. Path 0 is the network inside a site.
 using Path = std::uint8_t;
@@ -50,10 +50,12 @@ class Port {
 class Actor {
  public:
   virtual ~Actor() = default;
-  /// `now` is when the batch arrived. A poll follows soon.
+  /// `now` is when the batch arrived. A poll follows soon, unless it is dozing.
   virtual void receive(MonoTime now, const Batch& batch) = 0;
   /// Does a short piece of what is due, and returns when to be polled again: `now` if more is waiting.
   virtual MonoTime poll(MonoTime now) = 0;
+  /// While it dozes, packets from other sites bring no poll. They are handed over before the next one.
+  virtual bool is_dozing() const { return false; }
 };
 
 }  // namespace framelock

@@ -133,6 +133,14 @@ RC_GTEST_PROP(Layers, ComeBackFromAnOutputFrameWhoseVersionTellsOfThemAll, ()) {
   RC_ASSERT(join_layers(layers, 0)->version != joined->version);
 }
 
+TEST(Layers, SmallOnesShareOnePacketWithTheirList) {
+  const auto pool = test_pool(1388);
+  const PicturePtr joined =
+      join_layers({picture_of(pool, noise(625, 1)), picture_of(pool, noise(625, 2))}, 0);
+  EXPECT_EQ(joined->symbols.size(), 1);
+  EXPECT_LT(joined->bytes, 1300);
+}
+
 TEST(Layers, AListThatClaimsMoreThanThereIsGivesNone) {
   const auto pool = test_pool(500);
   Buffer bytes = bytes_of(join_layers({picture_of(pool, noise(1200, 1))}, 0));

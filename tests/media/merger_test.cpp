@@ -25,7 +25,7 @@ class Merging : public testing::Test {
     const PicturePtr picture = picture_of(test_pool(kSymbolBytes), bytes);
     for (const std::uint8_t* symbol : picture->symbols) {
       sealer.begin(header, {});
-      sealer.add(packets.size(), {symbol, kSymbolBytes});
+      sealer.add(packets.size(), {symbol, payload_bytes(bytes.size(), kSymbolBytes)});
       const Bytes packet = sealer.batch(kLan, {}).bytes;
       packets.emplace_back(packet.begin(), packet.end());
     }
@@ -63,6 +63,16 @@ RC_GTEST_FIXTURE_PROP(Merging, TheFirstCopyWinsInAnyOrder, (std::uint64_t seed))
   RC_ASSERT(counters[Count::kPacketsMerged] == packets.size());
   RC_ASSERT(counters[Count::kCopies] == 3 * packets.size());
   RC_ASSERT(counters[Count::kFramesMerged] == 1U);
+}
+
+TEST_F(Merging, AShortFrameIsPaddedWithZerosWhateverThePoolHeldBefore) {
+  take(packets);
+  sweep(true);
+  const Buffer short_frame = noise(40, 2);
+  take(packets_of(101, short_frame));
+  ASSERT_EQ(merged(101), short_frame);
+  const Bytes symbol(merger.find(kCamera, 101)->picture()->symbols[0], kSymbolBytes);
+  EXPECT_EQ(std::ranges::count(symbol.subspan(40), 0), kSymbolBytes - 40);
 }
 
 TEST_F(Merging, ACopyIsDroppedBeforeItIsDecrypted) {

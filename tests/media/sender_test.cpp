@@ -73,6 +73,27 @@ TEST_F(Sending, FramesAreSpreadEvenlyAndFinishInTime) {
   EXPECT_LE(sent.back().at, 15ms);
 }
 
+TEST_F(Sending, AFewSmallFramesLeaveAtOnceAndWithoutPadding) {
+  rig.world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    EXPECT_EQ(batch.bytes.size(), 300 + kPacketOverhead);
+    sent.push_back({0, now});
+    return false;
+  };
+  for (FrameNumber frame = 0; frame < 20; ++frame) {
+    sender.add({PacketKind::kSource,
+                Id{1},
+                frame,
+                picture_of(commons.pool, Buffer(300)),
+                {{{0}, {{Id{2}, 1}}}},
+                Priority::kOnAir,
+                MonoTime(15ms),
+                MonoTime(100ms)});
+  }
+  run_until(1s);
+  ASSERT_EQ(sent.size(), 20);
+  EXPECT_EQ(sent.back().at, 0ms);
+}
+
 TEST_F(Sending, NothingLeavesAfterItsDeadlineAndTheNextFrameIsWhole) {
   add(1, Priority::kOnAir, 15ms, 20ms);
   add(2, Priority::kOnAir, 15ms, 40ms);

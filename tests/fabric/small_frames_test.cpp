@@ -1,0 +1,59 @@
+// Cameras whose frames fit in one packet, where the cost is in packets and wake-ups and not in bytes.
+#include "fabric/fabric.h"
+#include "media/opener.h"
+
+namespace framelock::sim {
+namespace {
+
+/// The hub has routers that are in neither production.
+Scene light_scene(std::string network, std::string events = {}) {
+  return {.seconds = 3,
+          .mbps = 0.25,
+          .hubs = R"({ name = "a", routers = 7 })",
+          .network = std::move(network),
+          .events = std::move(events)};
+}
+
+TEST_P(Protected, ALightCameraTakesFiveShortPacketsAndNoFetching) {
+  Fabric fabric(light_scene(network("delay_ms = [20, 80], loss = 0")));
+  fabric.run_to(0s);
+  std::map<std::pair<Id, FrameNumber>, int> packets;
+  fabric.tap_media([&](const NodeConfig& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    batch.for_each_packet([&](Bytes bytes) {
+      const PacketHeader header = Packet::parse(bytes)->header;
+      EXPECT_THAT(header.kind, testing::AnyOf(PacketKind::kSource, PacketKind::kOutput));
+      EXPECT_LT(bytes.size(), 750);
+      ++packets[{header.stream, header.frame()}];
+    });
+    return true;
+  });
+  fabric.finish();
+  for (const auto& [frame, count] : packets)
+    EXPECT_LE(count, fabric.show->cameras.contains(frame.first) ? 5 : 2);
+}
+
+TEST_P(Protected, ALightCameraRidesOutAnyRouterOrPathWithNoTimeToResend) {
+  std::vector<std::string> faults;
+  for (int router = 1; router <= 7; ++router)
+    faults.push_back(fmt::format(R"(do = "kill", node = "a/r{}")", router));
+  for (int path = 1; path <= 4; ++path)
+    faults.push_back(fmt::format(R"(do = "cut", site = "a", paths = [{}])", path));
+  for (const std::string& fault : faults) {
+    SCOPED_TRACE(fault);
+    Scene scene = light_scene(network("delay_ms = 60"), fmt::format("{{ at_s = 1, for_s = 1, {} }}", fault));
+    scene.delay_ms = 100;
+    scene.operators = "per_minute = 300";
+    Fabric(scene).finish();
+  }
+}
+
+TEST(Dozing, OnlyALightlyLoadedWorkerSleepsThroughPackets) {
+  for (const double mbps : {0.25, 100.0}) {
+    Fabric fabric({.mbps = mbps});
+    fabric.run_to(0s);
+    EXPECT_EQ(fabric.world.machine(id_of("a/r1")).node()->worker(0).is_dozing(), mbps < 1);
+  }
+}
+
+}  // namespace
+}  // namespace framelock::sim
