@@ -16,6 +16,7 @@ struct FrameSlot {
   bool closed = false;  ///< Its memory has gone back to the pool, and nothing reopens it.
   std::optional<Assembly> assembly;
   MonoTime last_arrival;
+  ShowTime reached_hub;      ///< When the last of its symbols came from the venue, to whichever router.
   bool has_relayed = false;  ///< Some of its symbols came from another router.
 
   PicturePtr picture() const { return assembly ? assembly->picture() : nullptr; }

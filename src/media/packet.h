@@ -29,7 +29,7 @@ struct PacketHeader {
   std::uint32_t index = 0;  ///< The symbol's place in the frame (media/shape.h).
   std::uint32_t frame_bytes = 0;
   std::uint32_t version = 0;  ///< Picture::version.
-  std::uint32_t sent_us = 0;  ///< The low bits of show time.
+  std::uint32_t sent_us = 0;  ///< The low bits of show time. On a relay, of when its share reached the hub.
 
   FrameNumber frame() const { return FrameNumber{frame_high} << 32 | frame_low; }
 

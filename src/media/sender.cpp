@@ -100,7 +100,7 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
   PacketHeader header = PacketHeader::of(shipment.kind, shipment.stream, shipment.frame);
   header.frame_bytes = static_cast<std::uint32_t>(picture.bytes);
   header.version = picture.version;
-  kit_.sealer.begin(header, now);
+  kit_.sealer.begin(header, shipment.stamp.value_or(now));
   for (std::size_t at = job.offset; at < job.offset + count; ++at) {
     if (at + 2 < parcel.indexes.size()) prefetch({job.symbols[parcel.indexes[at + 2]], bytes});
     const std::uint32_t index = parcel.indexes[at];

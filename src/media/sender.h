@@ -27,8 +27,9 @@ struct Shipment {
   PicturePtr picture;  ///< Parity that the parcels name, and it lacks, is made when its turn comes.
   std::vector<Parcel> parcels;
   Priority priority = Priority::kOnAir;
-  MonoTime finish_by;  ///< Sets the pace.
-  MonoTime deadline;   ///< Nothing leaves after this.
+  MonoTime finish_by;             ///< Sets the pace.
+  MonoTime deadline;              ///< Nothing leaves after this.
+  std::optional<ShowTime> stamp;  ///< For the packets to bear, if not the time at which they leave.
 };
 
 class Sender {

@@ -5,6 +5,8 @@ namespace {
 
 /// To decode a frame and send it on.
 constexpr Duration kHandling = 4ms;
+/// The same trouble will not fall the same way twice, so the advice adds a share of what it has cost.
+constexpr int kTroubleForEachMargin = 10;
 
 }  // namespace
 
@@ -22,12 +24,14 @@ std::optional<Duration> Adviser::Peak::get(MonoTime now) const {
   return peak;
 }
 
-void Adviser::add(MonoTime now, Id venue_or_output, Duration arrival, Duration delay) {
+void Adviser::add(MonoTime now, Id venue_or_output, Duration arrival, Duration usual_arrival,
+                  Duration delay) {
   Subject& subject = subjects_[venue_or_output];
   const Duration needed = arrival + kHandling;
   subject.shortfall.add(now, needed - delay);
-  subject.minute.add(now, needed);
-  subject.hour.add(now, needed);
+  const Duration advised = needed + std::max(arrival - usual_arrival, 0ns) / kTroubleForEachMargin;
+  subject.minute.add(now, advised);
+  subject.hour.add(now, advised);
 }
 
 void Adviser::report(MonoTime now, const Show& show, Status& status) const {

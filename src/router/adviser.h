@@ -11,8 +11,8 @@ namespace framelock {
 /// have been clean.
 class Adviser {
  public:
-  /// `arrival` is from a frame's capture to its being at hand.
-  void add(MonoTime now, Id venue_or_output, Duration arrival, Duration delay);
+  /// `arrival` is from a frame's capture to its being at the hub, and `usual_arrival` what was expected.
+  void add(MonoTime now, Id venue_or_output, Duration arrival, Duration usual_arrival, Duration delay);
   void report(MonoTime now, const Show& show, Status& status) const;
 
  private:

@@ -67,7 +67,12 @@ void Gatherer::take(MonoTime now, const Show& show, const Packet& packet) {
   } else if (header.kind == PacketKind::kPull) {
     answer_pull(now, show.nodes.at(header.sender), packet);
   } else if (FrameSlot* slot = merger_.take(now, packet, window_)) {
-    slot->has_relayed = slot->has_relayed || header.kind == PacketKind::kRelay;
+    ShowTime reached_hub = kit_.timebase.show(now);
+    if (header.kind == PacketKind::kRelay) {
+      slot->has_relayed = true;
+      reached_hub -= std::max(0, static_cast<std::int32_t>(stamp_us(reached_hub) - header.sent_us)) * 1us;
+    }
+    slot->reached_hub = std::max(slot->reached_hub, reached_hub);
     if (slot->picture()) shared_.shelf.put(camera->id, slot->frame, slot->picture());
   }
 }
@@ -116,9 +121,9 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
   if (is_whole || (!is_open && slack < 0ms)) {
     chase.done = true;
     // Whole copies come by the quickest path, but the advice must hold when only the slowest is left.
-    const Duration after = is_whole ? std::max(kit_.timebase.show(slot->last_arrival) - capture,
-                                               need.usual_arrival - send_span(show.rate))
-                                    : need.usual_arrival;
+    const Duration after =
+        is_whole ? std::max(slot->reached_hub - capture, need.usual_arrival - send_span(show.rate))
+                 : need.usual_arrival;
     if (chase.from_start) shared_.arrivals.post({camera, frame, after});
     return ShowTime::max();
   }
@@ -188,7 +193,8 @@ void Gatherer::answer_pull(MonoTime now, const NodeConfig& asker, const Packet& 
                {std::move(parcel)},
                Priority::kOnAir,
                now,
-               now + kRelayTime});
+               now + kRelayTime,
+               slot->reached_hub});
 }
 
 }  // namespace framelock

@@ -90,7 +90,7 @@ void Router::take_reports(MonoTime now) {
       if (need.frames.stream != arrival.camera || !need.frames.covers(arrival.frame) || need.output == Id{})
         continue;
       for (const Id subject : {need.output, plan->show->cameras.at(arrival.camera).venue})
-        adviser_.add(now, subject, arrival.after, need.frames.delay);
+        adviser_.add(now, subject, arrival.after, need.usual_arrival, need.frames.delay);
     }
   }
 }

@@ -13,7 +13,8 @@ TEST(Adviser, EachFigureKeepsTheWorstFrameForItsOwnWindow) {
   Duration now{};
   /// The slack, and the clean delay over a minute and over an hour.
   const auto expect_at = [&](Duration time, const std::vector<double>& expected) {
-    for (; now < time; now += 100ms) adviser.add(MonoTime(now), Id{1}, now == 10s ? 246ms : 96ms, 200ms);
+    for (; now < time; now += 100ms)
+      adviser.add(MonoTime(now), Id{1}, now == 10s ? 246ms : 96ms, 96ms, 200ms);
     Status status;
     adviser.report(MonoTime(now), Show{}, status);
     std::vector<double> figures;
@@ -21,10 +22,10 @@ TEST(Adviser, EachFigureKeepsTheWorstFrameForItsOwnWindow) {
     EXPECT_THAT(figures, Pointwise(DoubleNear(1e-9), expected)) << to_seconds(time);
   };
   expect_at(10s, {0.1, 0.1, 0.1});
-  expect_at(11s, {-0.05, 0.25, 0.25});
-  expect_at(69s, {0.1, 0.25, 0.25});
-  expect_at(80s, {0.1, 0.1, 0.25});
-  expect_at(60min, {0.1, 0.1, 0.25});
+  expect_at(11s, {-0.05, 0.265, 0.265});
+  expect_at(69s, {0.1, 0.265, 0.265});
+  expect_at(80s, {0.1, 0.1, 0.265});
+  expect_at(60min, {0.1, 0.1, 0.265});
   expect_at(66min, {0.1, 0.1, 0.1});
   now = 70min;  // Nothing has come for a while.
   expect_at(now, {0.1});
