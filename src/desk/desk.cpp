@@ -59,8 +59,6 @@ void Desk::watch_all(MonoTime now, std::function<void(const Views&)> done) {
 
 const Latest<Views>& Desk::shared_views() const { return parts_->views.shared(); }
 
-void Desk::on_views_changed(std::function<void()> changed) { parts_->views.on_changed(std::move(changed)); }
-
 void Desk::gather_status(MonoTime now, std::function<void(const Statuses&)> done) {
   parts_->statuses.gather(now, std::move(done));
 }

@@ -73,8 +73,6 @@ class Desk final : public Node {
   /// Follows every production, and calls back once each is live or has had a second to become so.
   void watch_all(MonoTime now, std::function<void(const Views&)> done);
   const Latest<Views>& shared_views() const;
-  /// Called after each change to the views, liveness included. It replaces the last such callback.
-  void on_views_changed(std::function<void()> changed);
 
   /// Asks every node. It takes a second if one is down. Calls that overlap share one round.
   void gather_status(MonoTime now, std::function<void(const Statuses&)> done);

@@ -71,10 +71,7 @@ MonoTime DeskViews::poll(MonoTime now) {
     next = std::min({next, following.next_watch, live ? following.live_until : kNever});
   }
 
-  if (std::exchange(changed_, false)) {
-    shared_.publish(views_);
-    tell_();
-  }
+  if (std::exchange(changed_, false)) shared_.publish(views_);
   if (settled) {
     for (const auto& done : std::exchange(waiting_, {})) done(views_);
   }

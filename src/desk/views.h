@@ -17,7 +17,6 @@ class DeskViews {
   MonoTime poll(MonoTime now);
 
   const Latest<Views>& shared() const { return shared_; }
-  void on_changed(std::function<void()> changed) { tell_ = std::move(changed); }
 
  private:
   struct Following {
@@ -32,7 +31,6 @@ class DeskViews {
   Views views_;
   bool changed_ = false;
   Latest<Views> shared_;
-  std::function<void()> tell_ = [] {};
   std::vector<std::function<void(const Views&)>> waiting_;
 };
 

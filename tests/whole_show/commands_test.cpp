@@ -276,11 +276,9 @@ TEST(Views, ShowOthersWorkAndOnlyWhileSomeoneAsks) {
 TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
   Studio studio(
       R"({ at_s = 1, for_s = 6, do = "kill", node = "a/r1" }, { at_s = 3, for_s = 4, do = "pause", node = "a/r2" })");
-  int lapses = 0;
-  studio.desk().on_views_changed(
-      [&] { lapses += studio.desk().shared_views().get()->at(kHome).live ? 0 : 1; });
-  studio.world.run_for(3s);
-  EXPECT_EQ(lapses, 0);
+  const auto has_lapsed = [&] { return !studio.desk().shared_views().get()->at(kHome).live; };
+  studio.world.run_until(has_lapsed, 3s);
+  EXPECT_FALSE(has_lapsed());
   studio.world.run_for(1300ms);
   EXPECT_FALSE(studio.view().live);
   const Statuses statuses = studio.statuses();
