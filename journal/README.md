@@ -24,7 +24,7 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 
 | time, links and set-up | |
 | --- | --- |
-| [clock](clock.md) | Three ways to read a path, who follows whom, and chrony beside it. |
+| [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. |
 | [show-file-defaults](show-file-defaults.md) | Placement that every node works out alone, and that a change on air does not move. |
 

@@ -55,6 +55,46 @@ once let a lopsided path win the median, 14.6 ms out. Hurrying with only the thr
 at ten times Kestrel from 251,000 a second to 163,000. But the other two were first measured after a queue had formed, took it
 for usual, and the 4.5 ms scenario failed on every seed. Only nodes with a timekeeper in their own hub now do that.
 
+## What it takes to lock
+
+In a million simulated shows, 14 had a clock that was 27 to 110 ms out. Eleven had restarted behind a queue, and one came
+from a cold start. In the other two, every timekeeper restarted around a change of route. Those had stopped failing on their
+seeds, and were not traced.
+
+**A start behind a queue.** A node on air knows each path's usual round trip, but one that has just started took the
+first that it saw for usual. A full 100 ms queue in one direction is steady, so the estimate looked good to 2 ms and was 50 out.
+More probes cannot help. The node needs evidence from outside them:
+
+| evidence | verdict |
+| --- | --- |
+| the show file's delays | Used. If no direction is quicker than stated, the error is at most half the round trip's excess. Paths with excess also count less. |
+| the host clock agrees with the estimate | Used. Without it, a file that understates its delays would slow every start. |
+| the host clock lies anywhere within the probes' bound | Not built. The bound is 50 to 150 ms wide, so too many wrong hosts would pass. `clock = "host"` is for hosts that can be trusted. |
+| the timekeeper's memory of the node's last run | Not built. It needs a field in every probe, and is of no help after a power cut. |
+
+Off the air a node's own time is its host's, so one rule serves on air too: while paths are slower than usual, an offset
+counts only if the node's own time bears it out, or if no queue could explain it. The wait ends, since a longer route may
+be there for good. It is counted from when the source was first heard, or a node that was switched on early would have none left.
+
+**One wrong host at a cold start.** Hosts within 40 ms of each other counted as a majority. A hub that was 28 ms out had
+measured one true hub when its 0.7 s ran out, took the earlier of the two clocks, and gave that to the whole show. Random
+whole shows draw host errors evenly up to a minute, so they met this once in a million.
+
+So `ClockStorms` draws errors on a logarithmic scale, and only faults that can mislead a clock. It runs no media, and fails
+any node that is on air 5 ms out. Whole storms were also run with most faults made restarts, queues and one-way delays.
+
+| | before | after (65c1fa5) |
+| --- | --- | --- |
+| clock storms that failed | 14 of 960, by up to 87 ms | 1 of 8,960, by 6.6 ms, before the last change below |
+| the same, with 5 to 10 faults, mostly at one hub | | 9 of 16,000 |
+| biased whole storms that failed | 4 of 1,000 | 0 of 4,000 |
+| slowest of 60 starts with 5, 15, 30 and 60 ms of jitter, four paths | 1.4, 1.7, 2.7, 3.3 s | 1.4, 1.9, 2.6, 3.7 s |
+| the same, one path | 1.5, 2.7, 3.4, 3.9 s | 1.5, 2.6, 3.7, 4.7 s |
+
+The one failure locked on an old reading, because runs of probes had grown to 2 s while it waited. Off the air they now stay
+under 0.6 s. Of the nine, six had a host that was wrong by just half the queue, which looks exactly like a true host on a
+longer route. The other three were 5 ms out, after faults that outlasted the first seconds of the wait.
+
 ## Who follows whom
 
 | | all follow each other (77a9b5c) | each follows its seniors |

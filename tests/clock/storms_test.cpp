@@ -22,11 +22,10 @@ class Storm {
  public:
   explicit Storm(std::uint64_t seed) : dice_(seed, "clock storm"), rig_(draw_show(), seed) {
     spoil_host_clocks();
-    for (sim::Machine* machine : rig_.machines()) {
-      rig_.world.after(dice_.within({0ms, dice_.pick<Duration>({0ms, 300ms})}),
-                       [=, this] { start(*machine); });
-    }
-    const Duration begins = dice_.within({2s, 6s});
+    const auto started = dice_.pick<Duration>({0ms, 300ms, 2s});
+    for (sim::Machine* machine : rig_.machines())
+      rig_.world.after(dice_.within({0ms, started}), [=, this] { start(*machine); });
+    const Duration begins = started + dice_.within({2s, 6s});
     for (auto count = 2 + dice_.below(6); count > 0; --count) {
       const Duration at = begins + dice_.within({0s, 3s});
       const Duration lasts = dice_.happens(0.3) ? dice_.within({0ms, 200ms}) : dice_.within({200ms, 2500ms});
@@ -80,7 +79,7 @@ class Storm {
 
   /// Routers and venues keep busy links, as they do under a show.
   void start(sim::Machine& machine) {
-    BareNode& node = machine.start<BareNode>(rig_.show);
+    auto& node = machine.start<BareNode>(rig_.show);
     for (const auto& [id, peer] : rig_.show->nodes) {
       if (busy_ && peer.role == Role::kRouter && id != machine.config().id) node.active.push_back(id);
     }
