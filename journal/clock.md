@@ -58,8 +58,8 @@ for usual, and the 4.5 ms scenario failed on every seed. Only nodes with a timek
 ## What it takes to lock
 
 In a million simulated shows, 14 had a clock that was 27 to 110 ms out. Eleven had restarted behind a queue, and one came
-from a cold start. In the other two, every timekeeper restarted around a change of route. Those had stopped failing on their
-seeds, and were not traced.
+from a cold start. In the other two, a node on air measured restarted timekeepers across a change of route, and was out by
+the whole change.
 
 **A start behind a queue.** A node on air knows each path's usual round trip, but one that has just started took the
 first that it saw for usual. A full 100 ms queue in one direction is steady, so the estimate looked good to 2 ms and was 50 out.
@@ -88,6 +88,7 @@ any node that is on air 5 ms out. Whole storms were also run with most faults ma
 | clock storms that failed | 14 of 960, by up to 87 ms | 1 of 8,960, by 6.6 ms, before the last change below |
 | the same, with 5 to 10 faults, mostly at one hub | | 9 of 16,000 |
 | biased whole storms that failed | 4 of 1,000 | 0 of 4,000 |
+| five of the failed drills, each on 400 other seeds | 716 of 2,000 | 0 of 2,000 |
 | slowest of 60 starts with 5, 15, 30 and 60 ms of jitter, four paths | 1.4, 1.7, 2.7, 3.3 s | 1.4, 1.9, 2.6, 3.7 s |
 | the same, one path | 1.5, 2.7, 3.4, 3.9 s | 1.5, 2.6, 3.7, 4.7 s |
 

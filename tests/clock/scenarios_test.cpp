@@ -269,6 +269,19 @@ TEST(Clock, EveryRouteLengthensAsEveryTimekeeperRestarts) {
   }
 }
 
+TEST(Clock, TheLastWordOfEveryTimekeeperComesOverARouteThatHasJustLengthened) {
+  for (Duration at = 100ms; at < 500ms; at += 20ms) {
+    ClockRig rig(small_show() + "[network]\npaths = 2\ndelay_ms = [30, 60]\n");
+    rig.settle(3s);
+    rig.world.impair({.kind = Kind::kDelay, .at = at, .site = id_of("v1"), .extra = 80ms});
+    for (const auto* name : {"london/r1", "london/r2", "london/r3"}) {
+      rig.start(name);
+      rig.world.after(1100ms, [&rig, name] { rig.machine(name).kill(); });
+    }
+    EXPECT_THAT(rig.watch(4s, "v1"), StaysWithin(2ms)) << to_ms(at);
+  }
+}
+
 TEST(Clock, OnePathIsLopsidedFromTheStart) {
   ClockRig rig(rig_show() +
                "[[link]]\nbetween = [\"v1\", \"*\"]\npaths = 3\ndelay_ms = 75\nreturn_delay_ms = 45\n");
