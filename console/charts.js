@@ -6,8 +6,8 @@ const [WIDTH, HEIGHT] = [240, 40];
 
 /** @typedef {Path & {at: number}} Sample */
 
-/** One path over time, with its newest figures. @param {Sample[]} samples @param {number} topMs */
-export function pathChart(samples, topMs) {
+/** @param {Sample[]} samples @param {number} topMs */
+function draw(samples, topMs) {
   const canvas = make("canvas", { width: WIDTH, height: HEIGHT });
   const context = contextOf(canvas);
   /** @param {string} colour @param {number} x @param {number} from @param {number} share */
@@ -25,10 +25,21 @@ export function pathChart(samples, topMs) {
     bar("#5aa9ff", x, delayMs / topMs, 1.5 / HEIGHT);
     bar("#f5333f", x, 0, Math.sqrt(loss)); // So that 1% can be seen.
   }
+  return canvas;
+}
+
+/**
+ * One path over time, with its newest figures. Hundreds of canvases would freeze the page, so one that is out of
+ * sight only keeps its place.
+ * @param {Sample[]} samples @param {number} topMs @param {boolean} isInSight
+ */
+export function pathChart(samples, topMs, isInSight) {
+  const chart = make("div", {}, isInSight ? draw(samples, topMs) : "");
+  Object.assign(chart.style, { width: `${WIDTH}px`, height: `${HEIGHT}px` });
   const now = samples[samples.length - 1];
   const [delay, jitter, loss] = [now.delay_ms, now.jitter_ms, now.loss * 100].map((value) =>
     value.toFixed(1),
   );
   const figures = `${delay} + ${jitter} ms, ${loss}% lost`;
-  return make("div", {}, canvas, now.up ? styled("note", figures) : styled("bad", "down"));
+  return make("div", {}, chart, now.up ? styled("note", figures) : styled("bad", "down"));
 }

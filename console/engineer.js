@@ -8,6 +8,10 @@ import { byId, make, setOptions, styled } from "./dom.js";
 
 const POLL_MS = 1000;
 const STALE_AFTER_MS = 4000;
+/** A table is laid out afresh each second, and ten times Kestrel has over a thousand rows of slack. */
+const MAX_ROWS = 200;
+/** Twice what the list of paths shows at once. */
+const CHARTED_ROWS = 15;
 const METRICS = ["clock_host_offset_seconds", "slack_seconds", "clean_delay_seconds", "output_frames_total"];
 
 /** By the kind that a receiver counts. @type {Record<string, string>} */
@@ -29,7 +33,7 @@ export class Engineer {
   /** @param {Desk} desk */
   constructor(desk) {
     this.#desk = desk;
-    byId("path-node").onchange = () => this.#listPaths();
+    byId("path-node").onchange = byId("paths").onscroll = () => this.#listPaths();
     byId("download").onclick = async () => {
       const file = await (await desk.get("/v1/as-run.csv?limit=200000")).blob();
       const link = make("a", { href: URL.createObjectURL(file), download: "as-run.csv" });
@@ -74,7 +78,11 @@ export class Engineer {
       text,
     ]);
     fillTable("alarms", ["Alarm", "Node", "Subject", "Cause"], alarms);
-    fillTable("clocks", ["Node", "Role", "Clock", "Error", "Host clock"], status.nodes.map(describeClock));
+    fillTable(
+      "clocks",
+      ["Node", "Role", "Clock", "Error", "Host clock"],
+      [...status.nodes].sort((a, b) => Number(a.clock.locked) - Number(b.clock.locked)).map(describeClock),
+    );
     fillTable("slack", ["Of", "At", "In hand", "Clean delay, last minute", "Last hour"], listSlack(status));
     fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
   }
@@ -92,11 +100,15 @@ export class Engineer {
     const numbers = [...new Set(own.map(([{ path }]) => path))].sort(
       (a, b) => (a || Infinity) - (b || Infinity),
     );
-    const rows = [...new Set(own.map(([{ peer }]) => peer))].map((peer) => {
+    const peers = [...new Set(own.map(([{ peer }]) => peer))];
+    const { scrollTop, scrollHeight } = byId("paths");
+    const topRow = Math.min(peers.length, MAX_ROWS) * (scrollTop / scrollHeight || 0);
+    const rows = peers.map((peer, row) => {
+      const isInSight = row > topRow - CHARTED_ROWS / 3 && row < topRow + CHARTED_ROWS;
       const paths = own.filter(([first]) => first.peer === peer);
       const topMs = 1.2 * Math.max(1, ...paths.flat().map((sample) => sample.delay_ms + sample.jitter_ms));
       const cells = numbers.map((number) => paths.find(([{ path }]) => path === number));
-      return [peer, ...cells.map((samples) => (samples ? pathChart(samples, topMs) : ""))];
+      return [peer, ...cells.map((samples) => (samples ? pathChart(samples, topMs, isInSight) : ""))];
     });
     fillTable("paths", ["To", ...numbers.map((number) => (number === 0 ? "LAN" : `Path ${number}`))], rows);
   }
@@ -144,9 +156,11 @@ function fillTable(id, headings, rows) {
     "table",
     {},
     make("tr", {}, ...headings.map((heading) => make("th", {}, heading))),
-    ...rows.map((cells) => make("tr", {}, ...cells.map((cell) => make("td", {}, cell)))),
+    ...rows.slice(0, MAX_ROWS).map((cells) => make("tr", {}, ...cells.map((cell) => make("td", {}, cell)))),
   );
   byId(id).replaceChildren(rows.length > 0 ? table : styled("note", "None."));
+  if (rows.length <= MAX_ROWS) return;
+  byId(id).append(styled("note", `And ${rows.length - MAX_ROWS} more, which framelock status --json lists.`));
 }
 
 /** @param {Status["nodes"][0]} node */

@@ -1,4 +1,5 @@
 // The commands that run one node: venue, router, receiver and desk.
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
@@ -131,6 +132,9 @@ void run_receiver(NodeProcess& process) {
 }
 
 void run_desk(NodeProcess& process) {
+  // Left to itself, glibc raises this to the size of the longest answer so far, and then keeps such memory
+  // for good.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
   Desk desk(process.setup());
   const Door door(desk, process.faults());
   process.run(desk);

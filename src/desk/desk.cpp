@@ -59,7 +59,7 @@ void Desk::watch_all(MonoTime now, std::function<void(const Views&)> done) {
 
 const Latest<Views>& Desk::shared_views() const { return parts_->views.shared(); }
 
-void Desk::gather_status(MonoTime now, std::function<void(const Statuses&)> done) {
+void Desk::gather_status(MonoTime now, std::function<void(const std::shared_ptr<const Statuses>&)> done) {
   parts_->statuses.gather(now, std::move(done));
 }
 

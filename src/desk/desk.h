@@ -75,7 +75,7 @@ class Desk final : public Node {
   const Latest<Views>& shared_views() const;
 
   /// Asks every node. It takes a second if one is down. Calls that overlap share one round.
-  void gather_status(MonoTime now, std::function<void(const Statuses&)> done);
+  void gather_status(MonoTime now, std::function<void(const std::shared_ptr<const Statuses>&)> done);
 
   void fetch_as_run(const AsRunRequest& request, std::function<void(AsRunResult)> done);
 

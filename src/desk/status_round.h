@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "desk/desk.h"
 
 namespace framelock {
@@ -7,9 +9,11 @@ namespace framelock {
 /// Every node's Status.
 class StatusRound {
  public:
+  using Done = std::function<void(const std::shared_ptr<const Statuses>&)>;
+
   explicit StatusRound(Node& node) : node_(node) {}
 
-  void gather(MonoTime now, std::function<void(const Statuses&)> done);
+  void gather(MonoTime now, Done done);
   void on_status(Id from, Bytes status);
   MonoTime poll(MonoTime now);
 
@@ -17,9 +21,9 @@ class StatusRound {
   Node& node_;
   Statuses statuses_;
   std::size_t missing_ = 0;
-  MonoTime next_try_;
+  std::deque<std::pair<MonoTime, Id>> asks_;  ///< Soonest first.
   MonoTime expires_;
-  std::vector<std::function<void(const Statuses&)>> waiting_;
+  std::vector<Done> waiting_;
 };
 
 }  // namespace framelock

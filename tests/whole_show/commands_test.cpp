@@ -62,7 +62,8 @@ struct Studio {
     return ask<Views>(hub, [](Desk& desk, MonoTime now, auto done) { desk.watch_all(now, done); }).at(kHome);
   }
   Statuses statuses() {
-    return ask<Statuses>("a", [](Desk& desk, MonoTime now, auto done) { desk.gather_status(now, done); });
+    return *ask<std::shared_ptr<const Statuses>>(
+        "a", [](Desk& desk, MonoTime now, auto done) { desk.gather_status(now, done); });
   }
   std::optional<std::vector<AsRun>> as_run(FrameNumber from, std::size_t most) {
     auto log = ask<AsRunResult>("b", [&](Desk& desk, MonoTime /*now*/, auto done) {

@@ -118,9 +118,10 @@ void Api::gather_status() {
             [=, snapshot = way_.intercom.snapshot()] {
               return json_text_response(report_status(snapshot, *statuses, wanted));
             },
-            [=, this](const http::Outcome& outcome) {
-              const auto answered = awaiting_status_.extract(wanted);
-              for (const http::Reply& reply : answered.mapped()) reply(outcome);
+            [=, this](http::Outcome outcome) {
+              std::vector<http::Reply> replies = std::move(awaiting_status_.extract(wanted).mapped());
+              for (; replies.size() > 1; replies.pop_back()) replies.back()(outcome);
+              replies.front()(std::move(outcome));
               if (--*left > 0) return;
               is_gathering_status_ = !awaiting_status_.empty();
               if (is_gathering_status_) gather_status();

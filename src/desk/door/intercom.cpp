@@ -76,8 +76,8 @@ void Intercom::follow_all(std::function<void()> done) {
 
 void Intercom::gather_status(std::function<void(const std::shared_ptr<const Statuses>&)> done) {
   desk_.post([this, done = std::move(done)](MonoTime now) {
-    desk_.gather_status(now, [this, done](const Statuses& statuses) {
-      thread_.post([done, copy = std::make_shared<const Statuses>(statuses)] { done(copy); });
+    desk_.gather_status(now, [this, done](const std::shared_ptr<const Statuses>& statuses) {
+      thread_.post([done, statuses] { done(statuses); });
     });
   });
 }

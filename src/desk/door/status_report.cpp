@@ -68,6 +68,10 @@ std::string report_path(std::string_view node, Labels labels, const PathFigures&
 std::string report_status(const Snapshot& snapshot, const Statuses& statuses, const MetricNames& wanted) {
   const Show& show = *snapshot.show;
   std::string text = '{' + outputs_fields(snapshot, show.production_order) + R"(,"nodes":[)";
+  // Room that is not written to costs nothing, and a text that outgrew its room would be held twice.
+  std::size_t encoded_bytes = 0;
+  for (const auto& [id, bytes] : statuses) encoded_bytes += bytes.size();
+  text.reserve(text.size() + 3 * encoded_bytes);
   std::string paths;
   std::string alarms;
   for (const Id id : show.node_order) {

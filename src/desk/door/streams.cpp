@@ -141,6 +141,7 @@ void Streams::announce(const Snapshot& snapshot, const Production& production) {
   Told& told = told_[production.id];
   const std::string summary = report_production(snapshot, production);
   const bool tell_all = std::exchange(told.production, summary) != summary;
+  if (!lookout_.has_news(snapshot, production) && !tell_all) return;
   const Watched* watched = lookup(*snapshot.views, production.id);
   const bool is_new_view = watched != nullptr && std::exchange(told.view, watched->view) != watched->view;
 

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "desk/door/lookout.h"
 #include "desk/door/pictures/viewers.h"
 
 namespace framelock {
@@ -59,6 +60,7 @@ class Streams {
   ShowPtr show_;
   http::Socket::Message show_event_;  ///< Made when it is first needed.
   std::map<Id, Told> told_;
+  Lookout lookout_;
   MonoTime next_clock_;
 };
 

@@ -29,6 +29,12 @@ void Panels::follow_show() {
   const ShowPtr old_show = std::exchange(show_, way_.intercom.show());
   sources_.clear();
   for (const Id camera : config().cameras) sources_.emplace(camera, sources_.size());
+  destination_numbers_.clear();
+  productions_.clear();
+  for (const Id output : config().outputs) {
+    destination_numbers_.emplace(output, destination_numbers_.size());
+    productions_.insert(show_->outputs.at(output).production);
+  }
   if (!old_show) return;
   // A panel reads the names when it connects, and would go on cutting by the old numbers.
   const DoorConfig& was = old_show->nodes.at(way_.self_id).door;
@@ -106,19 +112,21 @@ void Panels::connect(const Panel& panel, const swp08::Request& request) {
               .sender = name + "/swp08",
               .production = output.production,
               .action = Take{{{output.id, cameras}}}};
-  way_.intercom.submit(std::move(press), [=, this, &destination, asker = panel.number](const Answer& answer) {
-    --destination.in_flight;
-    --in_flight_;
-    if (answer.result != Result::kAck) {
-      const auto still = std::ranges::find(panels_, asker, &Panel::number);
-      if (still != panels_.end()) send_tally(*still, request);
-    } else if (answer.frame > destination.acknowledged.frame) {
-      destination.acknowledged = {answer.frame, cameras};
-      // Panels wait to hear of their connect, even if it changed nothing.
-      if (request.point.level < destination.told.size()) destination.told[request.point.level] = Id{};
-      announce();
-    }
-  });
+  way_.intercom.submit(std::move(press),
+                       [=, this, &destination, asker = panel.number, id = output.id](const Answer& answer) {
+                         --destination.in_flight;
+                         --in_flight_;
+                         if (answer.result != Result::kAck) {
+                           const auto still = std::ranges::find(panels_, asker, &Panel::number);
+                           if (still != panels_.end()) send_tally(*still, request);
+                         } else if (answer.frame > destination.acknowledged.frame) {
+                           destination.acknowledged = {answer.frame, cameras};
+                           // Panels wait to hear of their connect, even if it changed nothing.
+                           if (request.point.level < destination.told.size())
+                             destination.told[request.point.level] = Id{};
+                           announce(way_.intercom.snapshot(), id);
+                         }
+                       });
 }
 
 void Panels::send_tally(const Panel& panel, const swp08::Request& request) {
@@ -148,18 +156,25 @@ std::optional<std::size_t> Panels::source_at(const Snapshot& snapshot, std::size
 void Panels::announce() {
   way_.status->set("desk_panels", static_cast<double>(panels_.size()));
   const Snapshot snapshot = way_.intercom.snapshot();
-  const std::vector<Id>& outputs = config().outputs;
-  for (std::size_t number = 0; number < outputs.size(); ++number) {
-    way_.intercom.follow(show_->outputs.at(outputs[number]).production);
-    const std::vector<Id> cameras = routed(snapshot, outputs[number]);
-    const std::vector<Id> told = std::exchange(destinations_[outputs[number]].told, cameras);
-    for (std::size_t level = 0; level < cameras.size(); ++level) {
-      const std::size_t* source = lookup(sources_, cameras[level]);
-      if (source == nullptr || (level < told.size() && told[level] == cameras[level])) continue;
-      for (const Panel& panel : panels_) {
-        panel.stream->send(
-            swp08::crosspoint(swp08::Command::kConnected, {level, number, *source}, panel.extended));
-      }
+  for (const Id id : productions_) {
+    way_.intercom.follow(id);
+    const Production& production = show_->productions.at(id);
+    if (!lookout_.has_news(snapshot, production)) continue;
+    for (const Id output : production.outputs) announce(snapshot, output);
+  }
+}
+
+void Panels::announce(const Snapshot& snapshot, Id output) {
+  const std::size_t* number = lookup(destination_numbers_, output);
+  if (number == nullptr) return;
+  const std::vector<Id> cameras = routed(snapshot, output);
+  const std::vector<Id> told = std::exchange(destinations_[output].told, cameras);
+  for (std::size_t level = 0; level < cameras.size(); ++level) {
+    const std::size_t* source = lookup(sources_, cameras[level]);
+    if (source == nullptr || (level < told.size() && told[level] == cameras[level])) continue;
+    for (const Panel& panel : panels_) {
+      panel.stream->send(
+          swp08::crosspoint(swp08::Command::kConnected, {level, *number, *source}, panel.extended));
     }
   }
 }

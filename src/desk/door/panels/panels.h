@@ -1,8 +1,10 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "desk/door/doorway.h"
+#include "desk/door/lookout.h"
 #include "desk/door/panels/swp08.h"
 #include "io/byte_server.h"
 #include "router/rundown.h"
@@ -44,10 +46,14 @@ class Panels {
   std::optional<std::size_t> source_at(const Snapshot& snapshot, std::size_t destination, std::size_t level);
   void follow_show();
   void announce();
+  void announce(const Snapshot& snapshot, Id output);
 
   Doorway& way_;
   ShowPtr show_;
   std::map<Id, std::size_t> sources_;
+  std::map<Id, std::size_t> destination_numbers_;
+  std::set<Id> productions_;  ///< Of the destinations.
+  Lookout lookout_;
   std::list<Panel> panels_;
   std::uint64_t panels_ever_ = 0;
   std::map<Id, Destination> destinations_;

@@ -46,7 +46,6 @@ Tally::Tally(Doorway& way) : way_(way) {
 std::map<Id, Lamp> Tally::lit_cameras(const Snapshot& snapshot, const TallyConfig& listener) {
   std::map<Id, Lamp> lit;
   for (const Id production : listener.productions) {
-    way_.intercom.follow(production);
     for (const Id id : snapshot.show->productions.at(production).outputs) {
       const Output& output = snapshot.show->outputs.at(id);
       const OutputView* view = snapshot.view(output);
@@ -62,30 +61,47 @@ std::map<Id, Lamp> Tally::lit_cameras(const Snapshot& snapshot, const TallyConfi
 }
 
 void Tally::update() {
-  const DoorConfig& config = way_.self().door;
-  if (config.tally.empty()) return;
+  const DoorConfig& door = way_.self().door;
+  if (door.tally.empty()) return;
   const Snapshot snapshot = way_.intercom.snapshot();
-  // A desk that has just started must not put out lamps of which it knows nothing yet.
-  const auto is_known = [&](Id production) {
-    const Watched* watched = lookup(*snapshot.views, production);
-    return snapshot.time && watched != nullptr && watched->view->changed != 0;
-  };
   ++updates_;
-  for (const TallyConfig& listener : config.tally) {
-    const std::map<Id, Lamp> lit = lit_cameras(snapshot, listener);
-    const bool knows_all = std::ranges::all_of(listener.productions, is_known);
-    std::vector<Lamp>& told = told_[listener.to];
-    told.resize(config.cameras.size());
-    for (std::size_t index = 0; index < told.size(); ++index) {
-      const Lamp* found = lookup(lit, config.cameras[index]);
-      const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
-      if (!knows_all && lamp != Lamp::kRed && told[index] == Lamp::kOff) continue;
-      if (std::exchange(told[index], lamp) == lamp && (updates_ + index) % kUpdatesPerRefresh != 0) continue;
-      const bool sent =
-          send(listener.to, tsl_display(index, lamp, snapshot.show->name_of(config.cameras[index])));
-      way_.status->count("desk_tally_packets_total", "result", sent ? "sent" : "failed");
+  for (const TallyConfig& config : door.tally) {
+    Listener& listener = listeners_[config.to];
+    listener.told.resize(door.cameras.size());
+    bool has_news = false;
+    for (const Id production : config.productions) {
+      way_.intercom.follow(production);
+      has_news |= listener.lookout.has_news(snapshot, snapshot.show->productions.at(production));
+    }
+    if (has_news || config.productions.empty()) tell_changes(snapshot, config, listener);
+    for (std::size_t index = updates_ % kUpdatesPerRefresh; index < listener.told.size();
+         index += kUpdatesPerRefresh) {
+      if (listener.knows_all || listener.told[index] != Lamp::kOff)
+        tell(config.to, index, listener.told[index]);
     }
   }
+}
+
+void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Listener& listener) {
+  // A desk that has just started must not put out lamps of which it knows nothing yet.
+  listener.knows_all = std::ranges::all_of(config.productions, [&](Id production) {
+    const Watched* watched = lookup(*snapshot.views, production);
+    return snapshot.time && watched != nullptr && watched->view->changed != 0;
+  });
+  const std::map<Id, Lamp> lit = lit_cameras(snapshot, config);
+  const std::vector<Id>& cameras = way_.self().door.cameras;
+  for (std::size_t index = 0; index < cameras.size(); ++index) {
+    const Lamp* found = lookup(lit, cameras[index]);
+    const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
+    if (!listener.knows_all && lamp != Lamp::kRed && listener.told[index] == Lamp::kOff) continue;
+    if (std::exchange(listener.told[index], lamp) != lamp) tell(config.to, index, lamp);
+  }
+}
+
+void Tally::tell(const Address& to, std::size_t index, Lamp lamp) {
+  const bool sent =
+      send(to, tsl_display(index, lamp, way_.intercom.show()->name_of(way_.self().door.cameras[index])));
+  way_.status->count("desk_tally_packets_total", "result", sent ? "sent" : "failed");
 }
 
 bool Tally::send(const Address& to, Bytes datagram) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "desk/door/doorway.h"
+#include "desk/door/lookout.h"
 #include "io/udp.h"
 
 namespace framelock {
@@ -16,13 +17,21 @@ class Tally {
   explicit Tally(Doorway& way);
 
  private:
+  struct Listener {
+    Lookout lookout;
+    bool knows_all = false;
+    std::vector<Lamp> told;
+  };
+
   void update();
+  void tell_changes(const Snapshot& snapshot, const TallyConfig& config, Listener& listener);
+  void tell(const Address& to, std::size_t index, Lamp lamp);
   bool send(const Address& to, Bytes datagram);
-  std::map<Id, Lamp> lit_cameras(const Snapshot& snapshot, const TallyConfig& listener);
+  static std::map<Id, Lamp> lit_cameras(const Snapshot& snapshot, const TallyConfig& listener);
 
   Doorway& way_;
   std::map<bool, UdpSocket> sockets_;  ///< By whether it is IPv6.
-  std::map<Address, std::vector<Lamp>> told_;
+  std::map<Address, Listener> listeners_;
   std::size_t updates_ = 0;
 };
 
