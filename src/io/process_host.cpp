@@ -26,10 +26,17 @@ Duration gather_for(Role role, int lane) {
 }
 
 Urgency urgency_for(Role role, int lane) {
-  if (lane == kControlLane) return Urgency::kSwitching;
-  return role == Role::kVenue      ? Urgency::kCapture
-         : role == Role::kReceiver ? Urgency::kPlayout
-                                   : Urgency::kTransit;
+  const bool is_control = lane == kControlLane;
+  switch (role) {
+    case Role::kVenue:
+      return is_control ? Urgency::kUpkeep : Urgency::kCapture;
+    case Role::kRouter:
+      return is_control ? Urgency::kSealing : Urgency::kAiring;
+    case Role::kReceiver:
+      return is_control ? Urgency::kUpkeep : Urgency::kPlayout;
+    default:
+      return Urgency::kAiring;
+  }
 }
 
 }  // namespace

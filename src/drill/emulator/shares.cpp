@@ -114,7 +114,7 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media}) {
     if (loads->empty()) continue;
     duties.push_back(
-        {deal(*loads, std::max(cores / 2, 1)), loads == &control ? Urgency::kDrill : Urgency::kTransit});
+        {deal(*loads, std::max(cores / 2, 1)), loads == &control ? Urgency::kDrill : Urgency::kUpkeep});
   }
   return duties;
 }
