@@ -7,24 +7,26 @@ namespace framelock {
 void add_drill(CLI::App& app) {
   struct Options {
     std::filesystem::path file;
-    std::filesystem::path out;
     drill::Overrides overrides;
-    bool stay = false;
+    drill::RunOptions run;
   };
   const auto options = std::make_shared<Options>();
   auto& overrides = options->overrides;
   CLI::App* command =
       app.add_subcommand("drill", "Rehearse a show with faults on this machine, and check every promise");
   command->add_option("FILE", options->file, "The drill file")->required();
-  command->add_option("--out", options->out, "The folder for the record and the logs (default: out/NAME)");
+  command->add_option("--out", options->run.out,
+                      "The folder for the record and the logs (default: out/NAME)");
   add_overrides(*command, overrides);
   command->add_option("--seed", overrides.seed, "Draws delays, losses, frame sizes and operators' choices")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
-  command->add_flag("--stay", options->stay,
+  command->add_flag("--stay", options->run.stay,
                     "Afterwards, keep the show on air until Ctrl-C, and print its console's address");
+  command->add_flag("!--no-stall-watch", options->run.watch_stalls,
+                    "Do not watch for stalls of this machine, so that none excuses a frame");
   command->callback([options] {
-    const auto out = options->out.empty() ? "out" / options->file.stem() : options->out;
-    if (!drill::run_drill(options->file, options->overrides, out, options->stay)) throw CLI::RuntimeError(1);
+    if (options->run.out.empty()) options->run.out = "out" / options->file.stem();
+    if (!drill::run_drill(options->file, options->overrides, options->run)) throw CLI::RuntimeError(1);
   });
 }
 

@@ -122,7 +122,7 @@ std::string describe_costs(const Report& report) {
         "The link emulator ran {:.0f} ms late at p99: this machine may be too small for the drill.\n",
         late_ms);
   }
-  if (report["real_time"] == false)
+  if (!report.value("real_time", true))
     text += "Without the right to real-time priority, load may have passed for stalls.\n";
   return text;
 }

@@ -67,6 +67,8 @@ class Run {
     player_.emplace(std::move(script), std::move(seats), drill.operators.patience);
   }
 
+  void watch_stalls() { stall_watch_.emplace(); }
+
   bool run() {
     progress_.say(fmt::format("{}: {} nodes, {} cameras at {} Mbit/s, {} outputs, {} s, seed {}", drill_.name,
                               show_->nodes.size(), show_->cameras.size(), drill_.mbps, show_->outputs.size(),
@@ -180,12 +182,15 @@ class Run {
     cluster_.save_metrics();
     for (const std::string& end : cluster_.stop()) note(end);
 
-    record_.stalls = stall_watch_->take_stalls();
+    if (stall_watch_) {
+      record_.stalls = stall_watch_->take_stalls();
+      more_["real_time"] = stall_watch_->real_time();
+      stall_watch_.reset();
+    }
     std::erase_if(record_.stalls, [&](const Span& stall) {
       return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end;
     });
-    more_.update({{"real_time", stall_watch_->real_time()},
-                  {"wan_bytes", network.wan_bytes},
+    more_.update({{"wan_bytes", network.wan_bytes},
                   {"hub_bytes", network.hub_bytes},
                   {"needed_bytes", needed_bytes(*show_, terms_, record_, counted)},
                   {"emulator_dropped", network.emulator_dropped},
@@ -194,7 +199,6 @@ class Run {
                     {"p99", to_ms(network.late_p99)},
                     {"max", to_ms(network.late_max)}}},
                   {"meddled_packets", network.meddled}});
-    stall_watch_.reset();
   }
 
   bool conclude() {
@@ -230,7 +234,7 @@ class Run {
   Cluster cluster_;
   Monitor monitor_;
   std::optional<Player> player_;
-  std::optional<StallWatch> stall_watch_{std::in_place};
+  std::optional<StallWatch> stall_watch_;
   Progress progress_;
   std::multimap<Duration, std::function<void()>> agenda_;
 
@@ -245,17 +249,17 @@ class Run {
 
 }  // namespace
 
-bool run_drill(const std::filesystem::path& file, const Overrides& overrides,
-               const std::filesystem::path& out, bool stay) {
+bool run_drill(const std::filesystem::path& file, const Overrides& overrides, const RunOptions& options) {
   const std::string text = read_text_file(file);
   const Drill drill = parse_drill(text, file, overrides);
   const auto [addresses, claim] = claim_addresses();
   const Staging staging(drill, addresses);
-  const Folder folder(out, text);
+  const Folder folder(options.out, text);
   allow_all_descriptors();  // Each operator has a socket here.
   Run run(drill, staging, folder);
+  if (options.watch_stalls) run.watch_stalls();
   const bool passed = run.run();
-  if (stay) run.stay_on_air();
+  if (options.stay) run.stay_on_air();
   return passed;
 }
 

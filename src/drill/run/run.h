@@ -6,10 +6,14 @@
 
 namespace framelock::drill {
 
-/// Starts the drill's cluster on this machine, plays the file against it, and leaves the record in `out`.
-/// With `stay`, the show then stays on air until Ctrl-C.
+struct RunOptions {
+  std::filesystem::path out;  ///< Where the record is left.
+  bool stay = false;          ///< The show then stays on air until Ctrl-C.
+  bool watch_stalls = true;   ///< Without the watch, no stall excuses anything.
+};
+
+/// Starts the drill's cluster on this machine, and plays the file against it.
 /// Returns whether every check held. Throws if the drill could not run.
-bool run_drill(const std::filesystem::path& file, const Overrides& overrides,
-               const std::filesystem::path& out, bool stay);
+bool run_drill(const std::filesystem::path& file, const Overrides& overrides, const RunOptions& options);
 
 }  // namespace framelock::drill
