@@ -38,32 +38,29 @@ PicturePtr make_picture(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
                         std::span<const Bytes> pieces) {
   auto store = std::make_shared<Symbols>(pool);
   Picture picture{.symbol_bytes = pool->symbol_bytes(), .version = version, .owners = {store}};
-  Buffer staged(picture.symbol_bytes + kCacheLine);
-  std::size_t staged_bytes = 0;
-  bool refused = false;
-  const auto put_away = [&](const std::uint8_t* from) {
-    std::uint8_t* symbol = refused ? nullptr : store->add();
-    refused = symbol == nullptr;
-    if (!refused) copy_past_cache(symbol, from, picture.symbol_bytes);
-    picture.symbols.push_back(symbol);
-  };
+  std::uint8_t* symbol = nullptr;
+  std::size_t room = 0;
   for (Bytes piece : pieces) {
     picture.bytes += piece.size();
-    for (std::size_t count = 0; !piece.empty(); piece = piece.subspan(count)) {
-      count = std::min(picture.symbol_bytes - staged_bytes, piece.size());
-      if (staged_bytes == 0 && piece.size() >= staged.size()) {
-        put_away(piece.data());
-        continue;
+    for (std::size_t count = 0; !piece.empty(); piece = piece.subspan(count), room -= count) {
+      if (room == 0) {
+        symbol = store->add();
+        if (symbol == nullptr) return nullptr;
+        picture.symbols.push_back(symbol);
+        room = picture.symbol_bytes;
       }
-      std::memcpy(&staged[staged_bytes], piece.data(), count);
-      staged_bytes = (staged_bytes + count) % picture.symbol_bytes;
-      if (staged_bytes == 0) put_away(staged.data());
+      count = std::min(room, piece.size());
+      if (room == picture.symbol_bytes && piece.size() >= whole_lines(room)) {
+        copy_past_cache(symbol, piece.data(), room);
+      } else {
+        std::memcpy(symbol + picture.symbol_bytes - room, piece.data(), count);
+      }
     }
   }
-  std::fill(staged.begin() + static_cast<std::ptrdiff_t>(staged_bytes), staged.end(), 0);
-  if (staged_bytes > 0) put_away(staged.data());
+  if (picture.bytes == 0) return nullptr;
+  std::fill_n(symbol + picture.symbol_bytes - room, room, 0);
   _mm_sfence();
-  return refused || picture.bytes == 0 ? nullptr : std::make_shared<const Picture>(std::move(picture));
+  return std::make_shared<const Picture>(std::move(picture));
 }
 
 PicturePtr join_layers(const std::vector<PicturePtr>& layers, std::uint32_t salt) {

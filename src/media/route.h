@@ -16,6 +16,7 @@ struct Lane {
   static Lane to(const NodeConfig& peer, Path path, const Address& control, Id stream) {
     return {peer.id, path, control.plus(1 + peer.worker_for(stream))};
   }
+  bool operator==(const Lane&) const = default;
 };
 
 /// A node that is to get a share of a copy, and the state of the paths to it.

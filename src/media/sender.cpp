@@ -65,13 +65,29 @@ bool Sender::prepare(Job& job) {
   return add_parity(shape, last / shape.blocks + 1, job.symbols, job.parity.emplace(kit_.pool));
 }
 
-Sender::Step Sender::step(MonoTime now) {
+bool Sender::is_little_left() const {
+  std::size_t bytes = 0;
+  return std::ranges::all_of(jobs_, [&](const Job& job) {
+    bytes += job.packets_left * (payload_bytes(*job.shipment.picture) + kPacketOverhead);
+    return bytes <= kUnpacedBytes;
+  });
+}
+
+std::vector<Sender::Step> Sender::step(MonoTime now) {
+  if (!is_little_left()) return {step_front(now, true)};
+  std::vector<Step> steps;
+  while (!jobs_.empty()) steps.push_back(step_front(now, false));
+  outbox_.flush();
+  return steps;
+}
+
+Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
   Job& job = jobs_.front();
   Step step{job.shipment.stream, job.shipment.frame, now < job.shipment.deadline && prepare(job)};
   if (step.sent) {
-    const std::size_t packets = send_batch(job, kit_.timebase.show(now));
+    const std::size_t packets = send_batch(job, kit_.timebase.show(now), is_paced);
     next_batch_ = std::max(next_batch_, now);
-    next_batch_ += time_for(packets, next_batch_);
+    if (is_paced) next_batch_ += time_for(packets, next_batch_);
     job.packets_left -= packets;
   } else {
     kit_.counters.add(Count::kFramesTooLate);
@@ -88,7 +104,7 @@ Sender::Step Sender::step(MonoTime now) {
   return step;
 }
 
-std::size_t Sender::send_batch(Job& job, ShowTime now) {
+std::size_t Sender::send_batch(Job& job, ShowTime now, bool is_paced) {
   const Shipment& shipment = job.shipment;
   const Picture& picture = *shipment.picture;
   const Parcel& parcel = shipment.parcels[job.parcel];
@@ -106,7 +122,7 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
     const std::uint32_t index = parcel.indexes[at];
     kit_.sealer.add(index, {job.symbols[index], bytes});
   }
-  for (const Lane& lane : parcel.lanes) kit_.send(lane);
+  for (const Lane& lane : parcel.lanes) is_paced ? kit_.send(lane) : outbox_.add(lane);
 
   job.offset += count;
   if (job.offset == parcel.indexes.size()) {
@@ -120,14 +136,12 @@ std::size_t Sender::send_batch(Job& job, ShowTime now) {
 Duration Sender::time_for(std::size_t packets, MonoTime from) const {
   Duration span = Duration::max();
   std::size_t ahead = 0;
-  std::size_t bytes = 0;
   for (const Job& job : jobs_) {
     ahead += job.packets_left;
-    bytes += job.packets_left * (payload_bytes(*job.shipment.picture) + kPacketOverhead);
     span = std::min(span, (job.shipment.finish_by - from) * static_cast<Duration::rep>(packets) /
                               static_cast<Duration::rep>(ahead));
   }
-  return bytes <= kUnpacedBytes ? 0ns : std::max(span, 0ns);
+  return std::max(span, 0ns);
 }
 
 }  // namespace framelock

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "media/erasure.h"
+#include "media/outbox.h"
 #include "media/picture.h"
 #include "media/protection.h"
 #include "media/wants.h"
@@ -37,19 +38,20 @@ class Sender {
   /// Batches may leave this far ahead of their pace, so that the thread wakes only a few times for a frame.
   static constexpr Duration kRunAhead = 2ms;
 
-  explicit Sender(WorkerKit& kit) : kit_(kit) {}
+  explicit Sender(WorkerKit& kit) : kit_(kit), outbox_(kit) {}
 
   void add(Shipment shipment);
 
-  /// What one step did.
+  /// What a step did for one frame.
   struct Step {
     Id stream{};
     FrameNumber frame = 0;
     bool sent = false;
     bool ended = false;
   };
-  /// Sends at most one batch, so that the time is read again before the next. Call it when `wake()` has come.
-  Step step(MonoTime now);
+  /// Sends one batch, or all that is left if that is less, so that the time is read again before the next.
+  /// Call it when `wake()` has come.
+  std::vector<Step> step(MonoTime now);
   /// When there is next something to do.
   MonoTime wake(MonoTime now) const;
 
@@ -63,10 +65,13 @@ class Sender {
     std::optional<Symbols> parity;
   };
   bool prepare(Job& job);
-  std::size_t send_batch(Job& job, ShowTime now);
+  bool is_little_left() const;
+  Step step_front(MonoTime now, bool is_paced);
+  std::size_t send_batch(Job& job, ShowTime now, bool is_paced);
   Duration time_for(std::size_t packets, MonoTime from) const;
 
   WorkerKit& kit_;
+  Outbox outbox_;
   std::list<Job> jobs_;
   MonoTime next_batch_;
 };

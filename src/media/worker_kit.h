@@ -33,12 +33,13 @@ struct WorkerKit {
         arrived(commons.arrived) {}
 
   /// Sends the sealer's batch.
-  void send(const Lane& lane) {
-    const Batch batch = sealer.batch(lane.path, lane.address);
+  void send(const Lane& lane) { send(lane.peer, sealer.batch(lane.path, lane.address)); }
+  /// Sends packets that bear the same time as the sealer's.
+  void send(Id peer, const Batch& batch) {
     const auto packets = static_cast<std::uint32_t>(batch.bytes.size() / batch.packet_bytes);
     port.send(batch);
     counters.add(Count::kPacketsSent, packets);
-    sent.add_sent(lane.peer, lane.path, sealer.header().sent_us, packets);
+    sent.add_sent(peer, batch.path, sealer.header().sent_us, packets);
   }
 
   Host& host;

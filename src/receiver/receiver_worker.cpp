@@ -62,7 +62,10 @@ ShowTime ReceiverWorker::hand_on_time(const Feed& feed) const {
 
 MonoTime ReceiverWorker::on_poll(MonoTime now) {
   const ShowTime time = kit_.timebase.show(now);
-  if (time < next_due_) return kit_.timebase.mono(next_due_);
+  if (time < next_due_) {
+    if (witness_) witness_->write();
+    return kit_.timebase.mono(next_due_);
+  }
   next_due_ = time + 1s;
   for (auto& [id, feed] : feeds_) {
     if (hand_on_time(feed) <= time) hand_on(time, feed);

@@ -37,6 +37,12 @@ void Witness::flush(MonoTime now, const Show& show, FrameWindow window) {
       return true;
     });
   }
+  write();
+}
+
+void Witness::write() {
+  if (!lines_.empty()) kit_.host.record(lines_);
+  lines_.clear();
 }
 
 void Witness::record(const Show& show, Id from, const Playout& playout, ShowTime at) {
@@ -50,8 +56,8 @@ void Witness::record(const Show& show, Id from, const Playout& playout, ShowTime
     evidence.captured_ns += joint + std::to_string(label.captured.time_since_epoch().count());
     evidence.intact = evidence.intact && intact;
   }
-  kit_.host.record(frame_line(from == Id{} ? "" : show.name_of(from), show.name_of(playout.output),
-                              playout.frame, playout.repeat ? nullptr : &evidence, at));
+  lines_ += frame_line(from == Id{} ? "" : show.name_of(from), show.name_of(playout.output), playout.frame,
+                       playout.repeat ? nullptr : &evidence, at);
 }
 
 }  // namespace framelock

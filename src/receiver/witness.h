@@ -18,6 +18,8 @@ class Witness {
   /// Notes the time now, and leaves the checking to `flush`, so that it holds up no other output.
   void note_handed_on(const Playout& playout);
   void flush(MonoTime now, const Show& show, FrameWindow window);
+  /// Writes the lines that have gathered, in one go.
+  void write();
 
  private:
   void record(const Show& show, Id from, const Playout& playout, ShowTime at);
@@ -27,6 +29,7 @@ class Witness {
   std::map<Id, Merger> copies_;                           ///< By replica.
   std::map<std::pair<Id, Id>, FrameNumber> last_marker_;  ///< By replica and output.
   std::vector<std::pair<Playout, ShowTime>> handed_on_;
+  std::string lines_;
 };
 
 }  // namespace framelock

@@ -20,6 +20,7 @@ struct Need {
   Duration usual_arrival{};  ///< How long after its capture all of a frame should have reached the hub.
   Duration ripe{};           ///< When to start fetching it: then, or sooner if the delay is tight.
   Duration round_trip{};     ///< To its venue.
+  bool is_light = false;     ///< As media/route.h has it.
 };
 
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.

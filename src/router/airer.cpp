@@ -94,15 +94,18 @@ void Airer::send_marker(ShowTime now, const AirPlan& plan, Id output, FrameNumbe
 }
 
 void Airer::send_batch(MonoTime now) {
-  const Sender::Step step = sender_.step(now);
-  if (!step.sent && next_frames_.contains(step.stream)) shared_.aired.post({step.stream, Airing::kLate});
-  Departure* departure = lookup(departures_, step.stream);
-  if (departure == nullptr) return;
-  if (step.sent) departure->last_packet = kit_.host.true_time();
-  if (step.ended && departure->last_packet) {
-    kit_.host.record(sent_line(departure->output, step.frame, true, *departure->last_packet));
-    departure->last_packet.reset();
+  std::string lines;
+  for (const Sender::Step& step : sender_.step(now)) {
+    if (!step.sent && next_frames_.contains(step.stream)) shared_.aired.post({step.stream, Airing::kLate});
+    Departure* departure = lookup(departures_, step.stream);
+    if (departure == nullptr) continue;
+    if (step.sent) departure->last_packet = kit_.host.true_time();
+    if (step.ended && departure->last_packet) {
+      lines += sent_line(departure->output, step.frame, true, *departure->last_packet);
+      departure->last_packet.reset();
+    }
   }
+  if (!lines.empty()) kit_.host.record(lines);
 }
 
 }  // namespace framelock

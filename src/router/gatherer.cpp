@@ -16,6 +16,25 @@ constexpr Duration kRelayTime = 40ms;
 constexpr Duration kRestForEachNeed = 25us;
 constexpr int kPullsWhenCarried = 3;
 
+/// A light camera's frame is seldom missing unless it is late for the whole hub, so its fetches are few, and
+/// fall on beats that all frames share. After the second, the rest come this long before it is due.
+constexpr Duration kLightBeat = 4ms;
+constexpr std::array<Duration, 2> kLastLightPulls{12ms, 3ms};
+
+ShowTime beat_before(ShowTime time) { return time - time.time_since_epoch() % kLightBeat; }
+
+/// The first answer usually completes the frame. If not, it is late or lost, and asking often would not help.
+ShowTime next_pull(ShowTime now, ShowTime due, int pulls, bool is_light) {
+  const Duration slack = due - now;
+  if (slack < 0ms) return now + kQuiet / 2;
+  if (is_light && pulls > 1) {
+    const auto* last = std::ranges::find_if(kLastLightPulls, [&](Duration lead) { return lead < slack; });
+    return last != kLastLightPulls.end() ? due - *last : due + kQuiet / 2;
+  }
+  const Duration pause = pulls == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4;
+  return std::max(is_light ? beat_before(now + pause) : now + pause, now + 1500us);
+}
+
 int share_held(const FrameSlot& slot) {
   const Assembly& assembly = *slot.assembly;
   const std::uint32_t fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
@@ -93,6 +112,7 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
         if (frame > last_ripe && again != ShowTime::max()) break;
       }
     }
+    pulls_.flush();
     next_chase_ = std::max(next_chase_, time + kRestForEachNeed * std::ssize(needs_));
   }
   return std::min(sender_.wake(now), kit_.timebase.mono(next_chase_));
@@ -100,25 +120,23 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
 
 ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, FrameNumber frame) {
   const Id camera = need.frames.stream;
-  const ShowTime capture = show.rate.capture(frame);
-  const Duration slack = capture + need.frames.delay - now;
   Chase& chase = chases_[{frame, camera}];
   if (chase.done) return ShowTime::max();
+  const ShowTime capture = show.rate.capture(frame);
+  const ShowTime due = capture + need.frames.delay;
+  const ShowTime ripe = need.is_light ? beat_before(capture + need.ripe) : capture + need.ripe;
+  chase.from_start = chase.from_start || now < ripe;
+  if (now > due && !chase.from_start) return ShowTime::max();
+
   FrameSlot* slot = merger_.find(camera, frame);
-  if (now < capture + need.ripe) {
-    chase.from_start = true;
-    if (slot == nullptr || !slot->picture()) return capture + need.ripe;
-  }
+  const bool is_open = slot != nullptr && !slot->closed;
   const bool has_had_its_turns =
       need.frames.priority == Priority::kCarried && chase.pulls >= kPullsWhenCarried;
-  if (has_had_its_turns || (slack < 0ms && !chase.from_start)) return ShowTime::max();
-  if (now < chase.next_pull) return chase.next_pull;
-
-  const bool is_open = slot != nullptr && !slot->closed;
-  if (is_open && !slot->picture() && merger_.rebuild(*slot))
+  const ShowTime turn = has_had_its_turns ? ShowTime::max() : std::max(ripe, chase.next_pull);
+  if (now >= turn && is_open && !slot->picture() && merger_.rebuild(*slot))
     shared_.shelf.put(camera, frame, slot->picture());
   const bool is_whole = is_open && slot->picture();
-  if (is_whole || (!is_open && slack < 0ms)) {
+  if (is_whole || (!is_open && now > due)) {
     chase.done = true;
     // Whole copies come by the quickest path, but the advice must hold when only the slowest is left.
     const Duration after =
@@ -127,20 +145,22 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
     if (chase.from_start) shared_.arrivals.post({camera, frame, after});
     return ShowTime::max();
   }
+  if (now < turn && (!need.is_light || has_had_its_turns)) return turn;
 
   const Gaps gaps = is_open ? Gaps{camera, frame, slot->assembly->version(), 0, slot->assembly->held()}
                             : Gaps{camera, frame};
-  pull(now, show, need, gaps);
+  if (now >= turn) {
+    pull(now, show, need, gaps);
+    chase.next_pull = next_pull(now, due, ++chase.pulls, need.is_light);
+  }
   // The venue is asked only once the hub has shown that it cannot make the frame.
-  if (++chase.pulls > 1 && now >= chase.next_resend && slack > need.round_trip && is_overtaken(need, frame)) {
+  if (chase.pulls > 1 && now >= chase.next_resend && due - now > need.round_trip &&
+      is_overtaken(need, frame)) {
     shared_.resends.post(gaps);
     kit_.host.port(kControlLane).wake();
     chase.next_resend = now + need.round_trip + send_span(show.rate);
   }
-  // The first answer usually completes the frame. If not, it is late or lost, and asking often would not
-  // help.
-  const Duration pause = chase.pulls == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4;
-  return chase.next_pull = now + (slack < 0ms ? kQuiet / 2 : std::max<Duration>(pause, 1500us));
+  return std::max(ripe, chase.next_pull);
 }
 
 /// Until a later frame shows, this one is likelier to be in a queue than lost, and a resend would lengthen
@@ -158,7 +178,7 @@ void Gatherer::pull(ShowTime now, const Show& show, const Need& need, const Gaps
     kit_.sealer.add(0, encode(part));
     for (const Id id : holders_of(show, kit_.site, need.frames)) {
       const NodeConfig& holder = show.nodes.at(id);
-      if (id != kit_.self) kit_.send(Lane::to(holder, kLan, holder.paths[kLan].address, gaps.stream));
+      if (id != kit_.self) pulls_.add(Lane::to(holder, kLan, holder.paths[kLan].address, gaps.stream));
     }
   }
 }

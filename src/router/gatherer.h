@@ -12,7 +12,7 @@ namespace framelock {
 class Gatherer {
  public:
   Gatherer(WorkerKit& kit, RouterShared& shared)
-      : kit_(kit), shared_(shared), merger_(kit.pool, kit.opener, kit.counters), sender_(kit) {}
+      : kit_(kit), shared_(shared), merger_(kit.pool, kit.opener, kit.counters), sender_(kit), pulls_(kit) {}
 
   /// `needs` are those of this worker's cameras.
   void follow(std::vector<const Need*> needs);
@@ -45,6 +45,7 @@ class Gatherer {
   RouterShared& shared_;
   Merger merger_;
   Sender sender_;
+  Outbox pulls_;
   FrameWindow window_;
   std::vector<const Need*> needs_;
   std::map<std::pair<FrameNumber, Id>, Chase> chases_;

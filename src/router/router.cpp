@@ -173,8 +173,10 @@ void Router::plan_carried(MonoTime now, const Production& production, AirPlan& p
 }
 
 void Router::add_need(MonoTime now, const Want& want, Id output, AirPlan& plan) {
-  if (const Camera* camera = lookup(show().cameras, want.stream))
-    plan.needs.push_back(time_need(want, output, link(now, camera->venue), show().rate));
+  const Camera* camera = lookup(show().cameras, want.stream);
+  if (camera == nullptr) return;
+  plan.needs.push_back(time_need(want, output, link(now, camera->venue), show().rate));
+  plan.needs.back().is_light = is_light(show(), want.stream);
 }
 
 FrameNumber Router::first_cold_frame(MonoTime now, const Production& production, const Camera& camera,

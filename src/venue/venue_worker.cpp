@@ -17,6 +17,11 @@ bool is_within_reach(const std::vector<Id>& holders, const std::vector<Id>& reac
   return 3 * reached >= 2 * std::max(std::ssize(holders), std::ssize(reachable));
 }
 
+/// Whether a frame that has been sent under one order needs nothing more under the other.
+bool are_alike(const Order& one, const Order& other) {
+  return one.want == other.want && one.route.lanes == other.route.lanes;
+}
+
 }  // namespace
 
 VenueWorker::VenueWorker(Node& node, int index, Commons& commons, const Latest<VenuePlan>& plan,
@@ -41,11 +46,25 @@ void VenueWorker::resend(Resend request) {
 void VenueWorker::refresh(MonoTime now) {
   auto plan = shared_plan_.get();
   if (plan == plan_) return;
-  plan_ = std::move(plan);
-  for (const auto& entry : plan_->orders) {
-    if (auto* frames = lookup(history_, entry.first)) {
+  const auto last = std::exchange(plan_, std::move(plan));
+  if (!last || last->show != plan_->show) find_synthetic();
+  for (const auto& [stream, orders] : plan_->orders) {
+    const auto* before = last ? lookup(last->orders, stream) : nullptr;
+    if (before != nullptr && std::ranges::equal(*before, orders, are_alike)) continue;
+    if (auto* frames = lookup(history_, stream)) {
       for (Captured& captured : *frames) fill_orders(now, captured);
     }
+  }
+}
+
+void VenueWorker::find_synthetic() {
+  const Show& show = *plan_->show;
+  synthetic_.clear();
+  for (const Id id : show.sites.at(kit_.self).cameras) {
+    const Camera& camera = show.cameras.at(id);
+    if (std::holds_alternative<SyntheticSource>(camera.source) &&
+        show.nodes.at(kit_.self).worker_for(id) == kit_.index)
+      synthetic_.push_back(camera);
   }
 }
 
@@ -87,16 +106,13 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
-    for (const Id id : show.sites.at(kit_.self).cameras) {
-      const Camera& camera = show.cameras.at(id);
-      const auto* source = std::get_if<SyntheticSource>(&camera.source);
-      if (source == nullptr || show.nodes.at(kit_.self).worker_for(id) != kit_.index ||
-          kit_.host.camera_off(id))
-        continue;
-      const SyntheticLabel label{
-          frame, show.rate.capture(frame) - clock_error, id,
-          static_cast<std::uint32_t>(synthetic_bytes(camera, *source, show.rate, frame))};
-      keep(now, {id, frame, make_synthetic(kit_.pool, version_, label)});
+    for (const Camera& camera : synthetic_) {
+      if (kit_.host.camera_off(camera.id)) continue;
+      const std::size_t bytes =
+          synthetic_bytes(camera, std::get<SyntheticSource>(camera.source), show.rate, frame);
+      const SyntheticLabel label{frame, show.rate.capture(frame) - clock_error, camera.id,
+                                 static_cast<std::uint32_t>(bytes)};
+      keep(now, {camera.id, frame, make_synthetic(kit_.pool, version_, label)});
     }
   }
   next_capture_ = newest + 1;

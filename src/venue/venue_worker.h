@@ -31,6 +31,7 @@ class VenueWorker final : public MediaWorker {
   void on_packet(MonoTime now, const Packet& packet) override;
   MonoTime on_poll(MonoTime now) override;
 
+  void find_synthetic();
   void capture_synthetic(MonoTime now);
   void keep(MonoTime now, Captured captured);
   void fill_orders(MonoTime now, Captured& captured);
@@ -45,6 +46,7 @@ class VenueWorker final : public MediaWorker {
   Mailbox<Resend> resends_;
 
   std::shared_ptr<const VenuePlan> plan_;
+  std::vector<Camera> synthetic_;  ///< This worker's share of the test signals.
   Sender sender_;
   std::map<Id, std::deque<Captured>> history_;
   FrameNumber next_capture_ = 0;

@@ -10,7 +10,7 @@
 namespace framelock {
 
 /// The first byte of every packet.
-inline constexpr std::uint8_t kWireVersion = 2;
+inline constexpr std::uint8_t kWireVersion = 1;
 
 /// Paths between sites count from 1. Path 0 is the network inside a site.
 using Path = std::uint8_t;

@@ -47,6 +47,22 @@ TEST_P(Protected, ALightCameraRidesOutAnyRouterOrPathWithNoTimeToResend) {
   }
 }
 
+TEST(LightCameras, AreFetchedOnlyFourTimesAFrameWhenTheyAreMissing) {
+  Fabric fabric(light_scene("delay_ms = 30", R"({ at_s = 1, do = "kill", node = "v1", excuses = ["v1"] })"));
+  fabric.run_to(0s);
+  std::map<std::tuple<Id, Address, Id, FrameNumber>, int> pulls;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    batch.for_each_packet([&](Bytes bytes) {
+      const PacketHeader header = Packet::parse(bytes)->header;
+      if (header.kind == PacketKind::kPull) ++pulls[{sender.id, batch.peer, header.stream, header.frame()}];
+    });
+    return true;
+  });
+  fabric.finish();
+  ASSERT_GT(pulls.size(), 100);
+  for (const auto& [frame, count] : pulls) EXPECT_LE(count, 4);
+}
+
 TEST(Dozing, OnlyALightlyLoadedWorkerSleepsThroughPackets) {
   for (const double mbps : {0.25, 100.0}) {
     Fabric fabric({.mbps = mbps});

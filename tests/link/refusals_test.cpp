@@ -199,7 +199,7 @@ TEST_F(Replays, OfAnotherVersionRaiseAnAlarmThatNamesTheNode) {
   for (sim::Parcel& parcel : recorder.parcels) parcel.bytes[0] = 9;
   expect_that_a_replay_changes_nothing();
   EXPECT_THAT(alarms(kRouter, "wire_version"),
-              HasSubstr("madrid/desk speaks version 9 of the wire, and this node only version 2"));
+              HasSubstr("madrid/desk speaks version 9 of the wire, and this node only version 1"));
 }
 
 TEST(ReplayWindow, NeverTakesACounterTwiceAndTakesEveryRecentOneOnce) {

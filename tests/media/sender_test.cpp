@@ -73,25 +73,27 @@ TEST_F(Sending, FramesAreSpreadEvenlyAndFinishInTime) {
   EXPECT_LE(sent.back().at, 15ms);
 }
 
-TEST_F(Sending, AFewSmallFramesLeaveAtOnceAndWithoutPadding) {
-  rig.world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
-    EXPECT_EQ(batch.bytes.size(), 300 + kPacketOverhead);
-    sent.push_back({0, now});
+TEST_F(Sending, AFewSmallFramesLeaveAtOnceInABatchForEachLaneAndSize) {
+  std::vector<std::tuple<Path, std::size_t, std::size_t>> batches;  // With their payload and packets.
+  rig.world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    batches.emplace_back(batch.path, batch.packet_bytes - kPacketOverhead,
+                         batch.bytes.size() / batch.packet_bytes);
     return false;
   };
-  for (FrameNumber frame = 0; frame < 20; ++frame) {
+  for (FrameNumber frame = 0; frame < 71; ++frame) {
     sender.add({PacketKind::kSource,
                 Id{1},
                 frame,
-                picture_of(commons.pool, Buffer(300)),
-                {{{0}, {{Id{2}, 1}}}},
+                picture_of(commons.pool, Buffer(frame == 3 ? 500 : 100)),
+                {{{0}, {{Id{2}, 1}, {Id{2}, 2}}}},
                 Priority::kOnAir,
                 MonoTime(15ms),
                 MonoTime(100ms)});
   }
-  run_until(1s);
-  ASSERT_EQ(sent.size(), 20);
-  EXPECT_EQ(sent.back().at, 0ms);
+  EXPECT_EQ(sender.step({}).size(), 71);
+  EXPECT_EQ(sender.wake({}), kNever);
+  EXPECT_EQ(batches, (decltype(batches){
+                         {1, 100, 64}, {2, 100, 64}, {1, 500, 1}, {2, 500, 1}, {1, 100, 6}, {2, 100, 6}}));
 }
 
 TEST_F(Sending, NothingLeavesAfterItsDeadlineAndTheNextFrameIsWhole) {
