@@ -70,27 +70,6 @@ std::int64_t checksum(Id production, const AsRun& entry, Bytes bytes) {
   return checksum(production, entry.frame, bytes) ^ key_of(entry.output);
 }
 
-Id old_volume_key(Id production, int volume) {
-  return id_of(fmt::format("as-run {} {}", key_of(production), volume));
-}
-
-/// Takes version 1's volumes out of `productions`.
-std::map<Id, std::vector<AsRun>> take_old_logs(std::map<Id, schedule::Stored>& productions) {
-  std::map<Id, std::vector<AsRun>> logs;
-  for (const auto& production : productions) {
-    for (const int volume : {0, 1}) {
-      const auto taken = productions.extract(old_volume_key(production.first, volume));
-      if (taken.empty()) continue;
-      std::vector<AsRun>& log = logs[production.first];
-      for (const Buffer& chunk : taken.mapped().ticks) {
-        std::ranges::move(decode<std::vector<AsRun>>(chunk).value_or(std::vector<AsRun>()),
-                          std::back_inserter(log));
-      }
-    }
-  }
-  return logs;
-}
-
 }  // namespace
 
 StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sqlite3_close) {
@@ -101,17 +80,17 @@ StoreFile::StoreFile(const std::filesystem::path& path) : database_(nullptr, sql
   int step_bytes = kStoreStepBytes;
   sqlite3_file_control(opened, "main", SQLITE_FCNTL_CHUNK_SIZE, &step_bytes);
   execute(fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = {}", kCachedPages));
-  version_ = number_from(opened, "PRAGMA user_version");
-  if (version_ < 0 || version_ > kStoreVersion) {
+  const std::int64_t version = number_from(opened, "PRAGMA user_version");
+  if (version != 0 && version != kStoreVersion) {
     throw std::runtime_error(
-        fmt::format("it has format version {}, and this framelock reads only up to {}. Run the framelock "
+        fmt::format("it has format version {}, and this framelock reads only version {}. Run the framelock "
                     "that wrote it, or remove it and let the router rejoin from its peers",
-                    version_, kStoreVersion));
+                    version, kStoreVersion));
   }
   if (sqlite3_db_readonly(opened, "main") == 1 && access(path.c_str(), W_OK) == 0) {
     throw CorruptStore("its header forbids writing");
   }
-  has_records_ = number_from(opened, "PRAGMA schema_version") != 0 || version_ != 0;
+  has_tables_ = number_from(opened, "PRAGMA schema_version") != 0 || version != 0;
 }
 
 void StoreFile::execute(const std::string& sql) {
@@ -120,7 +99,7 @@ void StoreFile::execute(const std::string& sql) {
 
 std::map<Id, schedule::Stored> StoreFile::read() {
   std::map<Id, schedule::Stored> productions;
-  if (!has_records_) return productions;
+  if (!has_tables_) return productions;
   if (number_from(database_.get(),
                   "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'") > 0) {
     throw CorruptStore("its pages are damaged");
@@ -143,13 +122,12 @@ std::map<Id, schedule::Stored> StoreFile::read() {
       stored.ticks.push_back(std::move(bytes));
     }
   }
-  if (version_ == 1) old_logs_ = take_old_logs(productions);
   return productions;
 }
 
 std::vector<AsRun> StoreFile::read_log(Id production, const AsRunQuery& query) {
   std::vector<AsRun> entries;
-  if (version_ < kStoreVersion) return entries;
+  if (!has_tables_) return entries;
   Statement rows(database_.get(), fmt::format("SELECT frame, output, checksum, cut FROM as_run WHERE "
                                               "production = {} AND (frame, output) < ({}, {}) "
                                               "ORDER BY 1 DESC, 2 DESC LIMIT {}",
@@ -171,10 +149,7 @@ void StoreFile::begin() {
   if (sqlite3_get_autocommit(database_.get()) == 0) execute("ROLLBACK");
   if (std::exchange(is_writing_, true)) log_lengths_.clear();
   execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304; BEGIN");
-  if (version_ < kStoreVersion) upgrade();
-}
-
-void StoreFile::upgrade() {
+  if (has_tables_) return;
   execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
       "bytes BLOB, PRIMARY KEY (production, position)); "
@@ -182,11 +157,6 @@ void StoreFile::upgrade() {
       "INTEGER, "
       "cut BLOB, PRIMARY KEY (production, frame, output)) WITHOUT ROWID; PRAGMA user_version = {}",
       kStoreVersion));
-  for (const auto& [production, cuts] : old_logs_) {
-    execute(fmt::format("DELETE FROM records WHERE production IN ({}, {})",
-                        key_of(old_volume_key(production, 0)), key_of(old_volume_key(production, 1))));
-    log(production, cuts);
-  }
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
@@ -239,9 +209,7 @@ void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
 void StoreFile::commit() {
   execute("COMMIT");
   is_writing_ = false;
-  has_records_ = true;
-  version_ = kStoreVersion;
-  old_logs_.clear();
+  has_tables_ = true;
 }
 
 }  // namespace framelock

@@ -13,7 +13,7 @@ namespace framelock {
 
 /// Covers the tables, and the encoding of rosters, ledgers, ticks and cuts. tests/store/fixtures has a store
 /// of each.
-inline constexpr int kStoreVersion = 2;
+inline constexpr int kStoreVersion = 1;
 /// The file takes its space in steps of this, and gives none back. One holds three productions with full
 /// as-run logs.
 inline constexpr int kStoreStepBytes = 8 << 20;
@@ -28,7 +28,7 @@ class StoreFile {
   /// Throws if the file has a version that this program does not know.
   explicit StoreFile(const std::filesystem::path& path);
 
-  /// Checks every record of the schedules. Call it before anything else, unless the file is new.
+  /// Checks every record of the schedules.
   std::map<Id, schedule::Stored> read();
   /// The newest first.
   std::vector<AsRun> read_log(Id production, const AsRunQuery& query);
@@ -41,16 +41,12 @@ class StoreFile {
 
  private:
   void execute(const std::string& sql);
-  void upgrade();
   void put(Id production, std::int64_t position, Bytes bytes);
 
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
-  std::int64_t version_ = 0;
-  bool has_records_ = false;
+  bool has_tables_ = false;
   bool is_writing_ = false;                 ///< Still set at the next `begin` if a commit failed.
   std::map<Id, std::int64_t> log_lengths_;  ///< Of those that have been counted since one last did.
-  /// Version 1 kept each as-run log as the records of two made-up productions. The first commit moves them.
-  std::map<Id, std::vector<AsRun>> old_logs_;
 };
 
 }  // namespace framelock

@@ -93,27 +93,9 @@ TEST(StoreFixture, EveryVersionOpensWhole) {
     EXPECT_EQ(ledger.state.answers.size(), kInSnapshot.size() + kInTicks.size());
     expect_commands_in_force(ledger.state, kInSnapshot, kFirst + 5);
     expect_commands_in_force(ledger.state, kInTicks, kFirst + 9);
-  }
-}
-
-/// After a save, which is what brings an older store up to date, and a restart.
-std::vector<AsRun> log_in(const std::filesystem::path& folder) {
-  {
-    StoreFile file(folder / "schedule.db");
-    file.read();
-    file.begin();
-    file.commit();
-  }
-  StoreFile file(folder / "schedule.db");
-  EXPECT_EQ(file.read().size(), 1);
-  return file.read_log(kProduction, {0, {kForever, Id{}}, 10});
-}
-
-TEST(StoreFixture, EveryVersionsAsRunLogOpensWhole) {
-  for (const char* fixture : {"version-1-with-log", "version-2"}) {
-    const Scratch scratch;
-    std::filesystem::copy(kFixtures / fixture, scratch.path());
-    EXPECT_EQ(encode(log_in(scratch.path())), encode(kAsRun)) << fixture;
+    const auto log =
+        StoreFile(scratch.path() / "schedule.db").read_log(kProduction, {0, {kForever, Id{}}, 10});
+    EXPECT_EQ(encode(log), encode(kAsRun));
   }
 }
 

@@ -124,7 +124,7 @@ TEST_F(StoreTest, RefusesAnUnknownVersionAndLeavesItAlone) {
   edit("PRAGMA user_version = 99");
   EXPECT_THAT([&] { reopen(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("schedule.db: it has format version 99")));
-  edit("PRAGMA user_version = 2");
+  edit("PRAGMA user_version = 1");
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
 }
