@@ -1,5 +1,6 @@
 #include "show/private_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -24,6 +25,14 @@ void make_private_folder(const fs::path& folder) {
   if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail_to_write(folder, errno);
 }
 
+/// A rename is on the disk only once its folder is. Not every file system can do this.
+void sync_folder(const fs::path& folder) {
+  const int descriptor = open(folder.empty() ? "." : folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return;
+  fsync(descriptor);
+  close(descriptor);
+}
+
 }  // namespace
 
 std::string read_private_file(const fs::path& file) {
@@ -44,7 +53,7 @@ void write_private_file(const fs::path& file, std::string_view text) {
                      fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
   const int error = errno;
   close(descriptor);
-  if (saved) return;
+  if (saved) return sync_folder(file.parent_path());
   unlink(temporary.c_str());
   fail_to_write(file, error);
 }
