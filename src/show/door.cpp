@@ -59,7 +59,10 @@ DoorConfig read_door(const Show& show, const Setting& desk, const Address& usual
   }
   if (desk["swp08"]) door.panels = read_panels(show, desk["swp08"]);
   for (const Setting& table : desk["tally"].list()) {
-    door.tally.push_back({table["to"].address(), read_scope(show, table)});
+    const Address to = table["to"].address();
+    if (std::ranges::count(door.tally, to, &TallyConfig::to) > 0)
+      table["to"].fail("is listed twice: give one entry all its productions");
+    door.tally.push_back({to, read_scope(show, table)});
   }
   if (desk["swp08"] || desk["tally"]) read_numbering(show, desk["numbering"], door);
   return door;

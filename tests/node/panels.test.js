@@ -150,6 +150,14 @@ describe("panels and lamps", () => {
     await again.expect(crosspoint(0x03, 31, 192));
   });
 
+  test("a reload that takes a camera away leaves no lamp lit on the display that falls free", async () => {
+    await lampIs(192, RED);
+    fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace("cameras = 97", "cameras = 96"));
+    for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+    await Promise.all([lampIs(191, RED), lampIs(192, OFF)]);
+    assert.ok(!displays.get(192)?.text);
+  });
+
   test("an address that is not listed is turned away", async () => {
     const stranger = new Panel("127.0.0.1");
     await once(stranger.socket, "close");

@@ -67,7 +67,8 @@ void Tally::update() {
   ++updates_;
   for (const TallyConfig& config : door.tally) {
     Listener& listener = listeners_[config.to];
-    listener.told.resize(door.cameras.size());
+    // A display that a reload has left without a camera is kept dark and blank.
+    listener.told.resize(std::max(listener.told.size(), door.cameras.size()));
     bool has_news = false;
     for (const Id production : config.productions) {
       way_.intercom.follow(production);
@@ -90,8 +91,8 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   });
   const std::map<Id, Lamp> lit = lit_cameras(snapshot, config);
   const std::vector<Id>& cameras = way_.self().door.cameras;
-  for (std::size_t index = 0; index < cameras.size(); ++index) {
-    const Lamp* found = lookup(lit, cameras[index]);
+  for (std::size_t index = 0; index < listener.told.size(); ++index) {
+    const Lamp* found = index < cameras.size() ? lookup(lit, cameras[index]) : nullptr;
     const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
     if (!listener.knows_all && lamp != Lamp::kRed && listener.told[index] == Lamp::kOff) continue;
     if (std::exchange(listener.told[index], lamp) != lamp) tell(config.to, index, lamp);
@@ -99,8 +100,9 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
 }
 
 void Tally::tell(const Address& to, std::size_t index, Lamp lamp) {
-  const bool sent =
-      send(to, tsl_display(index, lamp, way_.intercom.show()->name_of(way_.self().door.cameras[index])));
+  const std::vector<Id>& cameras = way_.self().door.cameras;
+  const std::string name = index < cameras.size() ? way_.intercom.show()->name_of(cameras[index]) : "";
+  const bool sent = send(to, tsl_display(index, lamp, name));
   way_.status->count("desk_tally_packets_total", "result", sent ? "sent" : "failed");
 }
 
