@@ -20,10 +20,8 @@ std::string buffer_advice(int granted_bytes) {
       granted_bytes, kMediaBufferBytes);
 }
 
-/// A wake-up costs as much as sending forty packets. Threads that decide and answer switches wait least.
-Duration gather_for(Role role, int lane) {
-  return lane == kControlLane && (role == Role::kVenue || role == Role::kReceiver) ? 4ms : 1ms;
-}
+/// A wake-up costs as much as sending forty packets.
+constexpr Duration kGather = 1ms;
 
 Urgency urgency_for(Role role, int lane) {
   const bool is_control = lane == kControlLane;
@@ -44,16 +42,17 @@ Urgency urgency_for(Role role, int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane),
-        urgency_(urgency_for(config.role, lane)),
-        clock_(clock),
-        loop_(clock, gather_for(config.role, lane)) {
+      : lane_(lane), urgency_(urgency_for(config.role, lane)), clock_(clock), loop_(clock, kGather) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;
-      socket.emplace(
-          endpoint.bind.plus(lane),
-          UdpOptions{endpoint.interface, lane == kControlLane ? kControlBufferBytes : kMediaBufferBytes});
+      // GRO would put an urgent control packet in the socket of a patient one before it.
+      const bool is_control = lane == kControlLane;
+      const UdpOptions options{endpoint.interface, is_control ? kControlBufferBytes : kMediaBufferBytes,
+                               !is_control};
+      socket.emplace(endpoint.bind.plus(lane), options);
+      if (is_control)
+        patient_sockets_.emplace(sockets_.size() - 1, socket->split_off_patient(endpoint.bind, options));
     }
   }
 
@@ -67,16 +66,15 @@ class ProcessHost::LanePort final : public Port {
     on_failure_ = std::move(on_failure);
     for (std::size_t path = 0; path < sockets_.size(); ++path) {
       if (sockets_[path])
-        loop_.watch(
-            sockets_[path]->fd(), [this, &actor, path] { drain(actor, static_cast<Path>(path)); },
-            path == kLan);
+        watch(actor, *sockets_[path], static_cast<Path>(path), lane_ == kControlLane || path == kLan);
     }
+    for (const auto& [path, socket] : patient_sockets_) watch(actor, socket, path, false);
     loop_.start(lane_ == kControlLane ? "control" : fmt::format("worker {}", lane_),
                 [this, &actor, first = true](MonoTime now) mutable {
                   if (std::exchange(first, false)) set_urgency(urgency_);
                   MonoTime wake = kNever;
                   guarded([&] { wake = actor.poll(now); });
-                  loop_.set_dozing(actor.is_dozing());
+                  loop_.set_dozing(lane_ == kControlLane || actor.is_dozing());
                   return wake;
                 });
   }
@@ -88,17 +86,20 @@ class ProcessHost::LanePort final : public Port {
     const Labels thread{{"thread", std::to_string(lane_)}};
     double drops = 0;
     for (const auto& socket : sockets_) drops += socket ? socket->kernel_drops() : 0;
+    for (const auto& [path, socket] : patient_sockets_) drops += socket.kernel_drops();
     status.add("kernel_drops_total", thread, drops);
     status.add("send_failures_total", thread, static_cast<double>(send_failures_));
     status.add("thread_worst_lag_seconds", thread, to_seconds(loop_.take_worst_lag()));
   }
 
  private:
-  void drain(Actor& actor, Path path) {
-    sockets_[path]->receive(space_, [&](Batch batch, Duration age) {
+  void watch(Actor& actor, const UdpSocket& socket, Path path, bool ends_doze) {
+    const auto take = [this, &actor, path](Batch batch, Duration age) {
       batch.path = path;
       guarded([&] { actor.receive(clock_.now() - age, batch); });
-    });
+    };
+    loop_.watch(
+        socket.fd(), [this, &socket, take] { socket.receive(space_, std::ref(take)); }, ends_doze);
   }
 
   template <class Work>
@@ -115,6 +116,7 @@ class ProcessHost::LanePort final : public Port {
   Urgency urgency_;
   FaultLayer clock_;
   std::vector<std::optional<UdpSocket>> sockets_;  ///< By Path.
+  std::map<Path, UdpSocket> patient_sockets_;
   ReceiveSpace space_;
   std::atomic<std::uint64_t> send_failures_ = 0;
   std::function<void(std::exception_ptr)> on_failure_;

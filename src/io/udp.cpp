@@ -1,5 +1,6 @@
 #include "io/udp.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
@@ -70,6 +71,7 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
       checked(socket(bind.v6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
   set_option(fd(), SOL_IP, IP_FREEBIND, 1);
   set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
+  set_option(fd(), SOL_SOCKET, SO_REUSEPORT, options.reuse_port ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd(), SOL_UDP, UDP_GRO, options.gro ? 1 : 0);
   // The first two stop at net.core.rmem_max and wmem_max. The others pass them, given CAP_NET_ADMIN.
@@ -82,6 +84,21 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
   }
   const sockaddr_storage address = to_sockaddr(bind);
   checked(::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
+}
+
+/// This socket was bound with no sharing, so a second process on its port has been, and will be, refused.
+UdpSocket UdpSocket::split_off_patient(const Address& bind, UdpOptions options) const {
+  checked(set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
+  options.reuse_port = true;
+  UdpSocket second(bind, options);
+  // It returns the number of the socket, in the order of their binding. A short packet gives 0.
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kPatienceAt),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 1, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, 1), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog program{steps.size(), steps.data()};
+  checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+          "SO_ATTACH_REUSEPORT_CBPF");
+  return second;
 }
 
 // The kernel reports twice what was asked for, to cover its own bookkeeping.

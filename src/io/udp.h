@@ -16,6 +16,7 @@ struct UdpOptions {
   int buffer_bytes = 4 << 20;  ///< Asked of the kernel each way. It may grant less.
   bool gro = true;
   bool reuse_address = false;  ///< For multicast groups.
+  bool reuse_port = false;
 };
 
 /// Scratch space for receiving. One serves all of a thread's sockets.
@@ -33,6 +34,9 @@ class UdpSocket {
  public:
   /// The address need not be up yet. Throws if the port is taken.
   explicit UdpSocket(const Address& bind, const UdpOptions& options = {});
+
+  /// A second socket on the same port, which from now on gets the packets that are patient.
+  UdpSocket split_off_patient(const Address& bind, UdpOptions options) const;
 
   int fd() const { return fd_.get(); }
 

@@ -8,6 +8,13 @@
 
 namespace framelock {
 
+/// How closely a link is watched. A link that nobody keeps falls silent.
+enum class Attention : std::uint8_t {
+  kIdle,    ///< Ready to carry a message at once, with a rough idea of its delays.
+  kSteady,  ///< In use, for what a failed path does not harm. One shows within two seconds.
+  kActive,  ///< A failed path or peer shows within about 100 ms and a round trip.
+};
+
 struct PathHealth {
   bool up = false;    ///< Probes come back, and full-size ones are not being dropped.
   Duration delay{};   ///< Half the quickest recent round trip.

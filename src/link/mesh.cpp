@@ -1,18 +1,13 @@
 // Which links a node has, and how closely it watches them.
 #include "link/mesh.h"
 
+#include "link/beat.h"
 #include "link/trust.h"
 
 namespace framelock {
 namespace {
 
-constexpr Duration kActiveFor = 1s;
-/// Probes wait for the next multiple of this, so that one wake-up sends many. It divides no frame period.
-constexpr Duration kProbeTick = 7ms;
-
-MonoTime next_tick(MonoTime time) {
-  return time == kNever ? kNever : time + kProbeTick - std::chrono::abs(time.time_since_epoch() % kProbeTick);
-}
+constexpr Duration kKeptFor = 1s;
 
 }  // namespace
 
@@ -35,7 +30,8 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
   if (!peer.cipher) return;
 
   peer.config = config;
-  peer.hello_at = peer.poll_at = poll_at_ = MonoTime::min();  // Its address may be new.
+  peer.hello_at = MonoTime::min();  // Its address may be new.
+  poll_soon(MonoTime::min(), peer);
   peer.circle = *circle;
   peer.usual_delay = show_->usual_delay(self.site, config->site);
   peer.paths.clear();
@@ -54,13 +50,15 @@ Peer* Mesh::find(Id id) {
     const NodeConfig* config = lookup(show_->nodes, id);
     if (config == nullptr || id == self_) return nullptr;
     peer = &peers_[id];
+    peer->timer = timers_.size();
+    timers_.push_back({.peer = peer});
     describe(*peer, config);
   }
   return peer->config != nullptr ? peer : nullptr;
 }
 
 void Mesh::poll_soon(MonoTime now, Peer& peer) {
-  peer.poll_at = now;
+  timers_[peer.timer].due = now;
   poll_at_ = std::min(poll_at_, now);
 }
 
@@ -80,12 +78,16 @@ void Mesh::want(MonoTime now, Peer& peer, Change change) {
   }
 }
 
-void Mesh::keep_idle(MonoTime now, Id id) {
-  if (Peer* peer = find(id)) want(now, *peer, [&] { peer->kept_idle = true; });
-}
-
-void Mesh::keep_active(MonoTime now, Id id) {
-  if (Peer* peer = find(id)) want(now, *peer, [&] { peer->active_until = now + kActiveFor; });
+void Mesh::keep(MonoTime now, Id id, Attention attention) {
+  Peer* peer = find(id);
+  if (peer == nullptr) return;
+  want(now, *peer, [&] {
+    if (attention == Attention::kIdle) {
+      peer->kept_idle = true;
+    } else {
+      (attention == Attention::kActive ? peer->active_until : peer->steady_until) = now + kKeptFor;
+    }
+  });
 }
 
 void Mesh::keep_for_clock(MonoTime now, std::map<Id, Duration> paces) {
@@ -102,19 +104,21 @@ void Mesh::keep_for_clock(MonoTime now, std::map<Id, Duration> paces) {
 void Mesh::poll(MonoTime now) {
   if (now < poll_at_) return;
   poll_at_ = kNever;
-  for (auto& [id, peer] : peers_) {
-    if (peer.config == nullptr) continue;
-    if (peer.poll_at <= now) {
-      peer.forget_silent_runs(now);
-      MonoTime next = send_hellos(now, peer);
-      for (PeerRun& run : peer.runs) {
-        next = std::min(
-            {next, run.heard_at + kFreshFor, peer.live(now, run) ? send_probes(now, peer, run) : kNever});
-      }
-      peer.poll_at = std::min(next_tick(next), send_backlog(now, peer));
-    }
-    poll_at_ = std::min(poll_at_, peer.poll_at);
+  for (Timer& timer : timers_) {
+    if (timer.due <= now) timer.due = poll_peer(now, *timer.peer);
+    poll_at_ = std::min(poll_at_, timer.due);
   }
+}
+
+MonoTime Mesh::poll_peer(MonoTime now, Peer& peer) {
+  if (peer.config == nullptr) return kNever;
+  peer.forget_silent_runs(now);
+  MonoTime next = std::min(send_hellos(now, peer), send_backlog(now, peer));
+  for (PeerRun& run : peer.runs) {
+    next = std::min({next, beat_after(run.heard_at + kFreshFor),
+                     peer.live(now, run) ? send_probes(now, peer, run) : kNever});
+  }
+  return next;
 }
 
 const LinkHealth& Mesh::health(MonoTime now, Id id) {

@@ -30,12 +30,11 @@ class Mesh {
   void poll(MonoTime now);
   MonoTime poll_at() const { return poll_at_; }
 
-  void keep_idle(MonoTime now, Id id);
-  void keep_active(MonoTime now, Id id);
+  void keep(MonoTime now, Id id, Attention attention);
   /// Probes these peers at these paces, in place of those of the last call.
   void keep_for_clock(MonoTime now, std::map<Id, Duration> paces);
 
-  void send(MonoTime now, Id to, Topic topic, Bytes body);
+  void send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste);
   const LinkHealth& health(MonoTime now, Id id);
 
   const std::map<Id, Peer>& peers() const { return peers_; }
@@ -49,12 +48,18 @@ class Mesh {
     Address from;
   };
 
+  struct Timer {
+    MonoTime due = kNever;
+    Peer* peer = nullptr;
+  };
+
   /// Null unless this node may talk to it.
   Peer* find(Id id);
   void describe(Peer& peer, const NodeConfig* config);
   template <class Change>
   void want(MonoTime now, Peer& peer, Change change);
   void poll_soon(MonoTime now, Peer& peer);
+  MonoTime poll_peer(MonoTime now, Peer& peer);
 
   // mesh_receive.cpp
   bool fresh(MonoTime now, const Stamp& echo) const;
@@ -63,7 +68,7 @@ class Mesh {
   void accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe);
 
   // mesh_send.cpp
-  Buffer seal(Peer& peer, const Contents& contents);
+  Buffer seal(Peer& peer, const Contents& contents, bool is_patient = false);
   void transmit(Path path, const Address& to, Bytes packet);
   /// Each of these does what is due, and returns when more will be.
   MonoTime send_hellos(MonoTime now, Peer& peer);
@@ -80,6 +85,8 @@ class Mesh {
   ShowPtr show_;
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
+  std::vector<Timer>
+      timers_;  ///< One for each, side by side, so that a poll touches only those that are due.
   std::map<Id, Duration> clock_paces_;
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;

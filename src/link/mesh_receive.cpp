@@ -1,5 +1,6 @@
 // What a node does with a control packet. Nothing changes until the packet has proved authentic, new and
 // fresh.
+#include "link/beat.h"
 #include "link/mesh.h"
 #include "link/trust.h"
 
@@ -111,7 +112,7 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
   }
   // The probe may have asked for an answer sooner than planned.
   const auto due = way.watch.due(arrival.now, peer.wanted(arrival.now));
-  if (due && *due + kActivePace / 4 < peer.poll_at) poll_soon(arrival.now, peer);
+  if (due && (*due <= arrival.now || *due + kBeat < timers_[peer.timer].due)) poll_soon(arrival.now, peer);
   if (exchange && probe.clock && &run == peer.main_run(arrival.now)) {
     owner_.hear_clock(*peer.config, run.stamp.session, arrival.path, *exchange, *probe.clock);
   }

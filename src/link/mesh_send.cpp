@@ -1,4 +1,5 @@
 // The control packets that a node sends.
+#include "link/beat.h"
 #include "link/mesh.h"
 
 namespace framelock {
@@ -14,8 +15,8 @@ constexpr Duration kSlowestHellos = 500ms;
 
 }  // namespace
 
-Buffer Mesh::seal(Peer& peer, const Contents& contents) {
-  return seal_packet(*peer.cipher, {self_, session_, ++peer.counter}, contents);
+Buffer Mesh::seal(Peer& peer, const Contents& contents, bool is_patient) {
+  return seal_packet(*peer.cipher, {self_, session_, ++peer.counter, is_patient}, contents);
 }
 
 void Mesh::transmit(Path path, const Address& to, Bytes packet) {
@@ -42,7 +43,8 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   const Duration longest =
       peer.met && run == nullptr ? std::min<Duration>(*pace, 1s) : std::max(*pace, kSlowestHellos);
   const Duration backed_off = run == nullptr ? now - peer.wanted_since : longest;
-  peer.hello_at = now + std::clamp(backed_off, std::max(kActivePace, *pace / 8), longest);
+  peer.hello_at =
+      beat_after(now + std::clamp(backed_off, std::max(kActivePace, *pace / 8), longest) - kBeat / 2);
   return peer.hello_at;
 }
 
@@ -54,23 +56,27 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
     const Address to = peer.address(run, path);
     if (!to.is_set()) continue;
     if (watch.due(now, wanted).value_or(kNever) <= now) {
-      Probe probe = watch.next_probe(now, wanted, static_cast<double>(dice_()) / std::minstd_rand::max());
+      const bool is_patient = watch.has_no_news(now, wanted);
+      const double dice = path == kLan ? 0.5 : static_cast<double>(dice_()) / std::minstd_rand::max();
+      Probe probe = watch.next_probe(now, wanted, dice);
       probe.path = path;
       probe.show_digest = show_->digest;
       probe.clock = owner_.clock_report(now, *peer.config);
       if (probe.follows_filler) {
         Contents filler{now, run.stamp, Filler{path}};
         pad_filler(filler, show_->packet_bytes());
-        transmit(path, to, seal(peer, filler));
+        transmit(path, to, seal(peer, filler, is_patient));
       }
-      transmit(path, to, seal(peer, {now, run.stamp, probe}));
+      transmit(path, to, seal(peer, {now, run.stamp, probe}, is_patient));
     }
-    next = std::min(next, watch.due(now, wanted).value_or(kNever));
+    // Between sites, quick probes need the finer beat to vary their gaps.
+    const bool is_quick = path != kLan && watch.pace(now, wanted) == kActivePace;
+    next = std::min(next, beat_after(watch.due(now, wanted).value_or(kNever), is_quick ? kQuickBeat : kBeat));
   }
   return next;
 }
 
-void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body) {
+void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste) {
   Peer* peer = find(to);
   if (peer == nullptr || peer->runs.empty()) {
     ++counters_.unreachable;
@@ -81,6 +87,8 @@ void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body) {
     return;
   }
   Outgoing message{topic, ++messages_, {body.begin(), body.end()}};
+  if (haste == Haste::kRoutine && peer->is_sound(now))
+    message.only_path = peer->paths[peer->routine_messages[topic]++ % peer->paths.size()];
   if (body.size() <= kBurstFragments * (kSafePacketBytes - kFragmentOverheadBytes)) {
     while (!send_fragments(now, *peer, message)) {
     }
@@ -118,8 +126,10 @@ bool Mesh::send_fragments(MonoTime now, Peer& peer, Outgoing& message) {
     for (const PeerRun& run : peer.runs) {
       if (!peer.live(now, run)) continue;
       contents.echo = run.stamp;
-      const Buffer packet = seal(peer, contents);
-      for (const Path path : peer.paths) transmit(path, peer.address(run, path), packet);
+      const Buffer packet = seal(peer, contents, message.only_path.has_value());
+      for (const Path path : peer.paths) {
+        if (path == message.only_path.value_or(path)) transmit(path, peer.address(run, path), packet);
+      }
     }
     message.sent_bytes += piece.size();
     if (piece.size() == rest.size()) return true;

@@ -41,7 +41,7 @@ std::optional<ControlHeader> read_control_header(Bytes packet) {
   if (packet.size() < kControlHeaderBytes + kTagBytes) return std::nullopt;
   return ControlHeader{Id{boost::endian::load_little_u32(&packet[kSenderAt])},
                        boost::endian::load_little_u64(&packet[kSessionAt]),
-                       boost::endian::load_little_u64(&packet[kCounterAt])};
+                       boost::endian::load_little_u64(&packet[kCounterAt]), is_patient(packet)};
 }
 
 Buffer seal_packet(const Cipher& cipher, const ControlHeader& header, const Contents& contents) {
@@ -53,6 +53,7 @@ Buffer seal_packet(const Cipher& cipher, const ControlHeader& header, const Cont
   boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
   boost::endian::store_little_u64(&packet[kSessionAt], header.session);
   boost::endian::store_little_u64(&packet[kCounterAt], header.counter);
+  packet[kPatienceAt] = header.is_patient ? 1 : 0;
   cipher.seal(header.counter, Bytes(packet).first(kControlHeaderBytes), plain, &packet[kControlHeaderBytes]);
   return packet;
 }

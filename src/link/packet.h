@@ -16,8 +16,9 @@ struct ControlHeader {
   Id sender{};
   Session session = 0;
   std::uint64_t counter = 0;
+  bool is_patient = false;
 };
-inline constexpr std::size_t kControlHeaderBytes = 21;
+inline constexpr std::size_t kControlHeaderBytes = kPatienceAt + 1;
 
 /// One moment in one run of one node. To echo it proves that a packet was made after that moment.
 struct Stamp {

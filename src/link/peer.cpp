@@ -9,6 +9,7 @@ bool PeerRun::hearing(MonoTime now) const {
 
 Pace Peer::wanted(MonoTime now) const {
   if (now < active_until) return kActivePace;
+  if (now < steady_until) return std::min(kSteadyPace, clock_pace.value_or(kSteadyPace));
   if (clock_pace) return clock_pace;
   return kept_idle ? Pace(idle_pace()) : std::nullopt;
 }
@@ -51,6 +52,11 @@ const PeerRun* Peer::main_run(MonoTime now) const {
     });
     return std::tuple(run.hearing(now) ? now : run.heard_at, listed, &run);
   });
+}
+
+bool Peer::is_sound(MonoTime now) const {
+  return runs.size() == 1 &&
+         std::ranges::all_of(paths, [&](Path path) { return runs[0].ways[path].watch.is_sound(now); });
 }
 
 LinkHealth Peer::measure(MonoTime now) const {

@@ -38,6 +38,7 @@ struct Outgoing {
   std::uint64_t number = 0;
   Buffer body;
   std::size_t sent_bytes = 0;
+  std::optional<Path> only_path;  ///< Set if it is routine.
 };
 
 struct Peer {
@@ -57,10 +58,12 @@ struct Peer {
   bool met = false;  ///< Whether it has ever had a run.
   bool kept_idle = false;
   MonoTime active_until = MonoTime::min();
+  MonoTime steady_until = MonoTime::min();
   Pace clock_pace;
   MonoTime wanted_since;
 
-  MonoTime poll_at = kNever;
+  std::size_t timer = 0;                          ///< Its place among the mesh's.
+  std::map<Topic, std::size_t> routine_messages;  ///< Counted apart, so that each topic takes every path.
   MonoTime hello_at = MonoTime::min();
   std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
   std::deque<Outgoing> backlog;
@@ -88,6 +91,8 @@ struct Peer {
   /// Whether to send to this run.
   bool live(MonoTime now, const PeerRun& run) const { return run.hearing(now) || &run == main_run(now); }
 
+  /// It has one run, which hears and is heard on every path, with no probe overdue.
+  bool is_sound(MonoTime now) const;
   LinkHealth measure(MonoTime now) const;
 };
 

@@ -33,24 +33,32 @@ void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const st
 }
 
 void Asker::tell(MonoTime now, Id venue, Asked& asked) {
-  node_.keep(now, venue, Attention::kActive);
-  node_.send(now, venue, Topic::kWants, Wants{++sequence_, asked.wants, out_of_reach_});
-  // A change is said again soon, in case the venue has only one path.
-  asked.next = now + (now - asked.changed < kWantsRepeat / 4 ? kWantsRepeat / 8 : kWantsRepeat);
+  // The venue decides how closely a link that works is watched, since it is the one that acts on a failure.
+  const LinkHealth& link = node_.link(now, venue);
+  const bool has_spare_paths = std::ranges::count(link.paths, true, &PathHealth::up) > 2;
+  node_.keep(now, venue, link.up ? Attention::kSteady : Attention::kActive);
+  const Duration age = now - asked.changed;
+  node_.send(now, venue, Topic::kWants, Wants{++sequence_, asked.wants, out_of_reach_},
+             age < kWantsRepeat / 2 ? Haste::kUrgent : Haste::kRoutine);
+  // With few paths, all the copies of a change may be lost, so it is said again soon.
+  asked.next =
+      age < kWantsRepeat / 4 && !has_spare_paths ? now + kWantsRepeat / 8 : beat_in(now, kWantsRepeat);
+  next_ = std::min(next_, asked.next);
 }
 
 MonoTime Asker::poll(MonoTime now) {
+  if (now < next_) return next_;
+  next_ = beat_in(now, kWantsRepeat);
   std::erase_if(heard_, [&](const auto& entry) { return entry.second.lapses <= now; });
   std::erase_if(asked_, [&](const auto& entry) {
     const auto& [venue, asked] = entry;
     return (asked.wants.empty() && now - asked.changed > kWantsRepeat) || !node_.show().nodes.contains(venue);
   });
-  MonoTime wake = kNever;
   for (auto& [venue, asked] : asked_) {
     if (asked.next <= now) tell(now, venue, asked);
-    wake = std::min(wake, asked.next);
+    next_ = std::min(next_, asked.next);
   }
-  return wake;
+  return next_;
 }
 
 void Asker::on_supply(MonoTime now, const Message& message) {

@@ -34,6 +34,7 @@ class Asker {
 
   Node& node_;
   std::uint64_t sequence_ = 0;
+  MonoTime next_;
   std::vector<Id> out_of_reach_;
   std::map<Id, Asked> asked_;
   std::map<Id, Heard> heard_;

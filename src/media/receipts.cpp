@@ -4,7 +4,7 @@ namespace framelock {
 namespace {
 
 /// Receipts go at each check while there is a queue, and otherwise about once a stretch.
-constexpr Duration kCheckInterval = 20ms;
+constexpr Duration kCheckInterval = kBeat;
 constexpr Duration kCalmInterval = 100ms;
 constexpr Duration kUsualSpell = 10s;
 constexpr int kStretchesToSettle = 3;
@@ -47,7 +47,7 @@ MonoTime Receipts::poll(MonoTime now) {
       if (forgets) arrivals.usual = {Spell{}, arrivals.usual[0]};
     }
   }
-  return next_check_ = now + (sources_.empty() ? kCalmInterval : kCheckInterval);
+  return next_check_ = beat_in(now, sources_.empty() ? kCalmInterval : kCheckInterval);
 }
 
 void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
@@ -65,7 +65,7 @@ void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
     receipt.paths.push_back(
         {path, arrivals.counts[stretch], queue, queue && now - arrivals.last_silence > kSettled});
   }
-  node_.send(now, peer, Topic::kReceipt, receipt);
+  node_.send(now, peer, Topic::kReceipt, receipt, is_queueing ? Haste::kUrgent : Haste::kRoutine);
 }
 
 }  // namespace framelock

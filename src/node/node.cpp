@@ -46,7 +46,7 @@ struct Node::Parts final : Mesh::Owner {
 
   void update_clock(MonoTime now) {
     if (now < clock_at) return;
-    clock_at = clock.update(now, setup.host.wall(now));
+    clock_at = beat_after(std::max(now, clock.update(now, setup.host.wall(now)) - kBeat / 2));
     timebase.publish(clock.timebase());
     mesh.keep_for_clock(now, clock.probing(now));
   }
@@ -114,14 +114,12 @@ void Node::add_reporter(std::function<void(Status&)> reporter) {
   parts_->reporters.push_back(std::move(reporter));
 }
 
-void Node::keep(MonoTime now, Id peer, Attention attention) {
-  attention == Attention::kIdle ? parts_->mesh.keep_idle(now, peer) : parts_->mesh.keep_active(now, peer);
-}
+void Node::keep(MonoTime now, Id peer, Attention attention) { parts_->mesh.keep(now, peer, attention); }
 
 const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health(now, peer); }
 
-void Node::send_bytes(MonoTime now, Id to, Topic topic, Bytes body) {
-  parts_->mesh.send(now, to, topic, body);
+void Node::send_bytes(MonoTime now, Id to, Topic topic, Bytes body, Haste haste) {
+  parts_->mesh.send(now, to, topic, body, haste);
 }
 
 }  // namespace framelock

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "link/beat.h"
 #include "link/health.h"
 #include "link/message.h"
 #include "node/channel.h"
@@ -19,12 +20,6 @@ struct NodeSetup {
   Id self{};
   Bundle bundle;
   Host& host;
-};
-
-/// How closely a link is watched. A link that nobody keeps falls silent.
-enum class Attention : std::uint8_t {
-  kIdle,    ///< Ready to carry a message at once, with a rough idea of its delays.
-  kActive,  ///< A failed path or peer shows within about 100 ms and a round trip.
 };
 
 /// The control thread that all roles have: links to peers, show time, status and reloads. A role derives
@@ -60,14 +55,14 @@ class Node : public Actor {
   /// Adds to every status. It may also be called before the node's threads start.
   void add_reporter(std::function<void(Status&)> reporter);
 
-  /// Keeps the link idle for as long as the show stays the same, or active for the next second.
+  /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);
   const LinkHealth& link(MonoTime now, Id peer);
-  /// Sends on every path at once. It is lost if the peer has not been heard from lately.
-  void send_bytes(MonoTime now, Id to, Topic topic, Bytes body);
+  /// Sends at once. It is lost if the peer has not been heard from lately.
+  void send_bytes(MonoTime now, Id to, Topic topic, Bytes body, Haste haste = Haste::kUrgent);
   template <class T>
-  void send(MonoTime now, Id to, Topic topic, const T& body) {
-    send_bytes(now, to, topic, encode(body));
+  void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
+    send_bytes(now, to, topic, encode(body), haste);
   }
 
  protected:

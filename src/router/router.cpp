@@ -106,7 +106,7 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
 }
 
 void Router::make_plan(MonoTime now) {
-  next_plan_ = now + kPlanInterval;
+  next_plan_ = beat_in(now, kPlanInterval);
   take_reports(now);
   if (!timebase().locked) return;
 

@@ -116,7 +116,7 @@ void World::deliver(std::uint32_t place) {
   if (socket == nullptr) return;
   Machine::Lane& lane = *socket->lane;
   lane.receive(socket->path, parcel);
-  if (socket->path != kLan && lane.is_dozing) return;
+  if (lane.index == kControlLane ? is_patient(parcel.bytes) : socket->path != kLan && lane.is_dozing) return;
 
   const auto* next = events_.empty() || events_.top().time > now_
                          ? nullptr

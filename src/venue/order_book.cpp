@@ -14,7 +14,7 @@ bool OrderBook::take(MonoTime now, Id asker, Wants wants) {
   std::erase_if(wants.wants, [](const Want& want) { return want.delay <= 0ms || want.delay > kMaxDelay; });
   const bool changed = wants.wants != asking.wants.wants;
   asking = {std::move(wants), now};
-  node_.keep(now, asker, Attention::kActive);
+  node_.keep(now, asker, Attention::kSteady);
   return changed;
 }
 
@@ -87,7 +87,9 @@ std::vector<Id> OrderBook::holders_for(MonoTime now, const NodeConfig& asker, co
   std::vector<Id> holders = holders_of(node_.show(), asker.site, want);
   const auto& out_of_reach = askers_.at(asker.id).wants.out_of_reach;
   std::erase_if(holders, [&](Id holder) { return std::ranges::count(out_of_reach, holder) > 0; });
-  for (const Id holder : holders) node_.keep(now, holder, Attention::kActive);
+  // Each packet of a light camera is a whole copy, so a path that has failed unnoticed takes only a spare.
+  const Attention attention = is_light(node_.show(), want.stream) ? Attention::kSteady : Attention::kActive;
+  for (const Id holder : holders) node_.keep(now, holder, attention);
   const auto is_up = [&](Id peer) { return node_.link(now, peer).up; };
   if (std::ranges::any_of(holders, is_up)) return holders;
   // Only one that has lately asked is likely to be there.

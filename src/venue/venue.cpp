@@ -6,7 +6,7 @@ namespace framelock {
 namespace {
 
 /// Routes follow the links' health this closely.
-constexpr Duration kPlanInterval = 20ms;
+constexpr Duration kPlanInterval = kBeat;
 constexpr Duration kSignalLapse = 300ms;
 
 bool uses(const Production& production, Id venue) { return std::ranges::count(production.venues, venue) > 0; }
@@ -74,7 +74,7 @@ MonoTime Venue::on_poll(MonoTime now) {
   publish_plan(book_.orders(now));
   if (std::exchange(wants_changed_, false)) crew_.wake();
   announce_supply(now);
-  next_plan_ = now + (book_.empty() ? 5 : 1) * kPlanInterval;
+  next_plan_ = beat_in(now, (book_.empty() ? 5 : 1) * kPlanInterval);
   return next_plan_;
 }
 
@@ -92,9 +92,10 @@ void Venue::announce_supply(MonoTime now) {
       supply.no_signal.push_back(camera);
   }
   if (supply == supply_ && (supply == Supply{} || now < next_supply_)) return;
+  const Haste haste = supply == supply_ ? Haste::kRoutine : Haste::kUrgent;
   supply_ = std::move(supply);
   next_supply_ = now + kSupplyRepeat;
-  for (const Id router : routers_) send(now, router, Topic::kSupply, supply_);
+  for (const Id router : routers_) send(now, router, Topic::kSupply, supply_, haste);
 }
 
 void Venue::on_status(MonoTime /*now*/, Status& status) {

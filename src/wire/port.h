@@ -21,6 +21,10 @@ inline constexpr Path kMaxPaths = 8;
 inline constexpr std::size_t kMaxBatchBytes = 65'500;
 inline constexpr std::size_t kMaxBatchPackets = 64;
 
+/// A control packet that has 1 in this byte is patient: it wakes nobody, and is read before the next poll.
+inline constexpr std::size_t kPatienceAt = 21;
+inline bool is_patient(Bytes packet) { return packet.size() > kPatienceAt && packet[kPatienceAt] == 1; }
+
 /// Packets laid end to end, as GSO takes them and GRO gives them. Only the last may be shorter.
 struct Batch {
   Path path = kLan;
