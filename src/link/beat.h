@@ -5,16 +5,14 @@
 
 namespace framelock {
 
-/// Neither divides a frame period, so what is done on them does not keep meeting the same part of a frame.
+/// None divides a frame period, so what is done on them does not keep meeting the same part of a frame.
 inline constexpr Duration kQuickBeat = 7ms;
 inline constexpr Duration kBeat = 3 * kQuickBeat;
+inline constexpr Duration kSlowBeat = 5 * kBeat;
 
 /// The first beat after `time`.
 inline MonoTime beat_after(MonoTime time, Duration beat = kBeat) {
   return time == kNever ? kNever : time + beat - std::chrono::abs(time.time_since_epoch() % beat);
 }
-
-/// For what is done about once an `interval`, which is a beat or more.
-inline MonoTime beat_in(MonoTime now, Duration interval) { return beat_after(now + interval - kBeat); }
 
 }  // namespace framelock

@@ -16,6 +16,7 @@ Mesh::Mesh(Id self, Session session, const Bundle& bundle, Port& port, Owner& ow
 
 void Mesh::set_show(ShowPtr show) {
   show_ = std::move(show);
+  is_timekeeper_ = show_->nodes.at(self_).timekeeper;
   for (auto& [id, peer] : peers_) describe(peer, lookup(show_->nodes, id));
 }
 
@@ -23,6 +24,7 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
   const NodeConfig& self = show_->nodes.at(self_);
   peer.config = nullptr;
   peer.kept_idle = false;
+  peer.health_at = kNever;
   if (config == nullptr) return;
   const auto circle = circle_between(self, *config);
   if (!circle) return;
@@ -45,11 +47,12 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
 }
 
 Peer* Mesh::find(Id id) {
-  Peer* peer = lookup(peers_, id);
+  const auto known = index_.find(id);
+  Peer* peer = known != index_.end() ? known->second : nullptr;
   if (peer == nullptr) {
     const NodeConfig* config = lookup(show_->nodes, id);
     if (config == nullptr || id == self_) return nullptr;
-    peer = &peers_[id];
+    peer = index_[id] = &peers_[id];
     peer->timer = timers_.size();
     timers_.push_back({.peer = peer});
     describe(*peer, config);
@@ -125,7 +128,7 @@ const LinkHealth& Mesh::health(MonoTime now, Id id) {
   static constexpr LinkHealth kNoLink;
   Peer* peer = find(id);
   if (peer == nullptr) return kNoLink;
-  peer->health = peer->measure(now);
+  if (std::exchange(peer->health_at, now) != now) peer->health = peer->measure(now);
   return peer->health;
 }
 

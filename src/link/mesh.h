@@ -1,6 +1,7 @@
 // One node's links to all the others.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <random>
 
@@ -37,6 +38,9 @@ class Mesh {
   void send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste);
   const LinkHealth& health(MonoTime now, Id id);
 
+  /// Nodes differ in which of the beats are their slow ones, or a timekeeper would hear from all at once.
+  MonoTime slow_beat_after(MonoTime time) const;
+
   const std::map<Id, Peer>& peers() const { return peers_; }
   const LinkCounters& counters() const { return counters_; }
 
@@ -70,6 +74,8 @@ class Mesh {
   // mesh_send.cpp
   Buffer seal(Peer& peer, const Contents& contents, bool is_patient = false);
   void transmit(Path path, const Address& to, Bytes packet);
+  /// When to send a probe that is due then.
+  MonoTime beat_for(MonoTime due, Path path, Pace pace) const;
   /// Each of these does what is due, and returns when more will be.
   MonoTime send_hellos(MonoTime now, Peer& peer);
   MonoTime send_probes(MonoTime now, Peer& peer, PeerRun& run);
@@ -83,10 +89,12 @@ class Mesh {
   Port& port_;
   Owner& owner_;
   ShowPtr show_;
+  bool is_timekeeper_ = false;
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
-  std::vector<Timer>
-      timers_;  ///< One for each, side by side, so that a poll touches only those that are due.
+  /// Of those. Walking their tree would miss the cache at each step.
+  boost::unordered_flat_map<Id, Peer*> index_;
+  std::vector<Timer> timers_;  ///< Side by side, so that a poll touches only the peers that are due.
   std::map<Id, Duration> clock_paces_;
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;

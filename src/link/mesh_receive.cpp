@@ -79,6 +79,7 @@ void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
 
 void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents) {
   ++counters_.packets_accepted;
+  peer.health_at = kNever;
   run.heard_at = arrival.now;
   run.stamp.time = std::max(run.stamp.time, contents.sent);
   PeerRun::Way& way = run.ways[arrival.path];

@@ -48,6 +48,19 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   return peer.hello_at;
 }
 
+MonoTime Mesh::beat_for(MonoTime due, Path path, Pace pace) const {
+  // Between sites, quick probes need the finest beat to vary their gaps.
+  if (path != kLan && pace == kActivePace) return beat_after(due, kQuickBeat);
+  // A timekeeper has so many that the last of a slow beat's would leave long after its timestamp.
+  if (is_timekeeper_ || pace.value_or(kSlowestPace) < kSteadyPace) return beat_after(due);
+  return slow_beat_after(due);
+}
+
+MonoTime Mesh::slow_beat_after(MonoTime time) const {
+  const Duration phase = static_cast<std::uint32_t>(self_) % (kSlowBeat / kBeat) * kBeat;
+  return time == kNever ? kNever : beat_after(time - phase, kSlowBeat) + phase;
+}
+
 MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
   const Pace wanted = peer.wanted(now);
   MonoTime next = kNever;
@@ -69,9 +82,7 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
       }
       transmit(path, to, seal(peer, {now, run.stamp, probe}, is_patient));
     }
-    // Between sites, quick probes need the finer beat to vary their gaps.
-    const bool is_quick = path != kLan && watch.pace(now, wanted) == kActivePace;
-    next = std::min(next, beat_after(watch.due(now, wanted).value_or(kNever), is_quick ? kQuickBeat : kBeat));
+    next = std::min(next, beat_for(watch.due(now, wanted).value_or(kNever), path, watch.pace(now, wanted)));
   }
   return next;
 }

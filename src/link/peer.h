@@ -75,6 +75,7 @@ struct Peer {
   std::uint8_t version = kWireVersion;
 
   LinkHealth health;
+  MonoTime health_at = kNever;  ///< When that was measured, unless something has changed since.
 
   /// An idle link has two probes a second, whatever its number of paths.
   Duration idle_pace() const { return 500ms * static_cast<int>(paths.size()); }

@@ -4,11 +4,29 @@
 
 namespace framelock {
 
+namespace {
+
+/// A frame that is captured later than this can wait for the routine repeats, of which there will be several.
+constexpr Duration kSoon = 7 * kWantsRepeat;
+
+auto kind(const Want& want) { return std::tuple(want.stream, want.priority, want.delay, want.production); }
+
+}  // namespace
+
+FrameNumber first_new_frame(const std::vector<Want>& before, const std::vector<Want>& after) {
+  FrameNumber first = kForever;
+  for (const Want& want : after) {
+    FrameNumber frame = want.first;
+    for (const Want& old : before) {
+      if (kind(old) == kind(want) && old.covers(frame)) frame = old.last + 1;
+    }
+    if (frame <= want.last) first = std::min(first, frame);
+  }
+  return first;
+}
+
 void tidy(std::vector<Want>& wants) {
-  const auto kind = [](const Want& want) {
-    return std::tuple(want.stream, want.priority, want.delay, want.production);
-  };
-  std::ranges::sort(wants, {}, [&](const Want& want) { return std::pair(kind(want), want.first); });
+  std::ranges::sort(wants, {}, [](const Want& want) { return std::pair(kind(want), want.first); });
   std::vector<Want> joined;
   for (const Want& want : wants) {
     if (!joined.empty() && kind(joined.back()) == kind(want) && want.first <= joined.back().last + 1) {
@@ -22,13 +40,22 @@ void tidy(std::vector<Want>& wants) {
 
 void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const std::vector<Id>& out_of_reach) {
   const bool same_reach = std::exchange(out_of_reach_, out_of_reach) == out_of_reach;
+  const FrameNumber soon = node_.show().rate.frame_at(node_.timebase().show(now) + kSoon);
   for (const auto& entry : asked_) by_venue.try_emplace(entry.first);
   for (auto& [venue, wants] : by_venue) {
     tidy(wants);
     Asked& asked = asked_[venue];
     if (same_reach && wants == asked.wants) continue;
-    asked = {std::move(wants), now};
-    tell(now, venue, asked);
+    const bool is_urgent = !same_reach || first_new_frame(asked.wants, wants) <= soon;
+    asked.wants = std::move(wants);
+    asked.changed = now;
+    if (is_urgent) {
+      asked.urged = now;
+      tell(now, venue, asked);
+    } else {
+      asked.next = std::min(asked.next, beat_after(now));
+      next_ = std::min(next_, asked.next);
+    }
   }
 }
 
@@ -37,22 +64,23 @@ void Asker::tell(MonoTime now, Id venue, Asked& asked) {
   const LinkHealth& link = node_.link(now, venue);
   const bool has_spare_paths = std::ranges::count(link.paths, true, &PathHealth::up) > 2;
   node_.keep(now, venue, link.up ? Attention::kSteady : Attention::kActive);
-  const Duration age = now - asked.changed;
+  const bool is_urgent = now == asked.urged || (!has_spare_paths && now - asked.urged < kWantsRepeat / 2);
   node_.send(now, venue, Topic::kWants, Wants{++sequence_, asked.wants, out_of_reach_},
-             age < kWantsRepeat / 2 ? Haste::kUrgent : Haste::kRoutine);
+             is_urgent ? Haste::kUrgent : Haste::kRoutine);
   // With few paths, all the copies of a change may be lost, so it is said again soon.
-  asked.next =
-      age < kWantsRepeat / 4 && !has_spare_paths ? now + kWantsRepeat / 8 : beat_in(now, kWantsRepeat);
+  asked.next = now - asked.urged < kWantsRepeat / 4 && !has_spare_paths ? now + kWantsRepeat / 8
+                                                                        : node_.slow_beat_after(now);
   next_ = std::min(next_, asked.next);
 }
 
 MonoTime Asker::poll(MonoTime now) {
   if (now < next_) return next_;
-  next_ = beat_in(now, kWantsRepeat);
+  next_ = node_.slow_beat_after(now);
   std::erase_if(heard_, [&](const auto& entry) { return entry.second.lapses <= now; });
   std::erase_if(asked_, [&](const auto& entry) {
     const auto& [venue, asked] = entry;
-    return (asked.wants.empty() && now - asked.changed > kWantsRepeat) || !node_.show().nodes.contains(venue);
+    return (asked.wants.empty() && now - asked.changed > 2 * kWantsRepeat) ||
+           !node_.show().nodes.contains(venue);
   });
   for (auto& [venue, asked] : asked_) {
     if (asked.next <= now) tell(now, venue, asked);

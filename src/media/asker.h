@@ -12,8 +12,9 @@ class Asker {
  public:
   explicit Asker(Node& node) : node_(node) {}
 
-  /// Replaces all that this node wants. Each venue is told at once if its part has changed.
+  /// Replaces all that this node wants. A venue is told at once if it must soon send more.
   void ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const std::vector<Id>& out_of_reach = {});
+  const std::vector<Id>& out_of_reach() const { return out_of_reach_; }
   MonoTime poll(MonoTime now);
 
   void on_supply(MonoTime now, const Message& message);
@@ -24,7 +25,8 @@ class Asker {
   struct Asked {
     std::vector<Want> wants;
     MonoTime changed;
-    MonoTime next;
+    MonoTime urged;  ///< The last change that could not wait.
+    MonoTime next = kNever;
   };
   struct Heard {
     Supply supply;
@@ -42,5 +44,8 @@ class Asker {
 
 /// Sorts them, and joins the ranges that touch and are otherwise alike.
 void tidy(std::vector<Want>& wants);
+
+/// The earliest frame that only `after` asks for, or kForever. Both are tidy.
+FrameNumber first_new_frame(const std::vector<Want>& before, const std::vector<Want>& after);
 
 }  // namespace framelock

@@ -5,7 +5,6 @@ namespace {
 
 /// Receipts go at each check while there is a queue, and otherwise about once a stretch.
 constexpr Duration kCheckInterval = kBeat;
-constexpr Duration kCalmInterval = 100ms;
 constexpr Duration kUsualSpell = 10s;
 constexpr int kStretchesToSettle = 3;
 constexpr Duration kSettled = 600ms;
@@ -47,14 +46,14 @@ MonoTime Receipts::poll(MonoTime now) {
       if (forgets) arrivals.usual = {Spell{}, arrivals.usual[0]};
     }
   }
-  return next_check_ = beat_in(now, sources_.empty() ? kCalmInterval : kCheckInterval);
+  return next_check_ = sources_.empty() ? node_.slow_beat_after(now) : beat_after(now);
 }
 
 void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
   const bool is_queueing = std::ranges::any_of(
       source.paths, [](const auto& entry) { return entry.second.queue() > kFullQueue / 2; });
   if (now < source.next_receipt && !is_queueing) return;
-  source.next_receipt = now + kCalmInterval;
+  source.next_receipt = node_.slow_beat_after(now);
 
   const Stretch stretch =
       stretches_before(stretch_of(stamp_us(node_.timebase().show(now))), kStretchesToSettle);

@@ -46,7 +46,8 @@ struct Node::Parts final : Mesh::Owner {
 
   void update_clock(MonoTime now) {
     if (now < clock_at) return;
-    clock_at = beat_after(std::max(now, clock.update(now, setup.host.wall(now)) - kBeat / 2));
+    const Duration rest = clock.update(now, setup.host.wall(now)) - now;
+    clock_at = rest > kSlowBeat - kBeat ? mesh.slow_beat_after(now) : beat_after(now);
     timebase.publish(clock.timebase());
     mesh.keep_for_clock(now, clock.probing(now));
   }
@@ -100,6 +101,8 @@ const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
 const Timebase& Node::timebase() const { return parts_->clock.timebase(); }
+
+MonoTime Node::slow_beat_after(MonoTime time) const { return parts_->mesh.slow_beat_after(time); }
 
 Status Node::status(MonoTime now) {
   Status status;

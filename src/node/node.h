@@ -51,6 +51,8 @@ class Node : public Actor {
   const ShowPtr& shared_show() const;
   const NodeConfig& self() const;
   const Timebase& timebase() const;
+  /// For timers of about a tenth of a second.
+  MonoTime slow_beat_after(MonoTime time) const;
   Status status(MonoTime now);
   /// Adds to every status. It may also be called before the node's threads start.
   void add_reporter(std::function<void(Status&)> reporter);

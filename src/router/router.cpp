@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPlanInterval = 50ms;
 /// Venues hear of a booked cut this long before its frame is captured.
 constexpr Duration kAskAhead = 1s;
+/// While the cuts stay the same, what is wanted changes only as they draw near or pass.
+constexpr Duration kAskInterval = 100ms;
 
 bool makes(const Output& output, Id router) { return std::ranges::count(output.replicas, router) > 0; }
 
@@ -58,7 +60,7 @@ void Router::on_show(MonoTime now) {
     if (std::ranges::count(production.routers, self().id) == 0) continue;
     for (const Id venue : production.venues) keep(now, venue, Attention::kIdle);
   }
-  next_plan_ = now;
+  next_plan_ = next_asking_ = now;
 }
 
 void Router::on_message(MonoTime now, const Message& message) {
@@ -106,31 +108,44 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
 }
 
 void Router::make_plan(MonoTime now) {
-  next_plan_ = beat_in(now, kPlanInterval);
+  next_plan_ = beat_after(now + kPlanInterval - kBeat);
   take_reports(now);
   if (!timebase().locked) return;
 
-  const ShowTime time = timebase().show(now);
   AirPlan plan{shared_show(), hold_, productions_.rundowns()};
-  std::map<Id, std::vector<Want>> wants;
   for (const auto& [id, rundown] : plan.rundowns) {
     const Production& production = show().productions.at(id);
     if (!is_replica(show(), production, self().id)) continue;
     for (const Id output : production.outputs) plan_output(now, show().outputs.at(output), rundown, plan);
     plan_carried(now, production, plan);
+  }
+
+  const auto last = shared_.plan.get();
+  const auto cuts = [](const auto& entry) { return entry.second.outputs.get(); };
+  if (auto lost = out_of_reach(now); now >= next_asking_ || lost != asker_.out_of_reach() ||
+                                     !std::ranges::equal(last->rundowns, plan.rundowns, {}, cuts, cuts))
+    ask_venues(now, lost);
+
+  const bool is_news = last->show != plan.show ||
+                       !std::ranges::equal(last->needs, plan.needs, {}, &Need::frames, &Need::frames);
+  shared_.plan.publish(std::move(plan));
+  if (is_news) crew_.wake();
+}
+
+void Router::ask_venues(MonoTime now, const std::vector<Id>& out_of_reach) {
+  next_asking_ = now + kAskInterval;
+  const ShowTime time = timebase().show(now);
+  std::map<Id, std::vector<Want>> wants;
+  for (const auto& [id, rundown] : productions_.rundowns()) {
+    const Production& production = show().productions.at(id);
+    if (!is_replica(show(), production, self().id)) continue;
     for (const Want& want :
          frames_kept_warm(production, rundown, production.first_due_from(show().rate, time),
                           show().rate.frame_at(time + kAskAhead))) {
       if (const Camera* camera = lookup(show().cameras, want.stream)) wants[camera->venue].push_back(want);
     }
   }
-  asker_.ask(now, std::move(wants), out_of_reach(now));
-
-  const auto last = shared_.plan.get();
-  const bool is_news = last->show != plan.show ||
-                       !std::ranges::equal(last->needs, plan.needs, {}, &Need::frames, &Need::frames);
-  shared_.plan.publish(std::move(plan));
-  if (is_news) crew_.wake();
+  asker_.ask(now, std::move(wants), out_of_reach);
 }
 
 void Router::plan_output(MonoTime now, const Output& output, const Rundown& rundown, AirPlan& plan) {

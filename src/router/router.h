@@ -28,6 +28,7 @@ class Router final : public Node, private CameraOutlook {
   bool has_signal(MonoTime now, const Camera& camera) const override;
 
   void make_plan(MonoTime now);
+  void ask_venues(MonoTime now, const std::vector<Id>& out_of_reach);
   void plan_output(MonoTime now, const Output& output, const Rundown& rundown, AirPlan& plan);
   void plan_carried(MonoTime now, const Production& production, AirPlan& plan);
   void add_need(MonoTime now, const Want& want, Id output, AirPlan& plan);
@@ -44,6 +45,7 @@ class Router final : public Node, private CameraOutlook {
   Productions productions_;
   Duration hold_{};
   MonoTime next_plan_;
+  MonoTime next_asking_;
 };
 
 }  // namespace framelock

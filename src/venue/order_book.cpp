@@ -1,5 +1,7 @@
 #include "venue/order_book.h"
 
+#include "media/asker.h"
+
 namespace framelock {
 namespace {
 
@@ -7,12 +9,14 @@ double weight_in_cameras(const Want& want) { return want.priority == Priority::k
 
 }  // namespace
 
-bool OrderBook::take(MonoTime now, Id asker, Wants wants) {
+std::optional<FrameNumber> OrderBook::take(MonoTime now, Id asker, Wants wants) {
   Asking& asking = askers_[asker];
   // A lower number is an overtaken message, unless it persists: then the asker has restarted.
-  if (wants.sequence < asking.wants.sequence && now - asking.heard < 3 * kWantsRepeat) return false;
+  if (wants.sequence < asking.wants.sequence && now - asking.heard < 3 * kWantsRepeat) return std::nullopt;
   std::erase_if(wants.wants, [](const Want& want) { return want.delay <= 0ms || want.delay > kMaxDelay; });
-  const bool changed = wants.wants != asking.wants.wants;
+  std::optional<FrameNumber> changed;
+  if (wants.wants != asking.wants.wants) changed = first_new_frame(asking.wants.wants, wants.wants);
+  if (wants.out_of_reach != asking.wants.out_of_reach) changed = 0;
   asking = {std::move(wants), now};
   node_.keep(now, asker, Attention::kSteady);
   return changed;

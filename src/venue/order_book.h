@@ -12,9 +12,8 @@ class OrderBook {
  public:
   OrderBook(Node& node, const PathMonitor& monitor) : node_(node), monitor_(monitor) {}
 
-  /// Returns whether anything has changed.
-  bool take(MonoTime now, Id asker, Wants wants);
-  bool empty() const { return askers_.empty(); }
+  /// Empty if nothing has changed. Otherwise the first frame that must now be sent anew, or kForever.
+  std::optional<FrameNumber> take(MonoTime now, Id asker, Wants wants);
 
   /// Forgets askers that have fallen silent.
   std::map<Id, std::vector<Order>> orders(MonoTime now);

@@ -5,8 +5,8 @@
 namespace framelock {
 namespace {
 
-/// Routes follow the links' health this closely.
-constexpr Duration kPlanInterval = kBeat;
+/// A frame that is captured this soon may be missed by a plan that is being made.
+constexpr Duration kPlanTime = 2ms;
 constexpr Duration kSignalLapse = 300ms;
 
 bool uses(const Production& production, Id venue) { return std::ranges::count(production.venues, venue) > 0; }
@@ -51,13 +51,14 @@ void Venue::on_show(MonoTime now) {
   for (const auto& [id, node] : show().nodes) {
     if (node.role == Role::kDesk) keep(now, id, Attention::kIdle);
   }
-  wants_changed_ = true;
+  plan_for(now, 0);
 }
 
 void Venue::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kWants) {
     auto wants = decode<Wants>(message.body);
-    if (wants && book_.take(now, message.from, std::move(*wants))) wants_changed_ = true;
+    if (const auto first = wants ? book_.take(now, message.from, std::move(*wants)) : std::nullopt)
+      plan_for(now, *first);
   } else if (message.topic == Topic::kReceipt) {
     monitor_.on_receipt(now, message);
   } else if (message.topic == Topic::kResend) {
@@ -68,14 +69,29 @@ void Venue::on_message(MonoTime now, const Message& message) {
   }
 }
 
+/// In a burst, one plan serves all the changes that can wait for the next beat.
+void Venue::plan_for(MonoTime now, FrameNumber first_new) {
+  first_new_ = std::min(first_new_, first_new);
+  next_plan_ = std::min(next_plan_, beat_after(now));
+  if (is_new_by(next_plan_)) next_plan_ = now;
+}
+
+bool Venue::is_new_by(MonoTime time) const {
+  return first_new_ <= show().rate.frame_at(timebase().show(time + kPlanTime));
+}
+
 MonoTime Venue::on_poll(MonoTime now) {
-  if (!wants_changed_ && now < next_plan_) return next_plan_;
+  if (now < next_plan_) return next_plan_;
   monitor_.collect();
-  publish_plan(book_.orders(now));
-  if (std::exchange(wants_changed_, false)) crew_.wake();
+  auto orders = book_.orders(now);
+  // Routes follow the health of active links at each beat. Those of light cameras are in no hurry.
+  const bool is_calm =
+      std::ranges::all_of(orders, [&](const auto& entry) { return is_light(show(), entry.first); });
+  publish_plan(std::move(orders));
+  if (is_new_by(now)) crew_.wake();  // Otherwise they take up the plan at the next capture.
+  first_new_ = kForever;
   announce_supply(now);
-  next_plan_ = beat_in(now, (book_.empty() ? 5 : 1) * kPlanInterval);
-  return next_plan_;
+  return next_plan_ = is_calm ? slow_beat_after(now) : beat_after(now);
 }
 
 void Venue::publish_plan(std::map<Id, std::vector<Order>> orders) {

@@ -22,6 +22,8 @@ class Venue final : public Node, public Intake {
   MonoTime on_poll(MonoTime now) override;
   void on_status(MonoTime now, Status& status) override;
 
+  void plan_for(MonoTime now, FrameNumber first_new);
+  bool is_new_by(MonoTime time) const;
   void publish_plan(std::map<Id, std::vector<Order>> orders);
   void announce_supply(MonoTime now);
 
@@ -33,7 +35,7 @@ class Venue final : public Node, public Intake {
 
   std::vector<Id> routers_;  ///< Those of every hub that may use this venue.
   std::map<Id, MonoTime> last_signal_;
-  bool wants_changed_ = false;
+  FrameNumber first_new_ = kForever;  ///< The earliest that is wanted, and not yet in the plan.
   MonoTime next_plan_;
   Supply supply_;
   MonoTime next_supply_;
