@@ -8,6 +8,8 @@ constexpr Duration kCheckInterval = kBeat;
 constexpr Duration kUsualSpell = 10s;
 constexpr int kStretchesToSettle = 3;
 constexpr Duration kSettled = 600ms;
+/// A stretch of this many can show a full path by its loss, and beside it a receipt's copies cost little.
+constexpr std::uint32_t kManyPackets = 100;
 
 }  // namespace
 
@@ -59,12 +61,14 @@ void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
       stretches_before(stretch_of(stamp_us(node_.timebase().show(now))), kStretchesToSettle);
   Receipt receipt;
   if (now - source.first_arrival > kSettled) receipt.stretch = stretch;
+  std::uint32_t packets = 0;
   for (const auto& [path, arrivals] : source.paths) {
+    packets += arrivals.counts[stretch];
     const auto queue = arrivals.queue();
     receipt.paths.push_back(
         {path, arrivals.counts[stretch], queue, queue && now - arrivals.last_silence > kSettled});
   }
-  node_.send(now, peer, Topic::kReceipt, receipt, is_queueing ? Haste::kUrgent : Haste::kRoutine);
+  node_.send(now, peer, Topic::kReceipt, receipt, is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);
 }
 
 }  // namespace framelock
