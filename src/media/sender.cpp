@@ -45,6 +45,9 @@ void Sender::add(Shipment shipment) {
   const auto urgency = [](const Job& of) { return std::tuple(of.shipment.priority, of.shipment.deadline); };
   jobs_.insert(std::ranges::find_if(jobs_, [&](const Job& other) { return urgency(other) > urgency(job); }),
                std::move(job));
+  // The last batch was paced for less work. Waiting out a resend's pace would squeeze the next frames into a
+  // burst.
+  next_batch_ = std::min(next_batch_, last_batch_.at + time_for(last_batch_.packets, last_batch_.at));
 }
 
 MonoTime Sender::wake(MonoTime now) const {
@@ -86,8 +89,8 @@ Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
   Step step{job.shipment.stream, job.shipment.frame, now < job.shipment.deadline && prepare(job)};
   if (step.sent) {
     const std::size_t packets = send_batch(job, kit_.timebase.show(now), is_paced);
-    next_batch_ = std::max(next_batch_, now);
-    if (is_paced) next_batch_ += time_for(packets, next_batch_);
+    last_batch_ = {std::max(next_batch_, now), is_paced ? packets : 0};
+    next_batch_ = last_batch_.at + time_for(last_batch_.packets, last_batch_.at);
     job.packets_left -= packets;
   } else {
     kit_.counters.add(Count::kFramesTooLate);

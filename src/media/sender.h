@@ -73,6 +73,10 @@ class Sender {
   WorkerKit& kit_;
   Outbox outbox_;
   std::list<Job> jobs_;
+  struct {
+    MonoTime at;  ///< By its pace.
+    std::size_t packets = 0;
+  } last_batch_;
   MonoTime next_batch_;
 };
 

@@ -96,6 +96,15 @@ TEST_F(Sending, AFewSmallFramesLeaveAtOnceInABatchForEachLaneAndSize) {
                          {1, 100, 64}, {2, 100, 64}, {1, 500, 1}, {2, 500, 1}, {1, 100, 6}, {2, 100, 6}}));
 }
 
+TEST_F(Sending, NewFramesDoNotWaitOutThePaceOfASlowerOne) {
+  add(0, Priority::kCarried, 1s, 2s);
+  run_until(1ms);
+  sent.clear();
+  add(1, Priority::kOnAir, 16ms, 100ms);
+  run_until(5ms);
+  EXPECT_GT(std::ranges::count(sent, 1, &Sent::frame), 1080 / 5);
+}
+
 TEST_F(Sending, NothingLeavesAfterItsDeadlineAndTheNextFrameIsWhole) {
   add(1, Priority::kOnAir, 15ms, 20ms);
   add(2, Priority::kOnAir, 15ms, 40ms);
