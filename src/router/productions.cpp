@@ -9,6 +9,9 @@
 namespace framelock {
 namespace {
 
+/// Of commands that a router puts in one tick's slots, over all its productions: some 200 takes.
+constexpr std::size_t kMaxTickBytes = 16 << 10;
+
 /// The index of a router among a production's three, or 3.
 int place_of(const Production& production, Id router) {
   return static_cast<int>(std::ranges::find(production.routers, router) - production.routers.begin());
@@ -71,9 +74,13 @@ void Productions::on_message(MonoTime now, const Message& message) {
 }
 
 MonoTime Productions::on_poll(MonoTime now) {
+  // Its seats share its links, and a slot that waits behind a flood of others is given up.
+  const auto busy =
+      std::ranges::count_if(seats_, [](const auto& seat) { return seat.second->has_commands(); });
+  const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
   MonoTime wake = kNever;
   for (auto& [id, seat] : seats_) {
-    wake = std::min(wake, seat->poll(now));
+    wake = std::min(wake, seat->poll(now, slot_bytes));
     if (seat->replaced()) {
       throw Replaced(fmt::format("{}: another router with this name has taken its seat in {}",
                                  node_.self().name, node_.show().name_of(id)));

@@ -16,7 +16,6 @@ namespace framelock {
 
 inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, and of an operator's.
 inline constexpr std::size_t kMaxSalvoOutputs = 64;
-inline constexpr std::size_t kMaxSlotBytes = 32 << 10;  ///< An owner adds no command to a batch this large.
 
 constexpr bool is_frame(FrameNumber number) { return number >= 0 && number <= kForever; }
 

@@ -1,5 +1,5 @@
 // The one message between a production's routers. It states where its sender stands, not what has changed,
-// so any one that arrives makes up for all that were lost.
+// so any one that arrives makes up for all that were lost. Only long batches are not repeated in every one.
 #pragma once
 
 #include <optional>
@@ -39,7 +39,7 @@ struct Standing {
 struct StanceRun {
   FrameNumber ticks = 1;
   Stance stance;
-  Buffer batch;  ///< If the stance names it, until the recipient has shown that it has it.
+  Buffer batch;  ///< If the stance names it, now and then, until the recipient shows that it has it.
 };
 
 /// The body of Topic::kSchedule.

@@ -51,6 +51,10 @@ std::optional<Report> Seat::report_to(int peer, MonoTime now, const Conditions& 
                 .third_delay_us = static_cast<std::uint32_t>(hops_[peer] / 1us)};
   if (joined()) {
     report.ceiling = grant(peer, conditions);
+    if (behind || now >= other.repeat_due) {
+      slots_.repeat_batches(peer);
+      other.repeat_due = now + round_trip;
+    }
     const bool needs_ledger = behind && other.next < slots_.first();
     slots_.tell(peer, behind && !needs_ledger ? other.next : std::max(other.next, recent), report);
     if (needs_ledger) report.ledger = encode(ledger_);

@@ -3,6 +3,11 @@
 namespace framelock::schedule {
 namespace {
 
+/// Between distant hubs, dozens of reports leave before a batch is confirmed. Only this many carry it, apart
+/// from what fits in the one packet that a report costs anyway.
+constexpr int kTimesTold = 2;
+constexpr std::size_t kFreeBatchBytes = 750;
+
 /// A decision that is only hearsay waits for the next tick's report, unless the peer shows that it lacks it.
 /// So a quiet production costs one report a tick to each peer.
 bool is_news(const PerSeat<Stance>& before, const PerSeat<Stance>& after, int self, int peer) {
@@ -67,8 +72,12 @@ void Slots::tell(int peer, FrameNumber first, Report& report) {
       StanceRun run{ticks.last - ticks.first + 1, mine.is_decided() ? Stance{.decided = mine.decided} : mine};
       if (run.stance.names_batch() && !theirs.names_batch() && !theirs.is_decided() &&
           batch_bytes < kMaxReportedBatchBytes / kSeats) {
-        run.batch = *slot.batch;
-        batch_bytes += run.batch.size();
+        int& times = times_told_[peer][{owner, ticks.first}];
+        if (times < kTimesTold || batch_bytes + slot.batch->size() <= kFreeBatchBytes / kSeats) {
+          ++times;
+          run.batch = *slot.batch;
+          batch_bytes += run.batch.size();
+        }
       }
       append(report.lanes[owner], std::move(run));
     });
@@ -76,6 +85,7 @@ void Slots::tell(int peer, FrameNumber first, Report& report) {
 }
 
 void Slots::forget_peer(int peer) {
+  repeat_batches(peer);
   for (Lane& lane : lanes_) {
     lane.change({lane.first(), lane.start_of_last(1)}, [&](Slot& slot) { slot.stances[peer] = {}; });
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "schedule/ledger.h"
 
 namespace framelock::schedule {
@@ -24,6 +26,8 @@ class Slots {
   bool has_news_for(int peer) const { return news_[peer]; }
   /// The peer has restarted, and knows nothing of what it said or was told.
   void forget_peer(int peer);
+  /// The batches that the peer has still not confirmed are taken to have been lost.
+  void repeat_batches(int peer) { times_told_[peer].clear(); }
 
   /// Whether a batch in this router's own slot could still be chosen.
   bool is_open(FrameNumber tick) const;
@@ -49,6 +53,8 @@ class Slots {
   int self_;
   PerSeat<Lane> lanes_;
   PerSeat<bool> news_{};
+  /// For each peer, by owner and tick, the reports that have carried a batch since `repeat_batches`.
+  PerSeat<std::map<std::pair<int, FrameNumber>, int>> times_told_;
   PerSeat<FrameNumber> gave_up_on_us_{kNoTick, kNoTick, kNoTick};  ///< The last tick at which each peer did.
 };
 

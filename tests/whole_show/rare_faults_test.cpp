@@ -14,9 +14,10 @@
 namespace framelock::sim {
 namespace {
 
-const std::string kThreeHubs = R"(
+const std::string kHubsApart = R"(
+    hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }])";
+const std::string kThreeHubs = kHubsApart + R"(
     venue = [{ name = "v1", cameras = 4 }]
-    hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
     production = [{ name = "world", outputs = 1, delay_ms = 350 }]
 )";
 
@@ -71,6 +72,58 @@ TEST(RareFaults, TakeWhoseSlotIsGivenUpIsNotOvertaken) {
     network = { delay_ms = 80 }
     event = [{ at_s = 0.5, for_s = 0.07, do = "isolate", node = "a" }])",
                  25);
+}
+
+/// Nine productions on the same three routers are each sent 900 takes at once.
+void expect_to_ride_out_a_flood(const std::string& hubs_and_events) {
+  spdlog::set_level(spdlog::level::off);
+  std::string productions;
+  for (int number = 1; number <= 9; ++number)
+    productions += fmt::format(R"({{ name = "p{}", outputs = 1 }},)", number);
+  const drill::Drill drill = drill::parse_drill(R"(
+    video = { mbps = 0.1 }
+    venue = [{ name = "v1", cameras = 2 }]
+    network = { delay_ms = 80 }
+    production = [)" + productions + "]\n" + hubs_and_events);
+  const drill::Staging staging(drill);
+  const ShowPtr show = staging.whole_show(staging.opening());
+  World world(staging.network());
+  drill::Record record;
+  Company company(drill, staging, world, record);
+  world.run_for(3s);
+  company.start_events();
+  record.streams.clear();
+
+  int acknowledged = 0;
+  Desk& desk = *company.desk(id_of("a/desk"));
+  desk.post([&](MonoTime now) {
+    for (const auto& [id, production] : show->productions) {
+      Press press{.operator_name = "anna",
+                  .patience = 1min,
+                  .production = id,
+                  .action = Take{{{production.outputs.front(), {id_of("v1/cam2")}}}}};
+      for (int count = 0; count < 900; ++count) {
+        press.sender = fmt::format("{}-{}", production.name, count);
+        desk.submit(now, press,
+                    [&](const Answer& answer) { acknowledged += answer.result == Result::kAck ? 1 : 0; });
+      }
+    }
+  });
+  world.run_for(4s);
+  EXPECT_EQ(acknowledged, 9 * 900);
+  for (const auto& [key, stream] : record.streams) {
+    if (key.handed_on()) {
+      EXPECT_EQ(std::ranges::count(stream.rows, false, &drill::Row::picture), 0) << show->name_of(key.output);
+    }
+  }
+}
+
+TEST(RareFaults, FloodOfTakesCostsNoFrameBetweenHubs) { expect_to_ride_out_a_flood(kHubsApart); }
+
+TEST(RareFaults, FloodOfTakesCostsNoFrameWhileARouterRestarts) {
+  expect_to_ride_out_a_flood(R"(
+    hub = [{ name = "a" }]
+    event = [{ at_s = 0, for_s = 1, do = "kill", node = "a/r2", disk = "empty" }])");
 }
 
 TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {

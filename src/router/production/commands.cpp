@@ -97,9 +97,9 @@ FrameNumber PendingCommands::soonest_cold_frame(MonoTime now, ShowTime asked, co
 }
 
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
-                            CommandBatch& batch) {
+                            std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
-  for (auto at = pending_.begin(); at != pending_.end() && bytes < kMaxSlotBytes; ++at) {
+  for (auto at = pending_.begin(); at != pending_.end() && bytes < most_bytes; ++at) {
     const auto& [key, pending] = *at;
     if (pending.offered > seat_.sealed() || seat_.state().answers.contains(key)) continue;
     // Such a command leaves no trace in the state, so `answer_for` needs to see that it has had its turn.

@@ -23,7 +23,9 @@ class PendingCommands {
   void add(MonoTime now, const Production& production, Id from, const Submission& submission);
   /// Adds those that are neither in the state nor in one of this router's unsealed slots, and any that they
   /// could overtake.
-  void offer(MonoTime now, const Production& production, FrameNumber tick, CommandBatch& batch);
+  void offer(MonoTime now, const Production& production, FrameNumber tick, std::size_t most_bytes,
+             CommandBatch& batch);
+  bool empty() const { return pending_.empty(); }
   /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.
   bool settle(MonoTime now);
   /// Lists the cameras of undecided commands, so that they are asked for while the slots are being decided.

@@ -62,8 +62,9 @@ void ProductionSeat::on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry) {
   }
 }
 
-MonoTime ProductionSeat::poll(MonoTime now) {
+MonoTime ProductionSeat::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
+  slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) seat_.saved();
   schedule::Effects effects =
@@ -117,7 +118,7 @@ CommandBatch ProductionSeat::batch_for(FrameNumber tick) {
     }
     if (!batch.empty()) settings_offered_ = tick;
   }
-  commands_.offer(now_, *production_, tick, batch);
+  commands_.offer(now_, *production_, tick, slot_bytes_, batch);
   return batch;
 }
 

@@ -19,9 +19,11 @@ class ProductionSeat {
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
   void on_submission(MonoTime now, Id from, const Submission& submission);
   void on_inquiry(MonoTime now, Id desk, const Inquiry& inquiry);
-  MonoTime poll(MonoTime now);
+  /// A slot that it closes gets no further command once it holds `slot_bytes`.
+  MonoTime poll(MonoTime now, std::size_t slot_bytes);
   void add_status(MonoTime now, Status& status) const;
 
+  bool has_commands() const { return !commands_.empty(); }
   bool replaced() const { return seat_.replaced(); }
   const Rundown& rundown() const { return rundown_; }
 
@@ -52,7 +54,8 @@ class ProductionSeat {
   Duration usual_lead_{};
 
   schedule::PerSeat<Duration> delays_{schedule::kLongestHop, schedule::kLongestHop, schedule::kLongestHop};
-  MonoTime now_;  ///< Of the poll that is under way.
+  MonoTime now_;                ///< Of the poll that is under way.
+  std::size_t slot_bytes_ = 0;  ///< Likewise.
   FrameNumber settings_offered_ =
       schedule::kNoTick;  ///< The last tick in which it put a lead or a declaration.
   Duration lead_peak_{};  ///< The longest lead wanted since the last review.
