@@ -100,12 +100,12 @@ AsRunResult AsRunFetch::take_result() {
 
 void AsRunFetches::fetch(const AsRunRequest& request, Done done) {
   const std::uint64_t query = node_.host().random();
-  fetches_.try_emplace(query, AsRunFetch(node_, query, request), std::move(done));
+  fetches_.emplace(query, UnderWay{{node_, query, request}, std::move(done)});
 }
 
 void AsRunFetches::on_page(MonoTime now, Id router, Id production, AsRunPage page) {
-  if (auto* fetch = lookup(fetches_, page.asked.query))
-    fetch->first.on_page(now, router, production, std::move(page));
+  if (auto* found = lookup(fetches_, page.asked.query))
+    found->fetch.on_page(now, router, production, std::move(page));
 }
 
 MonoTime AsRunFetches::poll(MonoTime now) {

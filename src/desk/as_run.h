@@ -59,8 +59,13 @@ class AsRunFetches {
   MonoTime poll(MonoTime now);
 
  private:
+  struct UnderWay {
+    AsRunFetch fetch;
+    Done done;
+  };
+
   Node& node_;
-  std::map<std::uint64_t, std::pair<AsRunFetch, Done>> fetches_;
+  std::map<std::uint64_t, UnderWay> fetches_;
 };
 
 }  // namespace framelock

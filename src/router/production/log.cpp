@@ -47,17 +47,18 @@ void AsRunLog::ask(Id desk, const AsRunQuery& query) {
   std::vector<AsRun> in_memory;
   add_newest(saving_, limited, in_memory);
   add_newest(unsaved_, limited, in_memory);
-  store_.read_log(production_, limited,
-                  [=, in_memory = std::move(in_memory), replies = replies_,
-                   &control = control_](std::vector<AsRun> entries) {
-                    // The disk may have some of them too, by now or from before a restart.
-                    entries.insert(entries.end(), in_memory.begin(), in_memory.end());
-                    std::ranges::stable_sort(entries, std::greater(), &AsRun::place);
-                    entries.erase(std::ranges::unique(entries, {}, &AsRun::place).begin(), entries.end());
-                    entries.resize(std::min<std::size_t>(entries.size(), limited.most));
-                    replies->post({desk, {query, std::move(entries)}});
-                    control.wake();
-                  });
+  auto reply = [=, in_memory = std::move(in_memory), replies = replies_,
+                &control = control_](std::vector<AsRun> entries) {
+    // The disk may have some of them too, by now or from before a restart.
+    entries.insert(entries.end(), in_memory.begin(), in_memory.end());
+    std::ranges::stable_sort(entries, std::greater(), &AsRun::place);
+    const auto is_same = [](const AsRun& one, const AsRun& other) { return one.place() == other.place(); };
+    entries.erase(std::unique(entries.begin(), entries.end(), is_same), entries.end());
+    entries.resize(std::min<std::size_t>(entries.size(), limited.most));
+    replies->post({desk, {query, std::move(entries)}});
+    control.wake();
+  };
+  store_.read_log(production_, limited, std::move(reply));
 }
 
 }  // namespace framelock
