@@ -163,6 +163,11 @@ std::uint64_t ProcessHost::random() {
   return value;
 }
 
+ShowTime ProcessHost::true_time_at(MonoTime at) {
+  const Duration since = faults_.now() - at;
+  return true_time() - since;
+}
+
 void ProcessHost::record(std::string_view line) {
   // A record with lines missing fails its drill. The show itself carries on.
   if (record_) std::ignore = write(record_.get(), line.data(), line.size());

@@ -30,6 +30,7 @@ class ProcessHost final : public Host {
   bool recording() const override { return static_cast<bool>(record_); }
   void record(std::string_view line) override;
   ShowTime true_time() override { return framelock::true_time(); }
+  ShowTime true_time_at(MonoTime at) override;
   bool camera_off(Id camera) override { return faults_.camera_off(camera); }
 
  private:

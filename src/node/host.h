@@ -29,6 +29,8 @@ class Host {
   virtual void record(std::string_view line) = 0;
   /// The judge's time at this moment, which no clock fault touches.
   virtual ShowTime true_time() = 0;
+  /// What it read at a moment just past.
+  virtual ShowTime true_time_at(MonoTime at) = 0;
   /// Whether a drill has turned this synthetic camera off.
   virtual bool camera_off(Id camera) = 0;
 };

@@ -52,7 +52,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
     kit_.counters.add(Count::kForged);
   } else if (window_.contains(header.frame())) {
     feed->marked = std::max(feed->marked, header.frame());
-    if (witness_) witness_->take_marker(*show_, header);
+    if (witness_) witness_->take_marker(now, *show_, header);
   }
 }
 

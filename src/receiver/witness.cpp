@@ -11,14 +11,14 @@ void Witness::take(MonoTime now, const Show& show, const Packet& packet, FrameWi
   const FrameSlot* slot = merger.take(now, packet, window);
   if (slot == nullptr || !slot->picture()) return;
   record(show, header.sender, {header.stream, header.frame(), false, split_layers(slot->picture())},
-         kit_.host.true_time());
+         kit_.host.true_time_at(now));
 }
 
-void Witness::take_marker(const Show& show, const PacketHeader& header) {
+void Witness::take_marker(MonoTime now, const Show& show, const PacketHeader& header) {
   FrameNumber& last = last_marker_[{header.sender, header.stream}];
   if (header.frame() <= last) return;
   last = header.frame();
-  record(show, header.sender, {header.stream, last, true}, kit_.host.true_time());
+  record(show, header.sender, {header.stream, last, true}, kit_.host.true_time_at(now));
 }
 
 void Witness::note_handed_on(const Playout& playout) {
@@ -33,7 +33,7 @@ void Witness::flush(MonoTime now, const Show& show, FrameWindow window) {
       if (slot.picture()) return true;
       if (now - slot.last_arrival < show.rate.period() || !merger.rebuild(slot)) return false;
       record(show, from, {output, slot.frame, false, split_layers(slot.picture())},
-             kit_.host.true_time() - (now - slot.last_arrival));
+             kit_.host.true_time_at(slot.last_arrival));
       return true;
     });
   }

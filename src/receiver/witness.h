@@ -14,7 +14,7 @@ class Witness {
 
   void take(MonoTime now, const Show& show, const Packet& packet, FrameWindow window);
   /// `header` is authentic.
-  void take_marker(const Show& show, const PacketHeader& header);
+  void take_marker(MonoTime now, const Show& show, const PacketHeader& header);
   /// Notes the time now, and leaves the checking to `flush`, so that it holds up no other output.
   void note_handed_on(const Playout& playout);
   void flush(MonoTime now, const Show& show, FrameWindow window);

@@ -66,6 +66,7 @@ class Machine final : public Host {
   bool recording() const override { return on_record != nullptr; }
   void record(std::string_view line) override;
   ShowTime true_time() override;
+  ShowTime true_time_at(MonoTime at) override { return true_time() - (now() - at); }
   bool camera_off(Id camera) override { return cameras_off.contains(camera); }
 
  private:

@@ -100,7 +100,7 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const Show& show = *plan_->show;
   const ShowTime time = kit_.timebase.show(now);
   // A thread that is held up between the two clocks reads the error too low, so the last reading counts too.
-  const Duration reading = time - kit_.host.true_time();
+  const Duration reading = time - kit_.host.true_time_at(now);
   const Duration clock_error = next_capture_ == 0 ? reading : std::max(reading, last_error_reading_);
   last_error_reading_ = reading;
   const FrameNumber newest = show.rate.frame_at(time);
