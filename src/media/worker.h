@@ -9,12 +9,12 @@ class MediaWorker : public Actor {
  public:
   /// Any thread may call these.
   const Counters& counters() const { return kit_.counters; }
+  bool is_dozing() const final { return is_dozing_; }
   void wake() { kit_.port.wake(); }
 
   /// Does nothing until the clock has locked.
   void receive(MonoTime now, const Batch& batch) final;
   MonoTime poll(MonoTime now) final;
-  bool is_dozing() const final { return is_dozing_; }
 
  protected:
   MediaWorker(Node& node, int index, Commons& commons)
@@ -38,7 +38,7 @@ class MediaWorker : public Actor {
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
   MonoTime spell_ends_;
   std::size_t spell_bytes_ = 0;
-  bool is_dozing_ = false;
+  std::atomic<bool> is_dozing_ = false;
 };
 
 /// A node's pool, given the bytes of frames that it expects to hold at once.
@@ -61,8 +61,11 @@ struct Crew : Commons {
     return *workers[static_cast<std::uint32_t>(stream) % workers.size()];
   }
 
+  /// For news that can wait until a worker next acts on a frame, as one that dozes soon will.
   void wake() const {
-    for (const auto& worker : workers) worker->wake();
+    for (const auto& worker : workers) {
+      if (!worker->is_dozing()) worker->wake();
+    }
   }
 
   void report(Status& status) const {

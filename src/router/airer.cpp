@@ -62,8 +62,12 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, FrameNumber& next)
   for (const Id camera : cut != nullptr ? cut->cameras : std::vector<Id>{}) {
     if (!layers.emplace_back(shared_.shelf.get(camera, frame))) aired = {id, Airing::kRepeat, camera};
   }
-  if (aired.how != Airing::kPicture && time < due - kLastCall)
-    return std::min(time + std::max(kRetry, (due - time) / 6), due - kLastCall);
+  if (aired.how != Airing::kPicture && time < due - kLastCall) {
+    // A light camera's frame takes no time to send, and on a swamped machine looking for it is the greater
+    // cost.
+    const int looks = is_light(show, show.outputs.at(id).initial.front()) ? 2 : 6;
+    return std::min(time + std::max(kRetry, (due - time) / looks), due - kLastCall);
+  }
 
   if (aired.how == Airing::kPicture) {
     const PicturePtr picture =

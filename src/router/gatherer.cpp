@@ -57,7 +57,8 @@ void Gatherer::set_time(MonoTime now, const AirPlan& plan) {
 
   // A look while the thread is awake anyway finds whole frames, for which it then need not wake.
   next_chase_ = {};
-  std::erase_if(chases_, [&](const auto& entry) { return !window.contains(entry.first.first); });
+  chases_.erase(chases_.begin(), chases_.lower_bound({window.first, Id{}}));
+  chases_.erase(chases_.lower_bound({window.last + 1, Id{}}), chases_.end());
   std::erase_if(relayed_, [&](const auto& entry) { return entry.second.forgotten < now; });
   const FrameNumber oldest_due = show.rate.frame_from(time - plan.hold);
   std::string lines;
