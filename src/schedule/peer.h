@@ -13,8 +13,8 @@ struct Peer {
 
   Standing told;
   MonoTime report_due = MonoTime::min();
-  /// A ledger or a long log is not sent again before this time, unless the peer has got as far as that tick.
   MonoTime repeat_due = MonoTime::min();  ///< When the batches that it has not confirmed are sent again.
+  /// A ledger or a long log is not sent again before this time, unless the peer has got as far as that tick.
   MonoTime catch_up_due = MonoTime::min();
   FrameNumber catch_up_to = kForever;
 };
