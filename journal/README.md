@@ -44,4 +44,6 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | Why 184 nodes are dear even at a low bitrate. |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. |
+| [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. |
+| [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. |

@@ -158,6 +158,19 @@ describe("the desk's API", () => {
     await eventually(async () => (await show.take("world/out3", ["v1/cam5"])).result === "ack");
   });
 
+  test("status gives each of those who ask at once the metrics that they name", async () => {
+    const [all, two, none] = await Promise.all(
+      ["", "?metric=link_up&metric=view_live", "?metric=none"].map(async (query) => {
+        const { nodes, paths } = (await show.call(`/v1/status${query}`)).body;
+        assert.ok(paths.length > 0 && nodes.every((/** @type {any} */ node) => node.clock.locked));
+        const metrics = nodes.flatMap((/** @type {any} */ node) => node.metrics);
+        return [...new Set(metrics.map((/** @type {any} */ { name }) => name))].sort();
+      }),
+    );
+    assert.ok(all.includes("store_syncs_total"));
+    assert.deepEqual([two, none], [["link_up", "view_live"], []]);
+  });
+
   test("with its routers gone, nothing passes for live, and status names them", async () => {
     assert.equal((await show.call("/v1/starts", { production: "world" })).status, 202);
     const { events } = await show.open("/v1/events?production=world");
