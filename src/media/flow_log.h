@@ -14,6 +14,7 @@ namespace framelock {
 using Stretch = std::uint16_t;
 inline Stretch stretch_of(std::uint32_t stamp_us) { return static_cast<Stretch>(stamp_us >> 17); }
 inline Stretch stretches_before(Stretch stretch, int count) { return (stretch - count) & 0x7fff; }
+inline Stretch stretch_after(Stretch stretch) { return stretches_before(stretch, -1); }
 
 struct FlowCount {
   Id peer{};

@@ -11,6 +11,10 @@ constexpr double kLossMemoryPackets = 20'000;
 /// In fewer, one run would look like heavy loss.
 constexpr std::uint32_t kLeastSamplePackets = 100;
 
+double loss_share(std::uint32_t lost, std::uint32_t sent) {
+  return static_cast<double>(lost) / std::max(sent, kLeastSamplePackets);
+}
+
 }  // namespace
 
 void PathMonitor::LossRate::add(double newly_lost, double newly_sent, double memory) {
@@ -47,20 +51,28 @@ void PathMonitor::on_receipt(MonoTime now, const Message& message) {
       flow.heard = now;
       if (flow.queue > kFullQueue) flow.last_full = now;
     }
-    if (!settles) continue;
-    const std::uint32_t sent = flow.sent[*receipt->stretch];
-    const std::uint32_t lost = sent - std::min(sent, news.packets);
-    flow.packets_settled += sent;
-    flow.packets_lost += lost;
-    // A full path loses a part of every stretch. An outage takes all of some, and a part of two at most,
-    // so loss beside a silence counts only once it has lasted for three.
-    const double share = lost < sent ? static_cast<double>(lost) / std::max(sent, kLeastSamplePackets) : 0;
-    flow.recent_losses = {share, flow.recent_losses[0], flow.recent_losses[1]};
-    flow.recent_loss = news.is_unbroken ? share : std::ranges::min(flow.recent_losses);
-    // An outage is not usual loss: the path or peer is soon left out.
-    if (now - flow.last_full > kSettlingTime && 2 * lost < sent)
-      flow.usual_loss.add(lost, sent, kLossMemoryPackets);
+    if (settles) flow.settle(now, *receipt->stretch, news);
+    // Packets that have yet to come may be late or lost, but those that have come show that a loss is over.
+    if (receipt->stretch && receipt->stretch == peer->settled) {
+      const std::uint32_t sent = flow.sent[stretch_after(*receipt->stretch)];
+      flow.recent_loss =
+          std::min(flow.recent_loss, loss_share(sent - std::min(sent, news.next_packets), sent));
+    }
   }
+}
+
+void PathMonitor::Flow::settle(MonoTime now, Stretch stretch, const PathReceipt& news) {
+  const std::uint32_t count = sent[stretch];
+  const std::uint32_t lost = count - std::min(count, news.packets);
+  packets_settled += count;
+  packets_lost += lost;
+  // A full path loses a part of every stretch. An outage takes all of some, and a part of two at most,
+  // so loss beside a silence counts only once it has lasted for three.
+  const double share = lost < count ? loss_share(lost, count) : 0;
+  recent_losses = {share, recent_losses[0], recent_losses[1]};
+  recent_loss = news.is_unbroken ? share : std::ranges::min(recent_losses);
+  // An outage is not usual loss: the path or peer is soon left out.
+  if (now - last_full > kSettlingTime && 2 * lost < count) usual_loss.add(lost, count, kLossMemoryPackets);
 }
 
 double PathMonitor::usual_loss(Id site) const {

@@ -43,6 +43,8 @@ class PathMonitor {
     LossRate usual_loss;
     std::uint64_t packets_settled = 0;
     std::uint64_t packets_lost = 0;
+
+    void settle(MonoTime now, Stretch stretch, const PathReceipt& news);
   };
   struct Peer {
     std::map<Path, Flow> flows;

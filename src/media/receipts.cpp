@@ -65,8 +65,8 @@ void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
   for (const auto& [path, arrivals] : source.paths) {
     packets += arrivals.counts[stretch];
     const auto queue = arrivals.queue();
-    receipt.paths.push_back(
-        {path, arrivals.counts[stretch], queue, queue && now - arrivals.last_silence > kSettled});
+    receipt.paths.push_back({path, arrivals.counts[stretch], arrivals.counts[stretch_after(stretch)], queue,
+                             queue && now - arrivals.last_silence > kSettled});
   }
   node_.send(now, peer, Topic::kReceipt, receipt, is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);
 }

@@ -10,7 +10,8 @@ namespace framelock {
 
 struct PathReceipt {
   Path path = kLan;
-  std::uint32_t packets = 0;  ///< Of the receipt's stretch.
+  std::uint32_t packets = 0;       ///< Of the receipt's stretch.
+  std::uint32_t next_packets = 0;  ///< Of the stretch after it, so far.
   /// How long even the quickest recent packet waited. Empty if none came.
   std::optional<Duration> queue;
   bool is_unbroken = false;  ///< Packets have kept coming since before that stretch.

@@ -50,6 +50,8 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
 /// Leaves in `requests` all that is on air, and as much of the rest as the hub's pressure allows.
 void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   std::ranges::stable_sort(requests, {}, [](const Request& request) { return request.want.priority; });
+  const Rate rate = node_.show().rate;
+  const FrameNumber present = rate.frame_at(node_.timebase().show(now));
   std::map<Id, double> load_with;  // For each stream, the idle load once it and those before it are sent.
   Pressure::Demand demand;
   Duration round_trip{};
@@ -58,7 +60,7 @@ void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
     round_trip = std::max(round_trip, 2 * node_.link(now, asker->id).delay);
     longest_delay = std::max(longest_delay, want.delay);
     if (want.priority == Priority::kOnAir) {
-      if (want.last == kForever && load_with.emplace(want.stream, 0).second) ++demand.on_air;
+      if (want.covers(present) && load_with.emplace(want.stream, 0).second) ++demand.on_air;
     } else if (!load_with.contains(want.stream)) {
       load_with[want.stream] = demand.idle += weight_in_cameras(want);
     }
@@ -68,15 +70,14 @@ void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   hub.loss = monitor_.usual_loss(site);
   hub.pressure.update(now, monitor_.loads(now, site), demand, std::clamp<Duration>(round_trip, 40ms, 200ms));
 
-  const Rate rate = node_.show().rate;
-  const FrameNumber present = rate.frame_at(node_.timebase().show(now));
+  for (auto& [stream, until] : hub.shed_until) until = std::min(until, present + 1);
   std::erase_if(hub.shed_until,
                 [&](const auto& entry) { return entry.second + rate.frames_in(longest_delay) < present; });
   std::erase_if(requests, [&](const Request& request) {
     const Want& want = request.want;
     if (want.priority == Priority::kOnAir || load_with.at(want.stream) <= hub.pressure.idle_allowance())
       return false;
-    hub.shed_until[want.stream] = present + 1;
+    hub.shed_until[want.stream] = kForever;
     return true;
   });
   // A stream resumes with its next frame. Sending those that it missed would fill the path again.

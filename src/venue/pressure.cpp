@@ -14,10 +14,15 @@ constexpr Duration kRest = 3s;
 /// Most troubles are over within this, so until then cameras return briskly. One that has lasted longer is
 /// likely to stay, and its limit is tried seldom, a camera at a time.
 constexpr Duration kBriefTrouble = 3s;
+/// A trouble is over once all that is asked for has been sent for this long, which is time for a relapse to
+/// show.
+constexpr Duration kWhole = 750ms;
 constexpr Duration kCalm = 2s;
 /// A brisk step adds this share to the load. If all of it is too much, spare protection still covers the
 /// loss.
 constexpr double kBriskGrowth = 0.5;
+/// With nothing on air, half of the load would be no step at all.
+constexpr double kLeastLoadCameras = 2;
 /// The limit is lifted once it is this far above the demand.
 constexpr double kHeadroomCameras = 8;
 
@@ -61,6 +66,7 @@ Pressure::Survey Pressure::survey(const Loads& loads) {
 
 void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration round_trip) {
   if (now >= rest_ends_) rested_path_.reset();
+  if (lean_ || idle_allowance_ < demand.idle) last_short_ = now;
   covered_path_.reset();
   const auto [paths, clear_paths, full, queue, is_losing] = survey(loads);
   if (!full.empty() && clear_paths >= 2 && !rested_path_ && idle_allowance_ == kUnlimited) {
@@ -83,7 +89,8 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
     if (!is_queueing_) take_back(now, demand, clear_paths > 0);
     return;
   }
-  if (idle_allowance_ == kUnlimited) trouble_began_ = now;
+  if (now - last_short_ > kWhole) trouble_began_ = now;
+  last_short_ = now;
   is_wary_ = now - trouble_began_ > kBriefTrouble;
   const Pace& pace = now - last_queue_ < kLossLag ? kAfterQueue : kAfterLoss;
   next_easing_ = is_wary_ ? now + kCalm : std::max(last_queue_ + kAfterQueue.calm, now + kAfterLoss.calm);
@@ -112,7 +119,7 @@ void Pressure::take_back(MonoTime now, Demand demand, bool is_clear) {
   if (now < next_easing_) return;
   next_easing_ = now + (lean_ && is_wary_ ? kCalm : easing_step_);
   if (std::exchange(lean_, false)) return;
-  const double load = std::max(demand.on_air, 1.0) + idle_allowance_;
+  const double load = std::max(demand.on_air, kLeastLoadCameras) + idle_allowance_;
   // An allowance beyond the demand has not been put to the test.
   const bool is_brisk = is_clear && !is_wary_ && idle_allowance_ <= demand.idle;
   idle_allowance_ += is_brisk ? std::ceil(kBriskGrowth * load) : 1;

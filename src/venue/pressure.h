@@ -62,6 +62,7 @@ class Pressure {
   MonoTime rest_ends_;
   Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
   MonoTime trouble_began_;
+  MonoTime last_short_ = MonoTime{} - 1h;  ///< When something was last held back, or a path was full.
   MonoTime last_queue_ = MonoTime{} - 1h;
   MonoTime next_action_;
   MonoTime next_easing_;

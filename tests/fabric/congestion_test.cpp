@@ -84,6 +84,33 @@ TEST(Congestion, AShallowQueueShowsAsLoss) {
   expect_all_restored(fabric);
 }
 
+// A frame that set out in the middle of its period would still be in the queue when the next ones on air
+// came.
+TEST(Congestion, ACameraThatReturnsBeginsWithItsNextFrame) {
+  Fabric fabric(carried(4, R"({ at_s = 1, for_s = 0.3, do = "limit", site = "v1", mbps = 60 })"));
+  fabric.run_to(1700ms);
+  ASSERT_EQ(fabric.sum("v1", "streams_sent"), 2);
+  Duration oldest{};
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const ShowTime capture = fabric.show->rate.capture(Packet::parse(batch.bytes)->header.frame());
+    if (sender.name == "v1") oldest = std::max(oldest, fabric.world.now() - capture);
+    return true;
+  });
+  fabric.finish(drill::kCarried);
+  EXPECT_EQ(fabric.sum("v1", "streams_sent"), 12);
+  EXPECT_LT(oldest, send_span(fabric.show->rate) + 1ms);
+}
+
+TEST(Congestion, LossThatIsOverBeforeItIsKnownShedsNothing) {
+  for (const double at : {1.0, 1.045, 1.09}) {
+    const auto event = fmt::format(
+        R"({{ at_s = {}, for_s = 0.05, do = "loss", loss = 0.6, site = "v1", excuses = ["v1"] }})", at);
+    Fabric fabric(carried(3, event));
+    EXPECT_EQ(fabric.first_alarm("v", "congested", 3s), "") << at;
+    fabric.finish();
+  }
+}
+
 TEST(Congestion, JitterIsNotMistakenForIt) {
   for (const int extra_ms : {20, 50, 150}) {
     Fabric fabric(carried(

@@ -84,6 +84,23 @@ TEST_F(Pressing, AfterALongOneCamerasWaitAndReturnOneByOne) {
   }
 }
 
+TEST_F(Pressing, ASecondBriefTroubleIsNotALongOne) {
+  run_for(1500ms, 4, 1ms);
+  run_for(2500ms);
+  ASSERT_FALSE(pressure.is_relaxed());
+  run_for(80ms, 4, 8ms);
+  run_for(1600ms);
+  EXPECT_GE(pressure.idle_allowance(), kIdleCameras);
+}
+
+TEST_F(Pressing, WithNothingOnAirFiveCamerasAreBackInThreeSteps) {
+  demand = {.idle = 5};
+  run_for(300ms, 4, 0ms, 0.5);
+  ASSERT_EQ(pressure.idle_allowance(), 0);
+  run_for(1200ms);
+  EXPECT_GE(pressure.idle_allowance(), 5);
+}
+
 TEST_F(Pressing, OneBadPathOfTwoStaysInUseAndNothingIsShed) {
   paths_in_use = 2;
   run_for(5s, 1, 1ms, 0.8);
