@@ -38,8 +38,9 @@ ShowTime next_pull(ShowTime now, ShowTime due, int pulls, bool is_light) {
 int share_held(const FrameSlot& slot) {
   const Assembly& assembly = *slot.assembly;
   const std::uint32_t fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
-  return slot.has_relayed && !slot.picture() ? 0
-                                             : static_cast<int>(1000 * fewest / assembly.shape().data_rows);
+  // Relayed rows count at their holder, unless they make the frame here.
+  if (slot.has_relayed && fewest < assembly.shape().data_rows) return 0;
+  return static_cast<int>(1000 * fewest / assembly.shape().data_rows);
 }
 
 }  // namespace

@@ -5,6 +5,9 @@
 namespace framelock {
 namespace {
 
+/// A burst that queues for longer than this does fill the path.
+constexpr Duration kLongestBacklog = 100ms;
+
 double weight_in_cameras(const Want& want) { return want.priority == Priority::kProxy ? 1.0 / 32 : 1; }
 
 }  // namespace
@@ -20,6 +23,11 @@ std::optional<FrameNumber> OrderBook::take(MonoTime now, Id asker, Wants wants) 
   asking = {std::move(wants), now};
   node_.keep(now, asker, Attention::kSteady);
   return changed;
+}
+
+void OrderBook::wake_late(MonoTime now, Duration late) {
+  if (late < kFullQueue) return;
+  for (auto& [site, hub] : hubs_) hub.pressure.expect_burst(now, std::min(late, kLongestBacklog));
 }
 
 std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
@@ -67,6 +75,10 @@ void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   }
 
   Hub& hub = hubs_[site];
+  // When a hub stands still, its links lapse. As they return, the frames that went to too few are sent again.
+  const auto lanes = requests.empty() ? std::nullopt : std::optional(lanes_up(now, site));
+  if (const auto were_up = std::exchange(hub.lanes_up, lanes); were_up && lanes > were_up)
+    hub.pressure.expect_burst(now, kLongestBacklog);
   hub.loss = monitor_.usual_loss(site);
   hub.pressure.update(now, monitor_.loads(now, site), demand, std::clamp<Duration>(round_trip, 40ms, 200ms));
 
@@ -85,6 +97,13 @@ void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
     const FrameNumber* until = lookup(hub.shed_until, want.stream);
     if (until != nullptr && want.priority != Priority::kOnAir) want.first = std::max(want.first, *until);
   }
+}
+
+int OrderBook::lanes_up(MonoTime now, Id site) const {
+  int lanes = 0;
+  for (const Id router : node_.show().sites.at(site).routers)
+    lanes += static_cast<int>(std::ranges::count_if(node_.link(now, router).paths, &PathHealth::up));
+  return lanes;
 }
 
 std::vector<Id> OrderBook::holders_for(MonoTime now, const NodeConfig& asker, const Want& want) {

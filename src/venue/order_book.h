@@ -14,6 +14,8 @@ class OrderBook {
 
   /// Empty if nothing has changed. Otherwise the first frame that must now be sent anew, or kForever.
   std::optional<FrameNumber> take(MonoTime now, Id asker, Wants wants);
+  /// The thread has woken this much after its time.
+  void wake_late(MonoTime now, Duration late);
 
   /// Forgets askers that have fallen silent.
   std::map<Id, std::vector<Order>> orders(MonoTime now);
@@ -36,10 +38,12 @@ class OrderBook {
   struct Hub {
     Pressure pressure;
     double loss = 0;
+    std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By stream: the first frame that may be sent again.
   };
 
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
+  int lanes_up(MonoTime now, Id site) const;
   Route route_for(MonoTime now, const NodeConfig& asker, const Want& want, const std::vector<Id>& peers);
   std::vector<Id> holders_for(MonoTime now, const NodeConfig& asker, const Want& want);
 

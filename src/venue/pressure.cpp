@@ -36,23 +36,26 @@ constexpr Pace kAfterQueue{700ms, 250ms};
 constexpr Pace kAfterLoss{150ms, 500ms};
 /// What a queue dropped is still being reported this long after it has gone.
 constexpr Duration kLossLag = 700ms;
+/// From a packet's arrival until no receipt shows a quicker one from before it.
+constexpr Duration kReceiptLag = 60ms;
 
 }  // namespace
 
-/// A queue builds up, while a longer route comes in one step and grows no further.
-bool Pressure::ExtraDelay::is_queue(Duration extra) {
+/// A queue builds up, while a longer route comes in one step and grows no further. So does a
+/// backlog that is sent in one burst, once all of it has been heard of.
+bool Pressure::ExtraDelay::is_queue(Duration extra, bool is_own_burst) {
   const bool was_clear = std::exchange(last, extra) < kFullQueue / 2;
-  step = was_clear ? extra : std::min(step, extra);
+  step = was_clear || is_own_burst ? extra : std::min(step, extra);
   return extra > std::max(kFullQueue, step + kFullQueue / 2);
 }
 
-Pressure::Survey Pressure::survey(const Loads& loads) {
+Pressure::Survey Pressure::survey(const Loads& loads, bool is_own_burst) {
   Survey found;
   for (Path path = 1; path <= kMaxPaths; ++path) {
     const PathLoad& load = loads[path];
     if (!load.in_use || path == rested_path_) continue;
     ++found.paths;
-    const bool is_queueing = delays_[path].is_queue(load.queue);
+    const bool is_queueing = delays_[path].is_queue(load.queue, is_own_burst);
     if (is_queueing || load.recent_loss > kHeavyLoss) {
       found.full.push_back(path);
       found.queue = std::max(found.queue, is_queueing ? load.queue : 0ms);
@@ -68,7 +71,8 @@ void Pressure::update(MonoTime now, const Loads& loads, Demand demand, Duration 
   if (now >= rest_ends_) rested_path_.reset();
   if (lean_ || idle_allowance_ < demand.idle) last_short_ = now;
   covered_path_.reset();
-  const auto [paths, clear_paths, full, queue, is_losing] = survey(loads);
+  const bool is_own_burst = !is_queueing_ && now < burst_ends_ + round_trip + kReceiptLag;
+  const auto [paths, clear_paths, full, queue, is_losing] = survey(loads, is_own_burst);
   if (!full.empty() && clear_paths >= 2 && !rested_path_ && idle_allowance_ == kUnlimited) {
     rested_path_ = full.front();
     rest_ends_ = now + kRest;

@@ -19,6 +19,8 @@ class Pressure {
 
   /// An action shows in `loads` a `round_trip` later.
   void update(MonoTime now, const Loads& loads, Demand demand, Duration round_trip);
+  /// The venue has just sent, or is about to, a backlog of this length. The queue that it makes will drain.
+  void expect_burst(MonoTime now, Duration backlog) { burst_ends_ = std::max(burst_ends_, now + backlog); }
 
   /// How many cameras that are not on air may be sent.
   double idle_allowance() const { return idle_allowance_; }
@@ -37,7 +39,7 @@ class Pressure {
   struct ExtraDelay {
     Duration last{};
     Duration step{};  ///< The part that came all at once.
-    bool is_queue(Duration extra);
+    bool is_queue(Duration extra, bool is_own_burst);
   };
 
   struct Survey {
@@ -48,7 +50,7 @@ class Pressure {
     bool is_losing = false;
   };
 
-  Survey survey(const Loads& loads);
+  Survey survey(const Loads& loads, bool is_own_burst);
   void give_up_more(Demand demand);
   void take_back(MonoTime now, Demand demand, bool is_clear);
 
@@ -60,7 +62,8 @@ class Pressure {
   std::optional<Path> rested_path_;
   std::optional<Path> covered_path_;
   MonoTime rest_ends_;
-  Duration acted_on_queue_{};  ///< A queue that has not grown since is draining.
+  MonoTime burst_ends_ = MonoTime{} - 1h;  ///< When the last of a backlog has left the queue, at worst.
+  Duration acted_on_queue_{};              ///< A queue that has not grown since is draining.
   MonoTime trouble_began_;
   MonoTime last_short_ = MonoTime{} - 1h;  ///< When something was last held back, or a path was full.
   MonoTime last_queue_ = MonoTime{} - 1h;

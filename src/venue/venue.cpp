@@ -82,6 +82,7 @@ bool Venue::is_new_by(MonoTime time) const {
 
 MonoTime Venue::on_poll(MonoTime now) {
   if (now < next_plan_) return next_plan_;
+  book_.wake_late(now, now - next_plan_);
   monitor_.collect();
   auto orders = book_.orders(now);
   // Routes follow the health of active links at each beat. Those of light cameras are in no hurry.

@@ -132,6 +132,28 @@ TEST(Congestion, AnOutageOrAStallOfEveryPathIsNotMistakenForIt) {
   }
 }
 
+// The paths have a third to spare, so a venue's backlog does make a queue.
+TEST(Congestion, AMachineThatStopsIsNotMistakenForIt) {
+  for (const char* nodes : {R"("v1")", R"("a")", R"("v1", "a")"}) {
+    for (const double stop_s : {0.02, 0.06, 0.1}) {
+      const auto events = fmt::format(R"({{ at_s = 0, do = "limit", site = "v1", mbps = 220 }},
+        {{ at_s = 0.5, for_s = {}, do = "pause", node = [{}], excuses = ["one", "two"] }})",
+                                      stop_s, nodes);
+      Fabric fabric(carried(1.5, events));
+      EXPECT_EQ(fabric.first_alarm("v", "congested", 1500ms), "") << events;
+      fabric.finish();
+    }
+  }
+}
+
+TEST(Congestion, ASqueezeThatBeginsWhileTheVenueIsStoppedIsStillSeen) {
+  Fabric fabric(carried(3, R"({ at_s = 1, for_s = 0.05, do = "pause", node = "v1" },
+                              { at_s = 1, do = "limit", site = "v1", mbps = 120 })"));
+  fabric.run_to(1500ms);
+  EXPECT_EQ(fabric.sum("v1", "streams_sent"), 2);
+  fabric.finish(drill::kCarried);
+}
+
 TEST(Congestion, ALongerRouteIsNotMistakenForIt) {
   for (const char* paths : {"[1]", "[1, 2]", "[1, 2, 3, 4]"}) {
     SCOPED_TRACE(paths);
