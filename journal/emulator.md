@@ -37,8 +37,8 @@ cut. With that, the tick and the number of threads:
 | 250 µs | 10 | 8.0 | 21 ms | 10 | 7.1 | 111 ms |
 | **200 µs** | **13** | **8.4** | **0.45 ms** | **13** | **8.2** | **0.31 ms** |
 
-A spare thread costs little, and a full one costs everything. So a thread is given 10.5 Gbit/s in batches, 2.2
-reordered or 1.6 without GSO. A longer tick is cheaper for reordered packets, but its lateness would start to show
+A full thread costs everything, so each was given about half of what it can do: 10.5 Gbit/s in batches, 2.2
+reordered or 1.6 without GSO. That guess has since been [replaced](#threads-on-call). A longer tick is cheaper for reordered packets, but its lateness would start to show
 in the smallest clean delay. Under load, control ports have threads of their own: at 125 Gbit/s their packets were
 0.148 ms late at the median toward the hub and 0.147 ms back, and under 0.28 ms at p99.
 
@@ -56,6 +56,49 @@ There the cost is wake-ups, about 20 µs each on this machine. Packets carry the
 0.16 cores to 0.10, though the gain did not stand out from the noise in the demo drill (0.12 to 0.17 either way).
 20 Mbit/s takes 0.03. With 176 nodes, 1,408 sockets, 3 Gbit/s and 200,000 small packets a second, it takes 3.4 cores
 and is 0.54 ms late at p99.
+
+## Threads on call
+
+Ten times Kestrel at a low rate is small packets over about 1,500 sockets. The emulator took 6.5 cores on 16 threads, and 36% of
+that was going to sleep and waking: each thread woke at every tick for a few packets. Their number was a guess at the worst
+moment, which is the start or a burst of switches, and a guess that was too low had already failed two drills.
+
+Now the fronts are cut into more shares than will be needed, and one thread goes round them all. When its round passes three
+ticks it calls a helper, which takes whatever shares are free and rests after three short rounds (caba9c1). A stall of the machine makes
+a long round, so the backlog is shared out at once. Single runs of 1 to 4 s:
+
+| load | a thread for each share: cores | late, p99 | on call: cores | late, p99 |
+| --- | --- | --- | --- | --- |
+| 100,000 small packets a second, 1,408 sockets | 1.70 | 0.27 ms | 0.94 | 1.0 ms |
+| 300,000 | 3.60 | 0.30 ms | 2.05 to 2.56 | 1.5 to 2.0 ms |
+| 100 Gbit/s | 7.62 | 0.27 ms | 6.88 | 0.98 ms |
+| 40 Gbit/s, a quarter reordered | 6.09 | 0.32 ms | 6.28 | 0.59 ms |
+| `kestrel.toml` at full rate | 3.44 | 0.9 ms | 3.16 | 2.0 ms |
+
+Two first tries gained little or lost:
+
+| try | result |
+| --- | --- |
+| wake any resting helper, and let it rest after one short round | 2.98 cores against 3.83. Shares moved from core to core, and their state with them. Now the lowest rank is called, and each rank starts its round at a place of its own |
+| call after two ticks, rest below half a tick, and twice as many shares | Kestrel at full rate went from 3.5 cores to 4.2. Its media comes in bursts, which kept many helpers ticking |
+
+### Wrong guess: that the sockets were the cost
+
+The aim was several times cheaper, and the suspects were a system call for each packet and `epoll` over thousands of sockets. A
+stand-alone forwarder, with 100,000 packets a second between 1,472 sockets whose readers never needed waking, gave these µs a packet:
+
+| way | read | send |
+| --- | --- | --- |
+| a socket for each front | 1.8 | 4.8 |
+| the same, never fragmenting, so that no IP id is drawn (kept) | 1.7 | 4.5 |
+| and reading only every 2 ms | 1.3 | 3.8 |
+| 8 wildcard sockets, with `IP_PKTINFO`, `recvmmsg` and `sendmmsg` | 0.8 | 3.6 |
+| and reading only every 2 ms | 0.5 | 3.5 |
+
+Most of a send is the kernel's way to a socket that another core last touched, and waking its reader adds about 2 µs. Wildcard sockets
+would save about a quarter of the whole, but they bind ports on every loopback address, so that two drills could collide, and a socket
+cannot be shared out among threads. Reading less often gained nothing beyond the noise in the emulator itself, and it would hand a
+`limit`'s queue its packets out of order. Neither was kept. Only fewer packets make such a drill much cheaper.
 
 ## Jitter that keeps order
 

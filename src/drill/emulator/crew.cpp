@@ -12,11 +12,8 @@ constexpr Duration kTick = Timetable::kTick;
 /// Packets bear the kernel's stamp, so those with far to go can wait this long to be read. Sleeping without
 /// watching their fronts spares the senders the cost of waking a thread.
 constexpr Duration kLongestNap = 4ms;
-/// A thread whose round has taken this long calls a helper.
-constexpr Duration kLongRound = 3 * kTick;
-/// A helper rests after this many short rounds in a row.
+/// A helper rests after this many rounds in a row that took under a third of a long one.
 constexpr int kSlackRounds = 3;
-constexpr Duration kSlackRound = kTick;
 
 MonoTime tick_after(MonoTime time) { return time - time.time_since_epoch() % kTick + kTick; }
 
@@ -29,8 +26,8 @@ bool rouse_helper(std::atomic<int>& at_work) {
 
 }  // namespace
 
-Crew::Crew(Wiring& wiring, const Duty& duty, std::uint64_t seed)
-    : posts_(duty.shares.size()), at_work_(posts_.size()) {
+ForwarderCrew::ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t seed)
+    : long_round_(duty.long_round), posts_(duty.shares.size()), at_work_(posts_.size()) {
   // Touching memory is slow, so all do it at once.
   std::vector<std::future<std::unique_ptr<Forwarder>>> making;
   for (const Share& share : duty.shares) {
@@ -52,7 +49,7 @@ Crew::Crew(Wiring& wiring, const Duty& duty, std::uint64_t seed)
   }
 }
 
-void Crew::lead(const std::stop_token& stop) {
+void ForwarderCrew::lead(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const MonoTime due =
         make_round(0, std::ranges::all_of(at_work_, [](int at_work) { return at_work == 0; }));
@@ -66,7 +63,7 @@ void Crew::lead(const std::stop_token& stop) {
   }
 }
 
-void Crew::help(const std::stop_token& stop, std::size_t rank) {
+void ForwarderCrew::help(const std::stop_token& stop, std::size_t rank) {
   std::atomic<int>& at_work = at_work_[rank];
   const std::stop_callback rouse(stop, [&] { rouse_helper(at_work); });
   while (!stop.stop_requested()) {
@@ -75,19 +72,19 @@ void Crew::help(const std::stop_token& stop, std::size_t rank) {
       const MonoTime began = emulator_time();
       const MonoTime due = make_round(rank, false);
       const MonoTime ended = emulator_time();
-      slack_rounds = ended - began < kSlackRound ? slack_rounds + 1 : 0;
+      slack_rounds = ended - began < long_round_ / 3 ? slack_rounds + 1 : 0;
       if (slack_rounds < kSlackRounds) std::this_thread::sleep_for(due - ended);
     }
     at_work = 0;
   }
 }
 
-MonoTime Crew::make_round(std::size_t rank, bool alone) {
+MonoTime ForwarderCrew::make_round(std::size_t rank, bool alone) {
   // The golden ratio spreads any number of ranks evenly, so that each post tends to stay with one core.
   const auto first_post =
       static_cast<std::size_t>(static_cast<double>(rank * posts_.size()) * std::numbers::phi);
   const MonoTime began = emulator_time();
-  MonoTime call_at = began + kLongRound;
+  MonoTime call_at = began + long_round_;
   MonoTime due = kNever;
   for (std::size_t step = 0; step < posts_.size(); ++step) {
     Post& post = posts_[(first_post + step) % posts_.size()];
@@ -97,7 +94,7 @@ MonoTime Crew::make_round(std::size_t rank, bool alone) {
     if (!turn) continue;
     if (now >= call_at) {
       call_helper();
-      call_at = now + kLongRound;
+      call_at = now + long_round_;
       alone = false;
     }
     const MonoTime next = post.forwarder->serve();
@@ -108,11 +105,11 @@ MonoTime Crew::make_round(std::size_t rank, bool alone) {
   return alone ? due : std::min(due, tick_after(began));
 }
 
-void Crew::call_helper() {
+void ForwarderCrew::call_helper() {
   for (std::size_t rank = 1; rank < at_work_.size() && !rouse_helper(at_work_[rank]);) ++rank;
 }
 
-void Crew::count(EmulatorReport& report, LatenessTotals& lateness) const {
+void ForwarderCrew::count(EmulatorReport& report, LatenessTotals& lateness) const {
   report.threads += static_cast<int>(threads_.size());
   report.real_time &= real_time_;
   for (const Post& post : posts_) post.forwarder->count(report, lateness);

@@ -10,10 +10,10 @@
 
 namespace framelock {
 
-class Crew {
+class ForwarderCrew {
  public:
   /// Returns once it is forwarding.
-  Crew(Wiring& wiring, const Duty& duty, std::uint64_t seed);
+  ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t seed);
 
   /// Any thread may call this.
   void count(EmulatorReport& report, LatenessTotals& lateness) const;
@@ -31,6 +31,7 @@ class Crew {
   MonoTime make_round(std::size_t rank, bool alone);
   void call_helper();
 
+  Duration long_round_;
   std::vector<Post> posts_;
   std::vector<pollfd> watched_;  ///< The posts whose packets cannot wait to be read.
   /// Of each helper, by rank, which is 0 for the leader. An int, since only that waits on a futex of its own.

@@ -20,7 +20,7 @@ EmulatorReport Emulator::report() {
   EmulatorReport report{.real_time = true};
   wiring_.count(report);
   LatenessTotals lateness;
-  for (const Crew& crew : crews_) crew.count(report, lateness);
+  for (const ForwarderCrew& crew : crews_) crew.count(report, lateness);
   report.late_p50 = lateness.quantile(0.5);
   report.late_p99 = lateness.quantile(0.99);
   report.late_max = lateness.worst();

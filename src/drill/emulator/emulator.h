@@ -17,7 +17,7 @@ class Emulator {
  private:
   EmulatorPlan plan_;
   Wiring wiring_;
-  std::deque<Crew> crews_;
+  std::deque<ForwarderCrew> crews_;
 };
 
 }  // namespace framelock

@@ -13,6 +13,9 @@ constexpr double kShareMbps = 3'000;
 constexpr double kShareFronts = 25;
 /// Media this light holds up nothing, and a crew of its own would mostly add wake-ups.
 constexpr double kLightMediaMbps = 800;
+/// Clocks and votes need punctuality. Media comes in bursts, for which helpers would be called too readily.
+constexpr Duration kLongControlRound = 300us;
+constexpr Duration kLongMediaRound = 600us;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
 /// What a plan's links into one site do to a path.
@@ -113,8 +116,9 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   std::vector<Duty> duties;
   for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media}) {
     if (loads->empty()) continue;
-    duties.push_back(
-        {deal(*loads, std::max(cores / 2, 1)), loads == &control ? Urgency::kDrill : Urgency::kUpkeep});
+    const bool is_control = loads == &control;
+    duties.push_back({deal(*loads, std::max(cores / 2, 1)), is_control ? Urgency::kDrill : Urgency::kUpkeep,
+                      is_control ? kLongControlRound : kLongMediaRound});
   }
   return duties;
 }

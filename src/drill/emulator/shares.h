@@ -17,6 +17,7 @@ struct Share {
 struct Duty {
   std::vector<Share> shares;
   Urgency urgency = Urgency::kOrdinary;
+  Duration long_round{};  ///< A thread whose round of the shares has taken this long calls a helper.
 };
 
 /// Under load, control ports get a crew of their own, so that a clock's probe never waits behind media.
