@@ -55,8 +55,10 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, FrameNumber& next)
 
   const Rundown* rundown = lookup(plan.rundowns, production.id);
   const bool sealed = rundown != nullptr && frame >= rundown->first && frame <= rundown->sealed;
-  const OutputRundown* cuts = sealed ? lookup(*rundown->outputs, id) : nullptr;
-  const Cut* cut = cuts != nullptr ? cut_at(*cuts, frame) : nullptr;
+  const OutputRundown* cuts =
+      rundown != nullptr && rundown->outputs ? lookup(*rundown->outputs, id) : nullptr;
+  const Cut* likely = cuts != nullptr ? cut_at(*cuts, frame) : nullptr;
+  const Cut* cut = sealed ? likely : nullptr;
   Aired aired{id, cut != nullptr ? Airing::kPicture : Airing::kUnsealed};
   std::vector<PicturePtr> layers;
   for (const Id camera : cut != nullptr ? cut->cameras : std::vector<Id>{}) {
@@ -65,8 +67,10 @@ ShowTime Airer::air(MonoTime now, const AirPlan& plan, Id id, FrameNumber& next)
   if (aired.how != Airing::kPicture && time < due - kLastCall) {
     // A light camera's frame takes no time to send, and on a swamped machine looking for it is the greater
     // cost.
-    const int looks = is_light(show, show.outputs.at(id).initial.front()) ? 2 : 6;
-    return std::min(time + std::max(kRetry, (due - time) / looks), due - kLastCall);
+    const bool are_light = likely != nullptr && std::ranges::all_of(likely->cameras, [&](Id camera) {
+                             return is_light(show, camera);
+                           });
+    return std::min(time + std::max(kRetry, (due - time) / (are_light ? 2 : 6)), due - kLastCall);
   }
 
   if (aired.how == Airing::kPicture) {

@@ -16,23 +16,13 @@ constexpr Duration kRelayTime = 40ms;
 constexpr Duration kRestForEachNeed = 25us;
 constexpr int kPullsWhenCarried = 3;
 
-/// A light camera's frame is seldom missing unless it is late for the whole hub, so its fetches are few, and
-/// fall on beats that all frames share. After the second, the rest come this long before it is due.
-constexpr Duration kLightBeat = 4ms;
-constexpr std::array<Duration, 2> kLastLightPulls{12ms, 3ms};
-
-ShowTime beat_before(ShowTime time) { return time - time.time_since_epoch() % kLightBeat; }
+/// A light camera's frame is fetched once more this long before it is due, whatever the signs.
+constexpr Duration kLastLightPull = 5ms;
 
 /// The first answer usually completes the frame. If not, it is late or lost, and asking often would not help.
-ShowTime next_pull(ShowTime now, ShowTime due, int pulls, bool is_light) {
-  const Duration slack = due - now;
-  if (slack < 0ms) return now + kQuiet / 2;
-  if (is_light && pulls > 1) {
-    const auto* last = std::ranges::find_if(kLastLightPulls, [&](Duration lead) { return lead < slack; });
-    return last != kLastLightPulls.end() ? due - *last : due + kQuiet / 2;
-  }
-  const Duration pause = pulls == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4;
-  return std::max(is_light ? beat_before(now + pause) : now + pause, now + 1500us);
+Duration pause_after(int pulls, Duration slack) {
+  if (slack < 0ms) return kQuiet / 2;
+  return std::max<Duration>(pulls == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4, 1500us);
 }
 
 int share_held(const FrameSlot& slot) {
@@ -126,7 +116,7 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
   if (chase.done) return ShowTime::max();
   const ShowTime capture = show.rate.capture(frame);
   const ShowTime due = capture + need.frames.delay;
-  const ShowTime ripe = need.is_light ? beat_before(capture + need.ripe) : capture + need.ripe;
+  const ShowTime ripe = capture + need.ripe;
   chase.from_start = chase.from_start || now < ripe;
   if (now > due && !chase.from_start) return ShowTime::max();
 
@@ -147,22 +137,42 @@ ShowTime Gatherer::chase(ShowTime now, const Show& show, const Need& need, Frame
     if (chase.from_start) shared_.arrivals.post({camera, frame, after});
     return ShowTime::max();
   }
-  if (now < turn && (!need.is_light || has_had_its_turns)) return turn;
+  if (need.is_light && !is_open && !has_had_its_turns) return chase_light(now, show, need, frame, chase);
+  if (now < turn) return turn;
 
   const Gaps gaps = is_open ? Gaps{camera, frame, slot->assembly->version(), 0, slot->assembly->held()}
                             : Gaps{camera, frame};
-  if (now >= turn) {
-    pull(now, show, need, gaps);
-    chase.next_pull = next_pull(now, due, ++chase.pulls, need.is_light);
+  pull(now, show, need, gaps, chase);
+  ask_venue(now, show, need, gaps, chase);
+  return chase.next_pull;
+}
+
+/// A light camera's frame comes whole, so one that is missing is most likely late for the whole hub, and
+/// chasing it would only add to the trouble. It is fetched twice once it is seen to be lost, and at the last.
+ShowTime Gatherer::chase_light(ShowTime now, const Show& show, const Need& need, FrameNumber frame,
+                               Chase& chase) {
+  const Gaps gaps{need.frames.stream, frame};
+  const ShowTime capture = show.rate.capture(frame);
+  const ShowTime last_pull = capture + need.frames.delay - kLastLightPull;
+  if (now >= last_pull) {
+    if (!std::exchange(chase.has_had_last_pull, true)) pull(now, show, need, gaps, chase);
+    return now + show.rate.period();
   }
-  // The venue is asked only once the hub has shown that it cannot make the frame.
-  if (chase.pulls > 1 && now >= chase.next_resend && due - now > need.round_trip &&
-      is_overtaken(need, frame)) {
-    shared_.resends.post(gaps);
-    kit_.host.port(kControlLane).wake();
-    chase.next_resend = now + need.round_trip + send_span(show.rate);
-  }
-  return std::max(ripe, chase.next_pull);
+  if (chase.pulls < 2 && now >= std::max(capture + need.ripe, chase.next_pull) && is_overtaken(need, frame))
+    pull(now, show, need, gaps, chase);
+  ask_venue(now, show, need, gaps, chase);
+  return std::min(last_pull, chase.pulls == 1 ? chase.next_pull : now + show.rate.period());
+}
+
+/// Only once the hub has shown that it cannot make the frame.
+void Gatherer::ask_venue(ShowTime now, const Show& show, const Need& need, const Gaps& gaps, Chase& chase) {
+  const Duration slack = show.rate.capture(gaps.frame) + need.frames.delay - now;
+  if (chase.pulls < 2 || now < chase.next_resend || slack <= need.round_trip ||
+      !is_overtaken(need, gaps.frame))
+    return;
+  shared_.resends.post(gaps);
+  kit_.host.port(kControlLane).wake();
+  chase.next_resend = now + need.round_trip + send_span(show.rate);
 }
 
 /// Until a later frame shows, this one is likelier to be in a queue than lost, and a resend would lengthen
@@ -174,7 +184,8 @@ bool Gatherer::is_overtaken(const Need& need, FrameNumber frame) {
   return frame == need.frames.last;
 }
 
-void Gatherer::pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps) {
+void Gatherer::pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps, Chase& chase) {
+  chase.next_pull = now + pause_after(++chase.pulls, show.rate.capture(gaps.frame) + need.frames.delay - now);
   for (const Gaps& part : gaps.split(symbol_bytes(show))) {
     kit_.sealer.begin(PacketHeader::of(PacketKind::kPull, gaps.stream, gaps.frame), now);
     kit_.sealer.add(0, encode(part));

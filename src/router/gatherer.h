@@ -24,6 +24,7 @@ class Gatherer {
   struct Chase {
     bool from_start = false;  ///< It was needed before it arrived, so its timing says how late frames are.
     bool done = false;
+    bool has_had_last_pull = false;
     int pulls = 0;
     ShowTime next_pull;
     ShowTime next_resend;
@@ -37,8 +38,10 @@ class Gatherer {
 
   /// Returns when to look at this frame again.
   ShowTime chase(ShowTime now, const Show& show, const Need& need, FrameNumber frame);
+  ShowTime chase_light(ShowTime now, const Show& show, const Need& need, FrameNumber frame, Chase& chase);
   bool is_overtaken(const Need& need, FrameNumber frame);
-  void pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps);
+  void pull(ShowTime now, const Show& show, const Need& need, const Gaps& gaps, Chase& chase);
+  void ask_venue(ShowTime now, const Show& show, const Need& need, const Gaps& gaps, Chase& chase);
   void answer_pull(MonoTime now, const NodeConfig& asker, const Packet& packet);
 
   WorkerKit& kit_;

@@ -47,7 +47,7 @@ TEST_P(Protected, ALightCameraRidesOutAnyRouterOrPathWithNoTimeToResend) {
   }
 }
 
-TEST(LightCameras, AreFetchedOnlyFourTimesAFrameWhenTheyAreMissing) {
+TEST(LightCameras, AreFetchedOnlyOnceAFrameWhileNothingComes) {
   Fabric fabric(light_scene("delay_ms = 30", R"({ at_s = 1, do = "kill", node = "v1", excuses = ["v1"] })"));
   fabric.run_to(0s);
   std::map<std::tuple<Id, Address, Id, FrameNumber>, int> pulls;
@@ -60,7 +60,19 @@ TEST(LightCameras, AreFetchedOnlyFourTimesAFrameWhenTheyAreMissing) {
   });
   fabric.finish();
   ASSERT_GT(pulls.size(), 100);
-  for (const auto& [frame, count] : pulls) EXPECT_LE(count, 4);
+  for (const auto& [frame, count] : pulls) EXPECT_EQ(count, 1);
+}
+
+TEST(LightCameras, AreResentWhenEveryCopyOfAFrameIsLost) {
+  Fabric fabric(light_scene("delay_ms = 30, loss = 0"));
+  fabric.run_to(0s);
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const FrameNumber frame = Packet::parse(batch.bytes)->header.frame();
+    return sender.role != Role::kVenue || frame % 40 != 0 ||
+           fabric.world.now() > fabric.show->rate.capture(frame + 1);
+  });
+  fabric.finish();
+  EXPECT_GT(fabric.sum("v1", "media_packets_resent_total"), 0);
 }
 
 TEST(Dozing, OnlyALightlyLoadedWorkerSleepsThroughPackets) {
