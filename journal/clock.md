@@ -95,6 +95,7 @@ any node that is on air 5 ms out. Whole storms were also run with most faults ma
 The one failure locked on an old reading, because runs of probes had grown to 2 s while it waited. Off the air they now stay
 under 0.6 s. Of the nine, six had a host that was wrong by just half the queue, which looks exactly like a true host on a
 longer route. The other three were 5 ms out, after faults that outlasted the first seconds of the wait.
+At 17fda6f, with starts spread over up to 2 s, 8,000 clock storms had no failure. Random whole storms draw one-way delay steps again.
 
 ## Who follows whom
 

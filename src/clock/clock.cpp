@@ -221,7 +221,7 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
   return believed ? std::optional(own) : std::nullopt;
 }
 
-MonoTime Clock::update(MonoTime now, ShowTime host) {
+void Clock::update(MonoTime now, ShowTime host) {
   if (!changed_at_) changed_at_ = now;
   if (!timebase_.locked) timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
 
@@ -241,7 +241,6 @@ MonoTime Clock::update(MonoTime now, ShowTime host) {
     bend(now, steady_skew_);
   }
   state_.host_offset = host - timebase_.show(now);
-  return now + (timebase_.locked ? 100ms : 20ms);
 }
 
 void Clock::lock(MonoTime now, const Target& target) {

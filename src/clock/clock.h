@@ -44,8 +44,8 @@ class Clock {
   void hear(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
             const ClockReport& report);
 
-  /// Locks, steers or lets go. Returns when to be called again.
-  MonoTime update(MonoTime now, ShowTime host);
+  /// Locks, steers or lets go. It needs calling about ten times a second on air, and more often to lock soon.
+  void update(MonoTime now, ShowTime host);
 
   const Timebase& timebase() const { return timebase_; }
   const ClockState& state() const { return state_; }

@@ -46,8 +46,8 @@ struct Node::Parts final : Mesh::Owner {
 
   void update_clock(MonoTime now) {
     if (now < clock_at) return;
-    const Duration rest = clock.update(now, setup.host.wall(now)) - now;
-    clock_at = rest > kSlowBeat - kBeat ? mesh.slow_beat_after(now) : beat_after(now);
+    clock.update(now, setup.host.wall(now));
+    clock_at = clock.timebase().locked ? mesh.slow_beat_after(now) : beat_after(now);
     timebase.publish(clock.timebase());
     mesh.keep_for_clock(now, clock.probing(now));
   }
