@@ -41,6 +41,7 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [emulator](emulator.md) | Impairing 125 Gbit/s a packet at a time, punctually. |
 | [schedule-simulator](schedule-simulator.md) | 23 mutants, and a million storms. |
 | [show-simulator](show-simulator.md) | The whole show from a seed, and the faults that it found. |
+| [one-in-a-million](one-in-a-million.md) | The rarest failures, each traced and made common, and a flood of takes. |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | Why 184 nodes are dear even at a low bitrate. |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. |

@@ -60,8 +60,7 @@ Five runs in 253,000 of `single` lost up to 11 frames when the link between two 
 twice, a little and then a lot, and the second rise inherited what was left of the first one's grace. Routers then gave up on slots
 that had only just closed, and the vote had to cross the slow link. Each rise now starts the grace afresh.
 
-In `far-hubs` 1600054 one frame repeats 60 ms after a router is paused, with `duplicate` protection and 0.5% loss. No
-other router had any of it, and a resend needed 103 ms with 92 left. Whole copies cannot rule that out.
+The rarer faults that a million runs found are in [one-in-a-million.md](one-in-a-million.md).
 
 ## Two days
 
