@@ -5,7 +5,7 @@
 A million simulated shows at `98dd1a8` left 48 failures ([soak.md](soak.md)). Those of show time are in [clock.md](clock.md), and shed
 cameras in [false-congestion.md](false-congestion.md). This entry has the rest. Any change of timing reshuffles the seeds, so a seed that
 passes again proves nothing. Each failure was traced packet by packet on the build that had it, and then written as a drill
-that makes it common. Those drills are `tests/whole_show/rare_faults_test.cpp`, and each test was seen to fail without its fix.
+that makes it common. Each fix has a test, most of them in `tests/whole_show/rare_faults_test.cpp`, which was seen to fail without its fix.
 
 | seeds | cause | its own drill failed, before and after | fix |
 | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ that makes it common. Those drills are `tests/whole_show/rare_faults_test.cpp`, 
 | `far-hubs` 48488 | The same refusal, for takes whose slot was given up. | 7 of 100, 0 of 100 | `615036f` |
 | `far-hubs` 35536, 180952, 181662, 1600054 | Four packets over three routers put two on one. It died, and the other two were lost. | 2 of 100, 0 of 100 | `9bfa5f0` |
 | `single` 149158 | An output was removed between two batches of a picture, and its router did not record the picture. | 3 of 100, 0 of 100 | `6f4f0e5` |
-| `far-hubs` 55218 | With `duplicate`, all four copies of one packet were lost. At 0.5% that is 6 in 10^10. | | none |
+| `far-hubs` 55218 | With `duplicate`, all four copies of one packet were lost. At 0.5% that is 6 in 10^10, and a resend had no time. | 66 of 100, 2 of 100, at 10% loss | parity, below |
 
 ## The choices
 
@@ -34,6 +34,9 @@ Instead the earlier take travels again with the later one, in the desk's message
 **Two paths left.** It had been put down to whole copies, as something that they cannot rule out. It was the dealing: a router's death cost two
 paths where a path's cost one. A fifth whole copy would be 25% more bytes. Parity for one run of loss, down one of those paths to another
 router, is 2% at full rate. A frame is then on three paths after any one failure, so the chance for a packet falls from 2.5 in 10^5 to 1.3 in 10^7.
+
+**Every copy lost.** Seed 55218 was first left as bad luck. But a full-rate frame has 540 packets, and the same 2% of parity mends such a hole, so `duplicate`
+now always carries it.
 
 ## A flood of takes
 

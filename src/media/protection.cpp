@@ -101,6 +101,11 @@ std::vector<Leg> code(const Route& route, const Shape& shape, std::uint64_t turn
   return deal.take_legs();
 }
 
+/// Enough parity for one run of loss, in the rows after the first `used`.
+Rows parity_for_a_run(const Shape& shape, std::uint32_t used) {
+  return first_rows(used + std::min(rows_in_a_run(shape), shape.data_rows)) & ~first_rows(used);
+}
+
 /// A whole copy on each path, with the paths shared out among the peers. Under congestion, on two paths.
 std::vector<Leg> duplicate(const Route& route, const Shape& shape, std::uint64_t turn) {
   std::vector<Leg> legs;
@@ -128,7 +133,7 @@ void back_up_peers(const Route& route, const Shape& shape, std::vector<Leg>& leg
     return paths;
   };
   const int wanted = std::min(kPathsLeftByAFailure, static_cast<int>(paths_without(Id{}).count()) - 1);
-  const std::uint32_t spare = std::min(rows_in_a_run(shape), shape.data_rows);
+
   std::uint32_t rows = 0;
   for (const Leg& leg : legs) rows = std::max<std::uint32_t>(rows, std::bit_width(leg.rows));
   for (const Id peer : route.peers()) {
@@ -137,7 +142,7 @@ void back_up_peers(const Route& route, const Shape& shape, std::vector<Leg>& leg
       if (std::cmp_greater_equal(left.count(), wanted)) break;
       if (lane.peer == peer || left[lane.path]) continue;
       left.set(lane.path);
-      legs.push_back({lane, first_rows(rows + spare) & ~first_rows(rows)});
+      legs.push_back({lane, parity_for_a_run(shape, rows)});
     }
   }
 }
@@ -148,7 +153,11 @@ std::vector<Leg> allot_rows(const Route& route, const Shape& shape, std::uint64_
   const bool is_plain =
       route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate;
   std::vector<Leg> legs = is_plain ? duplicate(route, shape, turn) : code(route, shape, turn);
+  const std::size_t dealt = legs.size();
   if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, legs);
+  // Whole copies alone leave a hole wherever every path loses the same packet.
+  if (is_plain && dealt > 1 && legs.size() == dealt && route.cover != Cover::kLossOnly && shape.symbols > 1)
+    legs[turn % dealt].rows |= parity_for_a_run(shape, shape.data_rows);
   // A frame of one symbol is its own parity, so it is sealed once, and whole wherever it arrives.
   for (Leg& leg : legs) {
     if (shape.symbols == 1 && count_rows(leg.rows) == 1) leg.rows = first_rows(1);

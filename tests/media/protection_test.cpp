@@ -62,6 +62,15 @@ RC_GTEST_PROP(Protection, ADeadHolderLeavesAFrameOnThreePaths, (std::uint32_t tu
   }
 }
 
+TEST(Protection, WholeCopiesComeWithALittleParityForTheirHoles) {
+  for (const int peers : {1, 3}) {
+    Route route = route_of(4, peers, Cover::kAnyPathOrPeer);
+    route.protection = Protection::kDuplicate;
+    EXPECT_NEAR(bytes_ratio(route), 4.09, 0.01);
+    EXPECT_EQ(bytes_ratio(route, {6 * kSymbolBytes, kSymbolBytes}), 5);
+  }
+}
+
 TEST(Protection, AFullRateCameraCostsTwiceItsBytesAndLessUnderCongestion) {
   EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2, 0.1);
   EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2, 0.1);

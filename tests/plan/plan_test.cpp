@@ -14,6 +14,8 @@ using testing::IsEmpty;
 
 /// A frame of 750 kB fills 541 packets of 1500 bytes, 50 times a second.
 constexpr double kOneCopyMbps = 541 * 1500 * 8 * 50 / 1e6;
+/// A copy on each of four paths, and one row of 46 packets of parity.
+constexpr double kDuplicatedMbps = kOneCopyMbps * (4 + 46.0 / 541);
 
 const Production& world(const ShowPtr& show) { return show->productions.at(id_of("world")); }
 
@@ -42,8 +44,8 @@ TEST(Budget, AnOperatorInAnotherHubAlsoWaitsForTheirTakeToTravel) {
 
 TEST(Bandwidth, CountsProgramAndPreviewOnceForEachHub) {
   const auto sites = peak_bandwidth(*parse_show(small_show() + "[network]\nprotection = \"duplicate\""));
-  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 4 * 4 * kOneCopyMbps, 1);
-  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, 6 * 4 * kOneCopyMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 4 * kDuplicatedMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, 6 * kDuplicatedMbps, 1);
   EXPECT_EQ(sites.at(id_of("london")).out_mbps, 0);
 }
 
@@ -51,9 +53,9 @@ TEST(Bandwidth, CountsCarriedCamerasAndOutputsThatCrossBetweenHubs) {
   const auto sites =
       peak_bandwidth(*parse_show(replaced(three_hub_show(), "outputs = 3", "outputs = 3\ncarry = \"all\"") +
                                  "[network]\nprotection = \"duplicate\""));
-  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 2 * 4 * 4 * kOneCopyMbps, 1);
-  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, (8 + 3) * 4 * kOneCopyMbps, 1);
-  EXPECT_NEAR(sites.at(id_of("madrid")).out_mbps, 3 * 4 * kOneCopyMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps, 2 * 4 * kDuplicatedMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("london")).in_mbps, (8 + 3) * kDuplicatedMbps, 1);
+  EXPECT_NEAR(sites.at(id_of("madrid")).out_mbps, 3 * kDuplicatedMbps, 1);
   EXPECT_EQ(sites.at(id_of("oslo")).in_mbps, 0);
 }
 
