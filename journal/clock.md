@@ -128,3 +128,6 @@ Over all 84 nodes of those runs, the worst p99 was 0.42 ms, and the worst sample
 seen to be locked within 1.6 s of the launch, and chrony within 2.0 to 8.4 s. This does not show a better estimator than
 chrony's: framelock probes twice a second when settled, and 25 times a second at first and on busy links. chrony also meets
 1 ms here. It could not give the lock in a second, a time that never steps, or a time shared by hubs whose hosts disagree.
+
+One run of 50 s at 9bd79a5, with the stricter lock and fewer probes, on four paths: every node locked within 0.7 s. The p99
+was 0.21 ms for `v1`, 0.27 ms for the worst node, and 0.20 ms for chrony.
