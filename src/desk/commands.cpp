@@ -89,6 +89,7 @@ Command DeskCommands::make_command(MonoTime now, Press press) {
 
 void DeskCommands::send(MonoTime now, Flights::iterator entry) {
   InFlight& flight = entry->second;
+  const Haste haste = flight.interval == kFirstRetry ? Haste::kUrgent : Haste::kRoutine;
   flight.next_try = std::min(now + flight.interval, flight.expires);
   flight.interval = std::min(2 * flight.interval, kLongestRetry);
   const Production* production = lookup(node_.show().productions, flight.production);
@@ -97,7 +98,7 @@ void DeskCommands::send(MonoTime now, Flights::iterator entry) {
   for (const Id router : production->routers) {
     Submission submission{production->id, {}, spread(node_, now, *production, router)};
     for (const InFlight* each : train) submission.commands.push_back(each->command);
-    node_.send(now, router, Topic::kCommand, submission);
+    node_.send(now, router, Topic::kCommand, submission, haste);
   }
 }
 

@@ -62,7 +62,8 @@ MonoTime DeskViews::poll(MonoTime now) {
     if (now >= following.next_watch) {
       following.next_watch = now + kWatchEvery;
       for (const Id router : node_.show().productions.at(id).routers) {
-        node_.send(now, router, Topic::kWatch, Inquiry{id, Watch{watched.view->changed, now}});
+        node_.send(now, router, Topic::kWatch, Inquiry{id, Watch{watched.view->changed, now}},
+                   watched.live ? Haste::kRoutine : Haste::kUrgent);
       }
     }
     const bool live = now < following.live_until;

@@ -22,7 +22,8 @@ enum class Topic : std::uint8_t {
 
 enum class Haste : std::uint8_t {
   kUrgent,   ///< It goes on every path, and wakes the peer.
-  kRoutine,  ///< It is said again soon. While all paths are sound, it takes one in turn and wakes nobody.
+  kRoutine,  ///< It repeats what is said at other times. While all paths are sound, it takes one in turn and
+             ///< wakes nobody.
 };
 
 /// Authenticated, and delivered at most once. Messages may be lost, or pass each other.

@@ -48,11 +48,11 @@ void Asker::ask(MonoTime now, std::map<Id, std::vector<Want>> by_venue, const st
     if (same_reach && wants == asked.wants) continue;
     const bool is_urgent = !same_reach || first_new_frame(asked.wants, wants) <= soon;
     asked.wants = std::move(wants);
-    asked.changed = now;
+    const bool is_one_of_many = now - std::exchange(asked.changed, now) < kWantsRepeat;
     if (is_urgent) {
       asked.urged = now;
       tell(now, venue, asked);
-    } else {
+    } else if (!is_one_of_many) {
       asked.next = std::min(asked.next, beat_after(now));
       next_ = std::min(next_, asked.next);
     }

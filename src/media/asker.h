@@ -26,7 +26,7 @@ class Asker {
     std::vector<Want> wants;
     MonoTime changed;
     MonoTime urged;  ///< The last change that could not wait.
-    MonoTime next = kNever;
+    MonoTime next;
   };
   struct Heard {
     Supply supply;

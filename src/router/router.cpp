@@ -5,7 +5,7 @@
 namespace framelock {
 namespace {
 
-/// The plan is made again at each tick, and this often when there are none.
+/// The plan is made again when the cuts change, and at least this often.
 constexpr Duration kPlanInterval = 50ms;
 /// Venues hear of a booked cut this long before its frame is captured.
 constexpr Duration kAskAhead = 1s;
@@ -75,7 +75,8 @@ void Router::on_message(MonoTime now, const Message& message) {
 
 MonoTime Router::on_poll(MonoTime now) {
   const MonoTime schedule_wake = productions_.on_poll(now);
-  if (productions_.take_changed() || now >= next_plan_) make_plan(now);
+  if (productions_.take_changed()) follow_schedule(now);
+  if (now >= next_plan_) make_plan(now);
   for (const Gaps& gaps : shared_.resends.take()) {
     if (const Camera* camera = lookup(show().cameras, gaps.stream))
       send(now, camera->venue, Topic::kResend, gaps);
@@ -107,6 +108,18 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
   return routers;
 }
 
+/// Most ticks change nothing but how far the schedule is sealed.
+void Router::follow_schedule(MonoTime now) {
+  const auto last = shared_.plan.get();
+  const auto cuts = [](const auto& entry) { return entry.second.outputs.get(); };
+  if (!std::ranges::equal(last->rundowns, productions_.rundowns(), {}, cuts, cuts) ||
+      out_of_reach(now) != asker_.out_of_reach()) {
+    next_plan_ = next_asking_ = now;
+  } else if (now < next_plan_) {
+    shared_.plan.publish({last->show, last->hold, productions_.rundowns(), last->routes, last->needs});
+  }
+}
+
 void Router::make_plan(MonoTime now) {
   next_plan_ = beat_after(now + kPlanInterval - kBeat);
   take_reports(now);
@@ -121,13 +134,19 @@ void Router::make_plan(MonoTime now) {
   }
 
   const auto last = shared_.plan.get();
-  const auto cuts = [](const auto& entry) { return entry.second.outputs.get(); };
-  if (auto lost = out_of_reach(now); now >= next_asking_ || lost != asker_.out_of_reach() ||
-                                     !std::ranges::equal(last->rundowns, plan.rundowns, {}, cuts, cuts))
+  if (auto lost = out_of_reach(now); now >= next_asking_ || lost != asker_.out_of_reach())
     ask_venues(now, lost);
 
-  const bool is_news = last->show != plan.show ||
-                       !std::ranges::equal(last->needs, plan.needs, {}, &Need::frames, &Need::frames);
+  // Workers wake in each period anyway, and take up a need that is not ripe by then.
+  const ShowTime soon = timebase().show(now) + 2 * show().rate.period();
+  const auto is_pressing = [&](const Need& need) {
+    return show().rate.capture(need.frames.first) + need.ripe < soon &&
+           std::ranges::none_of(last->needs, [&](const Need& old) {
+             return old.frames.stream == need.frames.stream && old.frames.covers(need.frames.first);
+           });
+  };
+  const bool is_news = last->show != plan.show || last->routes.size() != plan.routes.size() ||
+                       std::ranges::any_of(plan.needs, is_pressing);
   shared_.plan.publish(std::move(plan));
   if (is_news) crew_.wake();
 }

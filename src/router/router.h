@@ -27,6 +27,7 @@ class Router final : public Node, private CameraOutlook {
   bool is_shed(const Camera& camera) const override;
   bool has_signal(MonoTime now, const Camera& camera) const override;
 
+  void follow_schedule(MonoTime now);
   void make_plan(MonoTime now);
   void ask_venues(MonoTime now, const std::vector<Id>& out_of_reach);
   void plan_output(MonoTime now, const Output& output, const Rundown& rundown, AirPlan& plan);

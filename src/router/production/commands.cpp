@@ -48,8 +48,10 @@ void PendingCommands::add(MonoTime now, const Production& production, Id from, c
     is_news |= hold(now, production, from, command, submission.spread);
   if (!is_news || show.nodes.at(from).role != Role::kDesk) return;
   // A replica that the desk cannot reach would otherwise ask for a cold camera only once the tick is sealed.
+  // Both its peers pass the command on, and it has nearly always had it already.
   for (const Id peer : production.routers) {
-    if (show.nodes.at(peer).site != node_.self().site) node_.send(now, peer, Topic::kCommand, submission);
+    if (show.nodes.at(peer).site != node_.self().site)
+      node_.send(now, peer, Topic::kCommand, submission, Haste::kRoutine);
   }
 }
 

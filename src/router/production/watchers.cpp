@@ -24,7 +24,7 @@ void Watchers::tell(MonoTime now, const ScheduleState& state, FrameNumber sealed
     Pulse pulse{state.changed, watcher.watch.sent};
     if (send_view) pulse.view = view_of(state, sealed);
     const Buffer body = encode(Bulletin{production_, std::move(pulse)});
-    node_.send_bytes(now, desk, Topic::kView, body);
+    node_.send_bytes(now, desk, Topic::kView, body, send_view ? Haste::kUrgent : Haste::kRoutine);
     if (send_view) {
       watcher.watch.has = state.changed;
       watcher.next_view = now + kPausePerByte * std::ssize(body);
