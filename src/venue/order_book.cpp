@@ -7,6 +7,8 @@ namespace {
 
 /// A burst that queues for longer than this does fill the path.
 constexpr Duration kLongestBacklog = 100ms;
+/// Two of the slowest plans. In a burst most wants lie further ahead, and need no route yet.
+constexpr Duration kOrderAhead = 2 * kSlowBeat;
 
 double weight_in_cameras(const Want& want) { return want.priority == Priority::kProxy ? 1.0 / 32 : 1; }
 
@@ -42,11 +44,19 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
     for (const Want& want : asking.wants.wants) by_hub[asker.site].push_back({&asker, want});
   }
 
+  const FrameNumber horizon =
+      node_.timebase().locked ? show.rate.frame_at(node_.timebase().show(now) + kOrderAhead) : kForever;
   std::map<Id, std::vector<Order>> orders;
   for (auto& [site, requests] : by_hub) {
     admit(now, site, requests);
+    std::pair<Want, std::vector<Id>> last;
     for (const auto& [asker, want] : requests) {
-      orders[want.stream].push_back({want, route_for(now, *asker, want, holders_for(now, *asker, want))});
+      if (want.first > horizon) continue;
+      // A hub's replicas ask alike, and one order serves them all.
+      std::pair order(want, holders_for(now, *asker, want));
+      if (order == last) continue;
+      orders[want.stream].push_back({want, route_for(now, *asker, want, order.second)});
+      last = std::move(order);
     }
   }
   for (auto& [stream, list] : orders) {
@@ -57,9 +67,12 @@ std::map<Id, std::vector<Order>> OrderBook::orders(MonoTime now) {
 
 /// Leaves in `requests` all that is on air, and as much of the rest as the hub's pressure allows.
 void OrderBook::admit(MonoTime now, Id site, std::vector<Request>& requests) {
-  std::ranges::stable_sort(requests, {}, [](const Request& request) { return request.want.priority; });
   const Rate rate = node_.show().rate;
   const FrameNumber present = rate.frame_at(node_.timebase().show(now));
+  std::ranges::stable_sort(requests, {}, [](const Request& request) {
+    const Want& want = request.want;
+    return std::tuple(want.priority, want.stream, want.production, want.first, want.last);
+  });
   std::map<Id, double> load_with;  // For each stream, the idle load once it and those before it are sent.
   Pressure::Demand demand;
   Duration round_trip{};

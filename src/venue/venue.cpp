@@ -73,7 +73,9 @@ void Venue::on_message(MonoTime now, const Message& message) {
 void Venue::plan_for(MonoTime now, FrameNumber first_new) {
   first_new_ = std::min(first_new_, first_new);
   next_plan_ = std::min(next_plan_, beat_after(now));
-  if (is_new_by(next_plan_)) next_plan_ = now;
+  if (!is_new_by(next_plan_)) return;
+  if (hurried_ < now) hurried_ = std::max(now, hurried_ + kQuickBeat);
+  next_plan_ = std::min(next_plan_, hurried_);
 }
 
 bool Venue::is_new_by(MonoTime time) const {

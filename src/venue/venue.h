@@ -37,6 +37,7 @@ class Venue final : public Node, public Intake {
   std::map<Id, MonoTime> last_signal_;
   FrameNumber first_new_ = kForever;  ///< The earliest that is wanted, and not yet in the plan.
   MonoTime next_plan_;
+  MonoTime hurried_;  ///< The last plan that could not wait. The next is a quick beat later at the soonest.
   Supply supply_;
   MonoTime next_supply_;
 };
