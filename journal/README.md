@@ -9,6 +9,7 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [merge](merge.md) | Rings of pointers, so that nothing queues and no picture is copied. |
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. |
 | [wake-ups](wake-ups.md) | Where the cores went, and why every camera at full rate does not fit on 32. |
+| [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. |
 | [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. |
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. |
 | [warmth](warmth.md) | Which frame a take can have, and when to ask a venue for its camera. |

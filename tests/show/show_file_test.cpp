@@ -87,8 +87,10 @@ TEST(ShowFile, CarriesCamerasAndWholeVenues) {
 }
 
 TEST(ShowFile, WorkersFollowEachNodesLoad) {
-  const ShowPtr show = parse_show(
-      replaced(replaced(small_show(), "cameras = 4", "cameras = 24"), "outputs = 3", "outputs = 12"));
+  const std::string text =
+      replaced(replaced(small_show(), "cameras = 4", "cameras = 24"), "outputs = 3", "outputs = 12");
+  const ShowPtr show = parse_show(text);
+  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 4);
   EXPECT_EQ(node(show, "v1").workers, 2);
   EXPECT_EQ(node(show, "v2").workers, 1);
   EXPECT_EQ(node(show, "london/r1").workers, 2);
