@@ -35,7 +35,7 @@ requests, three answers and their timers, for one packet.
 | option | for each frame | |
 | --- | --- | --- |
 | three holders for the hub | 4 packets from the venue, and 7 on the LAN | 8d784d6, the loser |
-| the same, with one fetch and one answer a period between each pair of routers | up to 16,000 sends a second at a third, and three wake-ups a period or more, by arithmetic | not built |
+| the same, with one fetch and one answer a period between each pair of routers | up to 17,000 sends a second at a third, and three wake-ups a period or more, by arithmetic | not built |
 | a copy on each path to each router that asks | 12 packets for three routers | not built |
 | the production's own routers are the holders | 5 packets for each production, and nothing on the LAN | 688cc1e, chosen |
 
@@ -75,7 +75,7 @@ are waiting too. The price is up to a period more before a resend is asked for, 
 - **That a small frame went down all twelve lanes.** It went down four. The 19 times the bytes had come from two paths, where runs
   of loss call for 16 rows. A dealer for one-packet frames was written, and dropped when the count showed that it saved nothing.
 - **That fewer sends would save in proportion.** Batching outputs cut their sends ninefold, and routers' workers only from 0.7 cores to
-  0.6. A worker that wakes once a period finds its caches cold, and takes some 400 us for 22 packets in and 7 frames out. Two
+  0.6. A worker that wakes once a period finds its caches cold, and takes some 400 us for 20 packets in and 6 frames out. Two
   fifths of that is the kernel, and no function of ours is over 5%.
 - **That the allocator mattered.** `malloc` and `free` are a tenth of the profile, but tcmalloc changed nothing: 4.8 cores of nodes,
   against 4.6 and 4.7. The time is in cache misses, whoever takes them.

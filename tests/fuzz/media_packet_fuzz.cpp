@@ -28,7 +28,8 @@ void fuzz(Bytes input) {
     Buffer payload = header.kind == PacketKind::kPull && draws.byte() > 0
                          ? encode(air.draw_gaps(draws, header.version))
                          : draws.bytes(draws.byte() % 40);
-    if (header.kind != PacketKind::kPull && draws.byte() < 240) payload.resize(symbol_bytes(*air.show));
+    if (header.kind != PacketKind::kPull && draws.byte() < 240)
+      payload.resize(payload_bytes(header.frame_bytes, symbol_bytes(*air.show)));
 
     Sealer sealer(Bundle{}, air.draw_machine(draws).config().id, session);
     sealer.begin(header, air.world.now() + draws.one_of<Duration>({0s, -1s, 2147s, -2147s}));

@@ -59,6 +59,19 @@ TEST(Bandwidth, CountsCarriedCamerasAndOutputsThatCrossBetweenHubs) {
   EXPECT_EQ(sites.at(id_of("oslo")).in_mbps, 0);
 }
 
+TEST(Bandwidth, OnlyALightCameraIsCarriedOnceForEachProduction) {
+  for (const double mbps : {0.25, 300.0}) {
+    const std::string one = small_show() + "carry = \"all\"\n";
+    const std::string another = replaced(one.substr(one.find("[[production]]")), "world", "home");
+    const auto out_mbps = [&](const std::string& text) {
+      return peak_bandwidth(*parse_show(text + fmt::format("[video]\nmbps = {}", mbps)))
+          .at(id_of("v1"))
+          .out_mbps;
+    };
+    EXPECT_DOUBLE_EQ(out_mbps(one + another) / out_mbps(one), mbps < 1 ? 2 : 1);
+  }
+}
+
 TEST(Bandwidth, ACodeCostsTwoCopiesOnFourPathsAndMoreOnTwo) {
   const auto copies = [](int paths) {
     const ShowPtr show = parse_show(small_show() + fmt::format("[network]\npaths = {}", paths));
