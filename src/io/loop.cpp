@@ -13,6 +13,9 @@ namespace {
 /// Work that is due goes on for this long before descriptors are looked at, which is about as long as they
 /// may take in their turn. So neither sending nor receiving can starve the other.
 constexpr Duration kTurn = 500us;
+/// Nothing takes a core from a real-time thread for its equals, so one that finds no rest gives way itself.
+constexpr Duration kLongestRun = 3ms;
+constexpr Duration kShortestRest = 50us;
 
 }  // namespace
 
@@ -46,6 +49,10 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
         due = std::max(now, poll(now));
         now = clock_.now();
       } while (due <= now && now < turn_ends);
+      if (now - running_since_ > kLongestRun) {
+        std::this_thread::yield();
+        running_since_ = now = clock_.now();
+      }
       wait(now, due);
     }
   });
@@ -80,6 +87,7 @@ void Loop::wait(MonoTime now, MonoTime due) {
     count = look(watched, 0s);
   }
   const MonoTime woke = clock_.now();
+  if (woke - now >= kShortestRest) running_since_ = woke;
   if (count > 0 && (gathers || woke - now < gather_ / 2)) gather_until_ = woke + gather_;
   handle(count);
   if (!is_dozing_) return;

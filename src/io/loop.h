@@ -38,6 +38,7 @@ class Loop {
   FaultLayer clock_;
   Duration gather_;
   MonoTime gather_until_;
+  MonoTime running_since_;
   bool is_dozing_ = false;
   bool is_emptied_ = true;
   Descriptor epoll_;

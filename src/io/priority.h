@@ -8,15 +8,15 @@
 namespace framelock {
 
 /// Real-time priorities. The less slack a thread has, the higher it stands. Where roles share a machine, that
-/// order decides who waits. The systemd units grant up to kPlayout.
+/// order decides who waits. A router's control thread is level with its workers, since a frame needs both
+/// (journal/slow-wake-ups.md).
 enum class Urgency : std::uint8_t {
   kOrdinary,
-  kCapture,  ///< A venue's media, with most of the delay still in hand.
-  kUpkeep,   ///< The control of venues and receivers, and the media on a drill's links.
-  kAiring,   ///< A router's media, with a period in hand, and a take's way in and its answer's way out.
-  kSealing,  ///< A router's control. No frame leaves before its tick is sealed.
-  kPlayout,  ///< Handing frames on, and RTP, with half a period in hand.
-  kDrill,    ///< A drill's presses, faults and control packets, which keep their times on a swamped machine.
+  kCapture,    ///< A venue, with most of the delay still in hand, and a receiver's control.
+  kSwitching,  ///< A take's way in, and its answer's way out.
+  kRouting,    ///< A router, with a period in hand, and the media on a drill's links.
+  kPlayout,    ///< Handing frames on, and RTP, with half a period in hand.
+  kDrill,  ///< A drill's presses, faults and control packets, which keep their times on a swamped machine.
   kStallWatch,
 };
 

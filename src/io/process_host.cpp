@@ -24,17 +24,9 @@ std::string buffer_advice(int granted_bytes) {
 constexpr Duration kGather = 1ms;
 
 Urgency urgency_for(Role role, int lane) {
-  const bool is_control = lane == kControlLane;
-  switch (role) {
-    case Role::kVenue:
-      return is_control ? Urgency::kUpkeep : Urgency::kCapture;
-    case Role::kRouter:
-      return is_control ? Urgency::kSealing : Urgency::kAiring;
-    case Role::kReceiver:
-      return is_control ? Urgency::kUpkeep : Urgency::kPlayout;
-    default:
-      return Urgency::kAiring;
-  }
+  if (role == Role::kRouter) return Urgency::kRouting;
+  if (role == Role::kDesk) return Urgency::kSwitching;
+  return role == Role::kReceiver && lane != kControlLane ? Urgency::kPlayout : Urgency::kCapture;
 }
 
 }  // namespace

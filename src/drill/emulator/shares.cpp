@@ -117,7 +117,7 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media}) {
     if (loads->empty()) continue;
     const bool is_control = loads == &control;
-    duties.push_back({deal(*loads, std::max(cores / 2, 1)), is_control ? Urgency::kDrill : Urgency::kUpkeep,
+    duties.push_back({deal(*loads, std::max(cores / 2, 1)), is_control ? Urgency::kDrill : Urgency::kRouting,
                       is_control ? kLongControlRound : kLongMediaRound});
   }
   return duties;
