@@ -19,8 +19,9 @@ constexpr Duration kShortestRest = 50us;
 
 }  // namespace
 
-Loop::Loop(FaultLayer clock)
+Loop::Loop(FaultLayer clock, Duration gather)
     : clock_(std::move(clock)),
+      gather_(gather),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       doze_epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {

@@ -13,7 +13,8 @@ namespace framelock {
 /// One thread that sleeps until a descriptor is readable, a time comes or another thread wakes it.
 class Loop {
  public:
-  explicit Loop(FaultLayer clock = {});
+  /// While events come closer together than `gather`, the loop sleeps that long and takes them in a bunch.
+  explicit Loop(FaultLayer clock = {}, Duration gather = {});
   ~Loop() { stop(); }
 
   /// Call before `start`, or from the loop's own thread. Closing the descriptor ends the watch.
@@ -21,9 +22,6 @@ class Loop {
   /// A dozing loop sleeps through descriptors that do not end a doze, and empties them whenever it wakes. For
   /// its own thread.
   void set_dozing(bool is_dozing) { is_dozing_ = is_dozing; }
-  /// While events come closer together than `gather`, the loop sleeps that long and takes them in a bunch.
-  /// Call before `start`.
-  void set_gather(Duration gather) { gather_ = gather; }
   /// Calls `poll` after every event, and by the time that it last returned.
   void start(std::string name, std::function<MonoTime(MonoTime now)> poll);
   /// Waits for the thread to end.
@@ -38,7 +36,7 @@ class Loop {
   void wait(MonoTime now, MonoTime due);
 
   FaultLayer clock_;
-  Duration gather_{};
+  Duration gather_;
   MonoTime gather_until_;
   MonoTime running_since_;
   bool is_dozing_ = false;

@@ -7,16 +7,13 @@
 
 namespace framelock {
 
-/// Real-time priorities. The less slack a thread has, the higher it stands. Where roles share a machine, that
-/// order decides who waits. A router's control thread is level with its workers, since a frame needs both
-/// (journal/slow-wake-ups.md).
+/// Real-time priorities. They are few, since a frame needs every thread on its way, and threads that push
+/// each other from core to core cost more than the waits that they save (journal/ten-times.md).
 enum class Urgency : std::uint8_t {
   kOrdinary,
-  kCapture,    ///< A venue, with most of the delay still in hand, and a receiver's control.
-  kSwitching,  ///< A take's way in, and its answer's way out.
-  kRouting,    ///< A router, with a period in hand, and the media on a drill's links.
-  kPlayout,    ///< Handing frames on, and RTP, with half a period in hand.
-  kDrill,  ///< A drill's presses, faults and control packets, which keep their times on a swamped machine.
+  kRouting,  ///< All that a frame, a take or its answer passes through, and the media on a drill's links.
+  kPlayout,  ///< Handing frames on, and RTP, with half a period in hand.
+  kDrill,    ///< A drill's presses, faults and control packets, which keep their times on a swamped machine.
   kStallWatch,
 };
 

@@ -6,7 +6,6 @@
 #include <sys/random.h>
 
 #include "io/priority.h"
-#include "media/route.h"
 
 namespace framelock {
 namespace {
@@ -21,26 +20,11 @@ std::string buffer_advice(int granted_bytes) {
       granted_bytes, kMediaBufferBytes);
 }
 
+/// A wake-up costs as much as sending forty packets.
+constexpr Duration kGather = 1ms;
+
 Urgency urgency_for(Role role, int lane) {
-  if (role == Role::kRouter) return Urgency::kRouting;
-  if (role == Role::kDesk) return Urgency::kSwitching;
-  return role == Role::kReceiver && lane != kControlLane ? Urgency::kPlayout : Urgency::kCapture;
-}
-
-/// How a thread shares its machine.
-struct Manner {
-  Urgency urgency{};
-  Duration gather = 1ms;  ///< A wake-up costs as much as sending forty packets.
-};
-
-/// Ranks let a short turn pass a long one. With only light cameras no turn is long, and threads that push
-/// each other off a shared machine's cores cost more than the waits that they save. Nor does a light frame
-/// take any of its period to send, so its tick may be sealed a little later.
-Manner manner_for(const Show& show, Role role, int lane) {
-  const auto is_light_camera = [&](const auto& entry) { return is_light(show, entry.first); };
-  if (role == Role::kReceiver || !std::ranges::all_of(show.cameras, is_light_camera))
-    return {urgency_for(role, lane)};
-  return {Urgency::kAiring, 3ms};
+  return role == Role::kReceiver && lane != kControlLane ? Urgency::kPlayout : Urgency::kRouting;
 }
 
 }  // namespace
@@ -48,7 +32,7 @@ Manner manner_for(const Show& show, Role role, int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane), clock_(clock), loop_(clock) {
+      : lane_(lane), urgency_(urgency_for(config.role, lane)), clock_(clock), loop_(clock, kGather) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;
@@ -68,17 +52,16 @@ class ProcessHost::LanePort final : public Port {
   }
   void wake() override { loop_.wake(); }
 
-  void start(Actor& actor, Manner manner, std::function<void(std::exception_ptr)> on_failure) {
+  void start(Actor& actor, std::function<void(std::exception_ptr)> on_failure) {
     on_failure_ = std::move(on_failure);
     for (std::size_t path = 0; path < sockets_.size(); ++path) {
       if (sockets_[path])
         watch(actor, *sockets_[path], static_cast<Path>(path), lane_ == kControlLane || path == kLan);
     }
     for (const auto& [path, socket] : patient_sockets_) watch(actor, socket, path, false);
-    loop_.set_gather(manner.gather);
     loop_.start(lane_ == kControlLane ? "control" : fmt::format("worker {}", lane_),
-                [this, &actor, manner, first = true](MonoTime now) mutable {
-                  if (std::exchange(first, false)) set_urgency(manner.urgency);
+                [this, &actor, first = true](MonoTime now) mutable {
+                  if (std::exchange(first, false)) set_urgency(urgency_);
                   MonoTime wake = kNever;
                   guarded([&] { wake = actor.poll(now); });
                   loop_.set_dozing(lane_ == kControlLane || actor.is_dozing());
@@ -120,6 +103,7 @@ class ProcessHost::LanePort final : public Port {
   }
 
   int lane_;
+  Urgency urgency_;
   FaultLayer clock_;
   std::vector<std::optional<UdpSocket>> sockets_;  ///< By Path.
   std::map<Path, UdpSocket> patient_sockets_;
@@ -147,11 +131,9 @@ ProcessHost::ProcessHost(const NodeConfig& config, FaultLayer faults,
 ProcessHost::~ProcessHost() = default;
 
 void ProcessHost::start(Node& node, const std::function<void(std::exception_ptr)>& on_failure) {
-  const ShowPtr show = node.shared_show();  // Only the control thread may read it, once that runs.
-  const Role role = node.self().role;
-  for (int lane = 0; lane < std::ssize(lanes_); ++lane)
-    lanes_[lane]->start(lane == kControlLane ? node : node.worker(lane - 1), manner_for(*show, role, lane),
-                        on_failure);
+  lanes_[kControlLane]->start(node, on_failure);
+  for (std::size_t lane = 1; lane < lanes_.size(); ++lane)
+    lanes_[lane]->start(node.worker(static_cast<int>(lane) - 1), on_failure);
 }
 
 void ProcessHost::stop() {

@@ -39,7 +39,7 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, FaultLayer faul
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
   }
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-  set_urgency(Urgency::kSwitching, writer_.native_handle());
+  set_urgency(Urgency::kRouting, writer_.native_handle());
 }
 
 void SqliteStore::set_aside(const CorruptStore& error) {

@@ -45,7 +45,7 @@ struct Door::Parts {
                  config.listen.to_string());
     files.every(kTokenCheckPeriod, [this] { check_tokens(); });
     files.start();
-    way.thread.post([] { set_urgency(Urgency::kSwitching); });
+    way.thread.post([] { set_urgency(Urgency::kRouting); });
     way.thread.start();
   }
   ~Parts() { way.thread.stop(); }
