@@ -16,6 +16,9 @@ constexpr double kLightMediaMbps = 800;
 /// Clocks and votes need punctuality. Media comes in bursts, for which helpers would be called too readily.
 constexpr Duration kLongControlRound = 300us;
 constexpr Duration kLongMediaRound = 600us;
+/// A round of very many fronts is long even when it keeps up. Helpers would then only take cores from the
+/// nodes.
+constexpr Duration kRoundForEachFront = 1us;
 constexpr std::size_t kMaxTouchedBytes = std::size_t{1} << 30;
 
 /// What a plan's links into one site do to a path.
@@ -118,7 +121,8 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
     if (loads->empty()) continue;
     const bool is_control = loads == &control;
     duties.push_back({deal(*loads, std::max(cores / 2, 1)), is_control ? Urgency::kDrill : Urgency::kRouting,
-                      is_control ? kLongControlRound : kLongMediaRound});
+                      std::max(is_control ? kLongControlRound : kLongMediaRound,
+                               kRoundForEachFront * std::ssize(*loads))});
   }
   return duties;
 }
