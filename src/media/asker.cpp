@@ -18,7 +18,7 @@ FrameNumber first_new_frame(const std::vector<Want>& before, const std::vector<W
   for (const Want& want : after) {
     FrameNumber frame = want.first;
     for (const Want& old : before) {
-      if (kind(old) == kind(want) && old.covers(frame)) frame = old.last + 1;
+      if (kind(old) == kind(want) && old.covers(frame)) frame = std::min(old.last, kForever) + 1;
     }
     if (frame <= want.last) first = std::min(first, frame);
   }
