@@ -8,6 +8,9 @@ namespace {
 constexpr double kHeavyLoss = 0.15;
 constexpr double kSlightLoss = 0.05;
 constexpr Duration kGrowth = 5ms;
+/// A route that is longer by less than this never looks full. Discounting such a step would only hide a
+/// queue.
+constexpr Duration kLeastStep = kFullQueue * 3 / 4;
 /// Too near to overflowing to be left to drain.
 constexpr Duration kDeepQueue = 3 * kFullQueue;
 constexpr Duration kRest = 3s;
@@ -37,15 +40,16 @@ constexpr Pace kAfterLoss{150ms, 500ms};
 /// What a queue dropped is still being reported this long after it has gone.
 constexpr Duration kLossLag = 700ms;
 /// From a packet's arrival until no receipt shows a quicker one from before it.
-constexpr Duration kReceiptLag = 60ms;
+constexpr Duration kReceiptLag = 100ms;
 
 }  // namespace
 
 /// A queue builds up, while a longer route comes in one step and grows no further. So does a
 /// backlog that is sent in one burst, once all of it has been heard of.
 bool Pressure::ExtraDelay::is_queue(Duration extra, bool is_own_burst) {
-  const bool was_clear = std::exchange(last, extra) < kFullQueue / 2;
-  step = was_clear || is_own_burst ? extra : std::min(step, extra);
+  const Duration before = std::exchange(last, extra);
+  const bool is_step = before < kFullQueue / 2 && extra - before > kLeastStep;
+  step = is_step || is_own_burst ? extra : std::min(step, extra);
   return extra > std::max(kFullQueue, step + kFullQueue / 2);
 }
 

@@ -49,6 +49,13 @@ TEST_F(Pressing, WithLittleToShedProtectionGoesAsSoonAsTheQueueHasDoubled) {
   EXPECT_TRUE(pressure.is_lean());
 }
 
+TEST_F(Pressing, AQueueThatGrowsQuicklyIsNotTakenForAStep) {
+  run_for(20ms, 4, 7ms);
+  run_for(20ms, 4, 12ms);
+  run_for(20ms, 4, 4ms);
+  EXPECT_EQ(pressure.idle_allowance(), 0);
+}
+
 TEST_F(Pressing, AQueueThatReturnsShedsEveryIdleCameraAgain) {
   run_for(80ms, 4, 8ms);
   run_for(1400ms);
