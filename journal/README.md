@@ -48,4 +48,5 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. |
+| [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. |
