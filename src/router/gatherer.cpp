@@ -43,6 +43,7 @@ void Gatherer::follow(std::vector<const Need*> needs) {
 void Gatherer::set_time(MonoTime now, const AirPlan& plan) {
   const Show& show = *plan.show;
   const ShowTime time = kit_.timebase.show(now);
+  if (plan.show != show_) earlier_show_ = std::exchange(show_, plan.show);
   const FrameWindow window = FrameWindow::around(show.rate, time, plan.hold + kLateWatch);
   if (std::exchange(window_, window).first == window.first) return;
 
@@ -57,8 +58,10 @@ void Gatherer::set_time(MonoTime now, const AirPlan& plan) {
     if (window.contains(slot.frame) && (slot.frame >= oldest_due || now - slot.last_arrival < kQuiet))
       return false;
     if (slot.picture()) shared_.shelf.remove(camera, slot.frame);
-    if (kit_.host.recording())
-      lines += held_line(show.name_of(camera), slot.frame, share_held(slot), slot.picture() != nullptr);
+    if (kit_.host.recording()) {
+      const Show& naming = show.cameras.contains(camera) || !earlier_show_ ? show : *earlier_show_;
+      lines += held_line(naming.name_of(camera), slot.frame, share_held(slot), slot.picture() != nullptr);
+    }
     return true;
   });
   if (!lines.empty()) kit_.host.record(lines);

@@ -50,6 +50,8 @@ class Gatherer {
   Sender sender_;
   Outbox pulls_;
   FrameWindow window_;
+  ShowPtr show_;
+  ShowPtr earlier_show_;  ///< For the record, of frames whose camera a reload has removed.
   std::vector<const Need*> needs_;
   std::map<std::pair<FrameNumber, Id>, Chase> chases_;
   std::map<std::tuple<FrameNumber, Id, Id>, Relayed> relayed_;  ///< By frame, camera and asker.

@@ -126,6 +126,33 @@ TEST(RareFaults, FloodOfTakesCostsNoFrameWhileARouterRestarts) {
     event = [{ at_s = 0, for_s = 1, do = "kill", node = "a/r2", disk = "empty" }])");
 }
 
+TEST(RareFaults, FrameThatIsHeldAsItsCameraIsRemovedIsRecorded) {
+  expect_to_pass(R"(
+    duration_s = 2
+    video = { mbps = 0.1 }
+    venue = [{ name = "v1", cameras = 4 }]
+    hub = [{ name = "a" }]
+    production = [{ name = "home", outputs = 1, survive = "router", carry = "all" },
+                  { name = "late", outputs = 1, survive = "router", delay_ms = 500 }]
+    operators = { per_minute = 0 }
+    event = [{ at_s = 1, do = "remove_camera", camera = "v1/cam4" }])",
+                 1);
+}
+
+TEST(RareFaults, FrameThatIsFetchedAndThenNotNeededIsRecorded) {
+  expect_to_pass(R"(
+    duration_s = 3
+    video = { mbps = 3, fps = "30000/1001", size_spread = 0.5 }
+    venue = [{ name = "v1", cameras = 8 }]
+    hub = [{ name = "a" }]
+    production = [{ name = "home", outputs = 1, layers = 2, delay_ms = 230, survive = "router", carry = "all" }]
+    network = { protection = "coded", delay_ms = [10, 40], loss = 0.001, mtu = 1280 }
+    operators = { count = 7, per_minute = 1200, exact_share = 0.3, exact_ahead_ms = [300, 2500] }
+    expect = { max_cut_ms = 2000, min_acked_share = 0.9 }
+    event = [{ at_s = 0, do = "delay", site = "a", paths = [2], extra_ms = 243 }])",
+                 6);
+}
+
 TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
   spdlog::set_level(spdlog::level::off);
   const drill::Drill drill = drill::parse_drill(R"(
