@@ -63,9 +63,9 @@ Ten times Kestrel at a low rate is small packets over about 1,500 sockets. The e
 that was going to sleep and waking: each thread woke at every tick for a few packets. Their number was a guess at the worst
 moment, which is the start or a burst of switches, and a guess that was too low had already failed two drills.
 
-Now the fronts are cut into more shares than will be needed, and one thread goes round them all. When its round passes three
-ticks it calls a helper, which takes whatever shares are free and rests after three short rounds (caba9c1). A stall of the machine makes
-a long round, so the backlog is shared out at once. Single runs of 1 to 4 s:
+Now the fronts are cut into more shares than will be needed, and one thread goes round them all. When its round runs
+long it calls a helper, which takes whatever shares are free and rests after three short rounds (caba9c1). A stall of the machine makes
+a long round, so the backlog is shared out at once. Single runs of 2 to 3 s, with help called after 0.6 ms:
 
 | load | a thread for each share: cores | late, p99 | on call: cores | late, p99 |
 | --- | --- | --- | --- | --- |
@@ -74,6 +74,9 @@ a long round, so the backlog is shared out at once. Single runs of 1 to 4 s:
 | 100 Gbit/s | 7.62 | 0.27 ms | 6.88 | 0.98 ms |
 | 40 Gbit/s, a quarter reordered | 6.09 | 0.32 ms | 6.28 | 0.59 ms |
 | `kestrel.toml` at full rate | 3.44 | 0.9 ms | 3.16 | 2.0 ms |
+
+The price is punctuality. So a round of control ports now calls for help after 0.3 ms and one of media after 0.6 ms. A round of
+very many fronts is allowed 1 µs for each, since in `ten-times.toml` helpers otherwise took cores from the nodes.
 
 Two first tries gained little or lost:
 

@@ -53,6 +53,44 @@ a relapse only halved the idle cameras and waited two round trips each time, whi
 sheds every idle camera at once, and one over 60 ms is never left to drain. That left 2 seeds of 24 with repeats, both at the start
 of the squeeze, with four cameras on air and little else to shed. There, protection now goes as soon as the queue passes 40 ms: 0 of 24.
 
+## Wrong guess: that a shallow queue needs quicker news
+Behind a 5 ms queue, loss is known after 0.45 s, and a squeeze to a third cost repeats on 6 seeds of 8. Shorter stretches would have
+brought the news 0.2 s sooner, and taken a router that stops for 100 ms for loss. A trace showed that time was not the trouble: only
+every fifth frame was hit, and others just after each step back.
+
+| change | seeds with repeats |
+| --- | --- |
+| none | 6 of 8 |
+| new frames are paced afresh (553740e). They had waited out the slow pace of a resend and left in a burst, which caused the next resend five frames later | 5 of 36 |
+| a camera returns with its next frame. It had sent the present one in the middle of a period, ahead of the next frames on air | 0 of 100 |
+
+## The last carried cameras in a million
+One run in 200,000 still failed check 7. Directed drills made each kind common: the random shows that carry every camera, each with
+faults of one class.
+
+| class | failed | cause | now |
+| --- | --- | --- | --- |
+| one trouble on all of a venue's paths | 1 of 600 | 0.15 s of loss was acted on when it was over. A camera with a later cut booked did not count as on air, so five cameras took four half-second steps | a receipt also counts the next stretch, which cannot prove loss but can prove its end; steps start from two cameras. 0 of 900 |
+| two, 3 s apart | 19 of 300 | The limit had not yet been lifted, so the second counted as one long trouble | a trouble ends once all has been sent for 0.75 s. 0 of 300 |
+| one path 243 ms longer | 82 of 300, in one show | Nothing was lost. Both replicas fetched a frame and then did not need it, and recorded none of it | enough rows count as arrived. 0 of 200 |
+| a camera is removed | | Nothing was lost. Its last frame was recorded after the reload, without its name | the earlier show names it |
+
+## A machine that stops
+Stopping every process of a real drill, the emulator too, for 20 to 100 ms again and again shed nothing: packets bear the kernel's
+stamp, and a late batch is a step. But on paths with only a third to spare, a venue that had stopped for 100 ms sent its backlog in
+15 ms, made a true queue, and shed for 0.7 s. So did one whose hub had stopped, as the lanes lapsed and came back. The venue knows of both,
+and discounts whatever queue shows in the next round trip and 0.2 s. It still acts if the queue grows after that.
+
+| sign that the hub had stopped | seeds that still saw a full path |
+| --- | --- |
+| none | 3 of 6 |
+| a whole path, or a whole router, returns | 3 of 12, and 6 of 12 |
+| a lane returns while under 70%, or 85%, are up | 2 of 12, and 3 of 18 |
+| **any lane returns** | **1 of 18** |
+
+The price is that a lane which returns by chance, just as a squeeze begins, delays the answer by up to a quarter of a second.
+
 ## What is left
-Behind a 5 ms queue, loss is known too late for any of this to help, and a squeeze still costs 1 to 6 repeats on 3 seeds of 6.
-Each sweep still has one failure: five carried frames come back late after 98% loss, and one is lost when one path of two slows by 130 ms.
+A squeeze to a quarter behind 5 ms, or to a third behind 2 ms, costs repeats on every seed, from its first frame: the frames on air leave at
+the pace of all twelve cameras, and overflow the queue by themselves. With two cameras and paths cut to two thirds of their need, the
+queue comes within a few ms of its 100, and about one seed in 100 loses a frame.
