@@ -17,11 +17,16 @@ constexpr Duration kTurn = 500us;
 constexpr Duration kLongestRun = 3ms;
 constexpr Duration kShortestRest = 50us;
 
+/// A thread that wakes this late has had to wait for a core.
+constexpr Duration kCrowdedLag = 1ms;
+constexpr Duration kCrowdedFor = 50ms;
+
 }  // namespace
 
-Loop::Loop(FaultLayer clock, Duration gather)
+Loop::Loop(FaultLayer clock, Duration gather, Duration crowded_gather)
     : clock_(std::move(clock)),
       gather_(gather),
+      crowded_gather_(crowded_gather),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       doze_epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
@@ -88,7 +93,10 @@ void Loop::wait(MonoTime now, MonoTime due) {
   }
   const MonoTime woke = clock_.now();
   if (woke - now >= kShortestRest) running_since_ = woke;
+  if (woke - kCrowdedLag > (gathers ? std::min(gather_until_, due) : due))
+    crowded_until_ = woke + kCrowdedFor;
   if (count > 0 && (gathers || woke - now < gather_ / 2)) gather_until_ = woke + gather_;
+  if (count > 0 && woke < crowded_until_) gather_until_ = std::max(gather_until_, woke + crowded_gather_);
   handle(count);
   if (!is_dozing_) return;
   do {

@@ -14,7 +14,8 @@ namespace framelock {
 class Loop {
  public:
   /// While events come closer together than `gather`, the loop sleeps that long and takes them in a bunch.
-  explicit Loop(FaultLayer clock = {}, Duration gather = {});
+  /// While it has to wait for a core, it sleeps for `crowded_gather` after every turn, or until it is due.
+  explicit Loop(FaultLayer clock = {}, Duration gather = {}, Duration crowded_gather = {});
   ~Loop() { stop(); }
 
   /// Call before `start`, or from the loop's own thread. Closing the descriptor ends the watch.
@@ -37,7 +38,9 @@ class Loop {
 
   FaultLayer clock_;
   Duration gather_;
+  Duration crowded_gather_;
   MonoTime gather_until_;
+  MonoTime crowded_until_;
   MonoTime running_since_;
   bool is_dozing_ = false;
   bool is_emptied_ = true;

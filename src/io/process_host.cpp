@@ -22,6 +22,9 @@ std::string buffer_advice(int granted_bytes) {
 
 /// A wake-up costs as much as sending forty packets.
 constexpr Duration kGather = 1ms;
+/// In a burst, control threads would otherwise fill every gap on a shared machine. The kernel's own threads
+/// need those gaps to sync a disk, and answers wait for that.
+constexpr Duration kCrowdedGather = 3ms;
 
 Urgency urgency_for(Role role, int lane) {
   return role == Role::kReceiver && lane != kControlLane ? Urgency::kPlayout : Urgency::kRouting;
@@ -32,7 +35,10 @@ Urgency urgency_for(Role role, int lane) {
 class ProcessHost::LanePort final : public Port {
  public:
   LanePort(const NodeConfig& config, int lane, const FaultLayer& clock)
-      : lane_(lane), urgency_(urgency_for(config.role, lane)), clock_(clock), loop_(clock, kGather) {
+      : lane_(lane),
+        urgency_(urgency_for(config.role, lane)),
+        clock_(clock),
+        loop_(clock, kGather, lane == kControlLane ? kCrowdedGather : 0ms) {
     for (const Endpoint& endpoint : config.paths) {
       auto& socket = sockets_.emplace_back();
       if (!endpoint.bind.is_set()) continue;
