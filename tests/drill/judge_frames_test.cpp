@@ -122,6 +122,16 @@ TEST_F(JudgeFrames, TakesAKillForTheDepartureOfACopyThatItsRouterNeverWroteDown)
   EXPECT_TRUE(fails(kOnTime, "3.00 ms late"));
 }
 
+TEST_F(JudgeFrames, TakesAPauseForThatDepartureOnlyIfATwinMayHaveEndedTheRouter) {
+  drop(sent(out1), 100, 101);
+  happen(EventKind::kTwin, 200, 210, {sent(out1).from});
+  EXPECT_TRUE(fails(kOnTime, "no record of sending it"));
+  happen(EventKind::kPause, 109, 120, {sent(out1).from});
+  EXPECT_TRUE(fails(kOnTime, "no record of sending it"));
+  terms.incidents[1].span.end = terms.incidents[0].span.end;
+  EXPECT_TRUE(passes());
+}
+
 TEST_F(JudgeFrames, LetsAMachineTakeItsRecordWithItOnlyInARehearsal) {
   drop(sent(out1), -30, 300);
   happen(EventKind::kKill, 309, 400, {sent(out1).from});

@@ -22,14 +22,15 @@ bool is_killed_after(const Terms& terms, Id router, ShowTime time) {
 }
 
 /// Either of two twins may end at any moment.
-bool has_twin_near(const Terms& terms, Id router, ShowTime time) {
+bool has_twin_near(const Terms& terms, Id router, Span span) {
   return std::ranges::any_of(terms.incidents, [&](const Incident& incident) {
     return incident.befalls(EventKind::kTwin, router) &&
-           incident.span.overlaps({time - kNearKill, time + kNearKill});
+           incident.span.overlaps({span.begin - kNearKill, span.end + kNearKill});
   });
 }
 
-/// The latest that a copy can have left a router which was killed, perhaps while paused, before it could say.
+/// The latest that a copy can have left a router which was killed before it could say. It may have been
+/// paused first, and then killed or replaced by a twin.
 std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, const StreamKey& key,
                                          const Row& copy) {
   // A kill before this was of an earlier life.
@@ -39,9 +40,10 @@ std::optional<ShowTime> latest_departure(const Show& show, const Terms& terms, c
   ShowTime stopped = kEndOfTime;
   for (const Incident& incident : terms.incidents) {
     const bool killed = incident.befalls(EventKind::kKill, key.from);
-    if (!killed &&
-        !(incident.befalls(EventKind::kPause, key.from) && is_killed_after(terms, key.from, copy.at)))
-      continue;
+    const bool paused_for_good =
+        incident.befalls(EventKind::kPause, key.from) &&
+        (is_killed_after(terms, key.from, copy.at) || has_twin_near(terms, key.from, incident.span));
+    if (!killed && !paused_for_good) continue;
     const ShowTime at = killed ? incident.killed() : incident.span.begin;
     if (at >= earliest) stopped = std::min(stopped, at);
   }
@@ -121,7 +123,7 @@ void join_departures(const Show& show, const Terms& terms, Record& record, Verdi
       if (after != sent.begin() && identity(*std::prev(after)) == identity(copy)) {
         copy.at = std::prev(after)->at;
       } else if ((terms.kills_lose_records && is_killed_after(terms, key.from, copy.at)) ||
-                 has_twin_near(terms, key.from, copy.at)) {
+                 has_twin_near(terms, key.from, {copy.at, copy.at})) {
         ++verdict.untimed_copies;
       } else if (const auto latest = latest_departure(show, terms, key, copy)) {
         copy.at = *latest;
