@@ -38,6 +38,10 @@ router, is 2% at full rate. A frame is then on three paths after any one failure
 **Every copy lost.** Seed 55218 was first left as bad luck. But a full-rate frame has 540 packets, and the same 2% of parity mends such a hole, so `duplicate`
 now always carries it.
 
+That parity made a picture's last packet later than its last data, and so showed a gap in the judge, in `storm` 170128 and 199685. A router was paused
+between the two, replaced by a twin, and exited as it resumed, with the picture unrecorded. The judge timed such a copy by the pause only if a kill
+ended the router, and now does the same for a twin.
+
 ## A flood of takes
 
 Timing the as-run export showed a collapse that no random drill draws: 5,220 takes at once, on nine productions of the same three routers, stalled
