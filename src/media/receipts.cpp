@@ -68,7 +68,8 @@ void Receipts::acknowledge(MonoTime now, Id peer, Source& source) {
     receipt.paths.push_back({path, arrivals.counts[stretch], arrivals.counts[stretch_after(stretch)], queue,
                              queue && now - arrivals.last_silence > kSettled});
   }
-  node_.send(now, peer, Topic::kReceipt, receipt, is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);
+  node_.send(now, peer, Topic::kReceipt, receipt,
+             is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);
 }
 
 }  // namespace framelock

@@ -20,8 +20,8 @@ Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
                              Priority(draws.byte() % 5), draw_span(draws)});
       wants.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
     } else if (topic == Topic::kReceipt) {
-      receipt.paths.push_back(
-          {TinyShow::draw_near(draws, Path{0}), TinyShow::draw_near(draws, 0U), draw_span(draws)});
+      receipt.paths.push_back({TinyShow::draw_near(draws, Path{0}), TinyShow::draw_near(draws, 0U),
+                               TinyShow::draw_near(draws, 0U), draw_span(draws)});
     } else {
       supply = {{air.draw_stream(draws)}, {air.draw_stream(draws)}};
     }
