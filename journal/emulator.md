@@ -76,7 +76,9 @@ a long round, so the backlog is shared out at once. Single runs of 2 to 3 s, wit
 | `kestrel.toml` at full rate | 3.44 | 0.9 ms | 3.16 | 2.0 ms |
 
 The price is punctuality. So a round of control ports now calls for help after 0.3 ms and one of media after 0.6 ms. A round of
-very many fronts is allowed 1 µs for each, since in `ten-times.toml` helpers otherwise took cores from the nodes.
+very many fronts is allowed 1 µs for each, since in `ten-times.toml` helpers otherwise took cores from the nodes. So set, and
+in an hour when the host was slower, 300,000 small packets took 2.45 cores and were 3.8 ms late at p99. In two alternating pairs of runs,
+Kestrel took 3.9 cores against the old design's 4.1 and 4.3. On 8 cores, a hard day's burst of 400 switches took 1.2.
 
 Two first tries gained little or lost:
 
