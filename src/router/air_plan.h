@@ -26,6 +26,9 @@ struct Need {
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
 inline constexpr Duration kLateWatch = 300ms;
 
+/// A worker looks at the plan at least this often, so it is woken only for a need that is ripe sooner.
+inline Duration longest_rest(Rate rate) { return 2 * rate.period(); }
+
 /// How long after its capture a needed frame was at hand.
 struct Arrival {
   Id camera{};

@@ -95,7 +95,7 @@ MonoTime Gatherer::poll(MonoTime now, const Show& show) {
   const ShowTime time = kit_.timebase.show(now);
   if (sender_.wake(now) <= now) sender_.step(now);
   if (time >= next_chase_) {
-    next_chase_ = time + 100ms;
+    next_chase_ = time + longest_rest(show.rate);
     for (const Need* need : needs_) {
       const FrameNumber first = std::max(
           {need->frames.first, window_.first, show.rate.frame_from(time - need->frames.delay - kLateWatch)});

@@ -137,8 +137,7 @@ void Router::make_plan(MonoTime now) {
   if (auto lost = out_of_reach(now); now >= next_asking_ || lost != asker_.out_of_reach())
     ask_venues(now, lost);
 
-  // Workers wake in each period anyway, and take up a need that is not ripe by then.
-  const ShowTime soon = timebase().show(now) + 2 * show().rate.period();
+  const ShowTime soon = timebase().show(now) + longest_rest(show().rate);
   const auto is_pressing = [&](const Need& need) {
     return show().rate.capture(need.frames.first) + need.ripe < soon &&
            std::ranges::none_of(last->needs, [&](const Need& old) {
