@@ -14,6 +14,7 @@ class BareNode final : public Node {
   Actor& worker(int /*index*/) override { return idle_worker_; }
 
   std::vector<Id> idle;
+  std::vector<Id> steady;
   std::vector<Id> active;
   std::vector<Message> inbox;
 
@@ -29,6 +30,7 @@ class BareNode final : public Node {
   MonoTime on_poll(MonoTime now) override {
     if (now < keep_at_) return keep_at_;
     for (const Id peer : idle) keep(now, peer, Attention::kIdle);
+    for (const Id peer : steady) keep(now, peer, Attention::kSteady);
     for (const Id peer : active) keep(now, peer, Attention::kActive);
     return keep_at_ = now + 100ms;
   }
@@ -68,10 +70,11 @@ class Rig {
   LinkHealth link(std::string_view from, std::string_view to) {
     return node(from).link(machine(from).now(), id_of(to));
   }
-  void send(std::string_view from, std::string_view to, Topic topic, Buffer body = {1, 2, 3}) {
+  void send(std::string_view from, std::string_view to, Topic topic, Buffer body = {1, 2, 3},
+            Haste haste = Haste::kUrgent) {
     Node& sender = node(from);
-    sender.post([&sender, id = id_of(to), topic, body = std::move(body)](MonoTime now) {
-      sender.send_bytes(now, id, topic, body);
+    sender.post([&sender, id = id_of(to), topic, body = std::move(body), haste](MonoTime now) {
+      sender.send_bytes(now, id, topic, body, haste);
     });
   }
 

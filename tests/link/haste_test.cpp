@@ -1,0 +1,69 @@
+// What is spent on messages and probes that can wait, and that saving it loses nothing.
+#include "link/path_watch.h"
+#include "link/rig.h"
+
+namespace framelock {
+namespace {
+
+constexpr const char* kRouter = "london/r3";
+
+/// A router that keeps a venue, on paths of 20, 40, 60 and 80 ms.
+class Routine : public testing::Test, public Rig {
+ protected:
+  static constexpr std::size_t kBodyBytes = 500;
+
+  Routine() {
+    start(kRouter).steady = {id_of("v1")};
+    start("v1").idle = {id_of(kRouter)};
+    world.run_for(5s);
+    world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+      if (batch.peer.ip_string() != "10.1.1.1") return true;
+      ++(is_patient(batch.bytes) ? patient : urgent);
+      if (batch.packet_bytes / 100 == kBodyBytes / 100) paths.push_back(batch.path);
+      return true;
+    };
+  }
+
+  void repeat(int times) {
+    for (int time = 0; time < times; ++time) {
+      send(kRouter, "v1", Topic::kWants, Buffer(kBodyBytes), Haste::kRoutine);
+      world.run_for(100ms);
+    }
+  }
+
+  int patient = 0;
+  int urgent = 0;
+  std::vector<Path> paths;  ///< Of the messages.
+};
+
+TEST_F(Routine, AMessageTakesEachPathInTurnAndWakesNobody) {
+  repeat(4);
+  EXPECT_THAT(paths, testing::UnorderedElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(urgent, 0);
+  EXPECT_EQ(node("v1").inbox.size(), 4);
+}
+
+TEST_F(Routine, AMessageTakesEveryPathOnceOneIsInDoubt) {
+  world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("v1"), .paths = {1, 2, 3}});
+  world.run_for(kSteadyPace * 3 / 2 + 80ms);
+  repeat(10);
+  EXPECT_EQ(paths.size(), 40);
+  EXPECT_EQ(node("v1").inbox.size(), 10);
+}
+
+TEST_F(Routine, ASteadyLinkIsCheapAndShowsADeadPathWithinTwoSeconds) {
+  world.run_for(10s);
+  EXPECT_EQ(urgent, 0);
+  EXPECT_LT(patient, 4 * 25);
+  world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("v1"), .paths = {4}});
+  EXPECT_LT(world.run_until([&] { return !link("v1", kRouter).paths[4].up; }, 5s), 2s);
+}
+
+TEST_F(Routine, AProbeThatAsksForAQuickerPaceWakesThePeer) {
+  node(kRouter).active = {id_of("v1")};
+  world.run_for(200ms);
+  EXPECT_GE(urgent, 4);
+}
+
+}  // namespace
+}  // namespace framelock

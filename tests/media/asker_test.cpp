@@ -1,0 +1,24 @@
+#include "media/asker.h"
+
+#include <gtest/gtest.h>
+
+namespace framelock {
+namespace {
+
+constexpr Id kCamera{1};
+
+TEST(FirstNewFrame, IsNeverOneThatWasAskedForBefore) {
+  const std::vector<Want> before{{kCamera, 10, 19}, {kCamera, 30, kForever}};
+  EXPECT_EQ(first_new_frame(before, before), kForever);
+  EXPECT_EQ(first_new_frame(before, {}), kForever);
+  EXPECT_EQ(first_new_frame(before, {{kCamera, 12, 15}, {kCamera, 40, 50}}), kForever);
+  EXPECT_EQ(first_new_frame(before, {{kCamera, 10, kForever}}), 20);
+  EXPECT_EQ(first_new_frame(before, {{kCamera, 10, 19}, {kCamera, 28, 35}, {Id{2}, 33, 34}}), 28);
+}
+
+TEST(FirstNewFrame, CountsAPreviewThatGoesOnAirSinceItMayHaveBeenShed) {
+  EXPECT_EQ(first_new_frame({{kCamera, 10, kForever, Priority::kPreview}}, {{kCamera, 50, kForever}}), 50);
+}
+
+}  // namespace
+}  // namespace framelock
