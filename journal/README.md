@@ -44,7 +44,7 @@ and the choice. Figures are as they were then. Today's are in [docs/performance.
 | [show-simulator](show-simulator.md) | The whole show from a seed, and the faults that it found. |
 | [one-in-a-million](one-in-a-million.md) | The rarest failures, each traced and made common, and a flood of takes. |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. |
-| [ten-times-on-one-machine](ten-times-on-one-machine.md) | Why 184 nodes are dear even at a low bitrate. |
+| [ten-times](ten-times.md) | Fitting 184 nodes on one machine: packets that wake nobody, and one rank of priority. |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. |

@@ -37,7 +37,7 @@ twice the packets for both ends to know the round trip.
 | link | pace on each path | a dead path shows after |
 | --- | --- | --- |
 | active | 40 ms | 130 ms and the jitter |
-| to a timekeeper, settled | 500 ms | 1.6 s |
+| [steady](ten-times.md), or to a timekeeper once settled | 500 ms | 1.6 s |
 | idle, 4 paths | 2 s | 6.5 s, or 170 ms and a round trip once it becomes active |
 
 **What failed.** In the first version (da41848) a probe stated its sender's present pace, and an end that had missed one
@@ -57,7 +57,7 @@ the link emulator fell behind, they and their challenges were most of 212,000 pa
 now back off to one in 500 ms.
 
 Gaps vary at random by a fifth, or a 40 ms probe would meet the same part of every second frame's burst. Probes wait for
-a 7 ms tick, so that one wake-up sends many.
+a beat of 7 to 105 ms, by their pace, so that one wake-up sends many.
 
 ## Paths that drop big packets
 

@@ -69,7 +69,7 @@ second, the venues' workers have the lowest priority, and so every frame is late
 
 A frame that comes whole is either lost or late. If a later one has come it is lost, and a neighbour has it. If not, the neighbours
 are waiting too. The price is up to a period more before a resend is asked for, since the sign is seen only at the next look.
-[ten-times-on-one-machine.md](ten-times-on-one-machine.md) has the rest of the burst.
+[ten-times.md](ten-times.md) has the rest of the burst.
 
 ## Wrong guesses
 - **That a small frame went down all twelve lanes.** It went down four. The 19 times the bytes had come from two paths, where runs

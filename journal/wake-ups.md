@@ -20,7 +20,7 @@ The second step gained nothing in an alternating run of three each on a Zen 3 ma
   wake-up on this machine, as much as forty packets. Gathering for 0.4 ms only swapped a wake-up by a packet for one by a timer.
   It pays once the sleep is long enough to cover several.
 - **That one real-time priority was enough.** With every core busy, a receiver that had 10 ms to hand on a frame waited behind
-  a venue that had 100 ms in hand, and a take behind both. Threads now stand in order of their slack (5bc8e01). In
+  a venue that had 100 ms in hand, and a take behind both. Threads were put in order of their slack (5bc8e01), until [two ranks did better](ten-times.md). In
   `every-camera.toml` on a full machine, press to cut at p99 went from 283 ms to between 51 and 79.
 - **That a path which seems down should get nothing.** On one path with loss in runs, a few lost probes stopped the pictures, and
   cost 1 or 2 frames in 500. When no path seems up, the sender now carries on blind: none lost in three runs of 1,000.

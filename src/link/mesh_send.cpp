@@ -70,6 +70,7 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
     if (!to.is_set()) continue;
     if (watch.due(now, wanted).value_or(kNever) <= now) {
       const bool is_patient = watch.has_no_news(now, wanted);
+      // Inside a site there is no queue to dodge, and even gaps keep all of a hub's probes on one beat.
       const double dice = path == kLan ? 0.5 : static_cast<double>(dice_()) / std::minstd_rand::max();
       Probe probe = watch.next_probe(now, wanted, dice);
       probe.path = path;

@@ -21,9 +21,10 @@ enum class Topic : std::uint8_t {
 };
 
 enum class Haste : std::uint8_t {
-  kUrgent,   ///< It goes on every path, and wakes the peer.
-  kRoutine,  ///< It repeats what is said at other times. While all paths are sound, it takes one in turn and
-             ///< wakes nobody.
+  /// It goes on every path, and wakes the peer.
+  kUrgent,
+  /// It repeats what is said at other times. While all paths are sound, it takes one in turn, and is patient.
+  kRoutine,
 };
 
 /// Authenticated, and delivered at most once. Messages may be lost, or pass each other.
