@@ -17,7 +17,8 @@ Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
   for (int left = draws.byte() % 4; left > 0; --left) {
     if (topic == Topic::kWants) {
       wants.wants.push_back({air.draw_stream(draws), air.draw_frame(draws), air.draw_frame(draws),
-                             Priority(draws.byte() % 5), draw_span(draws)});
+                             Priority(draws.byte() % 5), draw_span(draws),
+                             id_of(draws.one_of({"home", "", "away"}))});
       wants.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
     } else if (topic == Topic::kReceipt) {
       receipt.paths.push_back({TinyShow::draw_near(draws, Path{0}), TinyShow::draw_near(draws, 0U),

@@ -39,8 +39,12 @@ std::vector<Command> commands(std::uint64_t sequence, Id output, const std::vect
 const std::vector<Command> kInSnapshot = commands(10, kOutput, {camera(2)});
 const std::vector<Command> kInTicks = commands(20, kSplit, {camera(3), camera(4)});
 
-const std::vector<AsRun> kAsRun{{kFirst + 9, kSplit, {{camera(3), camera(4)}, {"zoë/console", 20}, "zoë"}},
-                                {kFirst + 5, kOutput, {{camera(2)}, {"zoë/console", 10}, "zoë", true}}};
+Switch cut_by_zoe(std::vector<Id> cameras, std::uint64_t sequence, bool exact) {
+  const CommandId id{"zoë/console", sequence};
+  return {std::move(cameras), id, "zoë", exact};
+}
+const std::vector<AsRun> kAsRun{{kFirst + 9, kSplit, cut_by_zoe({camera(3), camera(4)}, 20, false)},
+                                {kFirst + 5, kOutput, cut_by_zoe({camera(2)}, 10, true)}};
 
 SealedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Duration lead) {
   CommandBatch batch{Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}}}, lead};
