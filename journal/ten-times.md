@@ -56,7 +56,7 @@ further (`41846fe`) left about 10,000 repeats. What mattered was how 370 real-ti
 | four ranks, each node held to one core | 59 | yes |
 | one rank, but for playout (`7eedded`) | 0 to 880 | in 3 runs of 9 |
 | and fewer emulator threads (`6f868a1`) | 0 | in 4 runs of 7 |
-| and a crowded control thread rests for 3 ms (`6f3161d`) | 0, but for stalls | in 7 runs of 7 |
+| and a crowded control thread rests for 3 ms (`6f3161d`) | 0, but for stalls | in 9 runs of 9 |
 
 With ranks, each wake-up pushed another thread to another core, and the highest never waited, so they never took their work in bunches.
 Venues' workers stood lowest, and got half of what they needed.
@@ -97,5 +97,7 @@ The busiest venue takes 0.15 cores, since every production wants its cameras.
 | `6f3161d` | failed | 99 | One receiver skipped frames at 13 s, after the burst, with no stall noted. The cause was not found |
 | `6f3161d` | failed | 191 | 185 repeats, the first at 3.4 s, beyond what a stall of 72 ms excuses |
 | `17fdcbc` | **passed** | 50 | |
+| `fb38e71` | failed | 45 | 22 repeats, the first at 35 s, beyond what a stall of 55 ms excuses |
+| `fb38e71` | **passed** | 61 | |
 
-In all four, every picture was the right one and left in time, and answers came in time. The burst still fills the machine for a second, so it needs all 32 cores to itself.
+In all six, every picture was the right one and left in time, and answers came in time. The burst still fills the machine for a second, so it needs all 32 cores to itself.
