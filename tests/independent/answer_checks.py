@@ -11,6 +11,7 @@ from record import FPS, PERIOD_S, RESTART_S, TAI_AHEAD_S, Exchange, Record
 ANSWER_S = 2  # a healthy show's answer takes well under this
 REMEMBERED_S = 29
 VOTES_AGAIN_S = 3
+OVERTAKEN = "a later command"
 
 
 def honest_frames(record: Record) -> Iterator[str]:
@@ -64,6 +65,15 @@ def _owed_an_answer(record: Record, command: Command, exchange: Exchange) -> boo
                    and exchange.sent <= fault.end + RESTART_S for fault in record.faults)
     return (exchange.due_status == 200 and not desk_out and exchange.answered - pressed < REMEMBERED_S
             and not record.excused({command.production}, pressed, end))
+
+
+def socket_order(record: Record) -> Iterator[str]:
+    """Takes that are in flight together on one WebSocket do not overtake each other."""
+    for take in commands_of(record):
+        for exchange in take.tries:
+            if exchange.in_volley and OVERTAKEN in exchange.answer.get("reason", "") \
+                    and _owed_an_answer(record, take, exchange):
+                yield f"{take} at {exchange.desk} got {exchange.answer}"
 
 
 def answered(record: Record) -> Iterator[str]:

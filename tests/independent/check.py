@@ -23,7 +23,7 @@ CHECKS: list[Check] = [
     frame_checks.no_missing_frame, frame_checks.twin_receivers, answer_checks.honest_frames, answer_checks.each_seen,
     answer_checks.senders_order, answer_checks.one_answer, answer_checks.answered, answer_checks.few_refusals,
     answer_checks.locks, answer_checks.bad_requests, answer_checks.warnings, answer_checks.as_run_log,
-    answer_checks.restarts]
+    answer_checks.restarts, answer_checks.socket_order]
 SHOWN_BREACHES = 5
 MOST_STALLED_SHARE = 0.01
 
@@ -91,7 +91,7 @@ def run(options: argparse.Namespace, seed: int) -> tuple[Verdict, list[str]]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seeds", nargs="*", type=int, default=[2, 3], help="they run side by side")
+    parser.add_argument("seeds", nargs="*", type=int, default=[2, 3, 4], help="they run side by side")
     parser.add_argument("--program", type=Path, default=Path("build/framelock"))
     parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
     parser.add_argument("--short", action="store_true", help="five faults, in half a minute")

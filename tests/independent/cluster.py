@@ -17,6 +17,7 @@ class Cluster:
         self._show = show
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self.deaths: list[str] = []
+        self.lost_disks = 0
         self._set_up_log = open(folder / "set-up.log", "w")
         (folder / "show.toml").write_text(show.text())
         self.command("secrets", "show.toml")
@@ -37,6 +38,10 @@ class Cluster:
         for node in nodes:
             self._running[node].send_signal(number)
 
+    def reload(self, text: str) -> None:
+        (self._folder / "show.toml").write_text(text)
+        self.signal(list(self._running), signal.SIGHUP)
+
     def kill(self, nodes: list[str]) -> None:
         self.signal(nodes, signal.SIGKILL)
         for node in nodes:
@@ -55,6 +60,7 @@ class Cluster:
         store = self._folder / "stores" / router
         if disk != "kept":
             shutil.rmtree(store)
+            self.lost_disks += 1
         if disk == "old":
             shutil.copytree(self._folder / "old-stores" / router, store)
         if disk == "damaged":

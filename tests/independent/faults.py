@@ -13,7 +13,7 @@ from cluster import Cluster
 from operators import Gallery, Operator
 from record import FPS, RESTART_S, AsRun, Fault, frame_now, now, sleep_until
 from relay import Damage
-from show import CAMERAS, DESKS, HUBS, NODES, PATHS, RECEIVERS, ROLES, ROUTERS, VENUES, nodes_at
+from show import CAMERAS, DESKS, HUBS, NODES, PATHS, RECEIVERS, ROLES, ROUTERS, SPARE_OUTPUT, VENUES, nodes_at
 
 ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
 CALM_S = 5  # before the first fault, so that the record has somewhere to plant faults
@@ -48,12 +48,18 @@ class Gremlin:
                       self.isolate_hub, self.kill_venue, self.shake_venue, self.camera_off, self.pause_two_routers,
                       self.kill_two_routers, partial(self.power_cut, "kept"), partial(self.power_cut, "old")]
         self._draw.shuffle(steps)
+        if not short:
+            steps += [self.haunt_path, self.reload]
+        # The log must outlive one lost disk, so each export goes back to just after the last loss but one.
+        log_starts = [frame_now() - FPS] * 2
         for step in steps:
-            first = frame_now() - FPS
+            lost_disks = self._cluster.lost_disks
             step()
             sleep_until(self.faults[-1].end + self.faults[-1].recover_s + 0.6)
             self._wait_for_votes(ALL_ROUTERS)
-            self._export_as_run(first)
+            if self._cluster.lost_disks > lost_disks:
+                log_starts.append(frame_now() - FPS)
+            self._export_as_run(log_starts[-2])
 
     def cut_path(self) -> None:
         path = self._draw.randint(1, PATHS)
@@ -62,6 +68,18 @@ class Gremlin:
     def spoil_path(self) -> None:
         path = self._draw.randint(1, PATHS)
         self._damage(f"path {path} loses 30% and jitters 150 ms", [Damage(NODES, NODES, (path,), 0.3, 0.15)])
+
+    def haunt_path(self) -> None:
+        path = self._draw.randint(1, PATHS)
+        self._damage(f"path {path} garbles and replays", [Damage(NODES, NODES, (path,), loss=0, haunted=True)])
+
+    def reload(self) -> None:
+        show = self._gallery.show
+        with self._fault("an output added, a bad file, and the output removed", [], 0):
+            for text, listed in ((show.text(spare_output=True), True), ("not a show", True), (show.text(), False)):
+                self._cluster.reload(text)
+                time.sleep(0.5)
+                self._wait_for_spare_output(listed)
 
     def cut_link(self) -> None:
         one, other = self._draw.sample(HUBS, 2)
@@ -189,9 +207,18 @@ class Gremlin:
                 raise TimeoutError(f"{waiting} did not vote within 20 s")
             time.sleep(0.05)
 
+    def _wait_for_spare_output(self, listed: bool) -> None:
+        deadline = now() + 5
+        for desk in DESKS:
+            while listed != any(output["name"] == SPARE_OUTPUT and output["live"]
+                                for output in self._gallery.call("viewer", desk, "outputs")[1].get("outputs", [])):
+                if now() > deadline:
+                    raise TimeoutError(f"{desk} {'lacked' if listed else 'had'} {SPARE_OUTPUT} 5 s after a reload")
+                time.sleep(0.05)
+
     def _export_as_run(self, first: int) -> None:
         last = frame_now() - FPS
-        _, answer = self._gallery.call("viewer", self._draw.choice(DESKS), f"as-run?from={first}")
+        _, answer = self._gallery.call("viewer", self._draw.choice(DESKS), f"as-run?from={first}&limit=200000")
         self.as_runs.append(AsRun(first, last, answer.get("cuts", [])))
 
 

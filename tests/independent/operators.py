@@ -8,12 +8,14 @@ import threading
 from collections.abc import Callable
 from functools import partial
 
+import websocket_client
 from record import FPS, Exchange, Json, frame_now, now, parent
 from show import CAMERAS, DELAY_MS, DESK_PORT, DESKS, INITIAL, Show
 
 BUSY_OUTPUTS = [output for output in INITIAL if not output.endswith("/quiet")]
 LOCKED_OUTPUT = "home/clean"
 TRIES = 6
+VOLLEY_TAKES = 6
 
 
 class Gallery:
@@ -53,6 +55,14 @@ class Gallery:
         status, answer = self.call(operator, desk, route, body)
         self.exchanges.append(Exchange(operator, desk, route, body, sent, now(), status, answer, due_status))
         return answer
+
+    def send_volley(self, operator: str, desk: str, takes: list[Json]) -> None:
+        sent = now()
+        messages = [{**take, "type": "take", "id": take["sequence"]} for take in takes]
+        replies = {reply["id"]: (now(), reply.get("status", 200), reply) for reply in websocket_client.ask(
+            (self.show.host(desk), DESK_PORT), self.tokens[operator], messages)}
+        self.exchanges += [Exchange(operator, desk, "takes", take, sent, *replies.get(take["sequence"], (now(), 0, {})),
+                                    in_volley=True) for take in takes]
 
 
 class Operator:
@@ -122,6 +132,13 @@ class Operator:
         self.insist("takes", later)
         self.insist("takes", earlier)
 
+    def volley(self) -> None:
+        output = self._draw.choice(BUSY_OUTPUTS)
+        takes = [self.press(changes=self.changes(output), patience_ms=3000) for _ in range(VOLLEY_TAKES)]
+        self._gallery.send_volley(self._name, self._draw.choice(DESKS), takes)
+        for take in takes:
+            self.insist("takes", take)
+
     def reused_number(self) -> None:
         body = self.press(changes=self.changes("world/main"))
         if self.insist("takes", body).get("result") == "ack":
@@ -167,7 +184,7 @@ class Operator:
 def open_gallery(gallery: Gallery) -> None:
     posts: list[tuple[str, Callable[[Operator], object], float, int]] = [
         ("anna", Operator.anything, 0.5, 8), ("bob", Operator.booking, 0.7, 3), ("bob", Operator.echo, 0.3, 2),
-        ("director", Operator.lock_for_a_while, 6, 1)]
+        ("director", Operator.lock_for_a_while, 6, 1), ("bob", Operator.volley, 1, 1)]
     for post, (name, step, mean_gap_s, count) in enumerate(posts):
         for seat in range(count):
             gallery.spawn(partial(Operator(gallery, name, f"post{post}-{seat}").work, step, mean_gap_s))

@@ -87,6 +87,8 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "a wrong timecode", answer_checks.honest_frames, answered(take, timecode="00:00:00:99")
     yield "two switches on one frame", answer_checks.each_seen, added(rival)
     yield "an overtaken take on air", answer_checks.senders_order, added(junior)
+    yield "a volley out of order", answer_checks.socket_order, added(replace(
+        rival, in_volley=True, answer={"result": "refused", "reason": answer_checks.OVERTAKEN}))
     yield "a retry with another frame", answer_checks.one_answer, added(replace(junior, body=ack.body))
     yield "a needless unknown", answer_checks.answered, answered(take, result="unknown")
     yield "every take refused", answer_checks.few_refusals, answered(*commands, result="refused")

@@ -58,6 +58,7 @@ class Exchange:
     status: int
     answer: Json
     due_status: int = 200  # another for a request that is bad on purpose
+    in_volley: bool = False  # sent on one WebSocket, with its sender's others in flight
 
 
 @dataclass

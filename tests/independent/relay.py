@@ -6,7 +6,7 @@ import random
 import select
 import socket
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.connection import Connection
 
 from record import now, parent
@@ -18,6 +18,7 @@ from udp import listen, receive
 RELAY_SHARES = 3
 USUAL_LOSS = 0.005
 USUAL_JITTER_S = 0.003
+REPLAY_WITHIN_S = 2
 
 
 @dataclass
@@ -29,9 +30,10 @@ class Damage:
     paths: tuple[int, ...] = tuple(range(PATHS + 1))
     loss: float = 1
     jitter_s: float = 0
+    haunted: bool = False  # a copy with one wrong byte comes first, and a true one later
 
     def and_back(self) -> list["Damage"]:
-        return [self, Damage(self.destinations, self.sources, self.paths, self.loss, self.jitter_s)]
+        return [self, replace(self, sources=self.destinations, destinations=self.sources)]
 
 
 @dataclass
@@ -41,6 +43,7 @@ class Route:
     delay_s: float = 0
     jitter_s: float = 0
     loss: float = 0
+    haunted: bool = False
 
 
 class Relay:
@@ -81,6 +84,9 @@ class Relay:
                 if draw() >= route.loss:
                     due = arrived + route.delay_s + draw() * route.jitter_s
                     heapq.heappush(held, (due, next(serial), packet, route))
+                    if route.haunted:
+                        heapq.heappush(held, (arrived, next(serial), _garbled(packet, draw()), route))
+                        heapq.heappush(held, (due + draw() * REPLAY_WITHIN_S, next(serial), packet, route))
             present = now()
             if held:
                 note_lateness(stalls, held[0][0])
@@ -102,4 +108,10 @@ class Relay:
             if sender in damage.sources and destination in damage.destinations and path in damage.paths:
                 route.loss = max(route.loss, damage.loss)
                 route.jitter_s += damage.jitter_s
+                route.haunted |= damage.haunted
         return route
+
+
+def _garbled(packet: bytes, share: float) -> bytes:
+    place = int(share * len(packet))
+    return packet[:place] + bytes([packet[place] ^ 0x55]) + packet[place + 1:]

@@ -11,7 +11,10 @@ FIRST_PORT = 7000
 PORTS_A_PATH = 2  # control, and one worker
 DESK_PORT = 8080
 METRICS_PORT = 9100
-FORMAT = "raw 96x16 4:2:2 8-bit"
+LINES = 16
+WIDTH = 96
+LIGHT_WIDTH = 16  # 512 bytes a picture, so that even a split screen fits in one packet
+SPARE_OUTPUT = "world/spare"  # a reload adds it
 
 VENUES = ["porto", "turin"]
 HUBS = ["london", "paris", "oslo"]
@@ -48,11 +51,12 @@ def nodes_at(site: str) -> list[str]:
 
 
 class Show:
-    """A seed's delays and protection, on a loopback subnet that this run has to itself."""
+    """A seed's delays, protection and pictures, on a loopback subnet that this run has to itself."""
 
     def __init__(self, seed: int) -> None:
         self.seed = seed
         self.protection = "duplicate" if seed % 3 == 0 else "coded"
+        self.width = LIGHT_WIDTH if seed % 4 == 0 else WIDTH
         draw = random.Random(seed)
         self.delays_ms = {frozenset(pair): [draw.randint(20, 80) for _ in range(PATHS)]
                           for pair in itertools.combinations(VENUES + HUBS, 2)}
@@ -74,13 +78,14 @@ class Show:
     def monitor_input(self, stream: tuple[str, str, int]) -> Address:
         return f"{self._subnet}.200", 5000 + 2 * STREAMS.index(stream)
 
-    def text(self) -> str:
-        lines = ['name = "independent"', "[video]", 'fps = "50"', "mbps = 1.3",
+    def text(self, spare_output: bool = False) -> str:
+        picture_format = f'format = "raw {self.width}x{LINES} 4:2:2 8-bit"'
+        lines = ['name = "independent"', "[video]", 'fps = "50"', f"mbps = {1.3 * self.width / WIDTH:.2f}",
                  "[network]", f"paths = {PATHS}", f'protection = "{self.protection}"']
         for pair, delays in self.delays_ms.items():
             lines += ["[[link]]", f"between = {sorted(pair)}", f"delay_ms = {delays}"]
         for venue in VENUES:
-            lines += ["[[venue]]", f'name = "{venue}"', f'format = "{FORMAT}"', *self._node(venue)]
+            lines += ["[[venue]]", f'name = "{venue}"', picture_format, *self._node(venue)]
             for camera in (camera for camera in CAMERAS if parent(camera) == venue):
                 lines += ["[[venue.camera]]", _name(camera), f"rtp = {_joined(self.camera_input(camera))!r}"]
         for hub in HUBS:
@@ -92,9 +97,11 @@ class Show:
         for production, survive in (("world", "hub"), ("home", "router")):
             lines += ["[[production]]", f'name = "{production}"', 'hub = "london"', f'survive = "{survive}"',
                       f"delay_ms = {DELAY_MS[production]}", f"deliver = {RECEIVERS[production]}",
-                      f"routers = {ROUTERS[production]}", f'format = "{FORMAT}"']
+                      f"routers = {ROUTERS[production]}", picture_format]
             for output in (output for output in INITIAL if parent(output) == production):
                 lines += self._output(output)
+            if spare_output and production == parent(SPARE_OUTPUT):
+                lines += ["[[production.output]]", _name(SPARE_OUTPUT), f"initial = {CAMERAS[-1:]}"]
         return "\n".join(lines) + "\n"
 
     def _node(self, node: str) -> list[str]:

@@ -8,12 +8,11 @@ import zlib
 from multiprocessing.connection import Connection
 
 from record import FPS, PERIOD_S, Frame, frame_now, sleep_until
-from show import CAMERAS, STREAMS, Show
+from show import CAMERAS, LINES, STREAMS, Show
 from stalls import Span, note_lateness, outrank_the_show
 from udp import listen, receive
 
-LINES = 16
-LINE_BYTES = 96 * 2
+PIXEL_BYTES = 2
 LINES_A_PACKET = 4
 TICKS_A_FRAME = 90000 // FPS
 LABEL = struct.Struct("!BQ")
@@ -21,22 +20,22 @@ HEADER = struct.Struct("!BBHII")
 SEGMENT = struct.Struct("!HHH")
 
 
-def picture(camera: int, number: int) -> bytes:
+def picture(camera: int, number: int, line_bytes: int) -> bytes:
     label = LABEL.pack(camera, number)
-    return label + hashlib.shake_128(label).digest(LINES * LINE_BYTES - LABEL.size)
+    return label + hashlib.shake_128(label).digest(LINES * line_bytes - LABEL.size)
 
 
-def packets_of(camera: int, number: int) -> list[bytes]:
-    pixels = picture(camera, number)
+def packets_of(camera: int, number: int, line_bytes: int) -> list[bytes]:
+    pixels = picture(camera, number, line_bytes)
     packets = []
     for top in range(0, LINES, LINES_A_PACKET):
         bottom = top + LINES_A_PACKET
         sequence = (number * LINES + top) // LINES_A_PACKET
         header = HEADER.pack(0x80, 96 | (bottom == LINES) << 7, sequence % 2**16, number * TICKS_A_FRAME % 2**32,
                              camera + 1)
-        segments = b"".join(SEGMENT.pack(LINE_BYTES, line, (line + 1 < bottom) << 15) for line in range(top, bottom))
+        segments = b"".join(SEGMENT.pack(line_bytes, line, (line + 1 < bottom) << 15) for line in range(top, bottom))
         packets.append(header + struct.pack("!H", (sequence >> 16) % 2**16) + segments
-                       + pixels[top * LINE_BYTES:bottom * LINE_BYTES])
+                       + pixels[top * line_bytes:bottom * line_bytes])
     return packets
 
 
@@ -54,14 +53,14 @@ def cameras(orders: Connection, show: Show) -> None:
         sleep_until(number * PERIOD_S)
         for index, camera in enumerate(CAMERAS):
             if camera not in off:
-                for packet in packets_of(index, number):
+                for packet in packets_of(index, number, show.width * PIXEL_BYTES):
                     way_out.sendto(packet, show.camera_input(camera))
         note_lateness(stalls, number * PERIOD_S)
 
 
-def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes]) -> Frame:
+def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes], line_bytes: int) -> Frame:
     _, _, sequence, timestamp, ssrc = HEADER.unpack_from(packets[0])
-    pixels = bytearray(LINES * LINE_BYTES)
+    pixels = bytearray(LINES * line_bytes)
     marks = set()
     in_sequence = True
     for index, packet in enumerate(packets):
@@ -74,7 +73,7 @@ def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes]) ->
         more = True
         while more:
             length, line, offset = SEGMENT.unpack_from(packet, place)
-            segments.append((line * LINE_BYTES + (offset & 0x7FFF) * 2, length))
+            segments.append((line * line_bytes + (offset & 0x7FFF) * PIXEL_BYTES, length))
             more = offset >= 0x8000
             place += SEGMENT.size
         for start, length in segments:
@@ -83,7 +82,7 @@ def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes]) ->
     camera, captured = LABEL.unpack_from(pixels)
     age = (int(at * 90000) - timestamp + 2**31) % 2**32 - 2**31
     number, off_grid = divmod(int(at * 90000) - age, TICKS_A_FRAME)
-    intact = in_sequence and not off_grid and marks in ({0}, {1}) and pixels == picture(camera, captured)
+    intact = in_sequence and not off_grid and marks in ({0}, {1}) and pixels == picture(camera, captured, line_bytes)
     return Frame(*stream, number, at, 1 in marks, CAMERAS[camera] if intact else "", captured, intact, ssrc, sequence,
                  len(packets), zlib.crc32(b"".join(packets)))
 
@@ -102,6 +101,6 @@ def monitors(orders: Connection, show: Show) -> None:
                 begun[way_in][1].append(packet)
                 continue
             if way_in in begun:
-                frames.append(read_frame(inputs[way_in], *begun[way_in]))
+                frames.append(read_frame(inputs[way_in], *begun[way_in], show.width * PIXEL_BYTES))
             begun[way_in] = (arrived, [packet])
     orders.send(frames)
