@@ -30,3 +30,18 @@ The gauge now waits until the floor is sealed (f269a65), and a newcomer's lone c
 The last was found only because each run plants its faults in its own record. A fixed sample would have gone on passing.
 
 The as-run log is the product's own word, but here it can only narrow what the answers allow, and is itself held to them.
+
+## Reading the docs again
+
+Light cameras got a route of their own, and the as-run log moved to disk. Set beside the new docs, the check had these gaps.
+
+| gap | now |
+| --- | --- |
+| Every picture was 3,072 bytes, so no camera was light. | Every fourth seed has 512 bytes. A router merged 1,606 packets into 1,597 frames in seed 8, against 7,085 into 1,617 in seed 9. |
+| Each export of the log covered one fault, so a log that forgot older cuts at a restart could pass. | An export reaches back across every restart and power cut since the last lost disk but one. |
+| Each sender waited for its answer, so the desk's resending of unanswered takes met nothing. | Volleys of six on a WebSocket, none of which may be refused as overtaken. |
+| No reload, and no damaged or replayed packet. | One fault of each kind. They come after the shuffled ones, so old seeds keep their order. |
+
+It found nothing. Seeds 2, 3, 4 and 12 at 17fdcbc, and 8, 9, 16 and 24 at d0053fc, each passed at the first try, with
+at most 57 of about 52,000 frames excused by stalls. Pictures were captured again 0.5 to 1.1 s after a power cut,
+except for 2.2 s in seed 16.
