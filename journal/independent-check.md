@@ -43,5 +43,6 @@ Light cameras got a route of their own, and the as-run log moved to disk. Set be
 | No reload, and no damaged or replayed packet. | One fault of each kind. They come after the shuffled ones, so old seeds keep their order. |
 
 It found nothing. Seeds 2, 3, 4 and 12 at 17fdcbc, and 8, 9, 16 and 24 at d0053fc, each passed at the first try, with
-at most 57 of about 52,000 frames excused by stalls. Pictures were captured again 0.5 to 1.1 s after a power cut,
-except for 2.2 s in seed 16.
+at most 57 of about 52,000 frames excused by stalls. Pictures were captured again 0.5 to 0.6 s after a power cut.
+Seeds 4 and 16 print 1.1 and 2.2 s, because that figure is the last gap in the time allowed, and each had a stall of
+the machine (98 and 75 ms) after its pictures were back.
