@@ -231,7 +231,9 @@ TEST(Commands, AnAsRunLogOfManyProductionsReadsLittleMoreThanItGives) {
     EXPECT_EQ(places.size(), std::min(most, cuts.size()));
     return bytes_sent() - before;
   };
-  EXPECT_LT(read(50), read(100'000) * 0.6);
+  read(1);  // A first reading takes longer, and so counts more of the router's other traffic.
+  const double some = read(50);
+  EXPECT_LT(some, read(100'000) * 0.6);
 }
 
 TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
