@@ -13,7 +13,7 @@ put each node on its own virtual machine, and judged the show with `framelock re
 | disks | A power loss drops the store's unsynced writes. The record was on a disk that keeps them |
 | operators | On one more machine, over TLS, with no delay to any desk |
 
-## Every run
+## The first eight runs
 
 All have a delay of 200 ms and `coded` protection. Kestrel's shape is 23 nodes. Ten times is 184, with its 12 hubs and 80
 venues spread over the seven sites, so some pairs have no delay between them.
@@ -82,6 +82,39 @@ Press to cut is 1.02 times Kestrel's, and median memory at most 1.2 times. The l
 for all 184 nodes; in run 7 none did, and the largest had 48 MB. A receiver has 2.5 times the streams and a desk 2.5 times the operators, so
 both are cheaper for their work. **The router is not.** It makes 7.5 replicas against 6.7, and costs 1.5 times as much, or 1.3 times for
 each replica. It was not profiled. The likely cause is that it keeps links to 80 venues and not 8.
+
+## Five more, with cheaper nodes
+
+These followed the work in [ten-times.md](ten-times.md) and [slow-wake-ups.md](slow-wake-ups.md). All are at 50 frames a second on four paths.
+No machine ran the stall watch, since it starves a node at the very moments that it is meant to excuse. So nothing is excused.
+
+| run | build | show | cores a machine | Mbit/s | seconds | faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | `a0ce736` | Kestrel | 4 | 5 | 150 | as run 2, but the nine routers lose power over 4 s |
+| 10 | `a0ce736` | Kestrel | 4 | 2 | 170 | `madrid/r1`'s machine is destroyed, and a new one starts 66 s later |
+| 11 | `1fb401e` | Kestrel | 4 | 2 | 150 | as run 9 |
+| 12 | `fb38e71` | Kestrel | 4 | 0.25 | 70 | a router loses power amid 400 switches in a second, and then a hub's three do |
+| 13 | `fb38e71` | ten times | 2 | 0.25 | 70 | a router loses power 4 s before 4,000 switches in a second, and restarts about then; later a hub's seven lose power |
+
+| run | pictures | wrong, mixed, misplaced or skipped | repeats with no excuse | left late | press to cut, p99 | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | 266,798 | 0 | 86 | 1, by 12 ms | 362 ms | failed |
+| 10 | 324,862 | 0 | 0 | 0 | 363 ms | **passed** |
+| 11 | 266,564 | 0 | 2 | 0 | 360 ms | failed |
+| 12 | 132,389 | 0 | 5 | 0 | 361 ms | failed |
+| 13 | 1,335,354 | 0 | 0 | 0 | 370 ms | **passed** |
+
+In run 9, 82 repeats came while London had only Madrid's replica, whose copies left on time and came up to 50 ms past the window. They were
+more than 14 ms later than usual in 26 of the run's seconds, most with no fault in force, so that machine's tunnel could not carry the rate. At 2 Mbit/s
+they never were. In runs 11 and 12 the repeats are three instants. At each, the copies that were looked at had left both replicas on time, and took
+29 to 37 ms over the receiver's LAN. A receiver that waited 5 ms more would have saved only those of run 11.
+
+| role | run 12, cores: median, most | run 13 | for the same work | run 12, MB | run 13 |
+| --- | --- | --- | --- | --- | --- |
+| venue | 0.040, 0.066 | 0.037, 0.130 | 0.9 | 46 | 51 |
+| router | 0.082, 0.141 | 0.105, 0.174 | 1.14 for each replica | 42 | 49 |
+| receiver, with 2.5 times the outputs | 0.060, 0.070 | 0.128, 0.155 | 0.85 | 41 | 56 |
+| desk, with 2.5 times the operators | 0.032, 0.039 | 0.048, 0.121 | 0.6 | 38 | 48 |
 
 ## What had to be fixed
 
