@@ -29,7 +29,8 @@ test-programs: node_modules
 	$(BUILD)
 
 test: test-programs
-	$(CTEST) --test-dir build
+	$(CTEST) --test-dir build -E ^LiveDrill
+	$(CTEST) --test-dir build -R ^LiveDrill
 
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all node_modules

@@ -3,10 +3,12 @@ find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
 # A suite named Live* holds real processes or sockets to real deadlines, so CTest runs nothing beside it.
+# Drills are light and take long, so on a large machine `make test` runs several at once, after the rest.
 function(discover_tests target label)
   set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 600)
   gtest_discover_tests(${target} TEST_FILTER -Live* ${common})
-  gtest_discover_tests(${target} TEST_FILTER Live* ${common} RUN_SERIAL ON)
+  gtest_discover_tests(${target} TEST_FILTER Live*-LiveDrill.* ${common} RUN_SERIAL ON)
+  gtest_discover_tests(${target} TEST_FILTER LiveDrill.* ${common} PROCESSORS 6)
 endfunction()
 
 # Each folder is one test program, labelled with the folder's name, unless it has build rules of its own.
