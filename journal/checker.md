@@ -61,6 +61,8 @@ network. So a stopped machine can cost twice its length, and no design can avoid
 
 The allowance was left as it is. Widening it would excuse a router that is slow to recover from a stall, which is a real
 fault. The verdict names the stall beside such a repeat, so that the reader can tell the two apart.
+One of 79 ms failed `LiveDrill.BadRouters` in this way. The tests' drills now run side by side where there are cores for it, in 47 s and not 145,
+which leaves less time for a stall to fall in.
 
 ## Can it fail?
 

@@ -3,7 +3,7 @@
 Each run here had an 8-core virtual machine to itself (Firecracker, on shared AMD EPYC hosts whose speeds differ by up to a factor of two).
 No drill file was changed, and every run is counted.
 
-## The soak
+## The first soak
 
 `framelock drill drills/soak.toml --seed N` at `4d8a728`, with 120 random faults an hour. **Both runs failed.**
 
@@ -22,8 +22,27 @@ No drill file was changed, and every run is counted.
 | largest desk | 36.6, 36.7, 36.7 MB | 36.6, 36.6, 36.6 MB |
 | largest store | 4.5, 4.8, 5.1 MB | 4.5, 4.8, 5.3 MB |
 
-Memory and disk are nearly flat. A router gained 3 to 4 MB and a store under 1 MB. The as-run log is the likely cause: it grows to 32,768
-entries a production, which an hour does not reach. The simulated two days have no trend ([show-simulator.md](show-simulator.md)).
+A router gained 3 to 4 MB and a store under 1 MB. [flat-memory.md](flat-memory.md) has the causes. The simulated two days have no trend ([show-simulator.md](show-simulator.md)).
+
+## The soak again
+
+At `a0ce736`, with cheaper nodes and [two ranks of priority](slow-wake-ups.md). The last two runs had `--no-stall-watch`, and so no excuses.
+
+| seed | 11 | 12 | 13 | 14 | 15 | 16 | 17 | 18 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| wrong, mixed or misplaced, of 6.8 million pictures | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| repeats with no excuse | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 0 |
+| failures of steady playout | 120 | 360 | 114 | 0 | 0 | 22 | 130 | 16 |
+| pictures that left late | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 0 |
+| stalls | 6,033 | 13,324 | 9,180 | 474 | 129 | 226 | | |
+| frames that they excused | 2,972 | 8,357 | 7,513 | 29 | 12 | 35 | | |
+| largest router at 7 minutes, MB | 53.5 | 53.3 | 53.6 | 53.2 | 54.4 | 53.2 | 52.6 | 53.5 |
+| and at 59 | 53.5 | 53.5 | 53.7 | 53.4 | 53.4 | 54.5 | 54.7 | 53.6 |
+| verdict | failed | failed | failed | **passed** | **passed** | failed | failed | failed |
+
+Venues, receivers and desks each gained under 0.1 MB, and stores stayed at 12.5 to 12.6 MB. Every failure of playout that was looked at is a frame
+that a receiver skipped, having woken over half a period late. They follow the host: most are on the three machines that stalled thousands of times.
+The 48 simulated hours passed again at `3c2702c`, with a heap of 194.6 to 199.4 MB.
 
 ## Stalls that come in slices
 
@@ -39,6 +58,7 @@ The probe ran beside the soaks from about 500 s on. In that time, frames were re
 5 ms or more. At the other 8, each had lost 2 to 4 ms. So no repeat is laid to a fault, but on these machines a fault's cost could hide among the stalls.
 
 The judge's rule was left alone. Counting slices would have passed most of these runs, and would excuse more than the promises do.
+It later turned out that much of the cost was ours, and the stall watch's: see [slow-wake-ups.md](slow-wake-ups.md).
 
 ## Hard days
 
@@ -52,8 +72,11 @@ The judge's rule was left alone. Counting slices would have passed most of these
 | `0b08abb` | 0 | 10* | 0 | 30* | 0 | 41* | 2* | 0 | 0 | 0 | 6 |
 | `98dd1a8`, while simulations loaded other machines | 6* | 0 | 0 | 18* | 0 | 36* | 0 | 0 | 54* | 0 | 6 |
 | `484c2cd` | 0 | 6* | 0* | 12* | 0 | 38* | 1* | 44* | 28* | 0 | 3 |
+| `7d869c5` | 0 | 0 | 4* | 0 | 0 | 0* | 6* | 0 | 0 | 16* | 6 |
+| the same, with `--no-stall-watch` | 0 | 0 | 9* | 92* | 9* | 0 | 16* | 6* | 22* | 0 | 4 |
+| `fb38e71`, on the 32-core machine, five at a time, between its host's two-minute stops | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 10 |
 
-In the last three rows, each core had lost at least 16 ms wherever the probe's figures were listed, and at least 5 ms elsewhere. Three failures before that came back at the same second, or with no such loss:
+From `0b08abb` to `484c2cd`, each core had lost at least 16 ms wherever the probe's figures were listed, and at least 5 ms elsewhere. Three failures before that came back at the same second, or with no such loss:
 
 | when | cause | fix |
 | --- | --- | --- |
@@ -80,7 +103,7 @@ The last two causes were inferred from the threads' load. Neither failure came b
 | the same, 75 s | `484c2cd` | 0 of 4, with 22 to 46,184 repeats. No venue passed 65 MB, after `2c79d77` let go of idle frames that never get their turn |
 | `768-flows --mbps 10`, 300 s | `98dd1a8` | Failed: 37 repeats, all at stalls, and check 2 twelve times (a capture 12.5 ms late, just before a run of stalls). Memory was flat: routers 114, 117 and 117 MB |
 
-## A million simulated shows, twice
+## A million simulated shows
 
 `framelock simulate FAMILY --seed 1 --runs N`, on 368 cores. Each million was about 1,950 simulated hours, and took a quarter of an hour.
 
@@ -93,12 +116,23 @@ The last two causes were inferred from the threads' load. Neither failure came b
 
 No run failed check 3 or 5. Of the first 303 failures, 259 were only carried cameras being shed, which `4b41cd7` brought down to 5. The second million's 48:
 
-| runs | what | a seed | since |
-| --- | --- | --- | --- |
-| 13 | A receiver's or venue's clock was 40 to 110 ms out. In the one that was read, it restarted behind a full queue | `storm` 11720 | open |
-| 15 | One replica sent nothing for longer than 3 s after a storm, with no repeat | `storm` 26283 | `b1e93c8`, but for `storm` 109385 |
-| 10 | 1 to 44 repeats under single faults | `single` 59361 | `dacaa41` mends five |
-| 5 | Carried cameras were shed | `single` 30905 | open |
-| 2 | Under nine in ten switches were acknowledged | `far-hubs` 48488 | open |
-| 1 | A hub's clock was 27 ms out before any fault | `far-hubs` 165195 | open |
-| 2 | One copy never came, and one had no record of being sent after its output was removed | `far-hubs` 55218, `single` 149158 | open |
+| runs | what | a seed |
+| --- | --- | --- |
+| 13 | A receiver's or venue's clock was 40 to 110 ms out, after a restart behind a full queue | `storm` 11720 |
+| 15 | One replica sent nothing for longer than 3 s after a storm, with no repeat | `storm` 26283 |
+| 10 | 1 to 44 repeats under single faults | `single` 59361 |
+| 5 | Carried cameras were shed | `single` 30905 |
+| 2 | Under nine in ten switches were acknowledged | `far-hubs` 48488 |
+| 1 | A hub's clock was 27 ms out before any fault | `far-hubs` 165195 |
+| 2 | One copy never came, and one had no record of being sent after its output was removed | `far-hubs` 55218, `single` 149158 |
+
+[one-in-a-million.md](one-in-a-million.md), [clock.md](clock.md) and [false-congestion.md](false-congestion.md) have their causes. Three more sweeps followed the fixes:
+
+| build | runs | failed |
+| --- | --- | --- |
+| `bc75fd8` | 958,000 | 7: six of carried cameras, and one lost copy |
+| `7d869c5` | 967,000 | 6: three of carried cameras, one lost copy, and two that the judge could not time |
+| `3c2702c` | 1,000,000, with seeds 1 to 250,000 of each family | **0** |
+
+The last sweep used the seeds whose failures had been mended. Each change of timing reshuffles them, and five of the second sweep's six
+were new. So a few in a million may remain.

@@ -101,3 +101,6 @@ The busiest venue takes 0.15 cores, since every production wants its cameras.
 | `fb38e71` | **passed** | 61 | |
 
 In all six, every picture was the right one and left in time, and answers came in time. The burst still fills the machine for a second, so it needs all 32 cores to itself.
+
+The host stops this machine every two minutes ([slow-wake-ups.md](slow-wake-ups.md)). Two more runs, at `fb38e71`, were timed to fall between
+those stops. Both passed, on 13.3 and 13.8 cores with the emulator. The show also passed on [184 machines](separate-machines.md).
