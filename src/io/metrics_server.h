@@ -22,8 +22,8 @@ class MetricsServer final : private http::Handler {
   ServiceThread thread_;
   std::vector<std::pair<std::string, http::Reply>> waiting_;  ///< With their paths.
   int periods_unanswered_ = 0;
-  bool is_rested_ =
-      true;  ///< Nobody has asked in this period, so the next request need not wait for its end.
+  /// Nobody has asked in this period, so the next request need not wait for its end.
+  bool is_rested_ = true;
   std::uint64_t refusals_ = 0;
 };
 
