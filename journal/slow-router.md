@@ -46,6 +46,28 @@ side and the slow router's vote for empty on the other, a later ballot cannot te
   found it again. The limit of eight is there for floods, and now applies only in one. What remained, 3 of 2,500, was the simulator's own
   doing: it sent a later take again through another desk, and left the earlier ones behind.
 
+## A router that has just recovered
+
+The independent check slowed one router by 400 ms for 4 s, and killed another soon after. The outputs froze until 1.35 s after the
+recovery, and cuts took up to 1.7 s. Two things were wrong.
+
+- **One survivor kept the other's ballot waiting.** The healthy router saw that the dead one's slot was overdue, and led a ballot. The one
+  that had been slow gave the slot up, but would answer a ballot only after three of its own stale 800 ms hops. That wait is there so that a
+  router does not *lead* ballots too soon. One that has given up has already judged the slot late, and now answers at once.
+- **The measure outlived the trouble.** Jitter is the 90th percentile of 32 probes, so it stood for 29 more. With the third router dead, the
+  lead followed the stale hop. Now three probes in a row, each under an eighth of that jitter, end it. A path's silence is still judged by the longer measure.
+
+Repeats in four outputs, and the slowest cut in ms, with the routers in one hub:
+
+| the second router dies this long after | 0.02 s | 0.1 s | 0.3 s | 0.5 s | 1.2 s |
+| --- | --- | --- | --- | --- | --- |
+| before | 264; 882 | 248; 882 | 208; 1,002 | 172; 1,722 | 31; 1,017 |
+| answer ballots at once | 65; 1,033 | 40; 1,318 | 8; 1,033 | 1; 1,020 | 0; 1,017 |
+| and end stale jitter | 0; 142 | 0; 142 | 0; 142 | 0; 142 | 0; 142 |
+
+With `slack_ms = 0`, or in three hubs, a death within 0.1 s still costs up to 12 frames an output: no probe has yet shown the recovery.
+Our first guess was the measure alone. The stances of the stuck slot showed the unanswered ballot.
+
 ## Why a million runs missed it
 
 The random drills slowed one path, or the link between two hubs, but never all the links of one hub except in a storm, where repeats

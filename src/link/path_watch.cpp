@@ -50,6 +50,7 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   count(probe.sequence);
   if (exchange) measure(exchange->round_trip());
   if (!newest) return false;
+  if (exchange) newest_round_trips_.at(newest_seen_++ % kNewest) = exchange->round_trip();
 
   owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
@@ -146,8 +147,18 @@ bool PathWatch::narrow() const {
   return fillers_missed_in_ > kFillersMissedIfNarrow || fillers_missed_out_ >= kFillersMissedIfNarrow;
 }
 
+/// Slow probes stay in the sample for over a second after trouble has ended, and those that were held up go
+/// on arriving. In that time the path would be passed over, though it may be the only one left. Jitter that
+/// goes on makes the newest few all this quick a few times in a thousand.
+Duration PathWatch::jitter_now() const {
+  const Duration newest = std::max(std::ranges::max(newest_round_trips_) - 2 * delay_, Duration{});
+  const bool is_over =
+      jitter_ > PathHealth::kOrdinaryJitter && newest_seen_ >= kNewest && newest < jitter_ / 8;
+  return is_over ? newest : jitter_;
+}
+
 PathHealth PathWatch::health(MonoTime now) const {
-  return {.up = reachable(now) && !narrow(), .delay = delay_, .jitter = jitter_, .loss = loss_out_};
+  return {.up = reachable(now) && !narrow(), .delay = delay_, .jitter = jitter_now(), .loss = loss_out_};
 }
 
 }  // namespace framelock

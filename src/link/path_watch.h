@@ -46,9 +46,11 @@ class PathWatch {
 
  private:
   static constexpr std::size_t kRoundTrips = 32;
+  static constexpr std::size_t kNewest = 3;
 
   void count(std::uint64_t sequence);
   void measure(Duration round_trip);
+  Duration jitter_now() const;
   bool in_doubt(MonoTime now) const;
 
   MonoTime started_;
@@ -82,6 +84,8 @@ class PathWatch {
   std::optional<MonoTime> reached_at_;
   std::array<Duration, kRoundTrips> round_trips_{};
   std::size_t round_trips_seen_ = 0;
+  std::array<Duration, kNewest> newest_round_trips_{};  ///< Of probes that no later one had overtaken.
+  std::size_t newest_seen_ = 0;
   Duration delay_{};
   Duration jitter_{};
 };

@@ -66,6 +66,8 @@ void Slot::follow(int self, int owner) {
   if (stances[one].gave_up() && stances[other].gave_up() && may_cast(kGiveUpBallot)) {
     cast(self, kGiveUpBallot, Value::kEmpty);
   }
+  // A router that has stopped waiting for the owner has no reason to keep a peer's ballot waiting.
+  if (mine.promised >= kGiveUpBallot) join_ballot(self);
 }
 
 void Slot::join_ballot(int self) {

@@ -64,6 +64,25 @@ TEST(Paths, ShowTheirDelayAndJitter) {
   EXPECT_EQ(pair.link("v1", "oslo/r3").delay, 80ms) << "the show's own figure, until it is measured";
 }
 
+TEST(Paths, ShowJitterWhileItLastsAndNotAfter) {
+  Pair pair(Attention::kActive);
+  pair.impair({.kind = Kind::kJitter, .extra = 100ms});
+  pair.world.run_for(2s);
+  int missed = 0;
+  for (int look = 0; look < 1000; ++look) {
+    pair.world.run_for(kActivePace);
+    missed += static_cast<int>(pair.path(1).jitter < 30ms);
+  }
+  EXPECT_LE(missed, 10);
+
+  Pair recovering(Attention::kActive);
+  recovering.impair({.kind = Kind::kDelay, .lasts = 3s, .extra = 400ms});
+  recovering.world.run_for(3s);
+  ASSERT_GT(recovering.path(1).delay, 400ms);
+  recovering.world.run_for(250ms);
+  EXPECT_LT(recovering.path(1).delay + recovering.path(1).jitter, 30ms);
+}
+
 TEST(Paths, AnIdleLinkIsCheapAndReady) {
   Pair pair(Attention::kIdle);
   EXPECT_LT(pair.packets_a_second(), 6);

@@ -84,5 +84,17 @@ TEST(Slot, APeerThatAcceptsTheBatchKnowsAtOnce) {
   EXPECT_EQ(peers.stances[1].decided, Value::kBatch);
 }
 
+TEST(Slot, APeerThatHasGivenUpAnswersABallotAtOnceAndAnotherWaits) {
+  Slot leaders;
+  leaders.lead_ballot(2);
+  Slot peers;
+  peers.hear(2, leaders.stances[2]);
+  peers.follow(1, kOwner);
+  EXPECT_TRUE(peers.stances[1].is_blank()) << "by its own clock the batch may still come";
+  peers.give_up(1);
+  peers.follow(1, kOwner);
+  EXPECT_EQ(peers.stances[1].promised, leaders.stances[2].promised);
+}
+
 }  // namespace
 }  // namespace framelock::schedule

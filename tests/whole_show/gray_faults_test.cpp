@@ -83,6 +83,28 @@ TEST(SlowRouter, ThatIsQuickAgainStandsInForADeadOneBeforeItIsMeasuredSo) {
     expect_slow_paris_to_pass(seed, R"({ at_s = 7.1, do = "kill", node = "oslo" })");
 }
 
+TEST(SlowRouter, IsTrustedAgainATenthOfASecondAfterItRecovers) {
+  spdlog::set_level(spdlog::level::off);
+  for (const char* slack : {"", ", slack_ms = 0"}) {
+    for (const double dies_at : {3.1, 3.5, 4.2}) {
+      for (const char* dead : {"london/r2", "london/r3"}) {
+        const Outcome outcome = play(drill::parse_drill(fmt::format(R"(
+          duration_s = 5.5
+          video = {{ mbps = 0.1 }}
+          venue = [{{ name = "v1", cameras = 4 }}]
+          hub = [{{ name = "london" }}]
+          production = [{{ name = "home", outputs = 2, survive = "router"{} }}]
+          network = {{ delay_ms = [20, 60] }}
+          operators = {{ count = 2, per_minute = 240, remote_share = 0 }}
+          event = [{{ at_s = 1, for_s = 2, do = "delay", node = "london/r1", extra_ms = 400 }},
+                   {{ at_s = {}, for_s = 1, do = "kill", node = "{}" }}])",
+                                                                    slack, dies_at, dead)));
+        EXPECT_TRUE(outcome.passed()) << dead << " at " << dies_at << slack << "\n" << outcome.to_string();
+      }
+    }
+  }
+}
+
 TEST(HubReturns, WithEveryTakeOfItsOperatorInOrder) {
   spdlog::set_level(spdlog::level::off);
   const Outcome outcome = play(drill::parse_drill(R"(
