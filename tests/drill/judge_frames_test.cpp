@@ -11,7 +11,7 @@ class JudgeFrames : public Stage {
   void stall(FrameNumber frame, Duration length) {
     record.stalls.push_back({due(frame) - 5ms, due(frame) - 5ms + length});
   }
-  std::vector<Held>& held(std::string_view camera) {
+  std::map<FrameNumber, Held>& held(std::string_view camera) {
     return record.held.at({id_of(camera), id_of("london")});
   }
 };
@@ -261,18 +261,28 @@ TEST_F(JudgeFrames, OwesCarriedCamerasToRoutersWhoseLinksAreOnlyMildlyAtFault) {
 
 TEST_F(JudgeFrames, WantsAllButOneCarriedFrameInAThousandWhole) {
   show.protection = Protection::kDuplicate;
-  for (const auto* camera : {"v1/cam1", "v1/cam2", "v1/cam3"}) held(camera)[100].whole = false;
+  for (const auto* camera : {"v1/cam1", "v1/cam2", "v1/cam3"}) held(camera).at(kZero + 100).whole = false;
   EXPECT_TRUE(passes());
-  held("v1/cam4")[100].whole = false;
+  held("v1/cam4").at(kZero + 100).whole = false;
   EXPECT_TRUE(fails(kCarried, "4 of 3920 frames"));
 }
 
-TEST_F(JudgeFrames, AddsUpTheCodedSharesOfAHubsRouters) {
+TEST_F(JudgeFrames, UnitesTheCodedRowsOfAHubsRouters) {
   show.protection = Protection::kCoded;
-  for (Held& part : held("v1/cam3")) part = {part.frame, 600, false};
+  held("v1/cam3").clear();
+  const auto hold = [&](Id router, std::uint32_t version, const std::vector<Rows>& blocks) {
+    for (FrameNumber frame = 0; frame < kFrames; ++frame)
+      EXPECT_TRUE(record.add_line(show.nodes.at(router), held_line("v1/cam3", kZero + frame, version, 4, blocks)));
+  };
+  hold(r1, 7, {0b111, 0b111, 0b011});
   EXPECT_TRUE(fails(kCarried, "v1/cam3"));
-  for (FrameNumber frame = 0; frame < kFrames; ++frame)
-    record.add_line(show.nodes.at(r2), held_line("v1/cam3", kZero + frame, 400, false));
+  hold(r2, 7, {0b111, 0b111, 0b111});
+  EXPECT_TRUE(fails(kCarried, "v1/cam3")) << "a row that two routers have counts once";
+  hold(r2, 8, {0b1000, 0b1000, 0b1000});
+  EXPECT_TRUE(fails(kCarried, "v1/cam3")) << "a row of another picture is of no use";
+  hold(r2, 7, {0b1000, 0b1000, 0});
+  EXPECT_TRUE(fails(kCarried, "v1/cam3")) << "every block must have enough";
+  hold(r2, 7, {0, 0, Rows{1} << 63});
   EXPECT_TRUE(passes());
   show.protection = Protection::kDuplicate;
   EXPECT_TRUE(fails(kCarried, "v1/cam3"));
@@ -281,8 +291,8 @@ TEST_F(JudgeFrames, AddsUpTheCodedSharesOfAHubsRouters) {
 TEST_F(JudgeFrames, TakesNoTornLine) {
   for (const auto* line : {"", "frame", "frame,,world/out1,12,picture,v1/cam1,12,5,1",
                            "frame,,world/out1,12,picture,v1/cam1,12,5,1,5,0,0", "sent,world/out1,12,pic",
-                           "sent,world/out1,12,picture,5x", "held,v1/cam1,12,1000,1,1",
-                           "held,v1/cam1,-12,1000,1", "sent,world/out1,9223372036854775807,picture,5"}) {
+                           "sent,world/out1,12,picture,5x", "merged,v1/cam1,12,1", "merged,v1/cam1,-12", "held,v1/cam1,12,7,4", "held,v1/cam1,12,7,4,15",
+ "held,v1/cam1,12,7,4,15*0", "held,v1/cam1,12,7,4,15*2+", "held,v1/cam1,12,7,4,15*4000000000", "sent,world/out1,9223372036854775807,picture,5"}) {
     EXPECT_FALSE(record.add_line(show.nodes.at(r1), line)) << line;
   }
   EXPECT_TRUE(passes());

@@ -50,7 +50,7 @@ class Stage : public testing::Test {
     for (FrameNumber frame = -30; frame < kFrames + 30; ++frame) {
       for (const auto& [id, output] : show.outputs) air(output, frame);
       for (const auto& [id, camera] : show.cameras)
-        write(r1, held_line(camera.name, kZero + frame, 1000, true));
+        write(r1, merged_line(camera.name, kZero + frame));
     }
   }
 

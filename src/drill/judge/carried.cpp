@@ -7,7 +7,6 @@
 namespace framelock::drill {
 namespace {
 
-constexpr int kWholeShare = 1000;
 constexpr double kLeastShareOfHub = 0.999;
 /// So that a big show cannot hide a bad stretch of one camera in its average.
 constexpr double kLeastShareOfCamera = 0.99;
@@ -22,16 +21,12 @@ Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& prod
 
 std::vector<bool> arrivals(const Hearing& hearing, Id camera, Id hub, Range<FrameNumber> frames) {
   const auto count = static_cast<std::size_t>(std::max<FrameNumber>(0, frames.high - frames.low + 1));
-  std::vector<std::int64_t> shares(count);
   std::vector<bool> arrived(count);
   const auto* held = lookup(hearing.record.held, std::pair(camera, hub));
   if (held == nullptr) return arrived;
-  for (const Held& part : *held) {
-    const auto index = static_cast<std::size_t>(part.frame - frames.low);
-    if (index >= count) continue;
-    // A venue gives each of a hub's routers different coded packets, but may give them the same plain ones.
-    if (hearing.show.protection == Protection::kCoded) shares[index] += part.share;
-    if (part.whole || shares[index] >= kWholeShare) arrived[index] = true;
+  for (const auto& [frame, had] : *held) {
+    if (const auto index = static_cast<std::size_t>(frame - frames.low); index < count)
+      arrived[index] = hearing.show.protection == Protection::kCoded ? had.has_enough : had.whole;
   }
   return arrived;
 }
@@ -110,9 +105,8 @@ std::int64_t count_merged(const Hearing& hearing) {
     const Id camera = it->first.first;
     std::vector<FrameNumber> whole;
     for (; it != held.end() && it->first.first == camera; ++it) {
-      for (const Held& part : it->second) {
-        if (part.whole && hearing.terms.judged.holds(hearing.show.rate.capture(part.frame)))
-          whole.push_back(part.frame);
+      for (const auto& [frame, had] : it->second) {
+        if (had.whole && hearing.terms.judged.holds(hearing.show.rate.capture(frame))) whole.push_back(frame);
       }
     }
     std::ranges::sort(whole);

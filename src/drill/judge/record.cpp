@@ -1,13 +1,16 @@
 #include "drill/judge/record.h"
 
 #include <charconv>
+#include <functional>
+#include <utility>
 
 namespace framelock::drill {
 namespace {
 
 /// Larger numbers would overflow the judge's arithmetic.
 constexpr std::int64_t kLastNanosecond = Duration::max().count() / 2;
-constexpr std::int64_t kMaxShare = 1'000'000;
+/// More than the largest frame has.
+constexpr std::int64_t kMaxBlocks = 1 << 16;
 
 /// Cuts a line into fields. A field that is missing or is not a number spoils the whole line.
 class Fields {
@@ -23,12 +26,18 @@ class Fields {
     return field;
   }
 
-  std::int64_t number(std::int64_t most = kForever) {
+  std::uint64_t bits() {
     const auto field = text();
-    std::int64_t value = 0;
+    std::uint64_t value = 0;
     const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
-    sound_ &= error == std::errc{} && end == field.end() && value >= 0 && value <= most;
-    return sound_ ? value : 0;
+    sound_ &= error == std::errc{} && end == field.end();
+    return value;
+  }
+
+  std::int64_t number(std::int64_t most = kForever) {
+    const std::uint64_t value = bits();
+    sound_ &= std::cmp_less_equal(value, most);
+    return sound_ ? static_cast<std::int64_t>(value) : 0;
   }
 
   std::uint32_t word() { return static_cast<std::uint32_t>(number(UINT32_MAX)); }
@@ -96,11 +105,35 @@ bool add_withheld(Record& record, Id receiver, Fields& fields) {
   return fields.all_read();
 }
 
+bool add_merged(Record& record, Id hub, Fields& fields) {
+  const Id camera = id_of(fields.text());
+  const FrameNumber frame = fields.number();
+  if (fields.all_read()) record.held[{camera, hub}][frame] = {.whole = true, .has_enough = true};
+  return fields.all_read();
+}
+
 bool add_held(Record& record, Id hub, Fields& fields) {
   const Id camera = id_of(fields.text());
-  const Held held{fields.number(), static_cast<int>(fields.number(kMaxShare)), fields.number() == 1};
-  if (fields.all_read()) record.held[{camera, hub}].push_back(held);
-  return fields.all_read();
+  const FrameNumber frame = fields.number();
+  const std::uint32_t version = fields.word();
+  const std::int64_t data_rows = fields.number(kMaxRows);
+  std::vector<Rows> blocks;
+  for (Fields runs(fields.text(), '+'); !runs.done();) {
+    Fields run(runs.text(), '*');
+    const Rows rows = run.bits();
+    blocks.insert(blocks.end(), static_cast<std::size_t>(run.number(kMaxBlocks - std::ssize(blocks))), rows);
+    if (!run.all_read()) return false;
+  }
+  if (!fields.all_read() || blocks.empty()) return false;
+
+  Held& held = record.held[{camera, hub}][frame];
+  if (held.has_enough) return true;
+  std::vector<Rows>& united = held.rows[version];
+  united.resize(std::max(united.size(), blocks.size()));
+  std::ranges::transform(blocks, united, united.begin(), std::bit_or{});
+  if (std::ranges::all_of(united, [&](Rows rows) { return count_rows(rows) >= data_rows; }))
+    held = {.has_enough = true};
+  return true;
 }
 
 }  // namespace
@@ -112,6 +145,7 @@ bool Record::add_line(const NodeConfig& node, std::string_view line, Duration ah
   if (kind == "frame") return add_frame(*this, node.id, fields, ahead);
   if (kind == "sent") return add_sent(*this, node.id, fields, ahead);
   if (kind == "withheld") return add_withheld(*this, node.id, fields);
+  if (kind == "merged") return add_merged(*this, node.site, fields);
   return kind == "held" && add_held(*this, node.site, fields);
 }
 

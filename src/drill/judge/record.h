@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "drill/record/fingerprint.h"
+#include "media/shape.h"
 #include "schedule/command.h"
 #include "show/show.h"
 
@@ -64,11 +65,12 @@ struct StreamKey {
   auto operator<=>(const StreamKey&) const = default;
 };
 
-/// What one router had of a camera's frame when it let it go.
+/// What a hub's routers had of a camera's frame when they let it go.
 struct Held {
-  FrameNumber frame = 0;
-  int share = 0;  ///< In thousandths of what rebuilds the frame.
-  bool whole = false;
+  bool whole = false;       ///< At one of them.
+  bool has_enough = false;  ///< Between them, to rebuild it.
+  /// Until they have enough, the rows of each block that any of them had, for each version of the frame.
+  std::map<std::uint32_t, std::vector<Rows>> rows;
 };
 
 /// A take or a preview. One that was never answered is `kUnknown`.
@@ -91,7 +93,7 @@ struct Switch {
 struct Record {
   std::map<StreamKey, Stream> streams;
   /// By camera, then hub.
-  std::map<std::pair<Id, Id>, std::vector<Held>> held;
+  std::map<std::pair<Id, Id>, std::map<FrameNumber, Held>> held;
   std::vector<Switch> switches;  ///< In the order of pressing.
   std::vector<Switch> previews;
   std::vector<Switch> fallbacks;  ///< From the as-run log.

@@ -8,16 +8,20 @@
 //   withheld,OUTPUT,FRAME
 // A router writes when the last packet of a picture or repeat marker has left it,
 //   sent,OUTPUT,FRAME,KIND,AT_NS
-// and, when it lets go of a camera's frame, the share of it that came here from the venue (in thousandths of
-// what rebuilds it, in its worst-served block) and whether the frame was made whole here.
-//   held,CAMERA,FRAME,SHARE,WHOLE
+// and, when it lets go of a camera's frame, either that it was made whole here,
+//   merged,CAMERA,FRAME
+// or how many rows rebuild a block, and which rows it had. For each run of blocks that had the same, those are
+// a bit for each row, and the length of the run.
+//   held,CAMERA,FRAME,VERSION,DATA_ROWS,ROWS*BLOCKS+ROWS*BLOCKS...
 #pragma once
 
 #include <fmt/core.h>
 
+#include <span>
 #include <string>
 
 #include "drill/record/fingerprint.h"
+#include "media/shape.h"
 #include "time/rate.h"
 
 namespace framelock {
@@ -52,8 +56,19 @@ inline std::string sent_line(std::string_view output, FrameNumber frame, bool pi
                      at.time_since_epoch().count());
 }
 
-inline std::string held_line(std::string_view camera, FrameNumber frame, int share, bool whole) {
-  return fmt::format("held,{},{},{},{:d}\n", camera, frame, share, whole);
+inline std::string merged_line(std::string_view camera, FrameNumber frame) {
+  return fmt::format("merged,{},{}\n", camera, frame);
+}
+
+inline std::string held_line(std::string_view camera, FrameNumber frame, std::uint32_t version,
+                             std::uint32_t data_rows, std::span<const Rows> blocks) {
+  std::string line = fmt::format("held,{},{},{},{},", camera, frame, version, data_rows);
+  for (auto run = blocks.begin(); run != blocks.end();) {
+    const auto end = std::find_if(run, blocks.end(), [&](Rows rows) { return rows != *run; });
+    fmt::format_to(std::back_inserter(line), "{}*{}{}", *run, end - run, end == blocks.end() ? '\n' : '+');
+    run = end;
+  }
+  return line;
 }
 
 }  // namespace framelock

@@ -6,17 +6,6 @@
 #include "media/synthetic.h"
 
 namespace framelock::drill {
-namespace {
-
-int share_held(const FrameSlot& slot) {
-  const Assembly& assembly = *slot.assembly;
-  const std::uint32_t fewest = count_rows(std::ranges::min(assembly.held(), {}, count_rows));
-  // Relayed rows count at their holder, unless they make the frame here.
-  if (slot.has_relayed && fewest < assembly.shape().data_rows) return 0;
-  return static_cast<int>(1000 * fewest / assembly.shape().data_rows);
-}
-
-}  // namespace
 
 void Recorder::on_show(const ShowPtr& show) {
   if (show == show_) return;
@@ -50,7 +39,9 @@ Duration Recorder::clock_error(MonoTime now) {
 }
 
 void Recorder::on_released(Id flow, const FrameSlot& slot) {
-  lines_ += held_line(name_of(flow), slot.frame, share_held(slot), slot.grain() != nullptr);
+  const Assembly& assembly = *slot.assembly;
+  lines_ += slot.grain() ? merged_line(name_of(flow), slot.frame)
+                         : held_line(name_of(flow), slot.frame, slot.version, assembly.shape().data_rows, assembly.held());
 }
 
 void Recorder::on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) {

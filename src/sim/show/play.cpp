@@ -55,8 +55,7 @@ void forget_before(drill::Record& record, ShowTime time, Rate rate) {
     stream = std::move(kept);
   }
   for (auto& [key, held] : record.held) {
-    std::erase_if(held, [&](const drill::Held& frame) { return rate.capture(frame.frame) < time; });
-    held.shrink_to_fit();
+    std::erase_if(held, [&](const auto& entry) { return rate.capture(entry.first) < time; });
   }
 }
 
