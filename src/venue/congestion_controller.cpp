@@ -10,7 +10,7 @@ constexpr Duration kQueueGrowth = 5ms;
 /// Too near to overflowing to be left to drain.
 constexpr Duration kDeepQueue = 3 * kFullQueue;
 
-/// Most troubles are over within this. One that has lasted longer is likely to stay.
+/// Most troubles are over within this. One that still answers a step back with an overload is likely to stay.
 constexpr Duration kBriefTrouble = 3s;
 /// A trouble is over once nothing has been held back for this long, which is time for a relapse to show.
 constexpr Duration kTroubleOver = 750ms;
@@ -19,7 +19,9 @@ constexpr Duration kTroubleOver = 750ms;
 /// then.
 constexpr Duration kCalmAfterQueue = 700ms;
 constexpr Duration kCalmAfterLoss = 150ms;
-constexpr Duration kCalmAfterLongTrouble = 2s;
+/// Protection doubles the load, and there is nothing to shed if that is too much. Tried more often against a
+/// bottleneck that stays, it costs pictures.
+constexpr Duration kCalmBeforeProtection = 2s;
 /// The time that a step too far takes to show.
 constexpr Duration kStepAfterQueue = 250ms;
 constexpr Duration kStepAfterLoss = 500ms;
@@ -60,10 +62,13 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
 }
 
 void CongestionController::on_overload(MonoTime now, Duration queue, Demand demand, Duration round_trip) {
-  if (now - last_held_back_ > kTroubleOver) trouble_began_ = now;
+  if (now - last_held_back_ > kTroubleOver) {
+    trouble_began_ = now;
+    too_much_.reset();
+  } else if (state_ == State::kRecovering && now - trouble_began_ > kBriefTrouble) {
+    too_much_ = std::min(idle_allowance_, demand.idle);
+  }
   last_held_back_ = last_overload_ = now;
-  next_step_ = is_long_trouble() ? now + kCalmAfterLongTrouble
-                                 : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
   // With few idle cameras to shed, waiting to see whether that was enough would let the queue overflow.
   const bool cannot_wait =
       state_ != State::kLean && queue > 2 * kFullQueue && 2 * demand.idle <= demand.on_air;
@@ -71,6 +76,9 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
     cut(demand);
     next_cut_ = now + 2 * round_trip + queue;
   }
+  next_step_ = too_much_ && state_ == State::kLean
+                   ? now + kCalmBeforeProtection
+                   : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
   // Until the cut can have shown, the queue's growth says nothing of whether it was enough.
   if (now < next_cut_ - round_trip / 2) answered_queue_ = queue;
 }
@@ -89,14 +97,13 @@ void CongestionController::on_calm(MonoTime now, Demand demand, bool is_a_path_c
   next_step_ = now + (last_overload_ - last_queue_ < kLossLag ? kStepAfterQueue : kStepAfterLoss);
   if (state_ == State::kShedding || state_ == State::kRecovering) {
     // An allowance beyond the demand has not been put to the test.
-    const bool is_brisk = is_a_path_clear && !is_long_trouble() && idle_allowance_ <= demand.idle;
+    const bool is_brisk =
+        is_a_path_clear && idle_allowance_ >= too_much_.value_or(0) && idle_allowance_ <= demand.idle;
     const double load = std::max(demand.on_air, kLeastLoadCameras) + idle_allowance_;
     idle_allowance_ += is_brisk ? std::ceil(kBriskGrowth * load) : 1;
     if (idle_allowance_ > demand.idle + kHeadroomCameras) idle_allowance_ = kUnlimited;
   }
   state_ = idle_allowance_ == kUnlimited ? State::kOpen : State::kRecovering;
 }
-
-bool CongestionController::is_long_trouble() const { return last_overload_ - trouble_began_ > kBriefTrouble; }
 
 }  // namespace framelock
