@@ -16,16 +16,19 @@ constexpr Duration kCompareStillsEvery = 2s;
 /// Well short of kReplicaSilence, so that a break in this router's own links cannot pass for a peer's death.
 constexpr Duration kBreakInAnswers = kReplicaSilence / 2;
 
-/// The best usable source. Once on a fallback it goes only down the list, or two dead cameras could take
-/// turns.
+/// The best usable source, and a shed one only for want of another. Once on a fallback it goes only down the
+/// list, or two dead cameras could take turns.
 Id choose(const FallbackWatch::Scene& scene, const Output& output, const Switch& cut, Level level) {
   const std::vector<Id>& sources = output.fallback.sources;
   const auto dead = std::ranges::find(sources, cut.cameras[level]);
   const bool goes_on = dead != sources.end() && stands_in_for(cut, level) != kNotNamed;
-  const auto best = std::find_if(goes_on ? dead : sources.begin(), sources.end(), [&](Id source) {
-    return source != cut.cameras[level] && scene.is_usable(output, source);
-  });
-  return best != sources.end() ? *best : kNotNamed;
+  Id shed = kNotNamed;
+  for (const Id source : std::span(goes_on ? dead : sources.begin(), sources.end())) {
+    if (source == cut.cameras[level] || !scene.is_usable(output, source)) continue;
+    if (!scene.is_shed(source)) return source;
+    if (shed == kNotNamed) shed = source;
+  }
+  return shed;
 }
 
 const Switch* cut_of(const SendOutcome& outcome, const OutputState& output) {

@@ -43,6 +43,8 @@ class FallbackWatch {
     FrameNumber leaving = 0;
     /// Whether a camera or still would have a picture for the output, as far as this router knows.
     std::function<bool(const Output&, Id source)> is_usable;
+    /// Whether its venue is holding a camera back, so that a cut to it would have to wait for new frames.
+    std::function<bool(Id source)> is_shed;
   };
 
   explicit FallbackWatch(int member) : member_(member) {}

@@ -53,7 +53,8 @@ class RepeatingReplica {
                                        .state = state_,
                                        .committed = leaving,
                                        .leaving = leaving,
-                                       .is_usable = [](const Output&, Id) { return true; }};
+                                       .is_usable = [](const Output&, Id) { return true; },
+                                       .is_shed = [](Id) { return false; }};
       watch_.tell(scene, 0);
       proposals_ = watch_.decide(scene);
       if (!proposals_.empty()) return leaving;

@@ -16,9 +16,11 @@ const Id kGuarded = id_of("safe/out1");
 /// A second production, whose output is cut to `cameras` before the events begin.
 struct Guarded : Studio {
   Guarded(const std::string& fallback, const std::string& events,
-          const std::vector<std::string>& cameras = {"v1/cam2"})
-      : Studio(events, fmt::format(R"(, {{ name = "safe", outputs = 1, layers = {}, fallback = [{}] }})",
-                                   cameras.size(), fallback)) {
+          const std::vector<std::string>& cameras = {"v1/cam2"}, double mbps = 0.1)
+      : Studio(events,
+               fmt::format(R"(, {{ name = "safe", outputs = 1, layers = {}, fallback = [{}] }})",
+                           cameras.size(), fallback),
+               mbps) {
     take(cameras);
   }
 
@@ -65,6 +67,24 @@ std::string off(int camera, double at_s, double for_s = 100) {
 std::string killed(const std::string& node, double at_s, double for_s = 100) {
   return fmt::format(R"({{ at_s = {}, for_s = {}, do = "kill", node = "{}" }},)", at_s, for_s, node);
 }
+
+/// Heavy loss has the venue shed its idle cameras, and then the one on air dies.
+void expect_while_shed(const std::string& fallback, const std::string& chosen) {
+  Guarded studio(
+      fallback,
+      off(2, 1) +
+          R"({ at_s = 0.3, for_s = 3, do = "loss", site = "v1", loss = 0.3, loss_burst = 1, one_way = true })",
+      {"v1/cam2"}, 40);
+  studio.world.run_for(2s);
+  ASSERT_THAT(studio.alarms(), Contains("congested"));
+  studio.world.run_for(2s);
+  EXPECT_EQ(studio.on_air(), chosen);
+  EXPECT_EQ(studio.fallbacks().size(), 1);
+}
+
+TEST(Fallback, PassesOverACameraThatIsShed) { expect_while_shed(R"("v1/cam4", "bars")", "still/bars"); }
+
+TEST(Fallback, GoesToACameraThatIsShedForWantOfAnother) { expect_while_shed(R"("v1/cam4")", "v1/cam4"); }
 
 TEST(Fallback, IsOneCutOnOneFrameOfBothReplicasAndStaysWhenTheCameraReturns) {
   Guarded studio(R"("v1/cam4")", off(2, 1, 3));

@@ -22,9 +22,8 @@ struct Studio {
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
 
-  explicit Studio(const std::string& events = "", const std::string& more_productions = "")
-      : drill(drill::parse_drill(R"(
-          video = { mbps = 0.1 }
+  explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1)
+      : drill(drill::parse_drill(fmt::format("video = {{ mbps = {} }}", mbps) + R"(
           venue = [{ name = "v1", cameras = 4 }]
           hub = [{ name = "a" }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }

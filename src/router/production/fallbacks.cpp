@@ -30,9 +30,13 @@ void Fallbacks::review(MonoTime now, const Production& production, std::span<con
       .first = member_.ledger().first,
       .committed = member_.committed(),
       .leaving = production.first_due_from(show.rate, node_.timebase().show(now)),
-      .is_usable = [&](const Output& output, Id source) {
-        return is_usable(now, production, output, source);
-      }};
+      .is_usable = [&](const Output& output,
+                       Id source) { return is_usable(now, production, output, source); },
+      .is_shed =
+          [&](Id source) {
+            const Flow* flow = lookup(show.flows, source);
+            return flow != nullptr && outlook_.is_shed(production, *flow);
+          }};
   if (const auto message = watch_.tell(scene, hash_stills(production))) {
     for (const int peer : schedule::peers_of(place_))
       node_.send(now, production.routers.at(peer), Topic::kSightings, *message);
