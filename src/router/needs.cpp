@@ -46,7 +46,9 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
                                            const CutList& cut_list, FrameNumber oldest, FrameNumber horizon) {
-  const Duration delay = production.longest_delay();
+  // A venue chooses paths and a pace that only just fit, so while the delay changes it is told the shorter.
+  const Duration delay =
+      std::min(production.delay_at(show.rate, oldest), production.delay_at(show.rate, horizon));
   std::vector<Subscription> subscriptions;
   for (const auto& [id, output] : *cut_list.outputs) {
     // One that only the other routers' show files have is not made here.

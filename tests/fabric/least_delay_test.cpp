@@ -52,6 +52,25 @@ TEST(LeastDelay, APathThatIsTooSlowCarriesNoPictures) {
   EXPECT_THAT(used, testing::ElementsAre(1, 2));
 }
 
+// The new delay glides in from 2 s after the reload, which is after the last frame that is judged.
+TEST(LeastDelay, FramesStayInAHurryUntilALongerDelayIsInForce) {
+  Scene scene = scene_of(kDelaysMs, 80);
+  scene.seconds = 1.5;
+  scene.events = R"({ at_s = 0.1, do = "set_delay", production = "one", delay_ms = 200 })";
+  Fabric fabric(scene);
+  std::set<Path> used;
+  fabric.run_to(0s);
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    if (sender.name == "v1") used.insert(batch.path);
+    return true;
+  });
+  fabric.run_to(2s);
+  EXPECT_THAT(used, testing::ElementsAre(1, 2));
+  EXPECT_EQ(fabric.finish().repeats, 0);
+  fabric.run_to(4s);
+  EXPECT_THAT(used, testing::ElementsAre(1, 2, 3, 4));
+}
+
 TEST(LeastDelay, TheOnlyPathThatIsInTimeIsUsedEvenWhileItsProbesAreLost) {
   Scene scene = scene_of({60, 80, 80}, 80);
   scene.operators = "per_minute = 0";
