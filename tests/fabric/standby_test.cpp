@@ -1,4 +1,5 @@
 // The second replica stands by, and takes over without losing a frame.
+#include "drill/file/dice.h"
 #include "fabric.h"
 #include "show/placement.h"
 
@@ -77,6 +78,48 @@ TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaAmidCuts) {
       fabric.run_to(1s);
       EXPECT_GT(frames(fabric, replicas_in(scene)[1], "spared"), 50);
       EXPECT_EQ(fabric.finish().repeats, 0);
+    }
+  }
+}
+
+/// Plays the scene, and returns how long after its start each cut of one/out1 was acknowledged.
+std::vector<Duration> cuts_without_a_repeat(const Scene& scene) {
+  Fabric fabric(scene);
+  EXPECT_EQ(fabric.finish().repeats, 0);
+  std::vector<Duration> times;
+  for (const drill::Switch& take : fabric.record().switches) {
+    if (take.result == Result::kAck && take.changes.contains(kOutput))
+      times.push_back(*take.answered - (World::kStart + Fabric::kOpening));
+  }
+  return times;
+}
+
+// A cut makes the standby's receipts worthless, and neither replica has sent the new camera yet.
+TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaJustAfterACut) {
+  const std::array faults{R"("kill")",
+                          R"("pause")",
+                          R"("isolate")",
+                          R"("corrupt", share = 0.3)",
+                          R"("jitter", extra_ms = 150)",
+                          R"("limit", mbps = 2, one_way = true)",
+                          R"("delay", extra_ms = 300, inbound = true)"};
+  drill::Dice dice(GTEST_FLAG_GET(random_seed), "faults");
+  for (const int preview_share : {0, 1}) {
+    Scene scene = laid_out(GetParam());
+    scene.seconds = 2;
+    scene.gateways = GetParam().ends_with("Twins") ? 2 : 1;
+    scene.operators =
+        fmt::format("per_minute = 900, preview_share = {}, remote_share = 0, exact_share = 0", preview_share);
+    const std::vector<Duration> cuts = cuts_without_a_repeat(scene);
+    const auto cut = std::ranges::find_if(cuts, [](Duration time) { return time > 1s; });
+    ASSERT_NE(cut, cuts.end());
+    for (const std::string& replica : replicas_in(scene)) {
+      for (const char* fault : faults) {
+        scene.events = fmt::format(R"({{ at_s = {:.4f}, for_s = 0.5, node = "{}", do = {} }})",
+                                   to_seconds(*cut + 200us) + 0.03 * dice.share(), replica, fault);
+        SCOPED_TRACE(scene.operators + ", " + scene.events);
+        EXPECT_THAT(cuts_without_a_repeat(scene), testing::Contains(*cut));
+      }
     }
   }
 }
