@@ -8,11 +8,15 @@ namespace {
 constexpr Duration kRestForEachNeed = 25us;
 constexpr Duration kLagCheck = 2ms;
 constexpr int kFetchesWhenCarried = 3;
+/// Time for a neighbour that reads at once to answer.
+constexpr Duration kQuickAnswer = 1500us;
+/// Time for a whole frame to reach the worker that makes its output.
+constexpr Duration kHandOver = 500us;
 
 /// The first answer usually completes the frame. If not, it is late or lost, and asking often would not help.
 Duration pause_after(int fetches, Duration slack) {
   if (slack < 0ms) return 20ms;
-  return std::max<Duration>(fetches == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4, 1500us);
+  return std::max<Duration>(fetches == 1 ? std::min<Duration>(slack / 8, 8ms) : slack / 4, kQuickAnswer);
 }
 
 /// A packet may wait this long to be read, without having been held up on its way.
@@ -176,7 +180,11 @@ ShowTime FrameRepair::ask(ShowTime now, const Need& need, const Nack& nack, Prog
   const bool is_worth_it = overtaken || !nack.held.empty() || progress.fetches < need.usual_packets / 2;
   if (!is_worth_it && now < timeline.last_fetch())
     return std::min(now + rate_.period(), timeline.last_fetch());
-  if (!is_worth_it && progress.last_fetch >= timeline.last_fetch()) return now + rate_.period();
+  if (!is_worth_it && progress.last_fetch >= timeline.last_fetch()) {
+    // A patient thread would leave the answer unread while another, which makes the output, sends a marker.
+    const ShowTime last_look = timeline.last_picture() - kHandOver;
+    return now < last_look ? std::min(now + kQuickAnswer, last_look) : now + rate_.period();
+  }
 
   const Duration slack = timeline.due() - now;
   effects.fetches.push_back(nack);

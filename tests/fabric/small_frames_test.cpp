@@ -63,6 +63,33 @@ TEST(OnePacketFrames, AreFetchedOnlyOnceAFrameWhileNothingComes) {
   for (const auto& [frame, count] : pulls) EXPECT_EQ(count, 1);
 }
 
+// The answer comes a few ms before the marker, to a worker that is patient and does not make the output.
+TEST(OnePacketFrames, AreAiredWhenTheOnlyFetchIsAnsweredAtTheLastMoment) {
+  Scene scene = small_scene("delay_ms = 10, loss = 0");
+  scene.hubs = R"({ name = "a", workers = 3 })";
+  scene.video = ", sound_channels = 2";
+  scene.fps = "60";
+  Fabric fabric(scene);
+  fabric.run_to(0s);
+  const Output& output = fabric.show->outputs.at(id_of("one/out1"));
+  const Production& production = fabric.show->productions.at(output.production);
+  const auto is_at_a_replica = [&](const Batch& batch) {
+    return std::ranges::any_of(output.replicas, [&](Id replica) {
+      return fabric.show->nodes.at(replica).paths.at(batch.path).address.ip == batch.peer.ip;
+    });
+  };
+  int late_answers = 0;
+  fabric.tap_media([&](const NodeConfig& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes.first(batch.packet_bytes))->header;
+    if (header.flow != output.initial.front()) return true;
+    const Duration left = production.due(fabric.show->rate, header.frame()) - fabric.world.now();
+    late_answers += header.kind == PacketKind::kRelay && left < 7ms ? 1 : 0;
+    return header.kind != PacketKind::kSource || !is_at_a_replica(batch);
+  });
+  EXPECT_EQ(fabric.finish().repeats, 0);
+  EXPECT_GT(late_answers, 10);
+}
+
 TEST(OnePacketFrames, AreResentWhenEveryCopyOfAFrameIsLost) {
   Fabric fabric(small_scene("delay_ms = 30, loss = 0"));
   fabric.run_to(0s);
