@@ -43,6 +43,7 @@ class Observer {
 
   // At a router.
 
+  virtual void on_merged(Id /*flow*/, FrameNumber /*frame*/) {}
   virtual void on_released(Id /*flow*/, const FrameSlot& /*slot*/) {}
   /// A batch of a picture's packets has left. `is_last` also comes without one, if its time has run out.
   virtual void on_picture_sent(Id /*output*/, FrameNumber /*frame*/, bool /*has_left*/, bool /*is_last*/) {}

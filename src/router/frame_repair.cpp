@@ -128,10 +128,12 @@ ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, 
   const FrameTimeline timeline(rate_, frame, need.frames.delay);
   const ShowTime start = timeline.repair(need.usual_arrival);
   progress.from_start = progress.from_start || now < start;
-  if (now > timeline.due() && !progress.from_start) return ShowTime::max();
-
   FrameSlot* slot = merger_.find(flow, frame);
   const bool is_open = slot != nullptr && !slot->closed;
+  const bool is_carried = need.frames.priority == Priority::kCarried;
+  // A carried frame is merged however late, since the replica whose task it was may have died.
+  if (now > timeline.due() && !progress.from_start && !(is_carried && is_open)) return ShowTime::max();
+
   const bool is_work = now >= start && !(is_open && slot->grain());
   if (const ShowTime wanted = is_work ? wanted_from(need, frame) : now; now < wanted) {
     // Enough rows tell how late the frame was, without its being put together.
@@ -140,11 +142,9 @@ ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, 
     // Until it is due, a cut may still make the receipt worthless.
     return now > timeline.due() ? ShowTime::max() : std::min(wanted, now + longest_rest(rate_));
   }
-  const bool has_had_its_turns =
-      need.frames.priority == Priority::kCarried && progress.fetches >= kFetchesWhenCarried;
+  const bool has_had_its_turns = is_carried && progress.fetches >= kFetchesWhenCarried;
   // At a short delay, a carried frame would use up its turns before its parity has come.
-  const ShowTime first_turn =
-      need.frames.priority == Priority::kCarried ? timeline.capture() + need.usual_arrival : start;
+  const ShowTime first_turn = is_carried ? timeline.capture() + need.usual_arrival : start;
   const ShowTime turn = has_had_its_turns ? ShowTime::max() : std::max(first_turn, progress.next_fetch);
   if (now >= turn && is_open && !slot->grain() && merger_.rebuild(*slot))
     effects.rebuilt.emplace_back(flow, slot);

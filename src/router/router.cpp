@@ -15,6 +15,8 @@ constexpr Duration kPlanInterval = 50ms;
 constexpr Duration kAskAhead = 1s;
 /// While the cuts stay the same, what is wanted changes only as they draw near or pass.
 constexpr Duration kAskInterval = 100ms;
+/// A router that has returned answers probes well before it has the time and the schedule.
+constexpr Duration kHandBack = 2s;
 
 bool has_replica_at(const Show& show, const Production& production, Id site) {
   return std::ranges::any_of(production.routers, [&](Id router) {
@@ -36,7 +38,8 @@ double expected_bytes(const Show& show, const NodeConfig& router) {
       for (const Id camera : show.outputs.at(output).initial) mbps += copies * show.cameras.at(camera).mbps;
     }
     for (const Id camera : production.carried) mbps += share * show.cameras.at(camera).mbps;
-    bytes += bytes_in(mbps, production.longest_delay());
+    const Duration kept = show.protection == Protection::kDuplicate ? kTakeOver : 0ms;
+    bytes += bytes_in(mbps, std::max(production.longest_delay(), kept));
   }
   return bytes;
 }
@@ -164,6 +167,7 @@ void Router::make_plan(MonoTime now) {
   take_reports(now);
   if (!timebase().locked) return;
 
+  std::erase_if(merges_until_, [&](const auto& entry) { return entry.second < now; });
   RouterPlan plan{shared_show(), hold_, productions_.cut_lists()};
   plan.workers = output_workers_.at(self().id);
   for (const auto& [id, cut_list] : plan.cut_lists) {
@@ -263,14 +267,17 @@ void Router::on_silent_leg(MonoTime now, const Message& message) {
 /// come, by one of the hub's replicas.
 void Router::plan_carried(MonoTime now, const Production& production, RouterPlan& plan) {
   if (show().protection != Protection::kDuplicate) return;
+  const std::vector<Id> lost = out_of_reach(now);
   std::vector<Id> replicas;
   std::ranges::copy_if(production.routers, std::back_inserter(replicas), [&](Id router) {
     return show().nodes.at(router).site == self().site && is_replica(show(), production, router) &&
-           (router == self().id || link(now, router).up);
+           std::ranges::count(lost, router) == 0;
   });
   const Followers followers(show(), production);
   for (const Id camera : production.carried) {
-    if (replicas[static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size()] != self().id) continue;
+    if (replicas[static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size()] == self().id)
+      merges_until_[camera] = now + kHandBack;
+    if (!merges_until_.contains(camera)) continue;
     std::vector<Id> flows = followers.of(camera);
     flows.push_back(camera);
     for (const Id flow : flows) {

@@ -59,6 +59,7 @@ class Router final : public Node, private CameraOutlook {
   DelayAdviser adviser_;
   FramesInHand in_hand_;
   std::map<Id, FrameNumber> backlog_ends_;  ///< By flow. Earlier frames may have been held at the venue.
+  std::map<Id, MonoTime> merges_until_;     ///< The carried cameras that are its task, or lately were.
   Productions productions_;
   TokenSync tokens_{*this};
   std::map<std::pair<Id, Id>, TwinFence> fences_;  ///< By output and first twin.

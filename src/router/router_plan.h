@@ -32,6 +32,10 @@ struct Need {
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
 inline constexpr Duration kLateWatch = 300ms;
 
+/// From a replica's death until another has taken over its carried cameras, and fetched what it lacks of
+/// them.
+inline constexpr Duration kTakeOver = 200ms;
+
 /// A worker looks at the plan at least this often, so it is woken only for a frame that it needs sooner.
 inline Duration longest_rest(Rate rate) { return 2 * rate.period(); }
 

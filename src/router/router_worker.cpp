@@ -47,7 +47,9 @@ void RouterWorker::refresh(MonoTime now) {
   const FrameNumber oldest_due = kit_.rate.frame_from(time - plan_->hold);
   shared_.frames.keep_only(oldest_due, window.last + 1);
   shares_.sweep(window, [&](Id flow, const FrameSlot& slot) {
-    if (window.contains(slot.frame) && (slot.frame >= oldest_due || now - slot.last_arrival < kQuiet))
+    const bool may_be_taken_over = plan_->show->protection == Protection::kDuplicate && !slot.grain();
+    const Duration kept = may_be_taken_over ? kTakeOver : kQuiet;
+    if (window.contains(slot.frame) && (slot.frame >= oldest_due || now - slot.last_arrival < kept))
       return false;
     kit_.observer->on_released(flow, slot);
     return true;
@@ -95,6 +97,7 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
 }
 
 void RouterWorker::publish(Id flow, const FrameSlot& slot) {
+  kit_.observer->on_merged(flow, slot.frame);
   const FrameCache::Workers waiting = shared_.frames.put(flow, slot.frame, slot.grain());
   shared_.awaited_has_come |= waiting;
   for (int worker = 0; waiting >> worker != 0; ++worker) {

@@ -272,7 +272,8 @@ TEST_F(JudgeFrames, UnitesTheCodedRowsOfAHubsRouters) {
   held("v1/cam3").clear();
   const auto hold = [&](Id router, std::uint32_t version, const std::vector<Rows>& blocks) {
     for (FrameNumber frame = 0; frame < kFrames; ++frame)
-      EXPECT_TRUE(record.add_line(show.nodes.at(router), held_line("v1/cam3", kZero + frame, version, 4, blocks)));
+      EXPECT_TRUE(
+          record.add_line(show.nodes.at(router), held_line("v1/cam3", kZero + frame, version, 4, blocks)));
   };
   hold(r1, 7, {0b111, 0b111, 0b011});
   EXPECT_TRUE(fails(kCarried, "v1/cam3"));
@@ -289,10 +290,12 @@ TEST_F(JudgeFrames, UnitesTheCodedRowsOfAHubsRouters) {
 }
 
 TEST_F(JudgeFrames, TakesNoTornLine) {
-  for (const auto* line : {"", "frame", "frame,,world/out1,12,picture,v1/cam1,12,5,1",
-                           "frame,,world/out1,12,picture,v1/cam1,12,5,1,5,0,0", "sent,world/out1,12,pic",
-                           "sent,world/out1,12,picture,5x", "merged,v1/cam1,12,1", "merged,v1/cam1,-12", "held,v1/cam1,12,7,4", "held,v1/cam1,12,7,4,15",
- "held,v1/cam1,12,7,4,15*0", "held,v1/cam1,12,7,4,15*2+", "held,v1/cam1,12,7,4,15*4000000000", "sent,world/out1,9223372036854775807,picture,5"}) {
+  for (const auto* line :
+       {"", "frame", "frame,,world/out1,12,picture,v1/cam1,12,5,1",
+        "frame,,world/out1,12,picture,v1/cam1,12,5,1,5,0,0", "sent,world/out1,12,pic",
+        "sent,world/out1,12,picture,5x", "merged,v1/cam1,12,1", "merged,v1/cam1,-12", "held,v1/cam1,12,7,4",
+        "held,v1/cam1,12,7,4,15", "held,v1/cam1,12,7,4,15*0", "held,v1/cam1,12,7,4,15*2+",
+        "held,v1/cam1,12,7,4,15*4000000000", "sent,world/out1,9223372036854775807,picture,5"}) {
     EXPECT_FALSE(record.add_line(show.nodes.at(r1), line)) << line;
   }
   EXPECT_TRUE(passes());

@@ -49,8 +49,7 @@ class Stage : public testing::Test {
   void air() {
     for (FrameNumber frame = -30; frame < kFrames + 30; ++frame) {
       for (const auto& [id, output] : show.outputs) air(output, frame);
-      for (const auto& [id, camera] : show.cameras)
-        write(r1, merged_line(camera.name, kZero + frame));
+      for (const auto& [id, camera] : show.cameras) write(r1, merged_line(camera.name, kZero + frame));
     }
   }
 

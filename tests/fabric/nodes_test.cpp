@@ -168,6 +168,37 @@ std::shared_ptr<double> echo_media(Fabric& fabric, Duration after,
   return packets;
 }
 
+// Each path loses another packet of every frame, so a frame is whole only where somebody merges it.
+TEST(Nodes, ACarriedCameraIsMergedThoughTheReplicaWhoseTaskItWasDiesAndReturns) {
+  for (const auto& [router, delay_ms] : {std::pair("a/r1", 50), {"a/r2", 50}, {"a/r3", 50}, {"a/r1", 200}}) {
+    SCOPED_TRACE(fmt::format("{} at {} ms", router, delay_ms));
+    Fabric fabric(
+        {.seconds = 2.5,
+         .cameras = 6,
+         .delay_ms = static_cast<double>(delay_ms),
+         .production = R"(survive = "router", carry = "all")",
+         .network = R"(protection = "duplicate", paths = 3, delay_ms = 2, jitter_ms = 0, loss = 0)",
+         .events = fmt::format(R"({{ at_s = 0.5, for_s = 0.7, do = "kill", node = "{}" }})", router)});
+    fabric.run_to(0s);
+    int holes = 0;
+    fabric.tap_media([&](const NodeConfig& sender, const Address& from, const Batch& batch) {
+      if (sender.role != Role::kVenue) return true;
+      Datagrams rest{from, batch.peer, {}, batch.packet_bytes};
+      batch.for_each_packet([&](Bytes packet) {
+        if (Packet::parse(packet)->header.index == batch.path) {
+          ++holes;
+        } else {
+          rest.bytes.insert(rest.bytes.end(), packet.begin(), packet.end());
+        }
+      });
+      fabric.world.after(2ms, [&, rest] { fabric.world.inject(rest); });
+      return false;
+    });
+    fabric.finish();
+    EXPECT_GE(holes, 3 * 8 * 50);
+  }
+}
+
 TEST_P(Protected, ForgeriesThatArriveFirstAreCountedAndCostNothing) {
   Fabric fabric({.production = R"(survive = "router", carry = "all")", .network = network()});
   Chance chance(1);

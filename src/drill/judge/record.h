@@ -65,7 +65,7 @@ struct StreamKey {
   auto operator<=>(const StreamKey&) const = default;
 };
 
-/// What a hub's routers had of a camera's frame when they let it go.
+/// What a hub's routers had of a camera's frame.
 struct Held {
   bool whole = false;       ///< At one of them.
   bool has_enough = false;  ///< Between them, to rebuild it.

@@ -8,10 +8,10 @@
 //   withheld,OUTPUT,FRAME
 // A router writes when the last packet of a picture or repeat marker has left it,
 //   sent,OUTPUT,FRAME,KIND,AT_NS
-// and, when it lets go of a camera's frame, either that it was made whole here,
+// when it has made a camera's frame whole,
 //   merged,CAMERA,FRAME
-// or how many rows rebuild a block, and which rows it had. For each run of blocks that had the same, those are
-// a bit for each row, and the length of the run.
+// and, when it lets go of one that is not, how many rows rebuild a block and which it had. For each run of
+// blocks that had the same, that is a bit for each row, and the length of the run.
 //   held,CAMERA,FRAME,VERSION,DATA_ROWS,ROWS*BLOCKS+ROWS*BLOCKS...
 #pragma once
 

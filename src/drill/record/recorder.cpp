@@ -38,10 +38,12 @@ Duration Recorder::clock_error(MonoTime now) {
   return is_same_lock ? std::max(reading, last) : reading;
 }
 
+void Recorder::on_merged(Id flow, FrameNumber frame) { lines_ += merged_line(name_of(flow), frame); }
+
 void Recorder::on_released(Id flow, const FrameSlot& slot) {
+  if (slot.grain()) return;
   const Assembly& assembly = *slot.assembly;
-  lines_ += slot.grain() ? merged_line(name_of(flow), slot.frame)
-                         : held_line(name_of(flow), slot.frame, slot.version, assembly.shape().data_rows, assembly.held());
+  lines_ += held_line(name_of(flow), slot.frame, slot.version, assembly.shape().data_rows, assembly.held());
 }
 
 void Recorder::on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) {

@@ -30,6 +30,7 @@ class Recorder final : public Observer {
   void on_idle(MonoTime now) override;
   bool is_camera_off(Id camera) override { return probes_.is_camera_off(camera); }
   Duration clock_error(MonoTime now) override;
+  void on_merged(Id flow, FrameNumber frame) override;
   void on_released(Id flow, const FrameSlot& slot) override;
   void on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) override;
   void on_marker_sent(Id output, FrameNumber frame) override;
