@@ -39,7 +39,8 @@ void BacklogGatherer::gather(ShowTime now, const Subscription& backlog, Effects&
       effects.rebuilt.emplace_back(backlog.flow, slot);
     if (has_share && slot->grain()) {
       told_.emplace(backlog.flow, frame);
-      effects.whole.push_back({backlog.flow, frame, slot->reached_hub});
+      effects.whole.push_back({backlog.flow, frame, slot->reached_hub,
+                               std::ranges::max(std::span(slot->transits).subspan(kLan + 1))});
       continue;
     }
     ++open;

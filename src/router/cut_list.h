@@ -50,6 +50,7 @@ struct CutList {
 struct Run {
   FrameNumber end = 0;  ///< The first that it lacks.
   ShowTime grew;        ///< When the one before that reached the hub.
+  Duration transit{};   ///< Of the last of them that came straight from the venue.
 };
 
 /// What a slot's owner asks of the media side when it judges a switch.

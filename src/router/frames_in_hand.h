@@ -9,19 +9,22 @@ namespace framelock {
 
 class FramesInHand {
  public:
-  void add(const WholeFrame& whole) { reached_hub_[{whole.frame, whole.flow}] = whole.reached_hub; }
+  void add(const WholeFrame& whole) { frames_[{whole.frame, whole.flow}] = whole; }
   void forget_before(FrameNumber frame) {
-    reached_hub_.erase(reached_hub_.begin(), reached_hub_.lower_bound({frame, Id{}}));
+    frames_.erase(frames_.begin(), frames_.lower_bound({frame, Id{}}));
   }
 
   Run run_from(Id flow, FrameNumber first) const {
     Run run{first};
-    for (; const ShowTime* time = lookup(reached_hub_, std::pair(run.end, flow)); ++run.end) run.grew = *time;
+    for (; const WholeFrame* whole = lookup(frames_, std::pair(run.end, flow)); ++run.end) {
+      run.grew = whole->reached_hub;
+      if (whole->transit > 0ns) run.transit = whole->transit;
+    }
     return run;
   }
 
  private:
-  std::map<std::pair<FrameNumber, Id>, ShowTime> reached_hub_;
+  std::map<std::pair<FrameNumber, Id>, WholeFrame> frames_;
 };
 
 }  // namespace framelock

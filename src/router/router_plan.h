@@ -53,6 +53,7 @@ struct WholeFrame {
   Id flow{};
   FrameNumber frame = 0;
   ShowTime reached_hub;
+  Duration transit{};  ///< The longest from the venue. Zero if all of it was relayed.
 };
 
 /// From the control thread to the workers.

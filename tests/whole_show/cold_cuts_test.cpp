@@ -100,6 +100,32 @@ TEST(ColdCuts, WaitForAFreshFrameAtTheLatest) {
   EXPECT_THAT(time_to_cut(slowed, 2), testing::AllOf(testing::Gt(220ms), testing::Lt(280ms)));
 }
 
+// The venue's packets are so slow that those for another production still arrive after the take, and then
+// stop.
+TEST(ColdCuts, DoNotTakeAnotherProductionsLateFramesForTheAnswer) {
+  Studio studio(R"({ at_s = 1, do = "delay", site = "v1", one_way = true, extra_ms = 300 })",
+                R"(, { name = "late", outputs = 1, delay_ms = 500 })");
+  const Id late = id_of("late");
+  const Id output = id_of("late/out1");
+  const auto take = [&](int camera) {
+    return studio.submit({.operator_name = "bob",
+                          .sender = "bob",
+                          .production = late,
+                          .action = Take{{{output, to(camera).at(kOutput)}}}});
+  };
+  take(3);
+  const FrameNumber left_air = studio.leaving_in(1300ms);
+  ASSERT_EQ(studio.press(Take{to(2), left_air, left_air}).frame, left_air);
+  const auto last_ones_come = studio.show->rate.capture(left_air) + 340ms;
+  studio.world.run_until(last_ones_come - 130ms);
+  const FrameNumber cut = take(1).frame;
+  EXPECT_LT(cut, left_air + 20) << "it was to land before a fresh frame, on a backlog";
+  studio.world.run_for(1500ms);
+  const auto& rows = studio.record.streams.at({output, id_of("a/receiver")}).rows;
+  EXPECT_GT(rows.back().frame, cut + 30);
+  for (const drill::Row& row : rows) EXPECT_TRUE(row.picture || row.frame < cut) << row.frame - cut;
+}
+
 /// The frames of takes that are pressed at one instant, each by a sender and of a camera.
 std::vector<FrameNumber> take_together(Studio& studio,
                                        const std::vector<std::pair<std::string, int>>& takes) {

@@ -39,11 +39,12 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
   const bool gains = without_backlog > std::min(wait.first + 1, take->not_after);
   if (!gains || wait.first > take->not_after) return false;
 
+  wait.began = time;
   wait.asked_by = production.first_due_from(show.rate, time + spread + lead + lead / 2);
   for (const auto& change : take->changes) {
     for (const Id id : named_sources(change.second)) {
       if (const Flow* flow = usable_source(show, production, id))
-        wait.answerable[id] = time + quickest_round_trip(node_, now, flow->site);
+        wait.quickest_ways[id] = quickest_round_trip(node_, now, flow->site) / 2;
     }
   }
   waits_.emplace(key, std::move(wait));
@@ -132,12 +133,14 @@ std::optional<FrameNumber> ColdTakes::first_in_hand(const Production& production
 }
 
 /// Frames that were left over from an earlier use of the camera say nothing of those that come after them.
+/// On a slow route they may still be arriving, so what counts is when they left.
 InHand ColdTakes::in_hand(const Wait& wait) const {
   InHand all{std::max(wait.first, member_.committed() + 1), kForever, true};
-  for (const auto& [source, answerable] : wait.answerable) {
+  for (const auto& [source, way] : wait.quickest_ways) {
     const Run run = outlook_.run_in_hand(source, all.first);
     all.end = std::min(all.end, run.end);
-    all.is_flowing &= run.grew >= answerable;
+    const ShowTime left_venue = run.grew - std::max(run.transit, way);
+    all.is_flowing &= left_venue >= wait.began + way;
   }
   return all.end > all.first ? all : InHand{};
 }

@@ -60,8 +60,8 @@ class ColdTakes {
     FrameNumber first = 0;     ///< The soonest on which it could land.
     FrameNumber cold = 0;      ///< As judged when it began.
     FrameNumber asked_by = 0;  ///< The tick by which every hub should have said that it has asked.
-    /// By source: the soonest that a frame can come in answer.
-    std::map<Id, ShowTime> answerable;
+    ShowTime began;
+    std::map<Id, Duration> quickest_ways;  ///< By source, to or from its venue.
     bool was_offered = false;
   };
 
