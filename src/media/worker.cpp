@@ -5,19 +5,6 @@
 namespace framelock {
 namespace {
 
-/// A frame takes whole pages of the pool, so a small one takes far more than its bytes.
-double room_for_each_byte(const Show& show) {
-  const auto page_bytes = static_cast<double>(SymbolPool::kPageSymbols * symbol_bytes(show));
-  double bytes = 1;
-  double room = 1;
-  for (const auto& [id, camera] : show.cameras) {
-    const double frame_bytes = bytes_in(camera.mbps, show.rate.period());
-    bytes += frame_bytes;
-    room += std::ceil(frame_bytes / page_bytes) * page_bytes;
-  }
-  return room / bytes;
-}
-
 /// How often a worker looks for a clock that has yet to lock.
 constexpr Duration kLockCheck = 10ms;
 
@@ -58,10 +45,15 @@ MonoTime MediaWorker::poll(MonoTime now) {
   return std::min({wake, kit_.sent.flush(now), kit_.arrived.flush(now)});
 }
 
+double pooled_mbps(const Show& show, double mbps) {
+  const auto page_bytes = static_cast<double>(SymbolPool::kPageSymbols * symbol_bytes(show));
+  const double page_mbps = page_bytes / bytes_in(1, show.rate.period());
+  return std::ceil(mbps / page_mbps) * page_mbps;
+}
+
 std::shared_ptr<SymbolPool> make_pool(const Show& show, double expected_bytes) {
   // Memory above what is expected costs nothing until a burst or a new show file calls for it.
   constexpr double kLeastLimit = 2e9;
-  expected_bytes *= room_for_each_byte(show);
   return std::make_shared<SymbolPool>(symbol_bytes(show), static_cast<std::size_t>(expected_bytes),
                                       static_cast<std::size_t>(std::max(4 * expected_bytes, kLeastLimit)));
 }

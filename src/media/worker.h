@@ -37,6 +37,9 @@ class MediaWorker : public Actor {
 };
 
 /// A node's pool, given the bytes of frames that it expects to hold at once.
+/// The rate at which a flow fills a pool. Each frame takes whole pages, so a small one takes far more than
+/// its bytes.
+double pooled_mbps(const Show& show, double mbps);
 std::shared_ptr<SymbolPool> make_pool(const Show& show, double expected_bytes);
 
 /// A node's workers, with the memory that they share.

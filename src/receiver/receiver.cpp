@@ -41,9 +41,9 @@ double expected_bytes(const Show& show, Id receiver) {
     if (delivery == nullptr) continue;
     const Duration held = show.productions.at(output.production).longest_delay() + delivery->window;
     for (const Id camera : output.initial)
-      bytes += bytes_in(show.cameras.at(camera).mbps, held + 2 * show.rate.period());
+      bytes += bytes_in(pooled_mbps(show, show.cameras.at(camera).mbps), held + 2 * show.rate.period());
     for (const SoundLevel& level : output.sound)
-      bytes += 2 * bytes_in(level.format.mbps(), held);  // In whole pages.
+      bytes += bytes_in(pooled_mbps(show, level.format.mbps()), held);
   }
   return bytes;
 }

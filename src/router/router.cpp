@@ -35,9 +35,11 @@ double expected_bytes(const Show& show, const NodeConfig& router) {
     double mbps = 0;
     for (const Id output : production.outputs) {
       const double copies = 1.5 * share + (makes(show.outputs.at(output), router.id) ? 1 : 0);
-      for (const Id camera : show.outputs.at(output).initial) mbps += copies * show.cameras.at(camera).mbps;
+      for (const Id camera : show.outputs.at(output).initial)
+        mbps += copies * pooled_mbps(show, show.cameras.at(camera).mbps);
     }
-    for (const Id camera : production.carried) mbps += share * show.cameras.at(camera).mbps;
+    for (const Id camera : production.carried)
+      mbps += share * pooled_mbps(show, show.cameras.at(camera).mbps);
     const Duration kept = show.protection == Protection::kDuplicate ? kTakeOver : 0ms;
     bytes += bytes_in(mbps, std::max(production.longest_delay(), kept));
   }

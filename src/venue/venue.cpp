@@ -21,9 +21,9 @@ Duration history_for(const Show& show, Id venue) {
 
 double expected_bytes(const Show& show, Id venue) {
   double mbps = 0;
-  for (const Id camera : show.sites.at(venue).cameras) mbps += show.cameras.at(camera).mbps;
-  for (const Id sound : show.sites.at(venue).sounds)
-    mbps += 2 * show.flows.at(sound).mbps;  // In whole pages.
+  for (const Id camera : show.sites.at(venue).cameras)
+    mbps += pooled_mbps(show, show.cameras.at(camera).mbps);
+  for (const Id sound : show.sites.at(venue).sounds) mbps += pooled_mbps(show, show.flows.at(sound).mbps);
   return 1.2 * bytes_in(mbps, history_for(show, venue) + 3 * show.rate.period());
 }
 
