@@ -10,7 +10,7 @@ constexpr Duration kQueueGrowth = 5ms;
 /// Too near to overflowing to be left to drain.
 constexpr Duration kDeepQueue = 3 * kFullQueue;
 
-/// Most troubles are over within this. One that still answers a step back with an overload is likely to stay.
+/// Most troubles are over within this. One that has lasted longer is likely to stay.
 constexpr Duration kBriefTrouble = 3s;
 /// A trouble is over once nothing has been held back for this long, which is time for a relapse to show.
 constexpr Duration kTroubleOver = 750ms;
@@ -22,6 +22,8 @@ constexpr Duration kCalmAfterLoss = 150ms;
 /// Protection doubles the load, and there is nothing to shed if that is too much. Tried more often against a
 /// bottleneck that stays, it costs pictures.
 constexpr Duration kCalmBeforeProtection = 2s;
+/// A queue that only drains takes longer than this.
+constexpr Duration kAllAtOnce = 200ms;
 /// The time that a step too far takes to show.
 constexpr Duration kStepAfterQueue = 250ms;
 constexpr Duration kStepAfterLoss = 500ms;
@@ -54,6 +56,9 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
+  // A trouble that no cut has relieved, and that then goes all at once, has ended by itself.
+  if (state_ == State::kLean && !too_much_ && is_a_path_clear && now - last_overload_ < kAllAtOnce)
+    next_step_ = std::min(next_step_, calm_at());
   if ((congestion.is_losing && !is_covered) || queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
   } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
@@ -65,7 +70,7 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
   if (now - last_held_back_ > kTroubleOver) {
     trouble_began_ = now;
     too_much_.reset();
-  } else if (state_ == State::kRecovering && now - trouble_began_ > kBriefTrouble) {
+  } else if (state_ == State::kRecovering) {
     too_much_ = std::min(idle_allowance_, demand.idle);
   }
   last_held_back_ = last_overload_ = now;
@@ -76,9 +81,7 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
     cut(demand);
     next_cut_ = now + 2 * round_trip + queue;
   }
-  next_step_ = too_much_ && state_ == State::kLean
-                   ? now + kCalmBeforeProtection
-                   : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
+  next_step_ = is_long_trouble() && state_ == State::kLean ? now + kCalmBeforeProtection : calm_at();
   // Until the cut can have shown, the queue's growth says nothing of whether it was enough.
   if (now < next_cut_ - round_trip / 2) answered_queue_ = queue;
 }
@@ -97,13 +100,20 @@ void CongestionController::on_calm(MonoTime now, Demand demand, bool is_a_path_c
   next_step_ = now + (last_overload_ - last_queue_ < kLossLag ? kStepAfterQueue : kStepAfterLoss);
   if (state_ == State::kShedding || state_ == State::kRecovering) {
     // An allowance beyond the demand has not been put to the test.
-    const bool is_brisk =
-        is_a_path_clear && idle_allowance_ >= too_much_.value_or(0) && idle_allowance_ <= demand.idle;
+    const bool is_brisk = is_a_path_clear &&
+                          (!is_long_trouble() || idle_allowance_ >= too_much_.value_or(0)) &&
+                          idle_allowance_ <= demand.idle;
     const double load = std::max(demand.on_air, kLeastLoadCameras) + idle_allowance_;
     idle_allowance_ += is_brisk ? std::ceil(kBriskGrowth * load) : 1;
     if (idle_allowance_ > demand.idle + kHeadroomCameras) idle_allowance_ = kUnlimited;
   }
   state_ = idle_allowance_ == kUnlimited ? State::kOpen : State::kRecovering;
+}
+
+bool CongestionController::is_long_trouble() const { return last_overload_ - trouble_began_ > kBriefTrouble; }
+
+MonoTime CongestionController::calm_at() const {
+  return std::max(last_queue_ + kCalmAfterQueue, last_overload_ + kCalmAfterLoss);
 }
 
 }  // namespace framelock

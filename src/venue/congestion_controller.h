@@ -56,10 +56,12 @@ class CongestionController {
   void on_overload(MonoTime now, Duration queue, Demand demand, Duration round_trip);
   void cut(Demand demand);
   void on_calm(MonoTime now, Demand demand, bool is_a_path_clear);
+  bool is_long_trouble() const;
+  MonoTime calm_at() const;
 
   State state_ = State::kOpen;
   double idle_allowance_ = kUnlimited;
-  /// The idle load at which a long trouble last came back. Cameras return one by one until it has been borne.
+  /// The idle load at which this trouble last came back, if it has.
   std::optional<double> too_much_;
   Path rested_ = kLan;
   std::optional<Path> covered_;

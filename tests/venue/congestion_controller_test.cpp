@@ -126,6 +126,17 @@ TEST_F(Controlling, ProtectionThatBroughtALongTroubleBackIsNotTriedAgainForTwoSe
   EXPECT_EQ(controller.state(), kRecovering);
 }
 
+TEST_F(Controlling, ProtectionWaitsAfterALongQueueThatDrainsButNotAfterOneThatVanishes) {
+  for (const bool drains : {true, false}) {
+    controller = {};
+    run_for(4s, queue_of(70ms));
+    ASSERT_EQ(controller.state(), kLean);
+    if (drains) run_for(400ms, queue_of(60ms), -2ms);
+    run_for(800ms);
+    EXPECT_EQ(controller.state(), drains ? kLean : kRecovering);
+  }
+}
+
 TEST_F(Controlling, ASecondBriefTroubleIsNotALongOne) {
   run_for(1100ms, queue_of(21ms), 1ms);
   run_for(2500ms);
