@@ -19,11 +19,8 @@ constexpr Duration kTroubleOver = 750ms;
 /// then.
 constexpr Duration kCalmAfterQueue = 700ms;
 constexpr Duration kCalmAfterLoss = 150ms;
-/// Protection doubles the load, and there is nothing to shed if that is too much. Tried more often against a
-/// bottleneck that stays, it costs pictures.
-constexpr Duration kCalmBeforeProtection = 2s;
-/// A queue that only drains takes longer than this.
-constexpr Duration kAllAtOnce = 200ms;
+/// A bottleneck that is tried more often than this costs pictures on air.
+constexpr Duration kCalmAfterLongQueue = 2s;
 /// The time that a step too far takes to show.
 constexpr Duration kStepAfterQueue = 250ms;
 constexpr Duration kStepAfterLoss = 500ms;
@@ -56,9 +53,6 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
-  // A trouble that no cut has relieved, and that then goes all at once, has ended by itself.
-  if (state_ == State::kLean && !too_much_ && is_a_path_clear && now - last_overload_ < kAllAtOnce)
-    next_step_ = std::min(next_step_, calm_at());
   if ((congestion.is_losing && !is_covered) || queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
   } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
@@ -69,11 +63,14 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
 void CongestionController::on_overload(MonoTime now, Duration queue, Demand demand, Duration round_trip) {
   if (now - last_held_back_ > kTroubleOver) {
     trouble_began_ = now;
-    too_much_.reset();
+    too_much_ = 0;
   } else if (state_ == State::kRecovering) {
     too_much_ = std::min(idle_allowance_, demand.idle);
   }
   last_held_back_ = last_overload_ = now;
+  next_step_ = is_long_trouble() && has_queued()
+                   ? now + kCalmAfterLongQueue
+                   : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
   // With few idle cameras to shed, waiting to see whether that was enough would let the queue overflow.
   const bool cannot_wait =
       state_ != State::kLean && queue > 2 * kFullQueue && 2 * demand.idle <= demand.on_air;
@@ -81,7 +78,6 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
     cut(demand);
     next_cut_ = now + 2 * round_trip + queue;
   }
-  next_step_ = is_long_trouble() && state_ == State::kLean ? now + kCalmBeforeProtection : calm_at();
   // Until the cut can have shown, the queue's growth says nothing of whether it was enough.
   if (now < next_cut_ - round_trip / 2) answered_queue_ = queue;
 }
@@ -97,12 +93,11 @@ void CongestionController::cut(Demand demand) {
 
 void CongestionController::on_calm(MonoTime now, Demand demand, bool is_a_path_clear) {
   // Every step takes as long as any other, so a twin that was lean falls behind by only one.
-  next_step_ = now + (last_overload_ - last_queue_ < kLossLag ? kStepAfterQueue : kStepAfterLoss);
+  next_step_ = now + (has_queued() ? kStepAfterQueue : kStepAfterLoss);
   if (state_ == State::kShedding || state_ == State::kRecovering) {
+    const bool is_wary = is_long_trouble() && idle_allowance_ < too_much_;
     // An allowance beyond the demand has not been put to the test.
-    const bool is_brisk = is_a_path_clear &&
-                          (!is_long_trouble() || idle_allowance_ >= too_much_.value_or(0)) &&
-                          idle_allowance_ <= demand.idle;
+    const bool is_brisk = is_a_path_clear && !is_wary && idle_allowance_ <= demand.idle;
     const double load = std::max(demand.on_air, kLeastLoadCameras) + idle_allowance_;
     idle_allowance_ += is_brisk ? std::ceil(kBriskGrowth * load) : 1;
     if (idle_allowance_ > demand.idle + kHeadroomCameras) idle_allowance_ = kUnlimited;
@@ -112,8 +107,6 @@ void CongestionController::on_calm(MonoTime now, Demand demand, bool is_a_path_c
 
 bool CongestionController::is_long_trouble() const { return last_overload_ - trouble_began_ > kBriefTrouble; }
 
-MonoTime CongestionController::calm_at() const {
-  return std::max(last_queue_ + kCalmAfterQueue, last_overload_ + kCalmAfterLoss);
-}
+bool CongestionController::has_queued() const { return last_overload_ - last_queue_ < kLossLag; }
 
 }  // namespace framelock

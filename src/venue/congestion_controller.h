@@ -57,12 +57,12 @@ class CongestionController {
   void cut(Demand demand);
   void on_calm(MonoTime now, Demand demand, bool is_a_path_clear);
   bool is_long_trouble() const;
-  MonoTime calm_at() const;
+  /// Whether the last overload was a queue, or news of what one dropped.
+  bool has_queued() const;
 
   State state_ = State::kOpen;
   double idle_allowance_ = kUnlimited;
-  /// The idle load at which this trouble last came back, if it has.
-  std::optional<double> too_much_;
+  double too_much_ = 0;  ///< The idle load at which this trouble last came back.
   Path rested_ = kLan;
   std::optional<Path> covered_;
   bool is_queueing_ = false;

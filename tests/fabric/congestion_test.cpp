@@ -141,19 +141,15 @@ TEST(Congestion, OneFullPathIsRestedAndNothingIsShed) {
   expect_all_restored(fabric);
 }
 
-TEST(Congestion, CarriedCamerasAreBackSoonAfterALongTrouble) {
-  for (const std::string trouble : {R"("loss", loss = 0.3, loss_burst = 1)", R"("limit", mbps = 45)"}) {
-    SCOPED_TRACE(trouble);
-    Scene scene = carried(
-        8,
-        fmt::format(R"({{ at_s = 0.5, for_s = 5, site = "v1", excuses = ["v1"], recover_s = 2, do = {} }})",
-                    trouble));
-    scene.cameras = 5;
-    Fabric fabric(scene);
-    fabric.run_to(5400ms);
-    EXPECT_GT(fabric.sum("v1", "streams_shed"), 0);
-    fabric.finish();
-  }
+TEST(Congestion, CarriedCamerasAreBackSoonAfterALongLoss) {
+  Scene scene =
+      carried(8, R"({ at_s = 0.5, for_s = 5, do = "loss", site = "v1", loss = 0.3, loss_burst = 1, )"
+                 R"(excuses = ["v1"], recover_s = 2 })");
+  scene.cameras = 5;
+  Fabric fabric(scene);
+  fabric.run_to(5400ms);
+  EXPECT_GT(fabric.sum("v1", "streams_shed"), 0);
+  fabric.finish();
 }
 
 TEST(Congestion, AShallowQueueShowsAsLoss) {

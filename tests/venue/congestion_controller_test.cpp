@@ -94,7 +94,7 @@ TEST_F(Controlling, LateNewsOfWhatAQueueDroppedDoesNotSlowTheReturn) {
   EXPECT_EQ(controller.idle_allowance(), 6);
 }
 
-TEST_F(Controlling, ALongTroubleThatEndsByItselfIsLeftAsBrisklyAsABriefOne) {
+TEST_F(Controlling, ALongLossThatEndsByItselfIsLeftAsBrisklyAsABriefOne) {
   run_for(6s, kLoss);
   run_for(100ms);
   for (const double allowance : {0, 1, 3, 6, 10}) {
@@ -103,37 +103,15 @@ TEST_F(Controlling, ALongTroubleThatEndsByItselfIsLeftAsBrisklyAsABriefOne) {
   }
 }
 
-TEST_F(Controlling, WhereALongTroubleCameBackCamerasReturnOneByOneUntilThatLoadIsBorne) {
-  run_for(4s, queue_of(50ms), 1ms);
+TEST_F(Controlling, AfterALongQueueCamerasWaitAndReturnOneByOneUpToWhereItCameBack) {
+  run_for(4s, queue_of(70ms));
   while (controller.idle_allowance() < 3) run_for(20ms);
   ASSERT_EQ(controller.idle_allowance(), 3);
   squeeze_for(40ms);
-  run_for(560ms);
+  run_for(1900ms);
   for (const double allowance : {0, 1, 2, 3, 6, 10}) {
     EXPECT_EQ(controller.idle_allowance(), allowance);
     run_for(260ms);
-  }
-}
-
-TEST_F(Controlling, ProtectionThatBroughtALongTroubleBackIsNotTriedAgainForTwoSeconds) {
-  run_for(4s, queue_of(70ms));
-  run_for(740ms);
-  ASSERT_EQ(controller.state(), kRecovering);
-  squeeze_for(40ms);
-  run_for(1900ms);
-  EXPECT_EQ(controller.state(), kLean);
-  run_for(200ms);
-  EXPECT_EQ(controller.state(), kRecovering);
-}
-
-TEST_F(Controlling, ProtectionWaitsAfterALongQueueThatDrainsButNotAfterOneThatVanishes) {
-  for (const bool drains : {true, false}) {
-    controller = {};
-    run_for(4s, queue_of(70ms));
-    ASSERT_EQ(controller.state(), kLean);
-    if (drains) run_for(400ms, queue_of(60ms), -2ms);
-    run_for(800ms);
-    EXPECT_EQ(controller.state(), drains ? kLean : kRecovering);
   }
 }
 
