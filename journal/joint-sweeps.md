@@ -33,14 +33,8 @@ and the new rules for twins had each been tested alone. This was their first lon
 
 We first suspected the routers' held sound for the silences. In each seed that we traced they had followed their rules, and the judge was wrong.
 
-## What is left
-| seeds | what happens |
-| --- | --- |
-| `overload` 2000106, 2000583, 2001387, 2001395, 2001766; 2001513 | One repeat after the 200 ms allowed for recovery; in the last, 8, where there were 62 |
-| `overload` 2000824, 2000939 | A receiver's thread that takes 0.6 to 1 ms for each packet hands frames on 8 to 10 ms late |
-| `overload` 2000480 | With one router's threads slow, a carried camera misses one frame |
-| `sick-machines` 2000669, `dead-sources` 2001325 | Carried cameras miss 13 to 17 frames. It looks like the slow return in [sick-sweeps](sick-sweeps.md), but was not traced |
-| `dead-sources` 2004625 | Two outputs had not fallen back after 24 frames with no picture. Not traced |
+## What was left
+[failing-seeds](failing-seeds.md) says what became of the other seeds, here and below.
 
 ## A longer sweep
 At 2048b28, from seed 4,000,001, `sick-machines` failed 12 of 16,800 and `sick-storm` 1 of 3,600. None had a wrong frame, sound or row.
@@ -56,7 +50,7 @@ waited several times as long as it had. Now no wait outlasts the time by which a
 | `sick-machines` 4080766 | The sender's wait, on one replica. The other's copy was not whole at the receiver | yes |
 | `sick-machines` 4071142 | The sender's wait, on the far standby, while the first replica's packets were being corrupted | yes |
 | `sick-machines` 4030768; `sick-storm` 4120208 | The sender's wait, on one replica. The other's copy came, so only check 4 saw it | yes |
-| `sick-machines` 4040746 | With the first replica's sending limited, the standby got no share of a camera whose frames are one packet. With no sign of such a frame it asks only once, 9 ms before it is due. The answer came 4 ms later, but was read after the marker had gone | no |
+| `sick-machines` 4040746 | With the first replica's sending limited, the standby got no share of a camera whose frames are one packet. With no sign of such a frame it asks only once, 9 ms before it is due. The answer came 4 ms later, but was read after the marker had gone | [later](failing-seeds.md) |
 | `quickest-paths` 56 | Four outputs had 3 repeats each. Traced in a run of 12 s, which fails at the same moment: about 100 ms after path 1 was cut, the gateway took path 2 for down to all three routers, and path 1 for up. Two frames went on the dead path alone. Why path 2 lapsed first was not traced | no |
 
 Letting a frame of one packet be asked for once more, at its usual time, cures 4040746. It was not kept, since [such fetches fed a burst](one-media-plane.md)

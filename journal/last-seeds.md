@@ -23,10 +23,5 @@ Lean at the first overload and displacing idle cameras together took 16 failures
 Most of what is left is the start of the squeeze. Four cameras put 56 Mbit/s on paths of 35, and the venue hears of 20 ms of queue after 0.16 s.
 By arithmetic the queue is then near its 100 ms, so the next frame overflows it.
 
-## Traced, and not mended
-| seeds | cause |
-| --- | --- |
-| `shared-cameras` 1003524, 1009741, 1029214 | The record counts too little. In the frame that was traced in each, the hub got at least 22 rows for 10, 34 for 23 and 49 for 24. Under jitter two replicas had fetched too early to complete it, and a router with any relayed row reports no share at all. `FrameSlot` would have to count the rows that came straight from the venue |
-| `slices` 3000062 and 3001078, check 7 | With `duplicate`, one replica merges each carried camera. In the frame that was traced in each, a router died as it arrived or before letting go of it. A survivor had enough rows but did not decode them, most likely because that was the dead router's task |
-
-`shared-cameras` 1015380, `gray-storm` 1017501 and `gray` 1022991 passed before these mends. Later builds play other runs, so that proves nothing.
+## What was left
+[failing-seeds](failing-seeds.md) has the seeds that were traced here but mended later, and those that still fail.

@@ -27,11 +27,5 @@ A seed plays the same show in later builds, but not the same run, so these may n
 
 The search of the twins' states could not have found the first two. It asks whether the legs are alike, and here only one leg was sending.
 
-## What is left
-None of these is a wrong frame, sound or row.
-
-| seeds | what happens |
-| --- | --- |
-| `sick-machines` 425, 1040743, 1044210, 1082046 | A lone gateway has over 3 s of trouble. It then waits 2 s and takes its idle cameras back one at a time, as [false-congestion](false-congestion.md) chose, but the drill excuses only 2 s. Up to 18 frames of a carried camera are missed |
-| `shared-cameras` 1003524, 1009741, 1015380, 1029214; `gray-storm` 1017501 | As in [wider-sweeps](wider-sweeps.md): a carried camera that is not on air loses 1 to 7 frames. The four are under jitter or delay at its venue. Traced in [last-seeds](last-seeds.md) |
-| `gray` 1022991 | Press to cut is 0.5 ms over the limit |
+## What was left
+Carried cameras that lost a few frames, and one cut that was 0.5 ms too slow. [failing-seeds](failing-seeds.md) says what became of them.

@@ -20,6 +20,8 @@ The second was meant to be 208,000 runs, and was cut short by its time limit: wi
 | Press to cut was 0.5 and 4.7 ms over the limit | `gray` 1022991, 1009473 |
 | Three frames repeated when a router died. It passes since `46f2c7a` | `single` 1007266 |
 
+[failing-seeds](failing-seeds.md) says what became of these.
+
 ## A long route looked like loss
 A receiver's report counts an interval's packets three intervals later, which is 262 ms at the least. When one direction of a route grew by more than that,
 packets that were still on their way counted as lost, and the venue shed cameras. The count now waits for the slowest delay of late.

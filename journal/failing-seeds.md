@@ -1,0 +1,66 @@
+# The seeds that still fail
+
+Four entries each ended with a list of seeds that were not mended: [wider-sweeps](wider-sweeps.md), [sick-sweeps](sick-sweeps.md),
+[joint-sweeps](joint-sweeps.md) and [last-seeds](last-seeds.md). This one says what became of them, and has the only list.
+
+A seed plays the same show in a later build, but not the same run. `dead-sources` 2004625 had stopped failing with no mend. Its drill file,
+played with 150 other seeds, failed 36 times. So a seed that passes proves little, and each mend has a test that forces its race.
+
+## What is left
+None is a wrong frame, sound or row.
+
+| seeds | what happens |
+| --- | --- |
+| `dead-sources` 2001325 | After a queue of over 3 s, a gateway waits 2 s before it takes carried cameras back, and the drill excuses only 2 s. Shorter waits cost pictures on air: see below |
+| `slices` 3001078, and 9 of 64 seeds of its drill | `duplicate` on two paths loses a frame or two as a router dies or returns. In this seed it is one repeat, 0.24 s after the restart. A router answers probes before it has the time, and drops media until then, which is the likely cause |
+| 2 of 150 seeds of the drill of `dead-sources` 2004625 | In the one that was traced, the venue shed a fallback's camera between the choice and its tick. The cut was cold, and 2 frames later than the judge allows |
+| `hiccups` 2000136 at 2 Mbit/s | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut |
+| `quickest-paths` 56 | Four outputs repeat 3 frames each. [joint-sweeps](joint-sweeps.md) has what is known |
+| `overload` 2000106, 2000583, 2001387, 2001395, 2001766; 2001513 | One repeat after the 200 ms allowed for recovery; in the last, 8. Not played again |
+| `overload` 2000824, 2000939, 5002090 | A receiver's slow thread hands frames on 8 to 10 ms late. The first two were not played again |
+| `overload` 2000480 | With one router's threads slow, a carried camera misses one frame. Not played again |
+
+`gray` 1009473 and 1022991 cut 4.7 and 0.5 ms over their limit. Both pass now, but neither was traced.
+
+## Mended
+| seeds | cause | now |
+| --- | --- | --- |
+| `shared-cameras` 1003524, 1009741, 1029214, 1033434 | A router with any relayed row recorded no share | It records which rows it had, and the judge unites them |
+| `sick-machines` 425, 1040743, 1044210, 1082046, 2000669 | After any trouble of over 3 s, a gateway waited 2 s and took cameras back one at a time | It waits only after a queue, and goes one at a time only up to the load at which the trouble last came back |
+| `slices` 3000062 | With `duplicate`, nobody merged a dead replica's carried frames until its death showed, or just after its return. What it had merged died with it, unrecorded | Frames that are not whole are kept for 200 ms, and merged however late. A task is handed back after 2 s. A merge is recorded at once. The drill of 3001078 fails 9 seeds of 64, where it failed 31 |
+| `sick-machines` 4040746 | The neighbour and the asker could each leave a packet unread for 6 ms, and the only fetch is 7.5 ms before the marker | The asker looks every 1.5 ms until then. It asks no more often, so it cannot feed a burst |
+| `dead-sources` 2004625 | The fallback's camera was shed, so the cut to it was cold | A shed camera is taken only for want of another source |
+| `slices` 5000074, 5000262, 5000512, 5000526 | From a reload on, venues planned for the longer delay, before it was in force | They are told the shorter one |
+| `shared-cameras` 5000512, 5000866 | A route had become 300 ms slower. Frames for another production, still arriving, passed for a cold take's answer | What counts is when a frame left the venue. On three seeds of `cold-cuts`, the p99 grew by 0 to 1 ms |
+| `cold-takes` 5000436, 5000708, 5000747 | Pools scaled sound by the waste of tiny pictures. A sweep ran a machine of 32 GB out of memory | Each flow counts its own pages. These shows take 1.0 to 1.5 GB |
+
+## Rows, not shares
+The plan had been to count the rows that came straight from the venue. But a resend, a twin or a slice can bring two routers the same row, and a sum counts
+it twice, as the old one did. The union is exact: it passes a frame if and only if the hub could have rebuilt it.
+
+## Who merges a dead replica's frames
+First each holder decoded what it had as it let go. Parity goes with only one copy, so most could not. Letting both replicas merge everything was not built:
+on two paths, one of them would fetch a third of all frames whole.
+
+## Coming back sooner
+A venue of 8 cameras at 10 Mbit/s, two on air, was squeezed for 20 s behind a queue of 100 ms. These are the repeats after the first 3 s, summed over 32 seeds.
+
+| after a long queue | paths of 10 Mbit/s | 11 | 12 | 14 | 16 | 35 | of six seeds, still fail |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 s, then one by one, as after a long loss | 1,302 | 398 | 5 | 113 | 76 | 0 | 6 |
+| 0.7 s; 2 s if Lean, unless the queue vanished ("Keep a lean gateway's wait after a long trouble, unless the queue vanished") | 2,369 | 1,752 | 98 | 550 | 164 | 0 | 0 |
+| **2 s, and brisk above the load that was too much** | **1,312** | **398** | **9** | **373** | **75** | **0** | **1** |
+
+Pictures on air outrank carried ones, so the wait stays. At 14 Mbit/s, nearly all the repeats are in one seed of the first row and two of the last.
+Every row has such seeds, with over 100 repeats. They were not traced.
+
+## Fresh sweeps
+Seeds are from 5,000,001, and the builds are from before, between and after the mends. All that failed is in the tables above.
+
+| kind | runs | kind | runs |
+| --- | --- | --- | --- |
+| `single` | 3,500 | `gray` | 1,300 |
+| `sick-machines` | 3,800 | `cold-takes` | 1,100 |
+| `shared-cameras` | 2,800 | `far-hubs`, `sick-storm` | 1,000 each |
+| `dead-sources` | 2,400 | `slices` | about 700 |
+| `gray-storm`, `storm` | 400 each | `leases`; `overload` | 300; 200 |
