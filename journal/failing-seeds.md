@@ -33,6 +33,7 @@ None is a wrong frame, sound or row.
 | `slices` 5000074, 5000262, 5000512, 5000526 | From a reload on, venues planned for the longer delay, before it was in force | They are told the shorter one |
 | `shared-cameras` 5000512, 5000866 | A route had become 300 ms slower. Frames for another production, still arriving, passed for a cold take's answer | What counts is when a frame left the venue. On three seeds of `cold-cuts`, the p99 grew by 0 to 1 ms |
 | `cold-takes` 5000436, 5000708, 5000747 | Pools scaled sound by the waste of tiny pictures. A sweep ran a machine of 32 GB out of memory | Each flow counts its own pages. These shows take 1.0 to 1.5 GB |
+| 5 of 12 seeds of `AreResentWhenEveryCopyOfAFrameIsLost` | Both replicas asked for one frame, and the two resends spent the credit that another camera needed | A second resend to a hub must leave credit in hand. 16 of 16 pass |
 
 ## Rows, not shares
 The plan had been to count the rows that came straight from the venue. But a resend, a twin or a slice can bring two routers the same row, and a sum counts

@@ -8,6 +8,8 @@ namespace {
 /// Resends may add this share to what is sent anyway, so that they cannot swell a link that is failing.
 constexpr double kResendShare = 0.1;
 constexpr double kMostResendCreditPackets = 8000;
+/// A hub's routers can share one resend of a frame, so a second must leave credit for other frames' first.
+constexpr std::size_t kResendsKeptInHand = 4;
 
 /// It comes from the picture alone, so the packets of twins combine exactly if they hold the same one.
 std::uint32_t version_of(Bytes picture) {
@@ -293,7 +295,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
 void VenueWorker::serve(MonoTime now, Resend request) {
   const Nack& nack = request.nack;
   SendOrder& order = request.order;
-  const auto* frames = lookup(history_, nack.flow);
+  auto* frames = lookup(history_, nack.flow);
   if (frames == nullptr) return;
   const auto captured = std::ranges::find(*frames, nack.frame, &Captured::frame);
   const MonoTime frame_due = due(order, nack.frame);
@@ -309,7 +311,9 @@ void VenueWorker::serve(MonoTime now, Resend request) {
   const Crossing crossing = order.route.narrow(kit_.rate, frame_due - now);
   SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};
   const std::size_t packets = group.indexes.size() * group.lanes.size();
-  if (static_cast<double>(packets) > resend_credit_packets_) return;
+  const std::size_t kept = captured->resent_to.contains(order.hub) ? kResendsKeptInHand * packets : 0;
+  if (static_cast<double>(packets + kept) > resend_credit_packets_) return;
+  captured->resent_to.insert(order.hub);
   resend_credit_packets_ -= static_cast<double>(packets);
   kit_.counters.add(Count::kPacketsResent, packets);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <variant>
 
 #include "media/sender.h"
@@ -37,6 +38,7 @@ class VenueWorker final : public MediaWorker {
     FrameNumber frame = 0;
     GrainPtr grain;
     std::vector<Copy> copies;
+    std::set<Id> resent_to;  ///< Hubs.
   };
 
   void refresh(MonoTime now) override;
