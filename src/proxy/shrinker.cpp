@@ -42,7 +42,8 @@ class JpegShrinker final : public Shrinker {
   Buffer pixels_;
 };
 
-/// Reads only about four pixels for each of the tile's, so its cost does not grow with the picture.
+/// Reads only about four pixels for each of the tile's, so its cost does not grow with the picture. Of an
+/// interlaced one it reads the first field.
 class RawShrinker final : public Shrinker {
  public:
   explicit RawShrinker(const VideoFormat& format)
@@ -50,8 +51,9 @@ class RawShrinker final : public Shrinker {
         scaler_(format.width, format.height),
         step_(std::max(1, format.width / (2 * scaler_.tile().width))) {
     const bool rgb = format.sampling == Sampling::kRgb;
-    planes_.layout = {rgb ? AV_PIX_FMT_GBRP : AV_PIX_FMT_YUV444P, format.width / step_, format.height / step_,
-                      rgb, !rgb && format.colour != Colour::kBt601};
+    planes_.layout = {rgb ? AV_PIX_FMT_GBRP : AV_PIX_FMT_YUV444P, format.width / step_,
+                      std::max(1, format.field().height / step_), rgb,
+                      !rgb && format.colour != Colour::kBt601};
     for (int plane = 0; plane < 3; ++plane) {
       samples_[plane].resize(static_cast<std::size_t>(planes_.layout.width) * planes_.layout.height +
                              kSpareBytes);

@@ -12,7 +12,8 @@ constexpr std::size_t kLengthAt = 2;
 constexpr std::size_t kCountAt = 4;
 constexpr std::size_t kFieldAt = 5;
 constexpr std::size_t kHeaderBytes = 8;
-constexpr std::uint8_t kIsField = 0x80;
+constexpr std::uint8_t kFirstField = 0x80;
+constexpr std::uint8_t kSecondField = 0xc0;
 constexpr int kMaxCount = 255;
 
 /// An ANC packet is 32 bits of its place, and then words of 10 bits: DID, SDID, the count of user words,
@@ -42,8 +43,16 @@ Mismatch check(Bytes payload) {
     return "sends RTP that is not ancillary data (RFC 8331)";
   if (payload.size() > kMaxPayloadBytes)
     return fmt::format("sends payloads of over {} bytes", kMaxPayloadBytes);
-  if ((payload[kFieldAt] & kIsField) != 0) return kInterlaced;
   return std::nullopt;
+}
+
+std::optional<int> field_of(Bytes payload) {
+  if ((payload[kFieldAt] & kFirstField) == 0) return std::nullopt;
+  return (payload[kFieldAt] & kSecondField) == kSecondField ? 1 : 0;
+}
+
+void mark_field(MutableBytes payload, int field) {
+  payload[kFieldAt] = field == 0 ? kFirstField : kSecondField;
 }
 
 Buffer join(Payloads payloads) {
@@ -51,11 +60,15 @@ Buffer join(Payloads payloads) {
   std::size_t last = 0;
   for (const Bytes payload : payloads) {
     const Bytes data = front(payload).subspan(kHeaderBytes);
-    if (grain.size() - last + data.size() > kMaxPayloadBytes ||
+    if (data.empty()) continue;
+    const auto field = field_of(payload);
+    const bool is_new_field = grain[last + kCountAt] > 0 && field != field_of(Bytes(grain).subspan(last));
+    if (is_new_field || grain.size() - last + data.size() > kMaxPayloadBytes ||
         grain[last + kCountAt] + payload[kCountAt] > kMaxCount) {
       last = grain.size();
       append(grain, kEmptyData);
     }
+    if (field) mark_field(MutableBytes(grain).subspan(last), *field);
     append(grain, data);
     grain[last + kCountAt] += payload[kCountAt];
     store<2>(grain, last + kLengthAt, grain.size() - last - kHeaderBytes);

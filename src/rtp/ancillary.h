@@ -9,8 +9,11 @@ namespace framelock::rtp::ancillary {
 inline constexpr std::size_t kMaxPayloadBytes = 1440;
 inline constexpr std::size_t kMaxPayloads = 4;
 
-/// Why it is not a payload of progressive video's data.
+/// Why it is not a payload of data.
 Mismatch check(Bytes payload);
+/// 0 or 1, if a payload that passes `check` names its field.
+std::optional<int> field_of(Bytes payload);
+void mark_field(MutableBytes payload, int field);
 /// Joins payloads that pass `check` into as few as will hold them, one after another, as a grain has them.
 Buffer join(Payloads payloads);
 /// A grain's payloads, as far as they pass `check`.

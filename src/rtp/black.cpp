@@ -1,6 +1,7 @@
 #include "rtp/black.h"
 
 #include "rtp/bit_writer.h"
+#include "rtp/fields.h"
 #include "rtp/jpeg_header.h"
 #include "rtp/jpeg_xs_encoder.h"
 #include "rtp/packet.h"
@@ -49,14 +50,16 @@ Buffer black_jpeg(const VideoFormat& format) {
   return picture;
 }
 
-}  // namespace
-
-Buffer black_picture(const VideoFormat& format) {
+Buffer black_field(const VideoFormat& format) {
   if (format.encoding == Encoding::kJpegXs) {
     const auto level = [&](int component) { return black_level(format, component); };
     return jpeg_xs::encode_flat(format, {level(0), level(1), level(2)});
   }
   return format.encoding == Encoding::kJpeg ? black_jpeg(format) : black_raw(format);
 }
+
+}  // namespace
+
+Buffer black_picture(const VideoFormat& format) { return still_picture(format, black_field(format.field())); }
 
 }  // namespace framelock::rtp

@@ -14,20 +14,28 @@ bool DataFeed::add(const Packet& packet) {
     note(Findings::Cause::kFormat, std::move(*mismatch));
     return false;
   }
-  if (std::ranges::count(closed_, packet.timestamp) > 0) return false;
-  if (!payloads_.empty() && packet.timestamp != frame_.timestamp) close();
+  const auto field = ancillary::field_of(packet.payload);
+  const std::uint32_t timestamp = field == 1 ? frame_of_second_field(packet.timestamp) : packet.timestamp;
+  if (std::ranges::count(closed_, timestamp) > 0) return false;
+  if (!payloads_.empty() && timestamp != frame_.timestamp) close();
   if (payloads_.empty()) {
-    frame_ = {.timestamp = packet.timestamp, .arrival = owner_.now()};
+    frame_ = {.timestamp = timestamp, .arrival = owner_.now()};
     origin_ = packet.sequence;
   }
   const int place = static_cast<std::int16_t>(packet.sequence - origin_);
   if (payloads_.size() == kMaxPackets ||
       !payloads_.try_emplace(place, packet.payload.begin(), packet.payload.end()).second)
     return false;
-  if (place == payloads_.rbegin()->first) frame_.marker = packet.marker;
+  if (place == payloads_.rbegin()->first) frame_.marker = packet.marker && field != 0;
   if (const auto ntp = packet.ntp(ntp_extension_)) frame_.ntp = ntp;
   if (frame_.marker && has_no_hole()) close();
   return true;
+}
+
+/// Its first field's timestamp. Senders round the half period either way, or leave it out.
+std::uint32_t DataFeed::frame_of_second_field(std::uint32_t timestamp) const {
+  const std::uint32_t half = field_ticks(rate_);
+  return timestamp - frame_.timestamp <= half + 1 ? frame_.timestamp : timestamp - half;
 }
 
 MonoTime DataFeed::poll() {

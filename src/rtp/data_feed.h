@@ -19,6 +19,7 @@ class DataFeed final : public Feed {
   static constexpr std::size_t kMaxPackets = 256;
   static constexpr std::size_t kRememberedFrames = 16;
 
+  std::uint32_t frame_of_second_field(std::uint32_t timestamp) const;
   bool has_no_hole() const;
   void close();
 

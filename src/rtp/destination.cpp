@@ -24,6 +24,7 @@ Destination::Destination(const Show& show, Id receiver, RtpOutput setting)
         std::make_unique<SoundOutput>(setting_.first_name, to, rate_, sink, *sound, setting_.packet_samples);
   } else {
     level_ = std::make_unique<DataOutput>(setting_.first_name, to, rate_, sink,
+                                          std::get<AncillaryFormat>(setting_.format),
                                           show.nodes.at(receiver).has_twin());
   }
 }

@@ -51,12 +51,19 @@ int Diagnosis::examine(MonoTime now, const Frame& frame) {
   return lost;
 }
 
+void Diagnosis::examine_second_field(MonoTime now, const Frame& field) {
+  if (!previous_) return;
+  const bool follows = previous_->packets.end == field.packets.first;
+  if (field.state == Frame::State::kHoled || (previous_->is_whole && !follows)) findings_.note_loss(now);
+  if (follows) previous_->packets.end = field.packets.end;
+}
+
 /// A restart skips sequence numbers too, but not about as many as the missing frames would have had.
 int Diagnosis::frames_lost_before(const Frame& frame) const {
   if (!previous_ || !previous_->is_whole) return 0;
   const double step = to_seconds(span_of(ticks_between(previous_->timestamp, frame.timestamp)));
   const double frames = std::round(step * rate_.per_second()) - 1;
-  const double expected = frames * static_cast<double>(frame.payloads.size());
+  const double expected = frames * format_.fields() * static_cast<double>(frame.payloads.size());
   const auto skipped = static_cast<std::uint16_t>(frame.packets.first - previous_->packets.end);
   return frames > 0 && skipped >= expected / 2 && skipped <= expected * 2 ? static_cast<int>(frames) : 0;
 }

@@ -17,6 +17,8 @@ class Diagnosis {
 
   /// For every frame, whole or not. Returns how many frames were lost before it without a trace.
   int examine(MonoTime now, const Frame& frame);
+  /// In interlaced video, `examine` is given each first field.
+  void examine_second_field(MonoTime now, const Frame& field);
 
  private:
   /// One frame proves nothing, since sound or a fragment can look like the start of any encoding.

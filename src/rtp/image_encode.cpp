@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rtp/bit_writer.h"
+#include "rtp/fields.h"
 #include "rtp/image.h"
 #include "rtp/jpeg_header.h"
 #include "rtp/jpeg_xs_encoder.h"
@@ -124,9 +125,24 @@ Buffer encode_jpeg(const Image& image, int quality) {
   return picture;
 }
 
+/// Every other line, from the top one for field 0.
+Image field_of(const Image& image, int field) {
+  const std::size_t line_bytes = std::size_t{3} * image.width;
+  Image half{image.width, image.height / 2};
+  for (int line = field; line < image.height; line += 2)
+    append(half.rgb, Bytes(image.rgb).subspan(line * line_bytes, line_bytes));
+  return half;
+}
+
 }  // namespace
 
 Buffer encode_image(const Image& image, const VideoFormat& format, std::size_t most_bytes) {
+  if (format.interlaced) {
+    const std::size_t field_bytes = (most_bytes - kFieldLengthBytes) / 2;
+    Buffer picture = encode_image(field_of(image, 0), format.field(), field_bytes);
+    add_second_field(picture, encode_image(field_of(image, 1), format.field(), field_bytes));
+    return picture;
+  }
   if (format.encoding == Encoding::kRaw) return encode_raw(format, planes_of(image, format));
   if (format.encoding == Encoding::kJpegXs)
     return jpeg_xs::encode(format, planes_of(image, format), most_bytes);

@@ -10,7 +10,8 @@ constexpr std::size_t kHeaderBytes = 4;
 constexpr std::uint32_t kSequential = 1U << 31;
 constexpr std::uint32_t kSliceMode = 1U << 30;
 constexpr std::uint32_t kLast = 1U << 29;
-constexpr std::uint32_t kInterlace = 3U << 27;
+constexpr std::uint32_t kFirstField = 2U << 27;
+constexpr std::uint32_t kSecondField = 3U << 27;
 constexpr int kFrameShift = 22;
 constexpr std::uint32_t kFrameCounter = 31U << kFrameShift;
 constexpr std::uint32_t kPacketCounters = (1U << kFrameShift) - 1;
@@ -40,7 +41,8 @@ void extend(const VideoFormat& /*format*/, Bytes payload, Buffer& picture) {
 
 Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
   const std::uint32_t first = load<4>(payloads[0], 0);
-  if ((first & kInterlace) != 0) return kInterlaced;
+  if (((first & kFirstField) != 0) != format.interlaced)
+    return format.interlaced ? "sends progressive video, but is set to interlaced" : kInterlaced;
   if ((first & kSequential) == 0) return "sends its slices out of order: set its transmode to 1";
   picture.clear();
   for (std::size_t index = 0; index < payloads.size(); ++index) {
@@ -74,6 +76,14 @@ void restamp(MutableBytes payload, FrameNumber frame, std::uint32_t /*sequence*/
   store<4>(payload, 0, (load<4>(payload, 0) & ~kFrameCounter) | counter);
 }
 
+bool is_second_field(Bytes payload) {
+  return payload.size() >= kHeaderBytes && (load<4>(payload, 0) & kSecondField) == kSecondField;
+}
+
+void mark_field(MutableBytes payload, int field) {
+  store<4>(payload, 0, load<4>(payload, 0) | (field == 0 ? kFirstField : kSecondField));
+}
+
 }  // namespace
 
 const PayloadFormat kJpegXsPayload{.starts_frame = starts_frame,
@@ -83,6 +93,8 @@ const PayloadFormat kJpegXsPayload{.starts_frame = starts_frame,
                                    .count = count,
                                    .restamp = restamp,
                                    .may_end_frame = may_end_frame,
-                                   .extend = extend};
+                                   .extend = extend,
+                                   .is_second_field = is_second_field,
+                                   .mark_field = mark_field};
 
 }  // namespace framelock::rtp

@@ -86,10 +86,12 @@ void append_box_head(Buffer& boxes, std::size_t length, std::uint32_t type) {
 void append_video_support(Buffer& boxes, const VideoFormat& format, Rate rate, const Parts& parts) {
   constexpr std::array kStructures{0, 3, 1, 2};  // By Sampling.
   constexpr int kValid = 0x8000;
-  const double mbps = static_cast<double>(parts.codestream.size()) * 8e-6 * rate.per_second();
+  const double mbps =
+      static_cast<double>(parts.codestream.size()) * format.fields() * 8e-6 * rate.per_second();
   append_box_head(boxes, kVideoInformationBytes, kVideoInformationBox);
   append_number<4>(boxes, std::lround(std::ceil(mbps)));
-  append_number<2>(boxes, (rate.seconds == 1001 ? 2 : 1) << 8);  // Progressive, and over 1.001 or over 1.
+  // Progressive or top field first, and over 1.001 or over 1.
+  append_number<2>(boxes, (format.interlaced ? 1 << 14 : 0) | (rate.seconds == 1001 ? 2 : 1) << 8);
   append_number<2>(boxes, std::lround(rate.per_second()));
   append_number<2>(
       boxes, kValid | (format.depth - 1) << 4 | kStructures.at(static_cast<std::size_t>(format.sampling)));
@@ -115,7 +117,7 @@ Mismatch compare(const VideoFormat& format, Bytes picture) {
     return "sends JPEG XS without a readable header of three components";
   VideoFormat found = format;
   found.width = static_cast<int>(load<2>(parts.picture_header, 12));
-  found.height = static_cast<int>(load<2>(parts.picture_header, 14));
+  found.height = static_cast<int>(load<2>(parts.picture_header, 14)) * format.fields();
   found.depth = parts.component_table[4];
   const std::uint8_t chroma = parts.component_table[7];
   const Sampling whole =
@@ -138,6 +140,8 @@ Mismatch compare(const VideoFormat& format, Bytes picture) {
   if (found == format) return std::nullopt;
   return fmt::format("sends {}, but is set to {}", found.to_string(), format.to_string());
 }
+
+std::size_t box_bytes(Bytes picture) { return picture.size() - split(picture).codestream.size(); }
 
 Bytes with_standard_boxes(const VideoFormat& format, Rate rate, Bytes picture, Buffer& scratch) {
   const Parts parts = split(picture);

@@ -16,8 +16,10 @@ inline constexpr std::uint16_t kCapabilities = 0xff50;
 
 inline constexpr std::uint32_t kVideoSupportBox = 0x6a707673;  // "jpvs"
 
-/// How the picture's own header and colour box differ from the format.
+/// How the picture's own header and colour box differ from the format. An interlaced one has a field here.
 Mismatch compare(const VideoFormat& format, Bytes picture);
+
+std::size_t box_bytes(Bytes picture);
 
 /// A stream's boxes must keep one layout (RFC 9134, section 4.4), whichever camera is on air. This is the
 /// least one: a video support box of 42 bytes, and a colour box of 18. Returns `picture` if that is how it

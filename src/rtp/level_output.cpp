@@ -91,18 +91,25 @@ void SoundOutput::pack(MonoTime start, FrameNumber frame, Bytes samples) {
 }
 
 void DataOutput::pack(MonoTime start, FrameNumber frame, Bytes grain) {
-  std::vector<Bytes> payloads = ancillary::split(grain);
   const std::size_t least = is_twin_ ? ancillary::kMaxPayloads : 1;
-  payloads.resize(std::clamp(payloads.size(), least, ancillary::kMaxPayloads), kEmptyData);
-  auto sequence = static_cast<std::uint32_t>(frame * least + extra_packets_);
-  extra_packets_ += payloads.size() - least;
-  for (const Bytes& payload : payloads) {
-    Buffer& datagram = add_packet(start, {.marker = &payload == &payloads.back(),
-                                          .payload_type = kDataPayloadType,
-                                          .sequence = static_cast<std::uint16_t>(sequence),
-                                          .timestamp = timestamp_of(rate_, frame, stamp_lead_)});
-    append_number<2>(datagram, sequence++ >> 16);
-    append(datagram, payload.subspan(2));
+  auto sequence = static_cast<std::uint32_t>(frame * fields_ * least + extra_packets_);
+  for (int field = 0; field < fields_; ++field) {
+    std::vector<Bytes> payloads = ancillary::split(grain);
+    std::erase_if(payloads,
+                  [&](Bytes payload) { return ancillary::field_of(payload).value_or(0) % fields_ != field; });
+    payloads.resize(std::clamp(payloads.size(), least, ancillary::kMaxPayloads), kEmptyData);
+    extra_packets_ += payloads.size() - least;
+    for (const Bytes& payload : payloads) {
+      Buffer& datagram =
+          add_packet(start + field * rate_.period() / 2,
+                     {.marker = &payload == &payloads.back(),
+                      .payload_type = kDataPayloadType,
+                      .sequence = static_cast<std::uint16_t>(sequence),
+                      .timestamp = timestamp_of(rate_, frame, stamp_lead_) + field * field_ticks(rate_)});
+      append_number<2>(datagram, sequence++ >> 16);
+      append(datagram, payload.subspan(2));
+      if (fields_ > 1) ancillary::mark_field(MutableBytes(datagram).last(payload.size()), field);
+    }
   }
 }
 

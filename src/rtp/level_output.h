@@ -71,17 +71,21 @@ class SoundOutput final : public LevelOutput {
   std::optional<FrameNumber> next_frame_;
 };
 
-/// ST 2110-40. A frame's data is mostly one packet.
+/// ST 2110-40. A frame's data is mostly one packet, or one for each field.
 class DataOutput final : public LevelOutput {
  public:
   /// A twin fills each frame up to the most packets with empty ones, so that their sequence numbers follow
   /// from the frame's number alone.
-  DataOutput(std::string name, const Address& destination, Rate rate, Output::Send send, bool is_twin)
-      : LevelOutput(std::move(name), destination, rate, std::move(send)), is_twin_(is_twin) {}
+  DataOutput(std::string name, const Address& destination, Rate rate, Output::Send send,
+             AncillaryFormat format, bool is_twin)
+      : LevelOutput(std::move(name), destination, rate, std::move(send)),
+        fields_(format.fields),
+        is_twin_(is_twin) {}
 
  private:
   void pack(MonoTime start, FrameNumber frame, Bytes grain) override;
 
+  int fields_;
   bool is_twin_;
   std::uint32_t extra_packets_ = 0;
 };

@@ -19,6 +19,9 @@ inline std::uint32_t timestamp_of(Rate rate, FrameNumber frame) {
   return static_cast<std::uint32_t>(__int128_t{frame} * rate.seconds * kTicksPerSecond / rate.frames);
 }
 
+/// From a frame's first field to its second, rounded down (ST 2110-10).
+inline std::uint32_t field_ticks(Rate rate) { return timestamp_of(rate, 1) / 2; }
+
 inline std::int64_t ticks_of(Duration span, std::int64_t clock_rate) {
   return static_cast<std::int64_t>(__int128_t{span.count()} * clock_rate / std::nano::den);
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "rtp/black.h"
+#include "rtp/fields.h"
 #include "rtp/jpeg_xs_picture.h"
 #include "rtp/media_clock.h"
 #include "wire/id.h"
@@ -19,22 +20,31 @@ std::uint32_t ssrc_of(std::string_view output, std::size_t layer) {
 std::uint32_t count_packets(const VideoFormat& format, Rate rate, std::size_t packet_bytes,
                             const Grain* picture) {
   const PayloadFormat& payload = payload_format(format.encoding);
+  const VideoFormat field = format.field();
   Buffer head;
-  std::size_t bytes = 0;
+  std::array<std::size_t, 2> field_bytes{};
   if (format.encoding != Encoding::kRaw) {
-    if (picture == nullptr) head = black_picture(format);
-    bytes = picture != nullptr ? picture->bytes : head.size();
+    if (picture == nullptr) head = black_picture(field);
+    field_bytes = picture != nullptr ? field_lengths(format, *picture) : std::array{head.size(), head.size()};
     // Doubling finds the end of the headers in a few steps, however long they are.
-    for (std::size_t symbol = 0; !payload.fits(format, head);) {
-      if (picture == nullptr || head.size() == bytes) return 0;
-      for (const std::size_t end = std::min(2 * symbol + 1, picture->symbols.size()); symbol < end; ++symbol)
-        append(head, Bytes(picture->symbols[symbol], std::min(picture->symbol_bytes, bytes - head.size())));
+    for (std::size_t symbol = 0; !payload.fits(field, head);) {
+      if (picture == nullptr || head.size() >= field_bytes[0]) return 0;
+      for (const std::size_t end = std::min(2 * symbol + 1, picture->symbols.size()); symbol < end;
+           ++symbol) {
+        append(head, Bytes(picture->symbols[symbol],
+                           std::min(picture->symbol_bytes, picture->bytes - head.size())));
+      }
     }
   }
-  if (Buffer scratch; format.encoding == Encoding::kJpegXs)
-    bytes = bytes - head.size() + jpeg_xs::with_standard_boxes(format, rate, head, scratch).size();
-  return static_cast<std::uint32_t>(
-      payload.count(format, head, bytes, Packets(std::min(packet_bytes, kMaxPacketBytes)).payload_bytes()));
+  Buffer scratch;
+  const std::size_t sent_head_bytes = format.encoding == Encoding::kJpegXs
+                                          ? jpeg_xs::with_standard_boxes(format, rate, head, scratch).size()
+                                          : head.size();
+  const std::size_t payload_bytes = Packets(std::min(packet_bytes, kMaxPacketBytes)).payload_bytes();
+  std::size_t packets = 0;
+  for (const std::size_t bytes : std::span(field_bytes).first(format.fields()))
+    packets += payload.count(field, head, bytes + sent_head_bytes - head.size(), payload_bytes);
+  return static_cast<std::uint32_t>(packets);
 }
 
 PerLayer count_packets(const Show& show, const framelock::Output& output, std::span<const GrainPtr> layers) {
@@ -55,7 +65,8 @@ Output::Output(std::string name, VideoFormat format, const std::vector<Address>&
       send_(std::move(send)) {
   for (const Address& destination : layers) {
     layers_.push_back({destination, ssrc_of(name_, layers_.size()),
-                       Packets(std::min(packet_bytes, kMaxPacketBytes)), Pacer(rate.period())});
+                       Packets(std::min(packet_bytes, kMaxPacketBytes)),
+                       Pacer(rate.period() / format.fields())});
   }
 }
 
@@ -87,18 +98,18 @@ void Output::play(MonoTime start, FrameNumber frame, bool repeat, std::span<cons
                                : layer.next_sequence +
                                      static_cast<std::uint32_t>((frame - numbered_until_) * layer.unsent);
     layer.next_sequence = layer.sequence + static_cast<std::uint32_t>(layer.unsent);
-    layer.pacer.start_frame(start, layer.unsent);
+    layer.pacer.start_frame(start, layer.first_field_packets);
   }
   counts_.skipped += std::max<FrameNumber>(0, frame - frame_.value_or(frame) - 1);
   frame_ = frame;
+  start_ = start;
   timestamp_ = timestamp_of(rate_, frame, stamp_lead);
   numbered_until_ = frame + 1;
 }
 
 bool Output::fit(std::span<const Bytes> pictures) const {
-  return pictures.size() == layers_.size() && std::ranges::all_of(pictures, [&](Bytes picture) {
-           return payload_format(format_.encoding).fits(format_, picture);
-         });
+  return pictures.size() == layers_.size() &&
+         std::ranges::all_of(pictures, [&](Bytes picture) { return !fields_of(format_, picture).empty(); });
 }
 
 void Output::pack(std::span<const Bytes> pictures, Showing showing) {
@@ -110,10 +121,15 @@ void Output::pack(std::span<const Bytes> pictures, Showing showing) {
   for (std::size_t index = 0; index < layers_.size(); ++index) {
     Layer& layer = layers_[index];
     if (numbers_afresh) layer.next_sequence = 0;
-    const Bytes picture = is_jpeg_xs ? jpeg_xs::with_standard_boxes(format_, rate_, pictures[index], scratch_)
-                                     : pictures[index];
     layer.packets.clear();
-    payload_format(format_.encoding).pack(format_, picture, layer.packets);
+    layer.first_field_packets = 0;
+    for (const Bytes field : fields_of(format_, pictures[index])) {
+      payload_format(format_.encoding)
+          .pack(format_.field(),
+                is_jpeg_xs ? jpeg_xs::with_standard_boxes(format_, rate_, field, scratch_) : field,
+                layer.packets);
+      if (layer.first_field_packets == 0) layer.first_field_packets = layer.packets.count();
+    }
   }
 }
 
@@ -122,7 +138,7 @@ bool Output::is_sending() const { return std::ranges::any_of(layers_, &Layer::un
 MonoTime Output::poll(MonoTime now) {
   if (!is_sending()) return kNever;
   const auto is_late = [&](const Layer& layer) {
-    return layer.unsent > 0 && now > layer.pacer.deadline(layer.next_packet());
+    return layer.unsent > 0 && now > layer.pacer.deadline(layer.next_in_field());
   };
   if (std::ranges::any_of(layers_, is_late)) {
     drop_frame(now);
@@ -130,8 +146,8 @@ MonoTime Output::poll(MonoTime now) {
   }
   MonoTime next = kNever;
   for (Layer& layer : layers_) {
-    if (layer.unsent > 0 && layer.pacer.due(layer.next_packet()) <= now) send_burst(now, layer);
-    if (layer.unsent > 0) next = std::min(next, std::max(now, layer.pacer.due(layer.next_packet())));
+    if (layer.unsent > 0 && layer.pacer.due(layer.next_in_field()) <= now) send_burst(now, layer);
+    if (layer.unsent > 0) next = std::min(next, std::max(now, layer.pacer.due(layer.next_in_field())));
   }
   if (!is_sending()) {
     ++counts_.frames;
@@ -147,21 +163,26 @@ void Output::drop_frame(MonoTime now) {
 
 void Output::send_burst(MonoTime now, Layer& layer) {
   const std::size_t first = layer.next_packet();
-  const std::size_t limit = first + std::min(layer.unsent, Pacer::kBurstPackets);
+  const int field = layer.is_in_second_field() ? 1 : 0;
+  const std::size_t field_end = field == 0 ? layer.first_field_packets : layer.packets.count();
+  const std::size_t limit = std::min(field_end, first + Pacer::kBurstPackets);
   const std::size_t size = layer.packets[first].size();
   // A batch's packets have one size, except that the last may be shorter.
   std::size_t end = first + 1;
   while (end < limit && layer.packets[end - 1].size() == size && layer.packets[end].size() <= size) ++end;
 
-  Header header{
-      .payload_type = payload_type_of(format_.encoding), .timestamp = timestamp_, .ssrc = layer.ssrc};
+  Header header{.payload_type = payload_type_of(format_.encoding),
+                .timestamp = timestamp_ + field * field_ticks(rate_),
+                .ssrc = layer.ssrc};
+  const PayloadFormat& payload = payload_format(format_.encoding);
   std::size_t packet_bytes = 0;
   scratch_.clear();
   for (std::size_t index = first; index < end; ++index) {
     const auto sequence = static_cast<std::uint32_t>(layer.sequence + index);
-    header.marker = index + 1 == layer.packets.count();
+    header.marker = index + 1 == field_end;
     header.sequence = static_cast<std::uint16_t>(sequence);
-    payload_format(format_.encoding).restamp(layer.packets[index], frame_.value(), sequence);
+    payload.restamp(layer.packets[index], frame_.value(), sequence);
+    if (format_.interlaced) payload.mark_field(layer.packets[index], field);
     append_header(scratch_, header, repeat_ && marks_repeats_);
     append(scratch_, layer.packets[index]);
     if (index == first) packet_bytes = scratch_.size();
@@ -170,6 +191,8 @@ void Output::send_burst(MonoTime now, Layer& layer) {
   const std::size_t count = end - first;
   layer.unsent -= count;
   if (!layer.pacer.note_sent(now, count)) hurried_ += count;
+  if (end == field_end && layer.unsent > 0)
+    layer.pacer.start_frame(start_ + rate_.period() / 2, layer.unsent);
   counts_.note_sent(now, count,
                     send_({.peer = layer.destination, .bytes = scratch_, .packet_bytes = packet_bytes}));
 }

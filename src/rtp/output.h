@@ -62,8 +62,14 @@ class Output {
     std::uint32_t sequence = 0;  ///< Of the frame's first packet.
     std::uint32_t next_sequence = 0;
     std::size_t unsent = 0;
+    std::size_t first_field_packets = 0;  ///< All of them, in progressive video.
 
     std::size_t next_packet() const { return packets.count() - unsent; }
+    bool is_in_second_field() const { return next_packet() >= first_field_packets; }
+    /// The pacer spreads one field at a time.
+    std::size_t next_in_field() const {
+      return next_packet() - (is_in_second_field() ? first_field_packets : 0);
+    }
   };
   enum class Showing : std::uint8_t { kNothing, kBlack, kPictures };
 
@@ -84,6 +90,7 @@ class Output {
   std::optional<MonoTime> waiting_since_;
   std::optional<FrameNumber> frame_;
   FrameNumber numbered_until_ = 0;  ///< The frames before this have had their sequence numbers.
+  MonoTime start_;
   std::uint32_t timestamp_ = 0;
   bool repeat_ = false;
 

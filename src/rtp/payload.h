@@ -16,7 +16,7 @@ using Payloads = std::span<const Bytes>;
 /// How a source differs from its setting, as a clause that follows the camera's name. Empty if it does not.
 using Mismatch = std::optional<std::string>;
 
-inline constexpr const char* kInterlaced = "sends interlaced video, and only progressive is carried";
+inline constexpr const char* kInterlaced = "sends interlaced video, but is set to progressive";
 
 inline std::size_t divide_up(std::size_t whole, std::size_t part) { return (whole + part - 1) / part; }
 
@@ -39,11 +39,13 @@ class Packets {
   std::vector<std::size_t> starts_{0};
 };
 
-/// Stateless. H.264 only comes in, and so has no `fits`, `pack`, `count` or `restamp`.
+/// Stateless. H.264 only comes in, and so has no `fits`, `pack`, `count` or `restamp`. Interlaced video is
+/// sent field by field, so there a frame or a picture means one field (rtp/fields.h).
 struct PayloadFormat {
   /// Whether this is a frame's first payload. It is strict enough to tell the encodings apart.
   bool (*starts_frame)(Bytes payload);
-  /// Replaces `picture`. The payloads have no gap, and the first starts a frame.
+  /// Replaces `picture`. The payloads have no gap, and the first starts a frame. This `format` is the
+  /// camera's, where the others' is that of a field.
   Mismatch (*unpack)(const VideoFormat& format, Payloads payloads, Buffer& picture);
   bool (*fits)(const VideoFormat& format, Bytes picture);
   /// Takes only a picture that fits.
@@ -61,6 +63,10 @@ struct PayloadFormat {
   /// Adds one payload's part to the start of a picture, which is empty for the first. It checks nothing, so
   /// only `unpack` can say whether the picture is good. Null where a frame cannot leave in slices.
   void (*extend)(const VideoFormat& format, Bytes payload, Buffer& picture) = nullptr;
+  // Null where there is no interlace.
+  bool (*is_second_field)(Bytes payload) = nullptr;
+  /// Marks a payload that `pack` made as one of field 0 or 1.
+  void (*mark_field)(MutableBytes payload, int field) = nullptr;
 };
 
 extern const PayloadFormat kJpegXsPayload;  ///< RFC 9134. The picture is its boxes and codestream.

@@ -73,6 +73,7 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
   const PixelGroup group = format.pixel_group();
   const std::size_t line_bytes = format.line_bytes();
   bool in_place = true;
+  bool in_place_in_frame = format.interlaced;
   std::size_t lines = 0;
   picture.clear();
   for (const Bytes payload : payloads) {
@@ -82,19 +83,22 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
     for (std::size_t at = kSequenceBytes; at < *start; at += kSegmentHeaderBytes) {
       const Segment segment = segment_at(payload, at);
       if (segment.length == 0) continue;
-      if (segment.second_field) return kInterlaced;
+      if (segment.second_field && !format.interlaced) return kInterlaced;
       const std::size_t offset = segment.pixel / group.pixels * group.bytes;
       in_place = in_place && picture.size() == segment.line * line_bytes + offset;
+      // RFC 4175 counts the lines of the frame, and ST 2110-20 those of the field.
+      in_place_in_frame = in_place_in_frame && picture.size() == segment.line / 2 * line_bytes + offset;
       lines += segment.pixel == 0 ? 1 : 0;
       append(picture, payload.subspan(data, segment.length));
       data += segment.length;
     }
   }
-  if (in_place && fits(format, picture)) return std::nullopt;
-  return fmt::format("sends {} lines of {} bytes{}, but is set to {}, which has {} lines of {} bytes", lines,
-                     picture.size() / std::max<std::size_t>(lines, 1),
-                     fits(format, picture) ? " in another layout" : "", format.to_string(), format.height,
-                     line_bytes);
+  const bool has_size = fits(format.field(), picture);
+  if (has_size && (in_place || in_place_in_frame)) return std::nullopt;
+  return fmt::format("sends {} lines of {} bytes{}, but is set to {}, which has {} lines of {} bytes{}",
+                     lines, picture.size() / std::max<std::size_t>(lines, 1),
+                     has_size ? " in another layout" : "", format.to_string(), format.field().height,
+                     line_bytes, format.interlaced ? " in a field" : "");
 }
 
 /// Each packet is an even share of one line, or a few whole lines. So packets are of one size, which lets the
@@ -144,6 +148,14 @@ void restamp(MutableBytes payload, FrameNumber /*frame*/, std::uint32_t sequence
   store<2>(payload, 0, sequence >> 16);
 }
 
+bool is_second_field(Bytes payload) { return first_segment(payload).value_or(Segment{}).second_field; }
+
+void mark_field(MutableBytes payload, int field) {
+  const std::size_t start = data_start(payload).value_or(0);
+  for (std::size_t at = kSequenceBytes; field == 1 && at < start; at += kSegmentHeaderBytes)
+    store<2>(payload, at + 2, kTopBit | load<2>(payload, at + 2));
+}
+
 }  // namespace
 
 const PayloadFormat kRawPayload{.starts_frame = starts_frame,
@@ -153,6 +165,8 @@ const PayloadFormat kRawPayload{.starts_frame = starts_frame,
                                 .count = count,
                                 .restamp = restamp,
                                 .is_blank = is_blank,
-                                .extend = extend};
+                                .extend = extend,
+                                .is_second_field = is_second_field,
+                                .mark_field = mark_field};
 
 }  // namespace framelock::rtp

@@ -25,9 +25,10 @@ std::string picture_parameters(const VideoFormat& format, Rate rate) {
   const char* range = format.full_range                     ? "; RANGE=FULL"
                       : format.colour >= Colour::kBt2100Hlg ? "; RANGE=NARROW"
                                                             : "";
-  return fmt::format("sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}{}",
+  return fmt::format("sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}{}{}",
                      sampling, format.width, format.height, rate.to_string(), format.depth,
-                     kColours.at(static_cast<std::size_t>(format.colour)), range);
+                     kColours.at(static_cast<std::size_t>(format.colour)), range,
+                     format.interlaced ? "; interlace" : "");
 }
 
 /// ST 2110-21's TROFF: how far into a period a device may start to read a raw frame, in microseconds.

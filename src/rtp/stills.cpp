@@ -4,6 +4,7 @@
 
 #include "media/packet.h"
 #include "rtp/black.h"
+#include "rtp/fields.h"
 #include "rtp/image.h"
 #include "rtp/jpeg_xs_picture.h"
 #include "rtp/payload.h"
@@ -16,10 +17,10 @@ namespace {
 /// It is sent as it stands, for decoders that take only what one encoder makes.
 Buffer checked_codestream(Buffer file, const VideoFormat& format) {
   const bool is_whole = file.size() > 2 && load<2>(file, file.size() - 2) == jpeg_xs::kEndOfCodestream;
-  if (format.encoding != Encoding::kJpegXs || !is_whole || !kJpegXsPayload.fits(format, file))
-    throw std::invalid_argument(
-        fmt::format("it is not one whole JPEG XS picture for {}", format.to_string()));
-  return file;
+  if (format.encoding != Encoding::kJpegXs || !is_whole || !kJpegXsPayload.fits(format.field(), file))
+    throw std::invalid_argument(fmt::format("it is not one whole JPEG XS {} for {}",
+                                            format.interlaced ? "field" : "picture", format.to_string()));
+  return still_picture(format, std::move(file));
 }
 
 Buffer make_picture(const Still& still, const VideoFormat& format, std::size_t most_bytes) {
@@ -46,7 +47,7 @@ GrainPtr grain_of(const Show& show, Bytes picture) {
 bool fits(const VideoFormat& format, const Grain& grain) {
   Buffer picture;
   grain.copy_to(picture);
-  return payload_format(format.encoding).fits(format, picture);
+  return !fields_of(format, picture).empty();
 }
 
 }  // namespace

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "rtp/fields.h"
+#include "rtp/jpeg_xs_picture.h"
+#include "rtp/media_clock.h"
 #include "show/show.h"
 
 namespace framelock::rtp {
@@ -14,10 +17,23 @@ VideoFeed::VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, 
           std::bind_front(&VideoFeed::on_payload, this)),
       diagnosis_(format, rate_, paced, findings) {}
 
+bool VideoFeed::add(const Packet& packet) {
+  // Some senders give both fields one timestamp, which is all that tells the assembler's frames apart.
+  Packet apart = packet;
+  apart.timestamp += is_second_field(packet.payload) ? 1 : 0;
+  return assembler_.add(owner_.now(), apart);
+}
+
+bool VideoFeed::is_second_field(Bytes payload) const {
+  return format_.interlaced && payload_format(format_.encoding).is_second_field(payload);
+}
+
 bool VideoFeed::on_payload(std::uint32_t timestamp, bool is_first, Bytes payload) {
   const auto extend = payload_format(format_.encoding).extend;
   if (extend == nullptr) return false;
-  if (is_first) {
+  if (is_first && is_second_field(payload)) {
+    if (!first_field_) slices_ = {};
+  } else if (is_first) {
     slices_ = owner_.begin_slices(sender_, timestamp);
     so_far_.clear();
   }
@@ -28,19 +44,55 @@ bool VideoFeed::on_payload(std::uint32_t timestamp, bool is_first, Bytes payload
 }
 
 void VideoFeed::on_frame(const Frame& frame) {
-  const MonoTime now = owner_.now();
-  if (const int lost = diagnosis_.examine(now, frame); lost > 0) drop("incomplete", lost);
-  if (frame.state == Frame::State::kHoled) return drop("incomplete");
-  if (frame.state == Frame::State::kMalformed) return drop("format");
-  // Now and then a packet of sound passes for a frame of H.264.
-  if (!owner_.is_held_by(sender_) && findings.is_other_media(now)) return drop("format");
-  whole_at = now;
+  if (is_second_field(frame.payloads[0])) return on_second_field(frame);
+  if (std::exchange(first_field_, std::nullopt)) drop("incomplete");
+  if (const int lost = diagnosis_.examine(owner_.now(), frame); lost > 0) drop("incomplete", lost);
+  if (!unpack(frame, picture_)) return;
+  if (!format_.interlaced) return offer_picture(frame);
+  first_field_ = frame;
+  first_field_->payloads = {};
+}
 
-  Mismatch mismatch = payload_format(format_.encoding).unpack(format_, frame.payloads, picture_);
+/// Two fields are of one frame only if no packet lies between them, and no pause.
+void VideoFeed::on_second_field(const Frame& second) {
+  diagnosis_.examine_second_field(owner_.now(), second);
+  std::optional<Frame> frame = std::exchange(first_field_, std::nullopt);
+  if (!frame) return;
+  const Duration apart = span_of(ticks_between(frame->timestamp, second.timestamp));
+  if (frame->packets.end != second.packets.first || apart < 0s || apart >= rate_.period())
+    return drop("incomplete");
+  if (!unpack(second, second_field_)) return;
+  // Twin receivers count a frame's packets from its first field's boxes.
+  if (format_.encoding == Encoding::kJpegXs &&
+      jpeg_xs::box_bytes(picture_) != jpeg_xs::box_bytes(second_field_))
+    return refuse("sends fields whose boxes differ, which RFC 9134 forbids");
+  add_second_field(picture_, second_field_);
+  frame->packets.end = second.packets.end;
+  offer_picture(*frame);
+}
+
+bool VideoFeed::unpack(const Frame& frame, Buffer& picture) {
+  // Now and then a packet of sound passes for a frame of H.264.
+  if (frame.state != Frame::State::kWhole ||
+      (!owner_.is_held_by(sender_) && findings.is_other_media(owner_.now()))) {
+    drop(frame.state == Frame::State::kHoled ? "incomplete" : "format");
+    return false;
+  }
+  Mismatch mismatch = payload_format(format_.encoding).unpack(format_, frame.payloads, picture);
+  if (mismatch) refuse(std::move(*mismatch));
+  return !mismatch;
+}
+
+void VideoFeed::offer_picture(const Frame& frame) {
   if (picture_.size() > kMaxFrameBytes)
-    mismatch = fmt::format("sends frames of over {} bytes", kMaxFrameBytes);
-  if (!mismatch) return offer(frame, picture_);
-  note(Findings::Cause::kFormat, std::move(*mismatch));
+    return refuse(fmt::format("sends frames of over {} bytes", kMaxFrameBytes));
+  whole_at = owner_.now();
+  offer(frame, picture_);
+}
+
+void VideoFeed::refuse(std::string mismatch) {
+  whole_at = owner_.now();
+  note(Findings::Cause::kFormat, std::move(mismatch));
   drop("format");
 }
 

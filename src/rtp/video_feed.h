@@ -11,16 +11,24 @@ class VideoFeed final : public Feed {
   /// A proxy stream may have any rate, so it is not `paced`.
   VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced);
 
-  bool add(const Packet& packet) override { return assembler_.add(owner_.now(), packet); }
+  bool add(const Packet& packet) override;
 
  private:
+  bool is_second_field(Bytes payload) const;
   void on_frame(const Frame& frame);
+  void on_second_field(const Frame& second);
+  /// False if the frame is dropped.
+  bool unpack(const Frame& frame, Buffer& picture);
+  void offer_picture(const Frame& frame);
+  void refuse(std::string mismatch);
   bool on_payload(std::uint32_t timestamp, bool is_first, Bytes payload);
 
   VideoFormat format_;
   Assembler assembler_;
   Diagnosis diagnosis_;
   Buffer picture_;
+  std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
+  Buffer second_field_;
   Buffer so_far_;  ///< Of the frame that is leaving in slices.
   SliceSink slices_;
 };

@@ -37,8 +37,10 @@ struct SecondLeg {
   bool operator==(const SecondLeg&) const = default;
 };
 
-/// ST 2110-40, which has nothing to set.
+/// ST 2110-40.
 struct AncillaryFormat {
+  int fields = 1;  ///< Of an output's pictures. Data that comes in names its own field.
+
   static std::string to_string() { return "ancillary data"; }
   bool operator==(const AncillaryFormat&) const = default;
 };

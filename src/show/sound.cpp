@@ -163,7 +163,7 @@ void read_output_sound(Draft& draft, const Setting& table, const Setting& produc
     read_rtp_destinations(draft, data["rtp"],
                           {.flow = output.data->flow,
                            .name = output.name + "/data",
-                           .format = AncillaryFormat{},
+                           .format = AncillaryFormat{output.format ? output.format->fields() : 1},
                            .first_name = output.first_name + "/data"},
                           output);
   }

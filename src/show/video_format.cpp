@@ -41,7 +41,7 @@ std::string_view name_of(Sampling sampling) { return kSamplings.at(static_cast<s
 
 VideoFormat VideoFormat::parse(std::string_view text) {
   static const std::regex kGrammar(
-      R"((jpeg-xs|jpeg|raw|h264) (\d{1,5})x(\d{1,5})(?: (4:2:2|4:2:0|4:4:4|rgb) (8|10|12)-bit)?)"
+      R"((jpeg-xs|jpeg|raw|h264) (\d{1,5})x(\d{1,5})(i)?(?: (4:2:2|4:2:0|4:4:4|rgb) (8|10|12)-bit)?)"
       R"((?: (?!full-range)(\S+))?( full-range)?)");
   std::cmatch words;
   require(text.size() <= kLongestText && std::regex_match(text.begin(), text.end(), words, kGrammar),
@@ -52,20 +52,23 @@ VideoFormat VideoFormat::parse(std::string_view text) {
   require(std::min(format.width, format.height) >= kSmallestSide &&
               std::max(format.width, format.height) <= kLargestSide,
           fmt::format("width and height must be from {} to {}", kSmallestSide, kLargestSide));
+  format.interlaced = words[4].matched;
+  require(format.height % format.fields() == 0, "an interlaced frame must have an even number of lines");
   if (!states_sampling(format.encoding)) {
-    require(!words[4].matched && !words[6].matched && !words[7].matched,
+    require(!format.interlaced, "only raw video and JPEG XS may be interlaced");
+    require(!words[5].matched && !words[7].matched && !words[8].matched,
             fmt::format("{} takes a size and nothing more", name_of(format.encoding)));
     return format;
   }
-  require(words[4].matched, R"(a sampling and a depth must follow the size, such as "4:2:2 10-bit")");
-  format.sampling = named<Sampling>(kSamplings, words.str(4));
-  format.depth = std::stoi(words[5]);
-  if (words[6].matched) {
-    require(std::ranges::count(kColours, words.str(6)) == 1,
+  require(words[5].matched, R"(a sampling and a depth must follow the size, such as "4:2:2 10-bit")");
+  format.sampling = named<Sampling>(kSamplings, words.str(5));
+  format.depth = std::stoi(words[6]);
+  if (words[7].matched) {
+    require(std::ranges::count(kColours, words.str(7)) == 1,
             fmt::format("only a colour may follow the depth: {}", fmt::join(kColours, ", ")));
-    format.colour = named<Colour>(kColours, words.str(6));
+    format.colour = named<Colour>(kColours, words.str(7));
   }
-  format.full_range = words[7].matched;
+  format.full_range = words[8].matched;
   if (format.encoding == Encoding::kRaw) {
     require(format.sampling != Sampling::k420, "raw video must be 4:2:2, 4:4:4 or rgb");
     require(format.width % format.pixel_group().pixels == 0,
@@ -77,7 +80,7 @@ VideoFormat VideoFormat::parse(std::string_view text) {
 }
 
 std::string VideoFormat::to_string() const {
-  std::string text = fmt::format("{} {}x{}", name_of(encoding), width, height);
+  std::string text = fmt::format("{} {}x{}{}", name_of(encoding), width, height, interlaced ? "i" : "");
   if (!states_sampling(encoding)) return text;
   text += fmt::format(" {} {}-bit", name_of(sampling), depth);
   if (colour != usual_colour()) text += fmt::format(" {}", kColours.at(static_cast<std::size_t>(colour)));
@@ -89,6 +92,13 @@ Colour VideoFormat::usual_colour() const {
   const bool is_standard_definition =
       encoding == Encoding::kJpegXs ? height == 480 || height == 486 || height == 576 : height < 720;
   return is_standard_definition ? Colour::kBt601 : Colour::kBt709;
+}
+
+VideoFormat VideoFormat::field() const {
+  VideoFormat field = *this;
+  field.height /= fields();
+  field.interlaced = false;
+  return field;
 }
 
 PixelGroup VideoFormat::pixel_group() const {

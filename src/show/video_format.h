@@ -23,7 +23,7 @@ struct PixelGroup {
   int bytes = 0;
 };
 
-/// Always progressive, at the show's rate.
+/// Its frames come at the show's rate.
 struct VideoFormat {
   Encoding encoding = Encoding::kJpegXs;
   int width = 0;
@@ -33,6 +33,7 @@ struct VideoFormat {
   int depth = 8;
   Colour colour = usual_colour();
   bool full_range = false;
+  bool interlaced = false;  ///< `height` is still that of the whole frame.
 
   /// Throws std::invalid_argument, with the cause, unless the fabric can carry the format.
   static VideoFormat parse(std::string_view text);
@@ -40,6 +41,10 @@ struct VideoFormat {
 
   /// For a format that states none.
   Colour usual_colour() const;
+
+  int fields() const { return interlaced ? 2 : 1; }
+  /// One field, as a progressive picture.
+  VideoFormat field() const;
 
   // For raw video.
   PixelGroup pixel_group() const;

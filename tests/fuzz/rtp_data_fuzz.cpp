@@ -11,6 +11,7 @@ using namespace framelock;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Draws fuzz({data, size});
+  const int fields = fuzz.one_of({1, 2});
   std::size_t sent_bytes = 0;
   rtp::DataOutput output(
       "world/out1/data", {}, Rate{},
@@ -20,11 +21,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         sent_bytes += payload.size();
         return true;
       },
-      false);
+      AncillaryFormat{fields}, false);
   const auto play = [&](FrameNumber frame, Bytes grain) {
     sent_bytes = 0;
     output.play({}, frame, grain);
-    output.poll({});
+    for (MonoTime due; due != kNever;) due = output.poll(due);
   };
   play(0, {data, size});
 
@@ -32,7 +33,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                    {.format = AncillaryFormat{}, .timing = fuzz.one_of({Timing::kSt2110, Timing::kArrival})},
                    Rate{}, [&](const rtp::Picture& grain) {
                      play(grain.frame, grain.bytes);
-                     if (sent_bytes != grain.bytes.size()) std::abort();
+                     // A field with no data gets an empty payload.
+                     const std::size_t added = sent_bytes - grain.bytes.size();
+                     if (added != 0 && (fields == 1 || added != 8)) std::abort();
                    });
   MonoTime now;
   while (!fuzz.empty()) {

@@ -112,7 +112,7 @@ TEST(SoundOut, SilentAm824KeepsItsFraming) {
 TEST(PlayoutStamps, MovePictureSoundAndDataAlike) {
   constexpr Duration kLead = 215ms;
   Wire<SoundOutput> sound(Rate{}, kStereo, 48);
-  Wire<DataOutput> data(Rate{}, false);
+  Wire<DataOutput> data(Rate{}, AncillaryFormat{}, false);
   sound.stamp_lead = data.stamp_lead = kLead;
   sound.play(1000, sound_of(kStereo, {}, 1000));
   data.play(1000, {});
@@ -240,15 +240,40 @@ TEST_F(DataIn, EachCueOfAFreeInserterAirsHoweverLongItWasSilent) {
   EXPECT_EQ(grains, sent);
 }
 
+TEST_F(DataIn, EachFieldsDataCrossesInItsFrameAndLeavesWithItsField) {
+  const auto of_field = [](int field, Buffer payload) {
+    payload[5] = field == 0 ? 0x80 : 0xc0;
+    return payload;
+  };
+  const Buffer caption = of_field(0, data_of(1, 10));
+  const Buffer cue = of_field(1, data_of(2, 20));
+  const auto second_field = [&](FrameNumber frame) {
+    return packer.frame({cue}, timestamp_of(kNtsc, frame) + 751);
+  };
+  send(first, packets(first, {caption}));
+  send(first, second_field(first));
+  send(first + 1, second_field(first + 1));
+  ASSERT_EQ(grains.size(), 2);
+
+  Wire<DataOutput> wire(kNtsc, AncillaryFormat{2}, false);
+  for (const FrameNumber frame : {first, first + 1}) wire.play(frame, grains.at(frame));
+  const Datagrams expected{caption, cue, of_field(0, data_of(0, 0)), cue};
+  ASSERT_EQ(wire.sent.size(), expected.size());
+  for (int field = 0; field < 4; ++field) {
+    const Packet packet = Packet::parse(wire.sent[field].bytes).value();
+    EXPECT_EQ(unnumbered({packet.payload.begin(), packet.payload.end()}), unnumbered(expected[field]));
+    EXPECT_EQ(packet.timestamp, timestamp_of(kNtsc, first + field / 2) + field % 2 * 750);
+    EXPECT_EQ(packet.sequence, static_cast<std::uint16_t>(2 * first + field));
+    EXPECT_TRUE(packet.marker);
+  }
+}
+
 TEST_F(DataIn, WhatIsNotDataOrIsTooMuchIsRefusedByName) {
   Buffer short_of_a_packet = data_of(2, 10);
   short_of_a_packet[4] = 3;
-  Buffer field = data_of(1, 10);
-  field[5] = 0x80;
   const std::vector<std::pair<Datagrams, std::string>> cases{
       {{noise_samples(kStereo, 1, 48)}, "v1/cam1/data sends RTP that is not ancillary data"},
       {{short_of_a_packet}, "not ancillary data"},
-      {{field}, "interlaced"},
       {{data_of(5, 255)}, "payloads of over 1440 bytes"},
       {Datagrams(5, data_of(4, 255)), "more data in a frame than 4 full packets hold"}};
   FrameNumber frame = first;
@@ -272,7 +297,7 @@ TEST(DataOut, EachFrameHasItsPicturesTimestampAMarkerAndUnbrokenNumbers) {
   const Buffer full = data_of(4, 255);
   const Buffer large = ancillary::join(std::vector<Bytes>{full, full});
   for (const bool is_twin : {false, true}) {
-    Wire<DataOutput> wire(kNtsc, is_twin);
+    Wire<DataOutput> wire(kNtsc, AncillaryFormat{}, is_twin);
     const FrameNumber first = (FrameNumber{1} << 36) - 2;
     const std::vector<Buffer> grains{data_of(1, 20), large, {}, data_of(2, 3)};
     for (int index = 0; index < 4; ++index) wire.play(first + index, grains[index]);
