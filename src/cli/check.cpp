@@ -11,6 +11,7 @@
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
+#include "show/hosts.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -143,11 +144,13 @@ void print_json(const Show& show, bool is_change, const Steps& steps, const Find
 
 void check(const CheckOptions& options, DeskClient desk) {
   const ShowPtr show = load_show(options.file);
+  Hosts hosts;
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
-  const ShowPtr running = options.running_file.empty()
-                              ? nullptr
-                              : parse_show(read_text_file(options.running_file),
-                                           options.file.parent_path() / options.running_file.filename());
+  const ShowPtr running =
+      options.running_file.empty()
+          ? nullptr
+          : parse_show(read_text_file(options.running_file),
+                       options.file.parent_path() / options.running_file.filename(), &hosts);
   Findings findings = examine(*show);
   const std::size_t bundles = check_bundles(*show, findings);
   for (const auto& [still, fault] : rtp::make_stills(*show).faults) findings.mistakes.push_back(fault);

@@ -39,15 +39,16 @@ void try_to_save(const fs::path& file, std::string_view text) {
 
 }  // namespace
 
-RunningShow::RunningShow(fs::path file, std::string_view node, const std::string& refused_for)
-    : file_(std::move(file)), given_name_(node) {
+RunningShow::RunningShow(fs::path file, std::string_view node, const std::string& refused_for,
+                         NameService names)
+    : file_(std::move(file)), given_name_(node), names_(std::move(names)) {
   try {
     if (!refused_for.empty()) throw InputError(refused_for);
     text_ = read_text_file(file_);
     const std::string digest = digest_of(text_);
     if (const std::string note = read(Note::kRefusal); note.starts_with(digest))
       throw InputError(note.substr(digest.size()));
-    show_ = parse_show(text_, file_);
+    show_ = parse(text_);
     if (node_in(*show_) == nullptr && !read(Note::kRunning).empty())
       throw InputError(fmt::format("{} is no longer in the show, and must be stopped", node));
     hold_dropped_cameras();
@@ -55,9 +56,16 @@ RunningShow::RunningShow(fs::path file, std::string_view node, const std::string
     text_ = read(Note::kCopy);
     if (text_.empty()) throw;
     refuse(error.what());
-    show_ = parse_show(text_, file_);
+    show_ = parse(text_);
   }
   if (const NodeConfig* self = node_in(*show_)) id_ = self->id;
+}
+
+ShowPtr RunningShow::parse(const std::string& text) {
+  Hosts hosts(names_, read(Note::kHosts));
+  ShowPtr show = parse_show(text, file_, &hosts);
+  hosts_ += hosts.to_text();
+  return show;
 }
 
 std::string RunningShow::node_name() const { return id_ ? show_->name_of(*id_) : given_name_; }
@@ -74,7 +82,7 @@ const NodeConfig* RunningShow::node_in(const Show& show) const {
 void RunningShow::hold_dropped_cameras() try {
   std::string last_text = read(Note::kCopy);
   if (last_text.empty() || last_text == text_) return;
-  ShowPtr last = parse_show(last_text, file_);
+  ShowPtr last = parse(last_text);
   const NodeConfig* self = node_in(*last);
   if (self == nullptr || sources_dropped(*last, *show_, self).empty()) return;
   check_reload(*last, *show_, self, std::nullopt);
@@ -91,7 +99,7 @@ bool RunningShow::reload(const NodeConfig& self, std::optional<ShowTime> now, co
   ShowPtr next;
   try {
     text = read_text_file(file_);
-    next = parse_show(text, file_);
+    next = parse(text);
     check_reload(*show_, *next, nullptr, now);
   } catch (const InputError& error) {
     save(Note::kRefusal, digest_of(text) + error.what());
@@ -116,8 +124,9 @@ bool RunningShow::reload(const NodeConfig& self, std::optional<ShowTime> now, co
   return true;
 }
 
-void RunningShow::note_started() const {
+void RunningShow::note_started() {
   save(Note::kCopy, text_);
+  if (!hosts_.empty()) save(Note::kHosts, std::exchange(hosts_, ""));
   save(Note::kId, text_of(id_.value()));
   save(Note::kRunning, "running");
   if (refusal_.empty()) forget(Note::kRefusal);
@@ -131,7 +140,7 @@ void RunningShow::note_stopped() const {
 /// systemd names the one folder where a unit may write. The show's own `stores` may be the line that is
 /// broken.
 fs::path RunningShow::place_of(Note note, std::string_view name) const {
-  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running"};
+  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts"};
   const char* const state = secure_getenv("STATE_DIRECTORY");
   return (state != nullptr ? fs::path(state) : file_.parent_path() / "stores") / ".last-good" /
          (digest_of(fs::absolute(file_).lexically_normal().string() + "\n" + std::string(name)) +

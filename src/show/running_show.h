@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "show/hosts.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -15,7 +16,8 @@ class RunningShow {
   /// Starts on the last good copy if the file is bad, if this node refused it and has not been stopped since,
   /// if it lacks this node and that has crashed, or if `refused_for` gives a cause. Throws an InputError if
   /// that is needed and there is none. `node` may be a name that the node had before a rename.
-  RunningShow(std::filesystem::path file, std::string_view node, const std::string& refused_for = "");
+  RunningShow(std::filesystem::path file, std::string_view node, const std::string& refused_for = "",
+              NameService names = ask_system);
 
   const ShowPtr& show() const { return show_; }
   /// What the show now calls this node. It is the name that was given, if the show has no such node.
@@ -32,7 +34,7 @@ class RunningShow {
   /// Returns whether the file has been taken into use. The first arguments are those of `check_reload`.
   bool reload(const NodeConfig& self, std::optional<ShowTime> now, const JudgeRemoval& judge = {});
   /// The node is running on this show, which makes it the last good one.
-  void note_started() const;
+  void note_started();
   /// A person has stopped the node, so its next start may take a file that is not allowed on air.
   void note_stopped() const;
 
@@ -43,8 +45,10 @@ class RunningShow {
     kRefusal,  ///< The digest of a refused text, and then the cause.
     kId,       ///< The node's, which outlasts its name.
     kRunning,  ///< It is left behind by a crash.
+    kHosts,    ///< The addresses of its host names.
   };
 
+  ShowPtr parse(const std::string& text);
   const NodeConfig* node_in(const Show& show) const;
   std::filesystem::path place_of(Note note, std::string_view name) const;
   /// The node may next be started under the name that it was given, or under its present one.
@@ -57,6 +61,8 @@ class RunningShow {
 
   std::filesystem::path file_;
   std::string given_name_;
+  NameService names_;
+  std::string hosts_;     ///< As looked up since they were last saved.
   std::optional<Id> id_;  ///< Empty until a show is found that has the node.
   std::string text_;
   ShowPtr show_;

@@ -13,6 +13,8 @@
 #include <set>
 #include <sstream>
 
+#include "show/hosts.h"
+
 namespace framelock {
 namespace {
 
@@ -105,6 +107,7 @@ std::string read_text_file(const std::filesystem::path& file) {
 
 struct Setting::File {
   std::filesystem::path origin;
+  Hosts* hosts = nullptr;
   toml::table root;
   std::map<const toml::node*, Keys> known_keys;
 
@@ -136,12 +139,13 @@ Setting::Setting(std::shared_ptr<File> file, const void* node, const void* paren
 
 Setting Setting::counted(int turn) const { return {file_, node_, parent_, key_, turn}; }
 
-Setting Setting::parse(std::string_view text, const std::filesystem::path& origin) {
+Setting Setting::parse(std::string_view text, const std::filesystem::path& origin, Hosts* hosts) {
   if (text.find('\0') != std::string_view::npos) {
     throw InputError(fmt::format("{}: is UTF-16, or not text; save it as UTF-8", origin.string()));
   }
   auto file = std::make_shared<File>();
   file->origin = origin;
+  file->hosts = hosts;
   try {
     file->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
@@ -221,8 +225,19 @@ Duration Setting::seconds(Duration least, Duration most, std::optional<Duration>
 
 Address Setting::address(std::optional<Address> fallback) const {
   if (!*this && fallback) return *fallback;
-  const auto address = is_text() ? Address::parse(text()) : std::nullopt;
-  if (!address) fail_as_not(R"(an IP address and port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
+  std::string written = is_text() ? text() : "";
+  if (const std::string host = written.substr(0, written.rfind(':'));
+      file_->hosts != nullptr && is_host_name(host)) {
+    try {
+      const Address found = file_->hosts->find(host);
+      written.replace(0, host.size(), found.v6 ? "[" + found.ip_string() + "]" : found.ip_string());
+    } catch (const std::invalid_argument& error) {
+      fail(error.what());
+    }
+  }
+  const auto address = Address::parse(written);
+  if (!address)
+    fail_as_not(R"(an IP address or host name and a port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
   return *address;
 }
 

@@ -16,6 +16,8 @@
 
 namespace framelock {
 
+class Hosts;
+
 /// A user's whole file, which must be a regular file of a sane size.
 std::string read_text_file(const std::filesystem::path& file);
 
@@ -28,7 +30,8 @@ std::string read_text_file(const std::filesystem::path& file);
 class Setting {
  public:
   /// `origin` is the file's name. Relative paths in the text start from its folder.
-  static Setting parse(std::string_view text, const std::filesystem::path& origin);
+  /// Without `hosts`, which must outlive it, an address cannot be a host name.
+  static Setting parse(std::string_view text, const std::filesystem::path& origin, Hosts* hosts = nullptr);
 
   /// A key of this table, which becomes a known key. A table that is left out is an empty one.
   Setting operator[](std::string_view key) const;
@@ -61,7 +64,7 @@ class Setting {
   int count(int least, int most, std::optional<int> fallback = {}) const;
   Duration milliseconds(Duration least, Duration most, std::optional<Duration> fallback = {}) const;
   Duration seconds(Duration least, Duration most, std::optional<Duration> fallback = {}) const;
-  /// "192.0.2.1:7000" or "[2001:db8::1]:7000".
+  /// "192.0.2.1:7000", "[2001:db8::1]:7000" or "r1.example.net:7000".
   Address address(std::optional<Address> fallback = {}) const;
   /// 50, "50" or "60000/1001".
   Rate rate(std::optional<Rate> fallback = {}) const;

@@ -4,11 +4,12 @@
 
 #include "show/digest.h"
 #include "show/draft.h"
+#include "show/hosts.h"
 
 namespace framelock {
 
-ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin) {
-  const Setting file = Setting::parse(text, origin);
+ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, Hosts* hosts) {
+  const Setting file = Setting::parse(text, origin, hosts);
   Draft draft;
   draft.show.name = file["name"].text();
   draft.show.secrets = file["secrets"].path("secrets");
@@ -27,7 +28,10 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin) {
   return std::make_shared<const Show>(std::move(draft.show));
 }
 
-ShowPtr load_show(const std::filesystem::path& file) { return parse_show(read_text_file(file), file); }
+ShowPtr load_show(const std::filesystem::path& file) {
+  Hosts hosts;
+  return parse_show(read_text_file(file), file, &hosts);
+}
 
 const NodeConfig& find_node(const Show& show, std::string_view name, Role role) {
   std::vector<std::string_view> others;

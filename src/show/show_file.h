@@ -9,8 +9,12 @@
 
 namespace framelock {
 
+class Hosts;
+
 /// Touches no file: `origin` only names the text in errors, and anchors the relative paths in it.
-ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin = "show.toml");
+/// Host names need `hosts`.
+ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin = "show.toml",
+                   Hosts* hosts = nullptr);
 ShowPtr load_show(const std::filesystem::path& file);
 
 /// The node that a user named on the command line, which must have that role.

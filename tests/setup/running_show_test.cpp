@@ -52,6 +52,18 @@ TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
   expect_running(first, "");
 }
 
+TEST_F(LastGoodFile, KeepsItsHostsForARestartWhileTheNameServerIsDown) {
+  scratch.write("show.toml", replaced(first, "10.1.1.1:7000", "wembley.example:7000"));
+  running.emplace(file, "v1", "",
+                  [](const std::string& /*name*/) { return std::vector{*Address::parse_ip("10.1.1.1")}; });
+  running->note_started();
+  for (int restart = 0; restart < 2; ++restart) {
+    running.emplace(file, "v1", "", [](const std::string& /*name*/) { return std::nullopt; });
+    running->note_started();
+    expect_running(first, "");
+  }
+}
+
 TEST_F(LastGoodFile, StandsInForAChangeNotAllowedOnAirUntilAPersonStopsTheNode) {
   const std::string narrower = first + "[network]\nmtu = 1400\n";
   EXPECT_FALSE(reload(narrower));

@@ -164,7 +164,7 @@ TEST(ShowFile, NamesTheCauseOfEachMistake) {
       {"cameras = 4", "cameras = 4\nmbps = 9000", "the limit is 16 MiB"},
       {"cameras = 4", "cameras = 4\nmbps = nan", "must be a number"},
       {"cameras = 4", "camras = 4", "did you mean camera or cameras?"},
-      {"10.1.1.1:7000", "wembley.example:7000", "must be an IP address and port"},
+      {"10.1.1.1:7000", "wembley example:7000", "must be an IP address or host name and a port"},
       {"10.1.1.1:7000", "10.1.1.1:65530", "would pass 65535"},
       {"10.1.1.1:7000", "0.0.0.0:7000", "give it as bind"},
       {"10.1.1.1:7000", "[fd00::1]:7000", "v2 on path 1 uses IPv4, where v1 uses IPv6"},
