@@ -85,6 +85,8 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
   set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd(), SOL_UDP, UDP_GRO, options.gro ? 1 : 0);
+  // The two bits below it are ECN's.
+  set_option(fd(), bind.v6 ? SOL_IPV6 : SOL_IP, bind.v6 ? IPV6_TCLASS : IP_TOS, options.dscp << 2);
   if (options.dont_fragment) {
     // PROBE heeds no ICMP message, which anyone could forge. A link's own probes find a narrow path (RFC
     // 8899).

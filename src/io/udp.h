@@ -20,6 +20,7 @@ struct UdpOptions {
   bool broadcast = false;      ///< It may send to a broadcast address.
   /// Refuse a packet that is too large for its interface, and let no router on the way split one.
   bool dont_fragment = false;
+  int dscp = 0;
 };
 
 /// Scratch space for receiving. One serves all of a thread's sockets.

@@ -42,10 +42,8 @@ bool share_socket(const RtpInput& one, const RtpInput& other) {
 
 UdpSocket open_output(const RtpOutput& output, const Address& source) {
   const bool v6 = source.v6;
-  UdpSocket socket(source, {.interface = output.interface, .broadcast = true});
+  UdpSocket socket(source, {.interface = output.interface, .broadcast = true, .dscp = output.dscp});
   set_ip_option(socket, v6, v6 ? IPV6_MULTICAST_HOPS : IP_MULTICAST_TTL, output.ttl, "cannot set the TTL");
-  // The two bits below it are ECN's.
-  set_ip_option(socket, v6, v6 ? IPV6_TCLASS : IP_TOS, output.dscp << 2, "cannot set the DSCP");
   return socket;
 }
 

@@ -80,6 +80,8 @@ void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Pr
 void read_apis(Draft& draft);
 /// Comes late, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);
+/// Gives the endpoints their marks.
+void read_dscp(Show& show, const Setting& network);
 /// Fails if two streams go to one address. The endpoints say which receivers share a machine.
 void check_sent_streams(const Draft& draft);
 

@@ -236,6 +236,7 @@ std::optional<std::string> restart_cause(const Show& running, const NodeConfig& 
   const std::initializer_list<std::pair<bool, std::string_view>> kept{
       {same_paths(&Endpoint::bind), "addresses"},
       {same_paths(&Endpoint::interface), "interfaces"},
+      {same_paths(&Endpoint::dscp), "DSCP"},
       {node.key() == successor->key(), "secret"},
       {node.store == successor->store, "store"},
       {node.metrics == successor->metrics, "metrics address"},

@@ -55,6 +55,7 @@ struct Endpoint {
   Address address;        ///< Where others send. Not set for a venue behind NAT, which dials out.
   Address bind;           ///< Set, except perhaps on a venue's own network, where it has no peer.
   std::string interface;  ///< Empty for any.
+  int dscp = 0;
 };
 
 /// What a flow is made of.

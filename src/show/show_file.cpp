@@ -22,6 +22,7 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   read_productions(draft, file);
   read_apis(draft);
   read_endpoints(draft);
+  read_dscp(draft.show, file["network"]);
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);
