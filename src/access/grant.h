@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <ctime>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,7 +19,9 @@ struct Grant {
   std::vector<std::string> productions;  ///< That they may cut, and so see.
   bool supervisor = false;               ///< May break others' locks, and order a start.
   std::vector<std::string> watches;      ///< Further productions, which they may only see.
+  std::optional<std::int64_t> expires;   ///< In seconds of Unix time, by each desk's own clock.
 
+  bool has_expired(std::time_t now) const { return expires && now >= *expires; }
   bool may_cut(const std::string& production) const { return covers(productions, production); }
   bool may_see(const std::string& production) const {
     return may_cut(production) || covers(watches, production);

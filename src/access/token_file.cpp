@@ -38,6 +38,7 @@ std::string text_of(const KnownTokens& tokens) {
                     {"supervisor", grant.supervisor},
                     {"sha256", hash}});
     if (tokens.shared.grants.contains(hash)) list.back()["watches"] = grant.watches;
+    if (grant.expires) list.back()["expires"] = *grant.expires;
   }
   for (const std::string& hash : tokens.shared.withdrawn)
     list.push_back({{"sha256", hash}, {"withdrawn", true}});
@@ -130,6 +131,7 @@ KnownTokens parse_tokens(std::string_view text) {
     }
     Grant grant{entry.at("operator"), entry.at("productions"), entry.at("supervisor")};
     check_name(grant.name);
+    if (entry.contains("expires")) grant.expires = entry.at("expires").get<std::int64_t>();
     if (entry.contains("watches")) {
       entry.at("watches").get_to(grant.watches);
       tokens.shared.merge({{{hash, std::move(grant)}}});
@@ -187,7 +189,13 @@ std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>
   std::vector<std::string> issued;
   edit_tokens(show, [&](KnownTokens& tokens) {
     std::set<std::string> names;
-    for (const auto& [hash, grant] : tokens.in_force()) names.insert(grant.name);
+    for (const auto& [hash, grant] : tokens.in_force()) {
+      if (grant.has_expired(std::time(nullptr)) && std::ranges::count(grants, grant.name, &Grant::name) > 0) {
+        tokens.shared.withdraw(hash);
+      } else {
+        names.insert(grant.name);
+      }
+    }
     for (const Grant& grant : grants) {
       check_name(grant.name);
       check_not_reserved(grant.name);

@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -14,6 +15,7 @@ struct TokenOptions {
   std::string show_file;
   Grant grant;
   bool view_only = false;
+  std::optional<double> days;
 };
 
 void add(const TokenOptions& options) {
@@ -27,6 +29,7 @@ void add(const TokenOptions& options) {
     }
   }
   if (options.view_only) grant.watches = {kEveryProduction};
+  if (options.days) grant.expires = std::time(nullptr) + std::llround(*options.days * 86'400);
   fmt::print("{}\n", issue_tokens(*show, {grant}).front());
   fmt::print(stderr, "It is shown only once. A desk or router on this machine passes it on to every desk.\n");
 }
@@ -68,6 +71,11 @@ void list(const TokenOptions& options) {
     } else if (!grant.watches.empty()) {
       rights.push_back(fmt::format("watches {}", fmt::join(grant.watches, ", ")));
     }
+    if (grant.expires) {
+      rights.push_back(fmt::format("{} {:%F %R} UTC",
+                                   grant.has_expired(std::time(nullptr)) ? "expired" : "until",
+                                   fmt::gmtime(*grant.expires)));
+    }
     fmt::print("{:<24} {}\n", name, fmt::join(rights, "; "));
   }
 }
@@ -101,6 +109,10 @@ void add_token(CLI::App& app) {
       ->excludes(productions, watches);
   adding->add_flag("--supervisor", options->grant.supervisor, "They may also break locks and order a start")
       ->needs(productions);
+  adding
+      ->add_option("--days", options->days,
+                   "It expires this long from now. Without this, it lasts until it is withdrawn")
+      ->check(CLI::Range(0.00001, 3660.0));
 
   add_action("withdraw", "End an operator's token at every desk, on open sockets too", withdraw)
       ->add_option("operator", options->grant.name, "Their name")

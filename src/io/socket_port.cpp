@@ -25,7 +25,7 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
     path.options = {.interface = endpoint.interface,
                     .buffer_bytes = thread == kControlThread ? kControlBufferBytes : kMediaBufferBytes,
                     .dont_fragment = true,
-.dscp = endpoint.dscp};
+                    .dscp = endpoint.dscp};
     if (!endpoint.interface.empty()) {
       interfaces_due_ = MonoTime::min();
       if (if_nametoindex(endpoint.interface.c_str()) == 0) continue;

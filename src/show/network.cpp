@@ -90,7 +90,8 @@ void read_link(Show& show, const Setting& link) {
 void read_dscp(Show& show, const Setting& network) {
   constexpr int kHighest = 63;
   std::vector<int> marks{network["lan_dscp"].count(0, kHighest, 0)};
-  for (const Setting& item : for_each_path(network["dscp"], show.paths)) marks.push_back(item.count(0, kHighest));
+  for (const Setting& item : for_each_path(network["dscp"], show.paths))
+    marks.push_back(item.count(0, kHighest));
   for (auto& [id, node] : show.nodes) {
     for (std::size_t path = 0; path < marks.size(); ++path) node.paths.at(path).dscp = marks[path];
   }

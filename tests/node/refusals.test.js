@@ -96,6 +96,18 @@ describe("a desk", () => {
     assert.equal(other.socket.readyState, WebSocket.OPEN);
   });
 
+  test("ends a token when it expires, and lets its operator have a new one", async () => {
+    const token = await show.admit("guest", "-p", "*", "--days", String(6 / 86_400));
+    const closed = once((await show.open("/v1/events", token)).socket, "close");
+    assert.match(show.succeed("token", "list"), /guest +cuts \*; until \d{4}-.* UTC/);
+    assert.equal(String((await closed)[1]), "the token has expired");
+    const refusal = await show.call("/v1/takes", TAKE, token);
+    assert.equal(refusal.status, 401);
+    assert.match(JSON.stringify(refusal.body), /it has expired/);
+    assert.match(show.succeed("token", "list"), /guest +cuts \*; expired /);
+    assert.equal((await show.call("/v1/show", undefined, await show.admit("guest", "-p", "*"))).status, 200);
+  });
+
   test("keeps the old tokens, under an alarm, while their file is damaged", async () => {
     const file = `${show.folder}/secrets/tokens.json`;
     const whole = fs.readFileSync(file);

@@ -43,7 +43,7 @@ struct ApiServer::Parts {
 
   void follow_admissions() {
     const auto admissions = tokens.admissions().get();
-    if (context.authorizer.follow(*admissions)) streams.close_withdrawn();
+    if (context.authorizer.follow(*admissions, std::time(nullptr))) streams.close_withdrawn();
     if (context.authorizer.was_ever_confirmed() || context.desk_handle.now() > started + kTokenLease)
       api.open();
   }

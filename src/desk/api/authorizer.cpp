@@ -15,8 +15,16 @@ Duration time_to_earn(double requests) { return from_seconds(requests / kRequest
 
 }  // namespace
 
-bool Authorizer::follow(const Admissions& admissions) {
-  if (std::exchange(admissions_, admissions).grants == admissions.grants) return false;
+bool Authorizer::follow(const Admissions& admissions, std::time_t now) {
+  const bool is_same = std::exchange(admissions_, admissions).grants == admissions.grants;
+  // A clock that had leapt ahead and is put right brings its tokens back.
+  const auto has_expired = [&](const auto& entry) { return entry.second.has_expired(now); };
+  if (is_same && (std::exchange(judged_at_, now) == now ||
+                  std::ssize(grants_) + std::ranges::count_if(*admissions.grants, has_expired) ==
+                      std::ssize(*admissions.grants)))
+    return false;
+  grants_ = *admissions.grants;
+  std::erase_if(grants_, has_expired);
   std::erase_if(paid_until_, [&](const auto& entry) { return grant(entry.first) == nullptr; });
   return true;
 }
@@ -54,7 +62,9 @@ std::string Authorizer::token_hash(const http::Request& request) {
 const Grant& Authorizer::admit(MonoTime now, const std::string& hash, double cost) {
   const Grant* granted = grant(hash);
   if (granted == nullptr) {
-    throw ApiError(401, "bad_token", "token: this desk does not know it, or it has been withdrawn");
+    throw ApiError(401, "bad_token",
+                   has_expired(hash) ? "token: it has expired"
+                                     : "token: this desk does not know it, or it has been withdrawn");
   }
   MonoTime& paid_until = paid_until_[hash];
   const MonoTime after = std::max(paid_until, now) + time_to_earn(cost);

@@ -16,8 +16,8 @@ class Authorizer {
  public:
   explicit Authorizer(bool tls) : tls_(tls) {}
 
-  /// Returns whether the grants have changed.
-  bool follow(const Admissions& admissions);
+  /// Returns whether the grants have changed. `now` is the host's Unix time.
+  bool follow(const Admissions& admissions, std::time_t now);
   /// False while this desk may have missed a withdrawal.
   bool is_confirmed(MonoTime now) const { return now < admissions_.confirmed_until; }
   bool was_ever_confirmed() const { return is_confirmed(MonoTime::min()); }
@@ -27,14 +27,19 @@ class Authorizer {
   /// Returns the hash of the request's token.
   static std::string token_hash(const http::Request& request);
   /// Null if there is no such token, or no longer.
-  const Grant* grant(const std::string& hash) const { return lookup(*admissions_.grants, hash); }
-  const auto& grants() const { return *admissions_.grants; }
+  const Grant* grant(const std::string& hash) const { return lookup(grants_, hash); }
+  bool has_expired(const std::string& hash) const {
+    return !grants_.contains(hash) && admissions_.grants->contains(hash);
+  }
+  const auto& grants() const { return grants_; }
   /// Takes `cost` from the allowance of the token's operator.
   const Grant& admit(MonoTime now, const std::string& hash, double cost);
 
  private:
   bool tls_;
   Admissions admissions_;
+  Grants grants_;  ///< Those of the admissions that have not expired.
+  std::time_t judged_at_ = 0;
   std::map<std::string, MonoTime> paid_until_;  ///< By hash: when the allowance will be whole again.
 };
 

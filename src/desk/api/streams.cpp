@@ -59,7 +59,8 @@ void Streams::close_withdrawn() {
 void Streams::dismiss(Client& client) {
   client.following = {};
   watch(client, {});
-  client.socket->close("the token has been withdrawn");
+  client.socket->close(context_.authorizer.has_expired(client.token_hash) ? "the token has expired"
+                                                                          : "the token has been withdrawn");
 }
 
 void Streams::watch(Client& client, std::vector<Id> cameras) {
