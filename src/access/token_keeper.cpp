@@ -33,8 +33,10 @@ void attempt(Latest<std::string>& trouble, const std::function<void()>& job) {
 
 TokenKeeper::TokenKeeper(Node& node, TokenSync& sync)
     : node_(node), sync_(sync), config_(node.self()), secrets_(node.show().secrets) {
-  sync_.learn({read_token_copy(config_, node_.bundle())});
+  sync_.learn({read_token_copy(config_, node_.keyring().bundle())});
   saved_ = sync_.table().get();
+  // The copy that was read may be under the spare secret's name.
+  if (const Bundle bundle = node_.keyring().bundle(); !bundle.spare) saved_under_ = bundle.secret;
   if (const auto tokens = read_if_changed()) sync_.learn(*tokens);
   node_.add_reporter([this](Status& status) {
     if (const auto cause = read_trouble_.get(); !cause->empty())
@@ -68,10 +70,12 @@ std::optional<KnownTokens> TokenKeeper::read_if_changed() {
 }
 
 void TokenKeeper::save_if_changed() {
-  if (const auto table = sync_.table().get(); table != saved_) {
+  const Bundle bundle = node_.keyring().bundle();
+  if (const auto table = sync_.table().get(); table != saved_ || bundle.secret != saved_under_) {
     attempt(save_trouble_, [&] {
-      write_token_copy(config_, node_.bundle(), *table);
+      write_token_copy(config_, bundle, *table);
       saved_ = table;
+      saved_under_ = bundle.secret;
     });
   }
 }

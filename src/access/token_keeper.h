@@ -23,6 +23,7 @@ class TokenKeeper {
   std::filesystem::path secrets_;
   std::optional<std::array<std::int64_t, 4>> file_version_;
   std::shared_ptr<const TokenTable> saved_;
+  std::optional<Secret> saved_under_;
   Latest<std::string> read_trouble_;
   Latest<std::string> save_trouble_;
   ServiceThread thread_;

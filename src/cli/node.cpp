@@ -54,11 +54,11 @@ class NodeProcess {
       : options_(std::move(options)),
         running_(options_.show_file, options_.name, options_.refused_for),
         config_(find_node(*running_.show(), running_.node_name(), role)),
-        bundle_(load_bundle(*running_.show(), config_)),
+        keyring_(load_bundle(*running_.show(), config_)),
         instruments_(drill::instruments_for(options_.record_file, options_.faults_file)),
         host_(config_, platform(), instruments_.make_observer) {}
 
-  NodeSetup setup() { return {running_.show(), config_.id, bundle_, host_}; }
+  NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
   rtp::Setup service_setup() const { return {running_.show(), config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
@@ -83,7 +83,10 @@ class NodeProcess {
     spdlog::info("{} has started", config_.name);
     if (running_.is_undecided()) reload(node);
     node.set_undecided(false);
-    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) reload(node);
+    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) {
+      reload(node);
+      reload_bundle();
+    }
     host_.stop();
     for (const auto& failure : failures_.take()) end_by(failure);
     running_.note_stopped();
@@ -110,7 +113,23 @@ class NodeProcess {
     refusal_.publish(running_.refusal());
   }
 
+  void reload_bundle() {
+    try {
+      keyring_.replace(load_next_bundle(*running_.show(), running_.show()->nodes.at(config_.id), keyring_.bundle()));
+      bundle_refusal_.publish({});
+    } catch (const InputError& error) {
+      spdlog::error("{}", error.what());
+      bundle_refusal_.publish(error.what());
+    }
+  }
+
   void report(Status& status) {
+    if (const auto refusal = bundle_refusal_.get(); !refusal->empty())
+      status.alarm("bundle_refused", config_.name, "The secret in use stays: " + *refusal);
+    if (const Bundle bundle = keyring_.bundle(); bundle.spare) {
+      status.alarm("replacing_secret", config_.name,
+                   fmt::format("{} has taken step {} of 3 in replacing its secret.", config_.name, bundle.spare_is_next ? 1 : 2));
+    }
     host_.report(status);
     for (const rtp::Service* service : services_) service->report(status);
     if (const auto refusal = refusal_.get(); !refusal->empty())
@@ -121,12 +140,13 @@ class NodeProcess {
   NodeOptions options_;
   RunningShow running_;
   NodeConfig config_;
-  Bundle bundle_;
+  Keyring keyring_;
   drill::Instruments instruments_;
   ProcessHost host_;
   std::vector<rtp::Service*> services_;
   Mailbox<std::exception_ptr> failures_;
   Latest<std::string> refusal_;
+  Latest<std::string> bundle_refusal_;
 };
 
 void run_venue(NodeProcess& process) {

@@ -11,8 +11,8 @@ constexpr Duration kKeptFor = 1s;
 
 }  // namespace
 
-Mesh::Mesh(Id self, Session session, const Bundle& bundle, Port& port, Owner& owner)
-    : self_(self), session_(session), bundle_(bundle), port_(port), owner_(owner), dice_(session) {}
+Mesh::Mesh(Id self, Session session, const Keyring& keyring, Port& port, Owner& owner)
+    : self_(self), session_(session), keyring_(keyring), port_(port), owner_(owner), dice_(session) {}
 
 void Mesh::set_show(ShowPtr show) {
   show_ = std::move(show);
@@ -28,7 +28,7 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
   if (config == nullptr) return;
   const auto key = key_between(self, *config);
   if (!key) return;
-  peer.cipher = bundle_.cipher(*key, self_, config->id, session_);
+  peer.cipher = keyring_.cipher(*key, self_, config->id, session_);
   if (!peer.cipher) return;
 
   peer.config = config;

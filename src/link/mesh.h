@@ -21,7 +21,7 @@ class Mesh {
                             const ClockReport& report) = 0;
   };
 
-  Mesh(Id self, Session session, const Bundle& bundle, Port& port, Owner& owner);
+  Mesh(Id self, Session session, const Keyring& keyring, Port& port, Owner& owner);
 
   /// Ends all idle keeping. Links that the peer keeps, or that are kept again at once, carry on unbroken.
   void set_show(ShowPtr show);
@@ -88,7 +88,7 @@ class Mesh {
 
   Id self_;
   Session session_;
-  Bundle bundle_;
+  Keyring keyring_;
   Port& port_;
   Owner& owner_;
   ShowPtr show_;

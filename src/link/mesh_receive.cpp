@@ -33,8 +33,8 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     ++counters_.copies;
     return;
   }
-  const Cipher cipher =
-      run != nullptr ? run->cipher : *bundle_.cipher(peer->key, header->sender, self_, header->session);
+  const SessionCipher cipher =
+      run != nullptr ? run->cipher : *keyring_.cipher(peer->key, header->sender, self_, header->session);
   const auto plain = open_packet(cipher, *header, packet);
   if (!plain) {
     ++counters_.forged;

@@ -56,7 +56,7 @@ bool earns_version_notice(const ControlHeader& header, Bytes packet) {
   return header.session != 0 && packet.size() >= kVersionNoticeBytes;
 }
 
-Buffer encrypt_packet(const Cipher& cipher, const ControlHeader& header, const Contents& contents) {
+Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents) {
   Buffer plain;
   plain.reserve(256);
   codec::write(plain, contents);
@@ -70,7 +70,7 @@ Buffer encrypt_packet(const Cipher& cipher, const ControlHeader& header, const C
   return packet;
 }
 
-std::optional<Buffer> open_packet(const Cipher& cipher, const ControlHeader& header, Bytes packet) {
+std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet) {
   Buffer plain(packet.size() - kControlHeaderBytes - kTagBytes);
   if (!cipher.decrypt(header.counter, packet.first(kControlHeaderBytes), packet.subspan(kControlHeaderBytes),
                       plain.data())) {

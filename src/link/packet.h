@@ -5,7 +5,7 @@
 
 #include "clock/exchange.h"
 #include "link/message.h"
-#include "wire/keys.h"
+#include "wire/keyring.h"
 #include "wire/port.h"
 
 namespace framelock {
@@ -83,9 +83,9 @@ Buffer version_notice(Id sender);
 /// Whether a packet of another version may be answered. A notice is not, and no answer is the longer packet.
 bool earns_version_notice(const ControlHeader& header, Bytes packet);
 
-Buffer encrypt_packet(const Cipher& cipher, const ControlHeader& header, const Contents& contents);
+Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents);
 /// Returns the encoded contents, or nothing if the packet is not authentic.
-std::optional<Buffer> open_packet(const Cipher& cipher, const ControlHeader& header, Bytes packet);
+std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet);
 /// Empty unless the contents are well formed, and every value is safe to do arithmetic on.
 std::optional<Contents> read_contents(Bytes plain);
 

@@ -44,7 +44,7 @@ PeerRun* Peer::find_run(Session session) {
   return found == runs.end() ? nullptr : &*found;
 }
 
-PeerRun& Peer::add_run(MonoTime now, Stamp stamp, const Cipher& decryptor) {
+PeerRun& Peer::add_run(MonoTime now, Stamp stamp, const SessionCipher& decryptor) {
   met = true;
   if (runs.size() == kMaxRuns) {
     const auto quietest = std::ranges::min_element(runs, {}, &PeerRun::heard_at);

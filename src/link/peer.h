@@ -22,7 +22,7 @@ struct PeerRun {
   };
 
   Stamp stamp;  ///< The newest of its own.
-  Cipher cipher;
+  SessionCipher cipher;
   MonoTime started;
   MonoTime heard_at;
   std::vector<Way> ways;  ///< Indexed by Path.
@@ -67,7 +67,7 @@ struct Peer {
   std::vector<Path> paths;
   Duration usual_delay{};
 
-  std::optional<Cipher> cipher;  ///< For packets to it.
+  std::optional<SessionCipher> cipher;  ///< For packets to it.
   std::uint64_t counter = 0;     ///< Never reset, since the key lasts as long as the process.
   std::vector<PeerRun> runs;     ///< Oldest first.
   /// A run that was pushed out may have used any earlier stamp, and its replay window is gone.
@@ -105,7 +105,7 @@ struct Peer {
   bool is_at(MonoTime now, Path path, const Address& thread) const;
 
   PeerRun* find_run(Session session);
-  PeerRun& add_run(MonoTime now, Stamp stamp, const Cipher& decryptor);
+  PeerRun& add_run(MonoTime now, Stamp stamp, const SessionCipher& decryptor);
   void forget_silent_runs(MonoTime now);
   /// The run that stands for the peer: one that is heard, then one at the listed address, then the newest.
   const PeerRun* main_run(MonoTime now) const;

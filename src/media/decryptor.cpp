@@ -3,7 +3,7 @@
 namespace framelock {
 namespace {
 
-bool decrypt_with(const Cipher& cipher, const Packet& packet, std::uint8_t* plain) {
+bool decrypt_with(const SessionCipher& cipher, const Packet& packet, std::uint8_t* plain) {
   return cipher.decrypt(packet.header.counter, packet.bytes.first(sizeof(PacketHeader)),
                         packet.bytes.subspan(sizeof(PacketHeader)), plain);
 }
@@ -13,7 +13,7 @@ bool decrypt_with(const Cipher& cipher, const Packet& packet, std::uint8_t* plai
 Decryptor::Key* Decryptor::find(const PacketHeader& header) {
   auto* keys = lookup(keys_, header.sender);
   if (keys == nullptr) return nullptr;
-  const KeyId id = key_of(header.kind, header.sender, bundle_.key);
+  const KeyId id = key_of(header.kind, header.sender, keyring_.key());
   const auto found = std::find_if(keys->rbegin(), keys->rend(), [&](const Key& key) {
     return key.session == header.session && key.id == id;
   });
@@ -24,8 +24,8 @@ bool Decryptor::decrypt(const Packet& packet, std::uint8_t* plain) {
   const PacketHeader& header = packet.header;
   if (const Key* key = find(header)) return decrypt_with(key->cipher, packet, plain);
 
-  const KeyId id = key_of(header.kind, header.sender, bundle_.key);
-  const auto cipher = bundle_.cipher(id, header.sender, Id{}, header.session);
+  const KeyId id = key_of(header.kind, header.sender, keyring_.key());
+  const auto cipher = keyring_.cipher(id, header.sender, Id{}, header.session);
   if (!cipher || !decrypt_with(*cipher, packet, plain)) return false;
   auto& keys = keys_[header.sender];
   if (keys.size() == kSessionsPerSender) keys.erase(keys.begin());

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "media/packet.h"
+#include "wire/keyring.h"
 
 namespace framelock {
 
@@ -25,7 +26,7 @@ struct Packet {
 /// Authenticates and decrypts packets for one thread. It remembers only keys that have opened a packet.
 class Decryptor {
  public:
-  explicit Decryptor(const Bundle& bundle) : bundle_(bundle) {}
+  explicit Decryptor(const Keyring& keyring) : keyring_(keyring) {}
 
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain);
@@ -45,11 +46,11 @@ class Decryptor {
   struct Key {
     Session session;
     KeyId id;
-    Cipher cipher;
+    SessionCipher cipher;
   };
   Key* find(const PacketHeader& header);
 
-  Bundle bundle_;
+  Keyring keyring_;
   Buffer scratch_;
   std::map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
 };

@@ -8,7 +8,7 @@ void Encryptor::begin(const PacketHeader& header, ShowTime now, KeyId recipient)
   key_ = key_of(header.kind, self_, recipient);
   cipher_ = lookup(ciphers_, key_);
   if (cipher_ == nullptr)
-    cipher_ = &ciphers_.emplace(key_, bundle_.cipher(key_, self_, Id{}, session_).value()).first->second;
+    cipher_ = &ciphers_.emplace(key_, keyring_.cipher(key_, self_, Id{}, session_).value()).first->second;
   header_ = header;
   header_.sender = self_;
   header_.session = session_;

@@ -3,14 +3,15 @@
 #include <map>
 
 #include "media/packet.h"
+#include "wire/keyring.h"
 
 namespace framelock {
 
 /// Builds batches of packets for one thread, under a session of its own.
 class Encryptor {
  public:
-  Encryptor(const Bundle& bundle, Id self, Session session)
-      : bundle_(bundle), self_(self), session_(session) {}
+  Encryptor(const Keyring& keyring, Id self, Session session)
+      : keyring_(keyring), self_(self), session_(session) {}
 
   /// Starts a batch whose packets have this header, but for their index. An output's needs its recipient's
   /// key.
@@ -31,15 +32,15 @@ class Encryptor {
   }
 
  private:
-  Bundle bundle_;
+  Keyring keyring_;
   Id self_;
   Session session_;
   std::uint64_t counter_ = 0;
-  std::map<KeyId, Cipher> ciphers_;
+  std::map<KeyId, SessionCipher> ciphers_;
 
   PacketHeader header_;
   KeyId key_{};
-  const Cipher* cipher_ = nullptr;
+  const SessionCipher* cipher_ = nullptr;
   Buffer bytes_;
   std::size_t used_ = 0;
   std::size_t packet_bytes_ = 0;

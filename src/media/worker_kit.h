@@ -29,8 +29,8 @@ struct WorkerKit {
         workers(node.self().workers),
         rate(node.show().rate),
         pool(commons.pool),
-        encryptor(node.bundle(), self, host.random()),
-        decryptor(node.bundle()),
+        encryptor(node.keyring(), self, host.random()),
+        decryptor(node.keyring()),
         sent(commons.sent),
         arrived(commons.arrived),
         observer(host.make_observer(*this)) {}

@@ -9,7 +9,7 @@ struct Node::Parts final : Mesh::Owner {
   Parts(Node& whole, NodeSetup made_with)
       : node(whole),
         setup(std::move(made_with)),
-        mesh(setup.self, setup.host.random(), setup.bundle, setup.host.port(kControlThread), *this),
+        mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self) {
     use(setup.show);
   }
@@ -127,7 +127,7 @@ void Node::set_undecided(bool is_undecided) {
 
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
 Host& Node::host() const { return parts_->setup.host; }
-const Bundle& Node::bundle() const { return parts_->setup.bundle; }
+const Keyring& Node::keyring() const { return parts_->setup.keyring; }
 const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }

@@ -13,13 +13,14 @@
 #include "show/show.h"
 #include "time/timebase.h"
 #include "wire/codec.h"
+#include "wire/keyring.h"
 
 namespace framelock {
 
 struct NodeSetup {
   ShowPtr show;
   Id self{};
-  Bundle bundle;
+  Keyring keyring;
   Host& host;
 };
 
@@ -52,7 +53,7 @@ class Node : public Actor {
   void set_undecided(bool is_undecided);
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
-  const Bundle& bundle() const;
+  const Keyring& keyring() const;
 
   // Only the control thread may call these.
 

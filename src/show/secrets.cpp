@@ -17,6 +17,14 @@ namespace fs = std::filesystem;
 /// Version 1 differs only in calling its key a circle.
 constexpr int kBundleVersion = 2;
 
+Secret read_secret(const Setting& setting) {
+  Secret secret;
+  std::size_t size = 0;
+  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, setting.text().c_str(), '\0') != 1 || size != secret.size())
+    setting.fail("must be 64 hexadecimal digits");
+  return secret;
+}
+
 Bundle read_bundle(const fs::path& file) {
   const Setting bundle = Setting::parse(read_private_file(file), file);
   const int version = bundle["version"].count(1, INT32_MAX);
@@ -25,21 +33,19 @@ Bundle read_bundle(const fs::path& file) {
         fmt::format("is unknown to this framelock, which reads up to version {}", kBundleVersion));
   }
   Bundle read{static_cast<KeyId>(bundle[version == 1 ? "circle" : "key"].integer(0, UINT32_MAX))};
-  std::size_t size = 0;
-  const std::string hex = bundle["secret"].text();
-  if (OPENSSL_hexstr2buf_ex(read.secret.data(), read.secret.size(), &size, hex.c_str(), '\0') != 1 ||
-      size != read.secret.size()) {
-    bundle["secret"].fail("must be 64 hexadecimal digits");
-  }
+  read.secret = read_secret(bundle["secret"]);
+  read.spare_is_next = static_cast<bool>(bundle["next"]);
+  if (const Setting spare = bundle[read.spare_is_next ? "next" : "previous"]) read.spare = read_secret(spare);
   bundle.reject_unknown_keys();
   return read;
 }
 
 std::string bundle_text(const NodeConfig& node, const Bundle& bundle) {
+  const std::string spare = bundle.spare ? fmt::format("{} = \"{:02x}\"\n", bundle.spare_is_next ? "next" : "previous", fmt::join(*bundle.spare, "")) : "";
   return fmt::format(
       "# The secret of {}. Copy it to that node's machine, and to no other.\n"
-      "version = {}\nkey = {}\nsecret = \"{:02x}\"\n",
-      node.name, kBundleVersion, static_cast<std::uint32_t>(bundle.key), fmt::join(bundle.secret, ""));
+      "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}",
+      node.name, kBundleVersion, static_cast<std::uint32_t>(bundle.key), fmt::join(bundle.secret, ""), spare);
 }
 
 /// A receiver's key changes when it becomes a second twin, or stops being one.
@@ -47,26 +53,53 @@ bool is_outdated(const Bundle& bundle, const NodeConfig& node) {
   return node.role == Role::kReceiver && bundle.key != kRootKey && bundle.key != node.key();
 }
 
-/// The key from which every bundle derives.
-Bundle find_or_make_root(const Show& show) {
+Secret draw_secret() {
+  Secret secret;
+  if (RAND_priv_bytes(secret.data(), static_cast<int>(secret.size())) != 1)
+    throw std::runtime_error("the system gave no random bytes for a secret");
+  return secret;
+}
+
+/// The routers' and desks' bundles, from which every other derives. Empty if the folder has no bundle at all.
+std::vector<Bundle> find_roots(const Show& show) {
+  std::vector<Bundle> roots;
   bool any = false;
   if (fs::exists(show.secrets)) {
     for (const auto& entry : fs::recursive_directory_iterator(show.secrets)) {
       if (entry.path().extension() != ".bundle") continue;
-      if (const Bundle bundle = read_bundle(entry.path()); bundle.key == kRootKey) return bundle;
+      if (const Bundle bundle = read_bundle(entry.path()); bundle.key == kRootKey) roots.push_back(bundle);
       any = true;
     }
   }
-  if (any) {
+  if (any && roots.empty()) {
     throw InputError(fmt::format("{}: new bundles derive from a router's or a desk's, and there is none here",
                                  show.secrets.string()));
   }
-  Bundle root;
-  if (RAND_priv_bytes(root.secret.data(), static_cast<int>(root.secret.size())) != 1) {
-    throw std::runtime_error("the system gave no random bytes for a secret");
-  }
-  return root;
+  return roots;
 }
+
+/// Only those of the show's own nodes, if there are any: one that has left it keeps an old secret.
+std::vector<Bundle> find_current_roots(const Show& show) {
+  std::vector<Bundle> roots;
+  for (const auto& [id, node] : show.nodes) {
+    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) roots.push_back(load_bundle(show, node));
+  }
+  return roots.empty() ? find_roots(show) : roots;
+}
+
+/// With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
+std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConfig*> nodes, const Bundle& root) {
+  std::stable_partition(nodes.begin(), nodes.end(), [](const NodeConfig* node) { return node->key() == kRootKey; });
+  std::vector<fs::path> written;
+  for (const NodeConfig* node : nodes) {
+    written.push_back(bundle_file(show, *node));
+    write_private_file(written.back(), bundle_text(*node, root.derive(node->key()).value()));
+  }
+  return written;
+}
+
+/// The last step of a replacement that it has taken. Any bundle with one secret is past the third.
+int step_of(const Bundle& bundle) { return !bundle.spare ? 3 : bundle.spare_is_next ? 1 : 2; }
 
 }  // namespace
 
@@ -111,6 +144,14 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) {
   return bundle;
 }
 
+Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
+  const Bundle next = load_bundle(show, node);
+  const auto is_known = [&](const Secret& secret) { return secret == in_use.secret || secret == in_use.spare; };
+  if (is_known(next.secret) || (next.spare && is_known(*next.spare))) return next;
+  throw InputError(fmt::format("{}: has no secret in common with the one in use; restart {} if that is meant",
+                               find_bundle(show, node).string(), node.name));
+}
+
 std::vector<fs::path> write_missing_bundles(const Show& show) {
   std::vector<const NodeConfig*> missing;
   for (const Id id : show.node_order) {
@@ -119,16 +160,27 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
     if (!fs::exists(file) || is_outdated(read_bundle(file), node)) missing.push_back(&node);
   }
   if (missing.empty()) return {};
-  // With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
-  std::stable_partition(missing.begin(), missing.end(),
-                        [](const NodeConfig* node) { return node->key() == kRootKey; });
-  const Bundle root = find_or_make_root(show);
-  std::vector<fs::path> written;
-  for (const NodeConfig* node : missing) {
-    written.push_back(bundle_file(show, *node));
-    write_private_file(written.back(), bundle_text(*node, root.derive(node->key()).value()));
+  const std::vector<Bundle> roots = find_current_roots(show);
+  return write_bundles(show, missing, roots.empty() ? Bundle{.secret = draw_secret()} : roots.front());
+}
+
+void replace_secrets(const Show& show, int step) {
+  const std::vector<Bundle> roots = find_current_roots(show);
+  if (roots.empty()) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
+  const int before = (step + 1) % 3 + 1;
+  for (const Bundle& root : roots) {
+    if (step_of(root) != step && step_of(root) != before)
+      throw InputError(fmt::format("step {} comes next, and not step {}", before, step));
   }
-  return written;
+  const auto taken = std::ranges::find(roots, step, step_of);
+  const Bundle& old = roots.front();
+  const Bundle root = taken != roots.end() ? *taken
+                      : step == 1          ? Bundle{kRootKey, old.secret, draw_secret(), true}
+                      : step == 2          ? Bundle{kRootKey, old.spare.value(), old.secret, false}
+                                           : Bundle{kRootKey, old.secret};
+  std::vector<const NodeConfig*> nodes;
+  for (const Id id : show.node_order) nodes.push_back(&show.nodes.at(id));
+  write_bundles(show, nodes, root);
 }
 
 }  // namespace framelock

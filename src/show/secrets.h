@@ -16,8 +16,16 @@ std::filesystem::path find_bundle(const Show& show, const NodeConfig& node);
 /// users.
 Bundle load_bundle(const Show& show, const NodeConfig& node);
 
+/// For a node that is running on `in_use`. It also throws if the two have no secret in common.
+Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use);
+
 /// Writes a bundle for each node that has none, or one that is out of date, and returns the new files. They
 /// derive from a router's or desk's bundle in the folder. Only a folder without any bundle gets a new secret.
 std::vector<std::filesystem::path> write_missing_bundles(const Show& show);
+
+/// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under it,
+/// and to forget the old. Nodes that are one step apart understand each other. A step may be repeated, and one
+/// out of turn throws an InputError.
+void replace_secrets(const Show& show, int step);
 
 }  // namespace framelock

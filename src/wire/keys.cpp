@@ -82,7 +82,8 @@ bool Cipher::decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::
 std::optional<Bundle> Bundle::derive(KeyId other) const {
   if (other == key) return *this;
   if (key != kRootKey) return std::nullopt;
-  return Bundle{other, expand(secret, {Purpose::Use::kEdgeSecret, static_cast<Id>(other)})};
+  const Purpose purpose{Purpose::Use::kEdgeSecret, static_cast<Id>(other)};
+  return Bundle{other, expand(secret, purpose), spare ? std::optional(expand(*spare, purpose)) : std::nullopt, spare_is_next};
 }
 
 std::optional<Cipher> Bundle::cipher(KeyId under, Id sender, Id recipient, Session session) const {

@@ -47,6 +47,9 @@ class Cipher {
 struct Bundle {
   KeyId key = kRootKey;
   Secret secret{};
+  /// While the secret is being replaced, packets under this one are taken too.
+  std::optional<Secret> spare;
+  bool spare_is_next = false;  ///< Or else it is the previous one.
 
   /// Empty unless this is that key, or the root.
   std::optional<Bundle> derive(KeyId other) const;

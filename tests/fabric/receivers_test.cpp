@@ -38,7 +38,7 @@ class TwoReceivers : public testing::Test, public Rig {
     for (Machine& each : world.machines()) each.kill();
   }
 
-  Bundle bundle(std::string_view name) { return machine(name).setup(show).bundle; }
+  Bundle bundle(std::string_view name) { return machine(name).setup(show).keyring.bundle(); }
 
   /// Shows `see` each batch of media for a receiver. It loses the batch by returning false.
   void tap(std::function<bool(std::string_view receiver, const Batch&)> see) {

@@ -17,7 +17,7 @@ constexpr const char* kRouter = "london/r1";
 /// Starts a node that holds v1's secret, and takes it for the secret of whatever it claims to be.
 BareNode& start_with_secret_of_v1(Rig& rig, std::string_view name) {
   NodeSetup setup = rig.machine(name).setup(rig.show);
-  setup.bundle.secret = rig.machine("v1").setup(rig.show).bundle.secret;
+  setup.keyring.replace({setup.keyring.key(), rig.machine("v1").setup(rig.show).keyring.bundle().secret});
   rig.machine(name).run(std::make_unique<BareNode>(setup));
   return rig.node(name);
 }
@@ -85,7 +85,7 @@ TEST(Refusals, AReceiversSecretCannotPassForAnotherReceiver) {
   Rig rig;
   rig.start(kRouter).active = {id_of("madrid/receiver")};
   NodeSetup setup = rig.machine("madrid/receiver").setup(rig.show);
-  setup.bundle.secret = rig.machine("london/receiver").setup(rig.show).bundle.secret;
+  setup.keyring.replace({setup.keyring.key(), rig.machine("london/receiver").setup(rig.show).keyring.bundle().secret});
   rig.machine("madrid/receiver").run(std::make_unique<BareNode>(setup));
   rig.world.run_for(1s);
   rig.send("madrid/receiver", kRouter, Topic::kReceiverReport);
@@ -239,7 +239,7 @@ TEST(ReplayWindow, NeverTakesACounterTwiceAndTakesEveryRecentOneOnce) {
 }
 
 TEST(Packet, AFillerIsExactlyFullSizeAndAFragmentNeverLarger) {
-  const Cipher cipher({});
+  const SessionCipher cipher = Keyring(Bundle{}).cipher(kRootKey, {}, {}, 0).value();
   const Stamp late{~0ULL, MonoTime(100'000h)};
   for (const std::size_t bytes : {528, 1452, 9168}) {
     Contents filler{late.time, late, Filler{}};

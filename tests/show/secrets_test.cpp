@@ -6,6 +6,7 @@
 #include "show/setting.h"
 #include "show/shows.h"
 #include "support/scratch.h"
+#include "wire/keyring.h"
 
 namespace framelock {
 namespace {
@@ -39,6 +40,50 @@ TEST_F(Secrets, AVenueHoldsItsOwnSecretAndNoOther) {
   EXPECT_NE(bundle("v1").secret, bundle("v2").secret);
   EXPECT_NE(bundle("v1").secret, bundle("london/r1").secret);
   EXPECT_NE(bundle("london/receiver").secret, bundle("london/r1").secret);
+}
+
+bool hears(const SessionCipher& listener, const SessionCipher& sender) {
+  Buffer packet(3 + kTagBytes);
+  sender.encrypt(1, {}, Buffer{1, 2, 3}, packet.data());
+  Buffer plain(3);
+  return listener.decrypt(1, {}, packet, plain.data()) && plain == Buffer{1, 2, 3};
+}
+
+TEST_F(Secrets, AreReplacedWhileNodesOneStepApartHearEachOtherAndThenTheOldOneOpensNothing) {
+  const auto cipher_of = [](const Keyring& keyring) { return keyring.cipher(edge_key(id_of("v1")), {}, {}, 7).value(); };
+  const SessionCipher thief = cipher_of(bundle("v1"));
+  std::map<std::string, Keyring> nodes{{"v1", bundle("v1")}, {"london/r1", bundle("london/r1")}};
+  const SessionCipher venue = cipher_of(nodes.at("v1"));
+  const SessionCipher router = cipher_of(nodes.at("london/r1"));
+  for (const int step : {1, 1, 2, 2, 3, 3}) {
+    replace_secrets(*show, step);
+    for (auto& [name, keyring] : nodes) {
+      keyring.replace(load_next_bundle(*show, show->nodes.at(id_of(name)), keyring.bundle()));
+      EXPECT_TRUE(hears(venue, router) && hears(router, venue)) << name << " at step " << step;
+    }
+    EXPECT_EQ(hears(router, thief), step < 3);
+    EXPECT_EQ(hears(thief, router), step < 2);
+  }
+}
+
+TEST_F(Secrets, AStepOutOfTurnIsRefusedAndOneThatWasCutShortIsFinished) {
+  const auto refused = [](const char* cause) { return testing::ThrowsMessage<InputError>(HasSubstr(cause)); };
+  const Bundle first = bundle("v1");
+  EXPECT_THAT([&] { replace_secrets(*show, 2); }, refused("step 1 comes next"));
+  const std::string before = read_private_file(file("london/r1"));
+  replace_secrets(*show, 1);
+  const auto next = bundle("london/r1").spare;
+  write_private_file(file("london/r1"), before);
+  EXPECT_THAT([&] { replace_secrets(*show, 2); }, refused("step 1 comes next"));
+  replace_secrets(*show, 1);
+  EXPECT_EQ(bundle("london/r1").spare, next);
+  EXPECT_THAT([&] { replace_secrets(*show, 3); }, refused("step 2 comes next"));
+  replace_secrets(*show, 2);
+  add_venue();
+  write_missing_bundles(*show);
+  EXPECT_TRUE(bundle("v3").spare);
+  replace_secrets(*show, 3);
+  EXPECT_THAT([&] { load_next_bundle(*show, show->nodes.at(id_of("v1")), first); }, refused("no secret in common"));
 }
 
 TEST_F(Secrets, EachReceiverHasItsOwn) {

@@ -59,7 +59,7 @@ Figures figures_of(const Status& status, const MetricNames& wanted) {
 
 /// These quote a file that was not accepted, so the desk cannot know whose names are in them.
 bool quotes_a_file(const Alarm& alarm) {
-  return alarm.kind == "show_refused" || alarm.kind == "tokens_unreadable";
+  return alarm.kind == "show_refused" || alarm.kind == "bundle_refused" || alarm.kind == "tokens_unreadable";
 }
 
 bool names_a_part(std::string_view label) {

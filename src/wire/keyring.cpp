@@ -1,0 +1,36 @@
+#include "wire/keyring.h"
+
+namespace framelock {
+
+Keyring::Keyring(const Bundle& bundle) : key_(bundle.key) { replace(bundle); }
+
+void Keyring::replace(const Bundle& bundle) {
+  shared_->bundle = std::make_shared<const Bundle>(bundle);
+  ++shared_->version;
+}
+
+std::optional<SessionCipher> Keyring::cipher(KeyId under, Id sender, Id recipient, Session session) const {
+  if (under != key_ && key_ != kRootKey) return std::nullopt;
+  return SessionCipher(*this, under, sender, recipient, session);
+}
+
+SessionCipher::SessionCipher(Keyring keyring, KeyId under, Id sender, Id recipient, Session session)
+    : keyring_(std::move(keyring)), under_(under), sender_(sender), recipient_(recipient), session_(session), keys_(derive()) {}
+
+SessionCipher::Keys SessionCipher::derive() const {
+  const std::uint32_t version = keyring_.shared_->version;
+  const Bundle bundle = keyring_.bundle();
+  const auto under = [&](const Secret& secret) { return Bundle{bundle.key, secret}.cipher(under_, sender_, recipient_, session_); };
+  return {version, under(bundle.secret).value(), bundle.spare ? under(*bundle.spare) : std::nullopt};
+}
+
+bool SessionCipher::decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::uint8_t* plain) const {
+  Keys& now = keys();
+  const auto opens = [&](bool by_spare) { return (by_spare ? *now.spare : now.own).decrypt(counter, header, encrypted, plain); };
+  if (opens(now.spare_first)) return true;
+  if (!now.spare || !opens(!now.spare_first)) return false;
+  now.spare_first = !now.spare_first;
+  return true;
+}
+
+}  // namespace framelock
