@@ -54,6 +54,7 @@ The last column names what a later entry has replaced.
 | [directors-page](directors-page.md) | Whose preview a take airs, and where personal pages live when desks keep nothing. | |
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
+| [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
 | time, links and set-up | | replaced |
 | --- | --- | --- |

@@ -56,7 +56,8 @@ KnownTokens read_any(const fs::path& file) {
 
 /// Its name tells which secret the show had, since a store may outlive both.
 fs::path copy_file(const NodeConfig& node, const Secret& secret) {
-  return node.store / fmt::format("{}{:.16}.json", kCopyPrefix, hash_token(std::string(secret.begin(), secret.end())));
+  return node.store /
+         fmt::format("{}{:.16}.json", kCopyPrefix, hash_token(std::string(secret.begin(), secret.end())));
 }
 
 /// The lock keeps a withdrawal from being undone by an edit that began before it.
@@ -156,7 +157,9 @@ TokenTable read_token_copy(const NodeConfig& node, const Bundle& bundle) {
     try {
       TokenTable copy = read_any(file).shared;
       // Another show's tokens open nothing here. A withdrawal holds even when the secret has been replaced.
-      if (file != copy_file(node, bundle.secret) && file != copy_file(node, bundle.spare.value_or(bundle.secret))) copy.grants.clear();
+      if (file != copy_file(node, bundle.secret) &&
+          file != copy_file(node, bundle.spare.value_or(bundle.secret)))
+        copy.grants.clear();
       table.merge(copy);
     } catch (const InputError& error) {
       spdlog::warn("{}", error.what());

@@ -53,9 +53,11 @@ void write_secrets(const fs::path& file) {
 void take_step(const fs::path& file, int step) {
   const ShowPtr show = load_show(file);
   replace_secrets(*show, step);
-  fmt::print("Wrote {} bundles in {}. Copy each to its node, and reload that node.\n", show->nodes.size(), show->secrets.string());
+  fmt::print("Wrote {} bundles in {}. Copy each to its node, and reload that node.\n", show->nodes.size(),
+             show->secrets.string());
   if (step < 3)
-    fmt::print("Take step {} only when `framelock status` says that every node has taken step {}.\n", step + 1, step);
+    fmt::print("Take step {} only when `framelock status` says that every node has taken step {}.\n",
+               step + 1, step);
 }
 
 }  // namespace
@@ -84,7 +86,8 @@ void add_secrets(CLI::App& app) {
       app.add_subcommand("secrets", "Write a secret bundle for each node of a show that needs one");
   command->add_option("SHOW", *file, "The show file")->required();
   const auto step = std::make_shared<int>();
-  command->add_option("--replace", *step, "Take step 1, 2 or 3 of replacing every secret on air")->check(CLI::Range(1, 3));
+  command->add_option("--replace", *step, "Take step 1, 2 or 3 of replacing every secret on air")
+      ->check(CLI::Range(1, 3));
   command->callback([file, step] { *step == 0 ? write_secrets(*file) : take_step(*file, *step); });
 }
 

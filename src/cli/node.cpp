@@ -115,7 +115,8 @@ class NodeProcess {
 
   void reload_bundle() {
     try {
-      keyring_.replace(load_next_bundle(*running_.show(), running_.show()->nodes.at(config_.id), keyring_.bundle()));
+      keyring_.replace(
+          load_next_bundle(*running_.show(), running_.show()->nodes.at(config_.id), keyring_.bundle()));
       bundle_refusal_.publish({});
     } catch (const InputError& error) {
       spdlog::error("{}", error.what());
@@ -128,7 +129,8 @@ class NodeProcess {
       status.alarm("bundle_refused", config_.name, "The secret in use stays: " + *refusal);
     if (const Bundle bundle = keyring_.bundle(); bundle.spare) {
       status.alarm("replacing_secret", config_.name,
-                   fmt::format("{} has taken step {} of 3 in replacing its secret.", config_.name, bundle.spare_is_next ? 1 : 2));
+                   fmt::format("{} has taken step {} of 3 in replacing its secret.", config_.name,
+                               bundle.spare_is_next ? 1 : 2));
     }
     host_.report(status);
     for (const rtp::Service* service : services_) service->report(status);

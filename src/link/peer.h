@@ -68,8 +68,8 @@ struct Peer {
   Duration usual_delay{};
 
   std::optional<SessionCipher> cipher;  ///< For packets to it.
-  std::uint64_t counter = 0;     ///< Never reset, since the key lasts as long as the process.
-  std::vector<PeerRun> runs;     ///< Oldest first.
+  std::uint64_t counter = 0;            ///< Never reset, since the key lasts as long as the process.
+  std::vector<PeerRun> runs;            ///< Oldest first.
   /// A run that was pushed out may have used any earlier stamp, and its replay window is gone.
   MonoTime fresh_from = MonoTime::min();
 

@@ -20,7 +20,8 @@ constexpr int kBundleVersion = 2;
 Secret read_secret(const Setting& setting) {
   Secret secret;
   std::size_t size = 0;
-  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, setting.text().c_str(), '\0') != 1 || size != secret.size())
+  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, setting.text().c_str(), '\0') != 1 ||
+      size != secret.size())
     setting.fail("must be 64 hexadecimal digits");
   return secret;
 }
@@ -41,7 +42,10 @@ Bundle read_bundle(const fs::path& file) {
 }
 
 std::string bundle_text(const NodeConfig& node, const Bundle& bundle) {
-  const std::string spare = bundle.spare ? fmt::format("{} = \"{:02x}\"\n", bundle.spare_is_next ? "next" : "previous", fmt::join(*bundle.spare, "")) : "";
+  const std::string spare = bundle.spare
+                                ? fmt::format("{} = \"{:02x}\"\n", bundle.spare_is_next ? "next" : "previous",
+                                              fmt::join(*bundle.spare, ""))
+                                : "";
   return fmt::format(
       "# The secret of {}. Copy it to that node's machine, and to no other.\n"
       "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}",
@@ -82,14 +86,17 @@ std::vector<Bundle> find_roots(const Show& show) {
 std::vector<Bundle> find_current_roots(const Show& show) {
   std::vector<Bundle> roots;
   for (const auto& [id, node] : show.nodes) {
-    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) roots.push_back(load_bundle(show, node));
+    if (node.key() == kRootKey && fs::exists(bundle_file(show, node)))
+      roots.push_back(load_bundle(show, node));
   }
   return roots.empty() ? find_roots(show) : roots;
 }
 
 /// With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
-std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConfig*> nodes, const Bundle& root) {
-  std::stable_partition(nodes.begin(), nodes.end(), [](const NodeConfig* node) { return node->key() == kRootKey; });
+std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConfig*> nodes,
+                                    const Bundle& root) {
+  std::stable_partition(nodes.begin(), nodes.end(),
+                        [](const NodeConfig* node) { return node->key() == kRootKey; });
   std::vector<fs::path> written;
   for (const NodeConfig* node : nodes) {
     written.push_back(bundle_file(show, *node));
@@ -146,7 +153,9 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) {
 
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
   const Bundle next = load_bundle(show, node);
-  const auto is_known = [&](const Secret& secret) { return secret == in_use.secret || secret == in_use.spare; };
+  const auto is_known = [&](const Secret& secret) {
+    return secret == in_use.secret || secret == in_use.spare;
+  };
   if (is_known(next.secret) || (next.spare && is_known(*next.spare))) return next;
   throw InputError(fmt::format("{}: has no secret in common with the one in use; restart {} if that is meant",
                                find_bundle(show, node).string(), node.name));

@@ -23,9 +23,9 @@ Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& 
 /// derive from a router's or desk's bundle in the folder. Only a folder without any bundle gets a new secret.
 std::vector<std::filesystem::path> write_missing_bundles(const Show& show);
 
-/// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under it,
-/// and to forget the old. Nodes that are one step apart understand each other. A step may be repeated, and one
-/// out of turn throws an InputError.
+/// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under
+/// it, and to forget the old. Nodes that are one step apart understand each other. A step may be repeated,
+/// and one out of turn throws an InputError.
 void replace_secrets(const Show& show, int step);
 
 }  // namespace framelock

@@ -15,18 +15,27 @@ std::optional<SessionCipher> Keyring::cipher(KeyId under, Id sender, Id recipien
 }
 
 SessionCipher::SessionCipher(Keyring keyring, KeyId under, Id sender, Id recipient, Session session)
-    : keyring_(std::move(keyring)), under_(under), sender_(sender), recipient_(recipient), session_(session), keys_(derive()) {}
+    : keyring_(std::move(keyring)),
+      under_(under),
+      sender_(sender),
+      recipient_(recipient),
+      session_(session),
+      keys_(derive()) {}
 
 SessionCipher::Keys SessionCipher::derive() const {
   const std::uint32_t version = keyring_.shared_->version;
   const Bundle bundle = keyring_.bundle();
-  const auto under = [&](const Secret& secret) { return Bundle{bundle.key, secret}.cipher(under_, sender_, recipient_, session_); };
+  const auto under = [&](const Secret& secret) {
+    return Bundle{bundle.key, secret}.cipher(under_, sender_, recipient_, session_);
+  };
   return {version, under(bundle.secret).value(), bundle.spare ? under(*bundle.spare) : std::nullopt};
 }
 
 bool SessionCipher::decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::uint8_t* plain) const {
   Keys& now = keys();
-  const auto opens = [&](bool by_spare) { return (by_spare ? *now.spare : now.own).decrypt(counter, header, encrypted, plain); };
+  const auto opens = [&](bool by_spare) {
+    return (by_spare ? *now.spare : now.own).decrypt(counter, header, encrypted, plain);
+  };
   if (opens(now.spare_first)) return true;
   if (!now.spare || !opens(!now.spare_first)) return false;
   now.spare_first = !now.spare_first;

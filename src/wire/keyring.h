@@ -33,8 +33,8 @@ class Keyring {
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
 };
 
-/// A Cipher that follows its keyring. It encrypts under the bundle's secret, and decrypts under its spare too.
-/// It is for one thread.
+/// A Cipher that follows its keyring. It encrypts under the bundle's secret, and decrypts under its spare
+/// too. It is for one thread.
 class SessionCipher {
  public:
   void encrypt(std::uint64_t counter, Bytes header, Bytes plain, std::uint8_t* encrypted) const {

@@ -83,7 +83,8 @@ std::optional<Bundle> Bundle::derive(KeyId other) const {
   if (other == key) return *this;
   if (key != kRootKey) return std::nullopt;
   const Purpose purpose{Purpose::Use::kEdgeSecret, static_cast<Id>(other)};
-  return Bundle{other, expand(secret, purpose), spare ? std::optional(expand(*spare, purpose)) : std::nullopt, spare_is_next};
+  return Bundle{other, expand(secret, purpose), spare ? std::optional(expand(*spare, purpose)) : std::nullopt,
+                spare_is_next};
 }
 
 std::optional<Cipher> Bundle::cipher(KeyId under, Id sender, Id recipient, Session session) const {

@@ -36,8 +36,8 @@ void fuzz(Bytes input) {
     contents->echo = {session, machine.now()};  // No fuzzer would guess it.
     const NodeConfig& sender = show->nodes.at(id_of((choice & 1) != 0 ? "v1" : "madrid/r1"));
     const ControlHeader header{sender.id, Session{choice} >> 5, counter};
-    const Buffer packet = encrypt_packet(*Keyring(Bundle{}).cipher(sender.key(), sender.id, router.id, header.session),
-                                         header, *contents);
+    const Buffer packet = encrypt_packet(
+        *Keyring(Bundle{}).cipher(sender.key(), sender.id, router.id, header.session), header, *contents);
     node.receive(machine.now(),
                  {static_cast<Path>(1 + (choice >> 1 & 1)), sender.paths[1].address, packet, packet.size()});
     world.run_for(20ms * (choice >> 2 & 7));

@@ -85,7 +85,8 @@ TEST(Refusals, AReceiversSecretCannotPassForAnotherReceiver) {
   Rig rig;
   rig.start(kRouter).active = {id_of("madrid/receiver")};
   NodeSetup setup = rig.machine("madrid/receiver").setup(rig.show);
-  setup.keyring.replace({setup.keyring.key(), rig.machine("london/receiver").setup(rig.show).keyring.bundle().secret});
+  setup.keyring.replace(
+      {setup.keyring.key(), rig.machine("london/receiver").setup(rig.show).keyring.bundle().secret});
   rig.machine("madrid/receiver").run(std::make_unique<BareNode>(setup));
   rig.world.run_for(1s);
   rig.send("madrid/receiver", kRouter, Topic::kReceiverReport);

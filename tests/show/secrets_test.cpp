@@ -50,7 +50,9 @@ bool hears(const SessionCipher& listener, const SessionCipher& sender) {
 }
 
 TEST_F(Secrets, AreReplacedWhileNodesOneStepApartHearEachOtherAndThenTheOldOneOpensNothing) {
-  const auto cipher_of = [](const Keyring& keyring) { return keyring.cipher(edge_key(id_of("v1")), {}, {}, 7).value(); };
+  const auto cipher_of = [](const Keyring& keyring) {
+    return keyring.cipher(edge_key(id_of("v1")), {}, {}, 7).value();
+  };
   const SessionCipher thief = cipher_of(bundle("v1"));
   std::map<std::string, Keyring> nodes{{"v1", bundle("v1")}, {"london/r1", bundle("london/r1")}};
   const SessionCipher venue = cipher_of(nodes.at("v1"));
@@ -83,7 +85,8 @@ TEST_F(Secrets, AStepOutOfTurnIsRefusedAndOneThatWasCutShortIsFinished) {
   write_missing_bundles(*show);
   EXPECT_TRUE(bundle("v3").spare);
   replace_secrets(*show, 3);
-  EXPECT_THAT([&] { load_next_bundle(*show, show->nodes.at(id_of("v1")), first); }, refused("no secret in common"));
+  EXPECT_THAT([&] { load_next_bundle(*show, show->nodes.at(id_of("v1")), first); },
+              refused("no secret in common"));
 }
 
 TEST_F(Secrets, EachReceiverHasItsOwn) {
