@@ -22,10 +22,14 @@ struct PathHealth {
   Duration jitter{};  ///< How much longer than `delay` a packet usually takes, at worst.
   double loss = 0;    ///< On the way to the peer.
   Address address;    ///< The peer's control port, as last seen or else as the show file says.
+  /// How long ago it was last known to be up, if it is down only for want of probes.
+  Duration silence = Duration::max();
 
   /// Jitter up to this much is that of any route. More is trouble.
   static constexpr Duration kOrdinaryJitter = 10ms;
 
+  /// A run of loss takes a path's probes for a few tenths of a second. Only a longer silence is surely a cut.
+  bool was_just_up() const { return up || silence < 500ms; }
   /// How long a packet takes on a day without trouble.
   Duration ordinary_way() const { return delay + std::min(jitter, kOrdinaryJitter); }
   /// How long it takes now. Probes cannot tell in which direction trouble lies, so each is given half.

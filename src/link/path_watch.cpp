@@ -158,7 +158,11 @@ Duration PathWatch::jitter_now() const {
 }
 
 PathHealth PathWatch::health(MonoTime now) const {
-  return {.up = reachable(now) && !narrow(), .delay = delay_, .jitter = jitter_now(), .loss = loss_out_};
+  return {.up = reachable(now) && !narrow(),
+          .delay = delay_,
+          .jitter = jitter_now(),
+          .loss = loss_out_,
+          .silence = reached_at_ && !reachable(now) && !narrow() ? now - *reached_at_ : Duration::max()};
 }
 
 }  // namespace framelock
