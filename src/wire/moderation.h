@@ -13,8 +13,8 @@ namespace framelock {
 /// and then polls the actor.
 ///
 /// The rule: when interrupts bring two turns within one holdoff, the next wait for a holdoff to pass. A
-/// holdoff is the time that kBunchBytes take to arrive, between kShortestHoldoff and what the actor can
-/// spare. So an interrupt after a quiet spell is taken at once, and a timer is never held.
+/// holdoff is the time that kBunchBytes take to arrive, at least kShortestHoldoff but never more than the
+/// actor can spare. So an interrupt after a quiet spell is taken at once, and a timer is never held.
 ///
 /// An actor that can spare more than the usual, and whose sockets have room, is **patient**. Its bunches
 /// are larger, even the heaviest flow waits for that extra time, and no interrupt brings a turn if a timer
@@ -22,7 +22,7 @@ namespace framelock {
 class InterruptModerator {
  public:
   static constexpr Duration kShortestHoldoff = 1ms;
-  /// What any actor must spare. A router gives up on a slot that is twice as late.
+  /// What an actor spares unless it says otherwise. A router gives up on a slot that is twice as late.
   static constexpr Duration kUsualHoldoff = 3ms;
   /// A bunch stays in cache, and fits a stock socket buffer.
   static constexpr std::int64_t kBunchBytes = 32 << 10;
@@ -46,7 +46,7 @@ class InterruptModerator {
     const std::int64_t bytes = std::max<std::int64_t>(std::exchange(bytes_, 0), 1);
     const Duration shortest = std::max(kShortestHoldoff, is_patient ? longest - kUsualHoldoff : 0ns);
     const std::int64_t bunch = is_patient ? kPatientBunchBytes : kBunchBytes;
-    const Duration holdoff = std::clamp(gap * bunch / bytes, shortest, longest);
+    const Duration holdoff = std::min(std::max(gap * bunch / bytes, shortest), longest);
     if (were_held || gap < holdoff) held_until_ = now + holdoff;
     last_turn_ = now;
   }
