@@ -10,6 +10,9 @@ constexpr Duration kSettlingTime = 1s;
 constexpr double kLossMemoryPackets = 20'000;
 /// In fewer, one run would look like heavy loss.
 constexpr std::uint32_t kLeastSamplePackets = 100;
+/// No run of ordinary loss takes this share of an interval, and no ordinary jitter adds this much to a way.
+constexpr double kOutageLoss = 0.15;
+constexpr Duration kSpike = 15ms;
 
 double loss_share(std::uint32_t lost, std::uint32_t sent) {
   return static_cast<double>(lost) / std::max(sent, kLeastSamplePackets);
@@ -44,6 +47,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   if (settles) peer->settled = report->interval;
 
   bool has_filled = false;
+  std::vector<JointTrouble::Passage> passages;
   for (auto& [path, traffic] : peer->paths) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
@@ -53,7 +57,8 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
       traffic.heard = now;
       if (traffic.queue > kFullQueue) traffic.last_full = now;
     }
-    if (settles) traffic.settle(now, *report->interval, news);
+    if (const auto passage = settles ? traffic.settle(now, *report->interval, news) : std::nullopt)
+      passages.push_back(*passage);
     // Packets that have yet to come may be late or lost, but those that have come show that a loss is over.
     if (report->interval && report->interval == peer->settled) {
       const std::uint32_t sent = traffic.sent[interval_after(*report->interval)];
@@ -61,10 +66,12 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
           std::min(traffic.recent_loss, loss_share(sent - std::min(sent, news.next_packets), sent));
     }
   }
+  if (settles) peer->trouble.add(now, passages);
   return has_filled;
 }
 
-void PathMonitor::PathTraffic::settle(MonoTime now, Interval interval, const PathReport& news) {
+std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime now, Interval interval,
+                                                                      const PathReport& news) {
   const std::uint32_t count = sent[interval];
   const std::uint32_t lost = count - std::min(count, news.packets);
   packets_settled += count;
@@ -76,6 +83,19 @@ void PathMonitor::PathTraffic::settle(MonoTime now, Interval interval, const Pat
   recent_loss = news.is_unbroken ? share : std::ranges::min(recent_losses);
   // An outage is not usual loss: the path or peer is soon left out.
   if (now - last_full > kSettlingTime && 2 * lost < count) usual_loss.add(lost, count, kLossMemoryPackets);
+
+  if (loss_share(lost, count) > kOutageLoss) return {{Duration::max(), true}};
+  if (lost == count) return std::nullopt;
+  const Duration way = std::clamp<Duration>(news.longest_way, 0ns, kMaxDelay);
+  usual_way = std::min(way, usual_way + 1ms);
+  return {{way, way > usual_way + kSpike}};
+}
+
+bool PathMonitor::have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const {
+  const auto* peers = lookup(sites_, site);
+  return peers != nullptr && std::ranges::any_of(*peers, [&](const auto& peer) {
+           return peer.second.trouble.has_exceeded(now, since, longest_way);
+         });
 }
 
 double PathMonitor::usual_loss(Id site, std::optional<Id> only) const {

@@ -1,6 +1,7 @@
 // What reports have shown of the paths by which a node sends media to each site. For the control thread.
 #pragma once
 
+#include "media/joint_trouble.h"
 #include "media/receiver_report.h"
 
 namespace framelock {
@@ -25,6 +26,8 @@ class PathMonitor {
   double usual_loss(Id site, std::optional<Id> only = {}) const;
   /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
+  /// As JointTrouble::has_exceeded, on the way to any node of the site.
+  bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
   void report(Status& status) const;
 
  private:
@@ -38,6 +41,7 @@ class PathMonitor {
   struct PathTraffic {
     IntervalCounts sent;
     Duration queue{};
+    Duration usual_way = kMaxDelay;  ///< It falls at once, and rises slowly.
     MonoTime heard;
     MonoTime last_full;
     std::array<double, 3> recent_losses{};  ///< One for each interval, the newest first.
@@ -46,11 +50,13 @@ class PathMonitor {
     std::uint64_t packets_settled = 0;
     std::uint64_t packets_lost = 0;
 
-    void settle(MonoTime now, Interval interval, const PathReport& news);
+    /// Empty if nothing was sent on it.
+    std::optional<JointTrouble::Passage> settle(MonoTime now, Interval interval, const PathReport& news);
   };
   struct Peer {
     std::map<Path, PathTraffic> paths;
     std::optional<Interval> settled;
+    JointTrouble trouble;
   };
   Peer* peer_of(Id node);
 

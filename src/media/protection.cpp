@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cmath>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -221,9 +222,23 @@ void send_data_for_parity(const Shape& shape, std::vector<RowShare>& shares) {
   }
 }
 
+/// The parity that each whole copy needs, when a failure leaves only so many of them.
+Rows parity_for_few_copies(const Route& route, const Shape& shape, int copies_left) {
+  const double loss = std::pow(std::clamp(route.loss, kLeastLoss, kMostLoss), copies_left);
+  const std::uint32_t most = std::clamp(2 * shape.data_rows, 16U, kMaxRows / 2);
+  std::uint32_t rows = shape.data_rows;
+  while (rows < most && risk(shape, rows, rows, loss) > kFailureRisk) ++rows;
+  return first_rows(rows) & ~first_rows(shape.data_rows);
+}
+
 std::vector<RowShare> whole_copies(const Route& route, const Shape& shape, std::uint64_t turn) {
   std::vector<RowShare> shares = duplicate(route, shape, turn);
   const std::size_t dealt = shares.size();
+  const int copies_left = std::max(route.paths() - 1, 1);
+  if (copies_left < kPathsLeftByAFailure && route.cover != Cover::kLossOnly) {
+    for (RowShare& share : shares)
+      share.rows |= share.lane.path == kLan ? 0 : parity_for_few_copies(route, shape, copies_left);
+  }
   if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, shares);
   // Whole copies alone leave a hole wherever every path loses the same packet.
   if (dealt > 1 && shares.size() == dealt && route.cover != Cover::kLossOnly && shape.symbols > 1)
@@ -239,8 +254,32 @@ std::vector<RowShare> whole_copies(const Route& route, const Shape& shape, std::
   return shares;
 }
 
+/// Each of two paths carries enough to do alone, so each may as well carry the data, to different peers. That
+/// is encrypted once, and leaves only what is lost to be decoded, in shows that have no time for more.
+void send_data_on_both_paths(const Route& route, const Shape& shape, std::uint64_t turn,
+                             std::vector<RowShare>& shares) {
+  const std::size_t peers = route.peers().size();
+  if (route.paths() != 2 || route.part != Part::kAllRows || shares.size() != 2 * peers) return;
+  // Rows leave in order, and the slower path has the least time for its parity.
+  std::ranges::sort(shares, {}, [](const RowShare& share) {
+    return std::tuple(-share.lane.way, share.lane.path, share.lane.peer);
+  });
+  std::array<std::uint32_t, 2> rows{};
+  for (std::size_t at = 0; at < shares.size(); ++at) rows.at(at / peers) += count_rows(shares[at].rows);
+  if (std::ranges::min(rows) < shape.data_rows) return;
+
+  for (RowShare& share : shares) share.rows = 0;
+  std::uint32_t parity = shape.data_rows;
+  for (std::size_t path = 0; path < rows.size(); ++path) {
+    for (std::uint32_t row = 0; row < rows[path]; ++row)
+      shares[path * peers + (row + turn + path) % peers].rows |= Rows{1}
+                                                                 << (row < shape.data_rows ? row : parity++);
+  }
+}
+
 std::vector<RowShare> coded_copy(const Route& route, const Shape& shape, std::uint64_t turn) {
   std::vector<RowShare> shares = code(route, shape, turn);
+  send_data_on_both_paths(route, shape, turn, shares);
   if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, shares);
   move_to_part(shares, route.part);
   if (shape.symbols == 1) send_data_for_parity(shape, shares);
@@ -262,11 +301,52 @@ std::uint32_t rows_in(const std::vector<RowShare>& shares) {
   return rows;
 }
 
+/// The two quickest paths carry just what they would at a shorter delay, so a longer one is never worse. The
+/// third carries a copy of what the first does.
+std::vector<RowShare> cover_two_paths(const Route& route, const Shape& shape, std::uint64_t turn) {
+  std::vector<Lane> lanes = route.lanes;
+  std::ranges::sort(lanes, {}, [](const Lane& lane) { return std::pair(lane.way, lane.path); });
+  const auto same_path = [](const Lane& one, const Lane& other) { return one.path == other.path; };
+  lanes.erase(std::unique(lanes.begin(), lanes.end(), same_path), lanes.end());
+  Route pair = route;
+  std::erase_if(pair.lanes,
+                [&](const Lane& lane) { return lane.path != lanes[0].path && lane.path != lanes[1].path; });
+  std::vector<RowShare> shares = allot_rows(pair, shape, turn);
+  std::vector<Lane> third;
+  std::ranges::copy_if(route.lanes, std::back_inserter(third),
+                       [&](const Lane& lane) { return lane.path == lanes[2].path; });
+  for (std::size_t at = 0, dealt = shares.size(); at < dealt; ++at) {
+    if (shares[at].lane.path != lanes[0].path) continue;
+    // To the same peer, which drops the copy before it is decrypted.
+    const auto same_peer = std::ranges::find(third, shares[at].lane.peer, &Lane::peer);
+    shares.push_back({same_peer != third.end() ? *same_peer : third.front(), shares[at].rows});
+  }
+  return shares;
+}
+
+/// The other lanes carry what they would without those in doubt, which get a bare copy of their own.
+std::vector<RowShare> hedge(const Route& route, const Shape& shape, std::uint64_t turn) {
+  Route sound = route;
+  Route doubted = route;
+  std::erase_if(sound.lanes, std::mem_fn(&Lane::is_in_doubt));
+  std::erase_if(doubted.lanes, std::not_fn(&Lane::is_in_doubt));
+  for (Lane& lane : doubted.lanes) lane.is_in_doubt = false;
+  if (sound.lanes.empty()) return allot_rows(doubted, shape, turn);
+  doubted.cover = doubted.paths() > 1 ? std::min(route.cover, Cover::kAnyPath) : Cover::kLossOnly;
+  doubted.protection = Protection::kCoded;
+  doubted.covers_two_paths = false;
+  std::vector<RowShare> shares = allot_rows(sound, shape, turn);
+  std::ranges::copy(allot_rows(doubted, shape, turn), std::back_inserter(shares));
+  return shares;
+}
+
 }  // namespace
 
 std::vector<RowShare> allot_rows(const Route& route, const Shape& shape, std::uint64_t turn) {
+  if (std::ranges::any_of(route.lanes, &Lane::is_in_doubt)) return hedge(route, shape, turn);
   if (route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate)
     return whole_copies(route, shape, turn);
+  if (route.covers_two_paths && route.paths() > 2) return cover_two_paths(route, shape, turn);
   std::vector<RowShare> coded = coded_copy(route, shape, turn);
   // Both replicas of a coded frame also ask each other holder for its share. Twins split that cost.
   const std::size_t fetches = (route.peers().size() - 1) * (route.part == Part::kAllRows ? 2 : 1);

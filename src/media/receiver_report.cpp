@@ -26,6 +26,7 @@ MonoTime ReceiverReporter::poll(MonoTime now) {
     if (count.ends_silence) path.last_silence = now;
     path.meter.add(count);
     const Duration delay = count.least_us * 1us;
+    if (delay < kMaxDelay) path.longest_us.raise_to(count.interval, std::max(count.least_us, 0));
     if (delay < kMaxDelay && (delay >= source.slowest || now - source.slowest_at > kSettled))
       std::tie(source.slowest, source.slowest_at) = std::pair(delay, now);
   }
@@ -66,7 +67,8 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source) {
     packets += arrivals.counts[interval];
     const auto queue = arrivals.meter.queue(is_jittery);
     report.paths.push_back({path, arrivals.counts[interval], arrivals.counts[interval_after(interval)], queue,
-                            queue && now - arrivals.last_silence > kSettled});
+                            queue && now - arrivals.last_silence > kSettled,
+                            arrivals.longest_us[interval] * 1us});
   }
   node_.send(now, peer, Topic::kReceiverReport, report,
              is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);

@@ -16,6 +16,7 @@ struct PathReport {
   /// How long even the quickest recent packet waited. Empty if none came.
   std::optional<Duration> queue;
   bool is_unbroken = false;  ///< Packets have kept coming since before that interval.
+  Duration longest_way{};    ///< Of the packets of the report's interval.
 };
 
 /// Topic::kReceiverReport.
@@ -30,6 +31,9 @@ class IntervalCounts {
   void add(Interval interval, std::uint32_t packets) {
     auto& [held, count] = ring_[interval % ring_.size()];
     count = (std::exchange(held, interval) == interval ? count : 0) + packets;
+  }
+  void raise_to(Interval interval, std::uint32_t value) {
+    add(interval, value - std::min(value, (*this)[interval]));
   }
   std::uint32_t operator[](Interval interval) const {
     const auto& [held, count] = ring_[interval % ring_.size()];
@@ -49,6 +53,7 @@ class ReceiverReporter {
  private:
   struct PathArrivals {
     IntervalCounts counts;
+    IntervalCounts longest_us;
     MonoTime last_silence;
     QueueMeter meter;
   };

@@ -25,6 +25,17 @@ Path quickest_of(const Ways& ways) {
   return static_cast<Path>(std::ranges::min_element(ways) - ways.begin());
 }
 
+std::optional<Path> heard_last(const std::vector<PeerLink>& links, const auto& is_counted) {
+  std::optional<std::pair<Duration, Path>> last;
+  for (const PeerLink& each : links) {
+    for (Path path = 0; path <= kMaxPaths; ++path) {
+      const std::pair heard(each.link.paths[path].silence, path);
+      if (is_counted(path)) last = std::min(last.value_or(heard), heard);
+    }
+  }
+  return last ? std::optional(last->second) : std::nullopt;
+}
+
 }  // namespace
 
 void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned) {
@@ -34,6 +45,7 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration ti
         if (ways.at(path) == Duration::max() || !is_taken(link, path)) continue;
         lanes.push_back(Lane::to(*peer, path, link.paths[path].address, worker));
         lanes.back().way = ways.at(path);
+        lanes.back().is_in_doubt = !link.paths[path].up;
         quickest = std::min(quickest, link.paths[path].delay);
       }
     }
@@ -41,21 +53,34 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration ti
   const auto is_up = [](const LinkHealth& link, Path path) { return link.paths[path].up; };
   const auto is_known = [](const LinkHealth& link, Path path) { return link.paths[path].delay > 0ms; };
   const auto may_be_up = [&](const LinkHealth& link, Path path) { return link.up && is_known(link, path); };
+  const auto was_just_up = [](const LinkHealth& link, Path path) {
+    return link.up && link.paths[path].was_just_up();
+  };
   const auto is_in_time = [&](Duration way) {
-    return way != Duration::max() && least_crossing_time(rate, {&way, 1}, is_scanned) <= time_left;
+    return way != Duration::max() && can_cross(rate, way, time_left, is_scanned);
   };
 
   const Ways up = ways_where(links, is_up);
   const Duration best = std::ranges::min(up);
   if (best == Duration::max()) return lay(ways_where(links, is_known), is_known);
+  int sound_paths = 0;
+  for (Path path = 0; path <= kMaxPaths; ++path) {
+    const auto reaches = [&](const PeerLink& peer) { return is_up(peer.link, path) || !peer.link.up; };
+    sound_paths += is_in_time(up.at(path)) && std::ranges::all_of(links, reaches) ? 1 : 0;
+  }
+  if (sound_paths >= 2) return lay(up, is_up);
+  // The one that is left may have died unnoticed, and one that seems down may only have lost its probes.
+  if (is_in_time(best)) return lay(ways_where(links, was_just_up), was_just_up);
+
   const Ways hoped = ways_where(links, may_be_up);
-  if (is_in_time(best) || !is_in_time(std::ranges::min(hoped))) return lay(up, is_up);
-  // The quick path may truly be dead, and the other still brings most packets in time. Given one way, both
-  // are taken, in a hurry, and each carries enough to do alone.
-  Ways pair;
-  pair.fill(Duration::max());
-  pair.at(quickest_of(up)) = pair.at(quickest_of(hoped)) = best;
-  lay(pair, may_be_up);
+  const auto hope = heard_last(links, [&](Path path) { return is_in_time(hoped.at(path)); });
+  if (!hope) return lay(up, is_up);
+  // The quick paths may truly be dead, and the other still brings most packets in time. Given one way, all
+  // are taken, in a hurry.
+  Ways taken = ways_where(links, was_just_up);
+  for (Duration& way : taken) way = is_in_time(way) ? best : Duration::max();
+  taken.at(quickest_of(up)) = taken.at(*hope) = best;
+  lay(taken, may_be_up);
 }
 
 Crossing Route::narrow(Rate rate, Duration time_left, bool is_scanned) {

@@ -15,6 +15,8 @@ struct Lane {
   KeyId key = kRootKey;  ///< The peer's.
   int workers = 1;
   Duration way{};  ///< The path's delay, jitter included.
+  bool is_in_doubt =
+      false;  ///< Its probes have only just stopped, so it carries a copy that is not counted on.
 
   /// An output has a `worker`. A source has none.
   static Lane to(const NodeConfig& peer, Path path, const Address& control, std::optional<int> worker = {}) {
@@ -54,10 +56,13 @@ struct Route {
   std::vector<Lane> lanes;
   Duration quickest = kMaxDelay;  ///< The delay of its best lane, with no jitter.
   Part part = Part::kAllRows;
+  /// Its paths have been seen to fail together, so each of the three quickest is to carry enough to do alone.
+  bool covers_two_paths = false;
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
-  /// lost, and sending blind costs no frame if so. If only a path that seems down can bring a frame in
-  /// `time_left`, it takes that and the quickest that is up.
+  /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in
+  /// `time_left`, while another has only just fallen silent. If only paths that seem down can, it takes the
+  /// one that was heard last and the quickest that is up.
   void lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned = false);
   /// Leaves out the lanes that are too slow for a frame that is due in `time_left`.
   Crossing narrow(Rate rate, Duration time_left, bool is_scanned = false);

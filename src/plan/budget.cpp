@@ -46,8 +46,7 @@ Budget budget_of(const Show& show, const Production& production) {
       if (intake_at(show, venue) + crossing <= budget.intake + budget.way + budget.sending) continue;
       budget.intake = intake_at(show, venue);
       budget.farthest_venue = venue;
-      budget.sending =
-          FrameTimeline::least_pacing(show.rate, budget.intake > 0ns) + FrameTimeline::kRouterHandling;
+      budget.sending = least_crossing_time(show.rate, std::array{Duration{}}, budget.intake > 0ns);
       budget.way = crossing - budget.sending;
     }
   }

@@ -20,18 +20,21 @@ std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
   return {quickest, ways.size() > 1 ? second : quickest};
 }
 
-Duration time_for(Duration pacing, Duration way) { return pacing + way + FrameTimeline::kRouterHandling; }
+/// Slices have left before the frame is whole, and a router seldom waits for much of their parity.
+Duration time_to_reach_hub(Rate rate, Duration way, bool is_scanned) {
+  return way + (is_scanned ? 0ns : FrameTimeline::hurried_pacing(rate));
+}
 
 }  // namespace
+
+bool can_cross(Rate rate, Duration way, Duration time_left, bool is_scanned) {
+  return time_to_reach_hub(rate, way, is_scanned) <= time_left;
+}
 
 Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_left, bool is_scanned) {
   const auto [quickest, second] = two_quickest(ways);
   const Duration hurried = FrameTimeline::least_pacing(rate, is_scanned);
-  // Slices take a path before it is known just when the frame will be whole, so it gets the benefit of the
-  // doubt.
-  const auto is_in_time = [&](Duration way) {
-    return (is_scanned ? way : time_for(hurried, way)) <= time_left;
-  };
+  const auto is_in_time = [&](Duration way) { return can_cross(rate, way, time_left, is_scanned); };
   // No path is in time by its way, but some packets are quicker than that, and so may be this direction.
   if (!is_in_time(quickest)) return {hurried, std::max(second, time_left)};
 
@@ -42,7 +45,7 @@ Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_
 }
 
 Duration least_crossing_time(Rate rate, std::span<const Duration> ways, bool is_scanned) {
-  return time_for(FrameTimeline::least_pacing(rate, is_scanned), two_quickest(ways).second);
+  return time_to_reach_hub(rate, two_quickest(ways).second, is_scanned) + FrameTimeline::kRouterHandling;
 }
 
 Duration easy_crossing_time(Rate rate, std::span<const Duration> ways) {

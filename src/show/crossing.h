@@ -18,6 +18,10 @@ struct Crossing {
   bool takes(Duration way) const { return way <= longest_way; }
 };
 
+/// Whether a path is worth taking for a frame that has no other to spare. It gets the benefit of the doubt,
+/// since most packets are quicker than its way, and a router needs only the first that make the frame.
+bool can_cross(Rate rate, Duration way, Duration time_left, bool is_scanned = false);
+
 /// With time to spare a frame takes every path, at an easy pace. With less it leaves out the slow ones. When
 /// only the two quickest are left it hurries, since either of them may fail. Then it takes the quickest
 /// alone. `ways` are those of the paths that are up, in any order, and `time_left` runs to when the frame is

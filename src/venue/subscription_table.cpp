@@ -11,6 +11,8 @@ using State = CongestionController::State;
 constexpr Duration kLongestBacklog = 100ms;
 /// Two of the slowest plans. In a burst most subscriptions lie further ahead, and need no route yet.
 constexpr Duration kOrderAhead = 2 * kSlowBeat;
+/// Reports go on telling of what a queue did for this long after it has gone.
+constexpr Duration kQueueIsReported = 1s;
 
 double weight_in_cameras(const Subscription& subscription) {
   return subscription.priority == Priority::kProxy ? 1.0 / 32 : 1;
@@ -133,6 +135,7 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
   hub.controller.update(now, hub.detector.detect(now, loads, round_trip), demand, round_trip);
+  if (!hub.controller.may_resend(true)) hub.last_full = now;
   admit_backlogs(hub, requests);
 
   for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
@@ -253,10 +256,24 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   route.cover = hub.controller.state() == State::kLean ? Cover::kLossOnly
                 : has_all_holders                      ? Cover::kAnyPathOrPeer
                                                        : Cover::kAnyPath;
+  route.covers_two_paths =
+      subscription.priority == Priority::kOnAir &&
+      must_cover_two_paths(now, subscriber.site, route, subscription.delay - flow.intake);
   if (twin_.shares(now, subscriber.site, show.flows.at(subscription.flow)))
     route.part =
         show.sites.at(node_.self().site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
   return route;
+}
+
+/// It doubles the bytes, so it is only for trouble that a resend cannot mend and that no full path caused.
+bool SubscriptionTable::must_cover_two_paths(MonoTime now, Id site, const Route& route,
+                                             Duration time_left) const {
+  const Rate rate = node_.show().rate;
+  const Duration longest_way = time_left - FrameTimeline::venue_pacing(rate) - FrameTimeline::kRouterHandling;
+  if (route.lanes.empty() ||
+      longest_way > 3 * std::ranges::max(route.lanes, {}, &Lane::way).way + rate.period())
+    return false;
+  return monitor_.have_failed_together(now, site, hubs_.at(site).last_full + kQueueIsReported, longest_way);
 }
 
 std::optional<SendOrder> SubscriptionTable::resend_order(MonoTime now, Id subscriber, const Nack& nack) {

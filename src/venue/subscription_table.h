@@ -51,7 +51,8 @@ class SubscriptionTable {
     CongestionController controller;
     BacklogGate backlogs;
     double loss = 0;
-    std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
+    MonoTime last_full;           ///< When its paths last had a queue, or no room for spare protection.
+    std::optional<int> lanes_up;  ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
   };
 
@@ -60,6 +61,7 @@ class SubscriptionTable {
   int lanes_up(MonoTime now, Id site) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);
+  bool must_cover_two_paths(MonoTime now, Id site, const Route& route, Duration time_left) const;
   std::vector<Id> subscribers_of(const NodeConfig& subscriber, const Subscription& subscription) const;
   std::vector<Id> holders_for(MonoTime now, const Request& request, const Audience& audience);
   SendOrder order_for(MonoTime now, const Request& request, const Audience& audience);

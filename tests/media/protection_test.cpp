@@ -78,6 +78,39 @@ RC_GTEST_PROP(Protection, OverARoundOfFramesEveryPathCarriesTheSame, (bool is_le
   for (const auto& [path, count] : packets) RC_ASSERT(count == packets.at(1));
 }
 
+Rows rows_on(const std::vector<RowShare>& shares, Path path) {
+  Rows rows = 0;
+  for (const RowShare& share : shares) rows |= share.lane.path == path ? share.rows : 0;
+  return rows;
+}
+
+TEST(Protection, EachOfTwoPathsCarriesTheDataAndParityOfItsOwn) {
+  const auto shares = allot_rows(route_of(2, 3, Cover::kAnyPathOrPeer), kFullRate, 0);
+  EXPECT_EQ(rows_on(shares, 1) & rows_on(shares, 2), first_rows(kFullRate.data_rows));
+  for (const Path path : {1, 2}) EXPECT_GT(count_rows(rows_on(shares, path)), kFullRate.data_rows + 2);
+}
+
+RC_GTEST_PROP(Protection, PathsThatFailTogetherEachCarryAllThatAShorterDelayWouldGiveThem,
+              (std::uint32_t turn)) {
+  const int peers = *rc::gen::inRange(1, 4);
+  Route route = route_of(*rc::gen::inRange(3, kMaxPaths + 1), peers, Cover::kAnyPathOrPeer);
+  route.covers_two_paths = true;
+  const Shape shape = draw_shape();
+  const auto shares = allot_rows(route, shape, turn);
+  const auto hurried = allot_rows(route_of(2, peers, Cover::kAnyPathOrPeer), shape, turn);
+  for (const Path path : {1, 2}) RC_ASSERT(rows_on(shares, path) == rows_on(hurried, path));
+  RC_ASSERT(count_rows(rows_on(shares, 3)) >= shape.data_rows);
+}
+
+RC_GTEST_PROP(Protection, APathInDoubtCarriesAWholeCopyAndTakesNothingFromTheOther, (std::uint32_t turn)) {
+  Route route = route_of(2, 3, Cover::kAnyPathOrPeer);
+  for (Lane& lane : route.lanes) lane.is_in_doubt = lane.path == 2;
+  const Shape shape = draw_shape();
+  const auto shares = allot_rows(route, shape, turn);
+  RC_ASSERT(rows_on(shares, 1) == rows_on(allot_rows(route_of(1, 3, Cover::kAnyPathOrPeer), shape, turn), 1));
+  RC_ASSERT(count_rows(rows_on(shares, 2)) >= shape.data_rows);
+}
+
 TEST(Protection, WholeCopiesComeWithALittleParityForTheirHoles) {
   for (const int peers : {1, 3}) {
     Route route = route_of(4, peers, Cover::kAnyPathOrPeer);

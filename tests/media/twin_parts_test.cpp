@@ -39,9 +39,9 @@ RC_GTEST_PROP(TwinParts, OutliveEitherTwinOrAnyPathOrRouter, (std::uint32_t turn
   const auto odd = draw(Part::kOddRows);
   RC_ASSERT((rows_of(even) & rows_of(odd)) == 0U);
   RC_ASSERT(std::min(count_rows(rows_of(even)), count_rows(rows_of(odd))) > shape.data_rows);
-  for (const auto& [peer, path, address, key, workers, way] : route_for(Part::kAllRows, paths).lanes) {
-    RC_ASSERT(count_rows(rows_of(even, path) | rows_of(odd, path)) > shape.data_rows);
-    RC_ASSERT(count_rows(rows_of(even, kLan, peer) | rows_of(odd, kLan, peer)) > shape.data_rows);
+  for (const Lane& lane : route_for(Part::kAllRows, paths).lanes) {
+    RC_ASSERT(count_rows(rows_of(even, lane.path) | rows_of(odd, lane.path)) > shape.data_rows);
+    RC_ASSERT(count_rows(rows_of(even, kLan, lane.peer) | rows_of(odd, kLan, lane.peer)) > shape.data_rows);
   }
 }
 

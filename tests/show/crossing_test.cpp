@@ -14,10 +14,11 @@ std::ptrdiff_t taken(const Crossing& crossing, const std::vector<Duration>& ways
 }
 
 /// The paths that it takes, and that bring the whole frame with time to send it on.
-std::ptrdiff_t in_time(const std::vector<Duration>& ways, Duration time_left) {
+std::ptrdiff_t in_time(const std::vector<Duration>& ways, Duration time_left,
+                       Duration to_send_on = FrameTimeline::kRouterHandling) {
   const Crossing crossing = plan_crossing(kRate, ways, time_left);
   return std::ranges::count_if(ways, [&](Duration way) {
-    return crossing.takes(way) && crossing.pacing + way + FrameTimeline::kRouterHandling <= time_left;
+    return crossing.takes(way) && crossing.pacing + way + to_send_on <= time_left;
   });
 }
 
@@ -37,7 +38,8 @@ TEST(Crossing, AScannedFrameIsSlicedOnlyWhenHurryingIsNotEnough) {
     EXPECT_EQ(taken(crossing, kWays), 2);
     EXPECT_FALSE(plan_crossing(kRate, kWays, time_left).calls_for_slices(kRate));
   }
-  EXPECT_EQ(least_crossing_time(kRate, kWays) - least_crossing_time(kRate, kWays, true), 5ms);
+  EXPECT_EQ(least_crossing_time(kRate, kWays) - least_crossing_time(kRate, kWays, true),
+            FrameTimeline::hurried_pacing(kRate));
 }
 
 TEST(Crossing, SlowPathsGoFirstThenTheEasyPaceThenTheSpare) {
@@ -49,7 +51,8 @@ TEST(Crossing, SlowPathsGoFirstThenTheEasyPaceThenTheSpare) {
                                                         {90ms, 2, 15ms},
                                                         {85ms, 2, 12ms},
                                                         {76ms, 2, hurried},
-                                                        {75ms, 1, 12ms},
+                                                        {72ms, 2, hurried},
+                                                        {71ms, 1, 8ms},
                                                         {66ms, 1, hurried}}) {
     const Crossing crossing = plan_crossing(kRate, kWays, time_left);
     EXPECT_EQ(taken(crossing, kWays), paths) << to_ms(time_left);
@@ -70,7 +73,9 @@ RC_GTEST_PROP(Crossing, NoRowIsSpentOnALatePathWhileAnyIsInTime, ()) {
   const Duration time_left = draw_ms(130);
   const auto all = taken(plan_crossing(kRate, ways, time_left), ways);
   RC_ASSERT(all > 0);
-  RC_ASSERT(in_time(ways, time_left) == 0 || in_time(ways, time_left) == all);
+  RC_ASSERT(in_time(ways, time_left, 0ns) == 0 || in_time(ways, time_left, 0ns) == all);
+  // Only the spare path may leave a router less than its usual time.
+  RC_ASSERT(all <= 2 || in_time(ways, time_left) == all);
 }
 
 RC_GTEST_PROP(Crossing, TheLeastTimeIsJustEnoughForASparePath, ()) {
