@@ -19,9 +19,12 @@ struct FrameSlot {
   bool closed = false;  ///< Its memory has gone back to the pool, and nothing reopens it.
   std::optional<Assembly> assembly;
   MonoTime last_arrival;
-  ShowTime reached_hub;      ///< When the last of its symbols came from the venue, to whichever router.
-  bool has_relayed = false;  ///< Some of its symbols came from another router.
-  std::array<Duration, kMaxPaths + 1> transits{};  ///< The longest that a symbol took, by Path.
+  ShowTime reached_hub;  ///< When the last of its symbols came from the venue, to whichever router.
+  Duration transit{};    ///< The longest that a symbol took straight from the venue.
+  std::uint32_t first_sent_us = 0;                   ///< The stamp of the first that came.
+  bool was_sent_again = false;                       ///< Some left the venue long after that.
+  bool has_relayed = false;                          ///< Some of its symbols came from another router.
+  std::array<ShowTime, kMaxPaths + 1> reached_by{};  ///< When the last came straight from the venue, by Path.
 
   GrainPtr grain() const { return assembly ? assembly->grain() : nullptr; }
 };

@@ -50,11 +50,12 @@ struct SourceStatus {
   ShowTime said;
   std::map<Id, TwinReport> streams;  ///< For the gateway's twin, by flow.
   double loss = 0;                   ///< Of a twin's probes, on their way to the routers.
+  FrameNumber last_skipped = 0;      ///< The newest frame that one of its sources left out.
 
   /// Whether it must be passed on at once.
   bool is_news_after(const SourceStatus& last) const {
     const auto revision = [](const auto& entry) { return std::pair(entry.first, entry.second.revision); };
-    return no_signal != last.no_signal || shed != last.shed ||
+    return no_signal != last.no_signal || shed != last.shed || last_skipped != last.last_skipped ||
            !std::ranges::equal(streams, last.streams, {}, revision, revision);
   }
   bool operator==(const SourceStatus&) const = default;

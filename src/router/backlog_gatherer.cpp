@@ -39,8 +39,7 @@ void BacklogGatherer::gather(ShowTime now, const Subscription& backlog, Effects&
       effects.rebuilt.emplace_back(backlog.flow, slot);
     if (has_share && slot->grain()) {
       told_.emplace(backlog.flow, frame);
-      effects.whole.push_back({backlog.flow, frame, slot->reached_hub,
-                               std::ranges::max(std::span(slot->transits).subspan(kLan + 1))});
+      effects.whole.push_back({backlog.flow, frame, slot->reached_hub, slot->transit});
       continue;
     }
     ++open;

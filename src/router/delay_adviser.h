@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "node/status.h"
-#include "router/router_plan.h"
+#include "router/hindsight.h"
 
 namespace framelock {
 
@@ -11,7 +11,7 @@ namespace framelock {
 /// have been clean.
 class DelayAdviser {
  public:
-  void add(MonoTime now, Id venue_or_output, const Arrival& arrival, const Need& need);
+  void add(MonoTime now, Id venue_or_output, Duration delay, const Advice& advice);
   void report(MonoTime now, const Show& show, Status& status) const;
 
  private:
@@ -34,7 +34,6 @@ class DelayAdviser {
   };
 
   std::map<Id, Subject> subjects_;
-  std::map<Id, Peak> negated_easy_arrivals_;  ///< By flow. Its peak is the quickest of the last minute.
 };
 
 }  // namespace framelock

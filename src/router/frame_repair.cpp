@@ -22,44 +22,10 @@ Duration pause_after(int fetches, Duration slack) {
 /// A packet may wait this long to be read, without having been held up on its way.
 constexpr Duration kReadingTime = FrameTimeline::kRouterHandling;
 
-int paths_held_up(const Need& need, const FrameSlot& slot) {
-  int count = 0;
-  for (Path path = 1; path <= kMaxPaths; ++path)
-    count += need.ways[path] > 0ns && slot.transits[path] > need.ways[path] + kReadingTime ? 1 : 0;
-  return count;
-}
-
-/// Whether a frame that never became whole was on its way, and not lost. A neighbour's rows have no path, so
-/// only their time shows it, and it shows nothing once the venue has been asked to send again.
-bool was_held_up(const Need& need, const FrameSlot& slot, ShowTime capture, bool has_asked_venue) {
-  const bool came_late = slot.reached_hub > capture + need.usual_arrival + kReadingTime;
-  return paths_held_up(need, slot) > 0 || (slot.has_relayed && came_late && !has_asked_venue);
-}
-
-/// Whether the paths of the least delay were all too slow for it, or all silent while a slower one delivered.
-bool needed_slow_paths(const Need& need, const FrameSlot& slot) {
-  // Silence says nothing of a frame too small to have a share on each path, or of one path in a run of loss.
-  constexpr int kPacketsForEveryPath = 32;
-  std::optional<Duration> best;
-  int quick_paths = 0;
-  bool has_slow_share = false;
-  for (Path path = 1; path <= kMaxPaths; ++path) {
-    const bool is_quick = need.ways[path] > 0ns && need.ways[path] <= need.quick_way;
-    quick_paths += is_quick ? 1 : 0;
-    if (slot.transits[path] == 0ns) continue;
-    if (is_quick) best = std::min(best.value_or(Duration::max()), slot.transits[path]);
-    has_slow_share = has_slow_share || need.ways[path] > need.quick_way;
-  }
-  if (best) return *best > need.quick_way + kReadingTime;
-  return has_slow_share && quick_paths > 1 && need.usual_packets >= kPacketsForEveryPath;
-}
-
-Arrival arrival_of(const Need& need, const FrameSlot& slot, ShowTime capture, int fetches) {
-  Arrival arrival{need.frames.flow, slot.frame, need.frames.delay, slot.reached_hub - capture,
-                  needed_slow_paths(need, slot)};
-  // Parity stood in for one path, whose late packets were taken but not waited for.
-  if (paths_held_up(need, slot) == 1 && fetches <= 1 && !arrival.needed_slow_paths)
-    arrival.after = std::min(arrival.after, need.usual_arrival);
+Arrival arrival_of(const Need& need, const FrameSlot& slot, ShowTime capture) {
+  Arrival arrival{need.frames.flow, slot.frame, need.frames.delay, slot.reached_hub - capture};
+  std::ranges::transform(slot.reached_by, arrival.by_path.begin(),
+                         [&](ShowTime last) { return std::max(last, capture) - capture; });
   return arrival;
 }
 
@@ -99,7 +65,12 @@ void FrameRepair::set_lag(Duration lag) {
 
 FrameRepair::Effects FrameRepair::poll(ShowTime now) {
   Effects effects;
-  if (now < next_look_) return effects;
+  const auto has_enough = [&](const auto& pressed) {
+    const FrameSlot* slot = merger_.find(pressed.first, pressed.second);
+    return slot != nullptr && !slot->closed && slot->assembly->has_enough();
+  };
+  if (now < next_look_ && std::ranges::none_of(pressed_, has_enough)) return effects;
+  pressed_.clear();
   next_look_ = now + longest_rest(rate_);
   for (std::size_t i = 0; i < needs_.size(); ++i) {
     const Need& need = needs_[i];
@@ -136,39 +107,69 @@ ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, 
 
   const bool is_work = now >= start && !(is_open && slot->grain());
   if (const ShowTime wanted = is_work ? wanted_from(need, frame) : now; now < wanted) {
+    progress.was_put_off = true;
     // Enough rows tell how late the frame was, without its being put together.
-    if (is_open && slot->assembly->has_enough() && std::exchange(progress.from_start, false))
-      effects.arrivals.push_back({flow, frame, need.frames.delay, slot->reached_hub - timeline.capture()});
+    if (is_open && !slot->was_sent_again && slot->assembly->has_enough() &&
+        std::exchange(progress.from_start, false))
+      effects.arrivals.push_back(arrival_of(need, *slot, timeline.capture()));
     // Until it is due, a cut may still make the receipt worthless.
     return now > timeline.due() ? ShowTime::max() : std::min(wanted, now + longest_rest(rate_));
   }
+  if (slot == nullptr && now < timeline.due() && !progress.follows_a_sign)
+    progress.follows_a_sign = frames_.has_any_begun(flow, frame - 1, frame - 1);
   const bool has_had_its_turns = is_carried && progress.fetches >= kFetchesWhenCarried;
   // At a short delay, a carried frame would use up its turns before its parity has come.
   const ShowTime first_turn = is_carried ? timeline.capture() + need.usual_arrival : start;
   const ShowTime turn = has_had_its_turns ? ShowTime::max() : std::max(first_turn, progress.next_fetch);
-  if (now >= turn && is_open && !slot->grain() && merger_.rebuild(*slot))
+  // With time in hand, more data may yet come, which is cheaper than decoding.
+  const bool is_pressed = !is_carried && now >= timeline.repair(kMaxDelay) && now < timeline.due();
+  if ((now >= turn || is_pressed) && is_open && !slot->grain() && merger_.rebuild(*slot))
     effects.rebuilt.emplace_back(flow, slot);
   const bool is_whole = is_open && slot->grain();
-  // A frame of which nothing has come may be in a queue, and then it is the one that shows the delay to be
-  // short.
-  if (slot == nullptr && now > timeline.due()) return now + rate_.period();
-  if (is_whole || (!is_open && now > timeline.due())) {
+  const bool is_given_up = !is_open && now > timeline.due();
+  // It may yet come out of a queue, or be shown lost by the first frame after an outage.
+  if (is_given_up && !progress.was_put_off && now + longest_rest(rate_) < timeline.due() + kLateWatch) {
+    if (!progress.found_lost && (slot != nullptr || progress.follows_a_sign) && is_overtaken(need, frame))
+      progress.found_lost = now;
+    return now + rate_.period();
+  }
+  if (is_whole || is_given_up) {
     progress.done = true;
-    if (!progress.from_start) return ShowTime::max();
-    if (is_whole) {
-      effects.arrivals.push_back(arrival_of(need, *slot, timeline.capture(), progress.fetches));
-    } else if (progress.found_lost &&
-               !was_held_up(need, *slot, timeline.capture(), progress.next_resend != ShowTime{})) {
-      const ShowTime resent = *progress.found_lost + resend_time(need);
-      effects.arrivals.push_back({flow, frame, need.frames.delay, resent - timeline.capture()});
-    }
+    if (const auto arrival = progress.from_start ? report(need, frame, progress) : std::nullopt)
+      effects.arrivals.push_back(*arrival);
     return ShowTime::max();
   }
-  if (now < turn) return progress.fetches == 0 && turn == start ? first_look(need, timeline, start) : turn;
+  if (is_pressed) pressed_.emplace_back(flow, frame);
+  if (now < turn && progress.fetches == 0) return turn == start ? first_look(need, timeline, start) : turn;
+  // The first frame after an outage shows that those before it are lost, and they have no time to lose.
+  const bool awaits_later_frame = progress.fetches_since_overtaken == 0 && !has_had_its_turns;
+  if (now < turn && !awaits_later_frame) return turn;
+  if (now < turn && !is_overtaken(need, frame)) return std::min(turn, now + rate_.period() / 2);
   // What it lacks may be in its own socket. And an answer would wait there, as would the fetch at a neighbour
   // that is as busy: a frame that has no time for both is shed whole, which is what lets the others through.
   if (lag_ > 0ns && (now - lag_ < turn || now + 2 * lag_ > timeline.last_fetch())) return now + kLagCheck;
   return ask(now, need, merger_.nack(flow, frame), progress, effects);
+}
+
+std::optional<Arrival> FrameRepair::report(const Need& need, FrameNumber frame, const Progress& progress) {
+  const ShowTime capture = rate_.capture(frame);
+  const FrameSlot* slot = merger_.find(need.frames.flow, frame);
+  const bool has_asked_venue = progress.next_resend != ShowTime{};
+  const bool came_late = slot != nullptr && slot->reached_hub > capture + need.usual_arrival + kReadingTime;
+  // A frame that is left open takes in whatever the gateway sends again, so only its other replica can tell.
+  if (progress.was_put_off && (came_late || slot == nullptr || !slot->grain())) return std::nullopt;
+  Arrival arrival = slot != nullptr ? arrival_of(need, *slot, capture)
+                                    : Arrival{need.frames.flow, frame, need.frames.delay};
+  // One that never became whole was on its way, and not lost, if some of it came late of its own accord.
+  if (slot != nullptr && (slot->grain() || (came_late && !has_asked_venue))) {
+    arrival.fate = has_asked_venue ? Arrival::Fate::kResent : Arrival::Fate::kCame;
+    return arrival;
+  }
+  // Of a run of frames that left no sign, the first has waited longest. In a long one, none would be saved.
+  if (!progress.found_lost || (slot == nullptr && !progress.follows_a_sign)) return std::nullopt;
+  arrival.fate = slot != nullptr ? Arrival::Fate::kLost : Arrival::Fate::kLostOrSkipped;
+  arrival.after = *progress.found_lost - capture;
+  return arrival;
 }
 
 /// A frame with no sign of itself or a later one is most likely late for the whole hub, and asking then only
@@ -189,15 +190,20 @@ ShowTime FrameRepair::ask(ShowTime now, const Need& need, const Nack& nack, Prog
   const Duration slack = timeline.due() - now;
   effects.fetches.push_back(nack);
   progress.last_fetch = now;
-  progress.next_fetch = now + pause_after(++progress.fetches, slack);
+  ++progress.fetches;
+  progress.fetches_since_overtaken += overtaken ? 1 : 0;
+  progress.next_fetch =
+      now + pause_after(overtaken ? progress.fetches_since_overtaken : progress.fetches, slack);
   // Until a later frame shows, this one is likelier to be in a queue than lost, and a resend would lengthen
   // that.
-  const bool is_lost = overtaken && lag_ == 0ns && progress.fetches > 1;
-  if (is_lost && !progress.found_lost) progress.found_lost = now;
-  if (is_lost && now >= progress.next_resend && slack > need.round_trip) {
+  if (progress.fetches_since_overtaken < 2 || lag_ > 0ns) return progress.next_fetch;
+  if (!progress.found_lost) progress.found_lost = now;
+  if (slack <= need.round_trip) return progress.next_fetch;
+  if (now >= progress.next_resend) {
     effects.resends.push_back(nack);
     progress.next_resend = now + resend_time(need);
   }
+  progress.next_fetch = std::min(progress.next_fetch, progress.next_resend);
   return progress.next_fetch;
 }
 

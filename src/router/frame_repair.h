@@ -38,7 +38,10 @@ class FrameRepair {
   struct Progress {
     bool from_start = false;  ///< It was needed before it arrived, so its timing says how late frames are.
     bool done = false;
+    bool follows_a_sign = false;  ///< Some of the frame before it came.
+    bool was_put_off = false;     ///< By a standby.
     int fetches = 0;
+    int fetches_since_overtaken = 0;
     ShowTime last_fetch;
     ShowTime next_fetch;
     ShowTime next_resend;
@@ -47,6 +50,8 @@ class FrameRepair {
 
   /// Returns when to look at this frame again.
   ShowTime repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects);
+  /// How a frame that is done with arrived, if that is known.
+  std::optional<Arrival> report(const Need& need, FrameNumber frame, const Progress& progress);
   ShowTime ask(ShowTime now, const Need& need, const Nack& nack, Progress& progress, Effects& effects);
   Duration resend_time(const Need& need) const;
   bool is_overtaken(const Need& need, FrameNumber frame);
@@ -61,6 +66,8 @@ class FrameRepair {
   std::vector<FrameNumber> first_open_;  ///< For each need, the first frame that it is not done with.
   /// By frame, flow and delay, since a frame that is too late for one production may be in time for another.
   std::map<std::tuple<FrameNumber, Id, Duration>, Progress> progress_;
+  /// Frames that are nearly due, and are decoded the moment that they can be.
+  std::vector<std::pair<Id, FrameNumber>> pressed_;
   Duration lag_{};
   ShowTime next_look_;
 };

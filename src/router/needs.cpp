@@ -86,39 +86,17 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
   std::ranges::copy_if(venue.paths, std::back_inserter(paths),
                        [](const PathHealth& path) { return path.up || path.delay > 0ns; });
   if (paths.empty()) paths.push_back({.delay = venue.delay});
-  // A path that is down counts here, since it is the failure for which the least delay allows.
-  Duration least = least_crossing_time(show.rate, ways_of(paths), flow.is_scanned());
-  // Whole copies have next to no parity, so they need every path that they can have.
-  for (const PathHealth& path : paths) {
-    if (show.protection == Protection::kDuplicate && path.delay < frames.delay)
-      least = std::max(least, easy_crossing_time(show.rate, std::array{path.ordinary_way()}));
-  }
   if (std::ranges::any_of(paths, &PathHealth::up)) std::erase_if(paths, std::not_fn(&PathHealth::up));
 
-  const std::vector<Duration> ways = ways_of(paths);
-  const auto arrival = [&](Duration delay) {
-    const Crossing crossing = plan_crossing(show.rate, ways, delay - flow.intake, flow.is_scanned());
-    // A path that is in trouble is not waited for: parity stands in for it.
-    Duration slowest{};
-    for (const PathHealth& path : paths)
-      slowest = std::max(slowest, crossing.takes(path.way()) ? path.ordinary_way() : 0ns);
-    return flow.intake + crossing.pacing + slowest + kMargin;
-  };
-  const Duration quickest = std::ranges::min(ways);
-  const Duration least_time =
-      std::max(least, least_crossing_time(show.rate, {&quickest, 1}, flow.is_scanned()));
-  Need need{frames,
-            output,
-            arrival(frames.delay),
-            arrival(kMaxDelay),
-            flow.intake + least_time,
-            2 * std::ranges::min(paths, {}, &PathHealth::delay).delay + PathHealth::kOrdinaryJitter,
-            static_cast<int>(usual_shape(show, flow).symbols),
-            flow.intake + easy_crossing_time(show.rate, ways),
-            plan_crossing(show.rate, ways, least_time, flow.is_scanned()).longest_way};
-  std::ranges::transform(venue.paths, need.ways.begin(),
-                         [](const PathHealth& path) { return path.up ? path.ordinary_way() : 0ns; });
-  return need;
+  const Crossing crossing =
+      plan_crossing(show.rate, ways_of(paths), frames.delay - flow.intake, flow.is_scanned());
+  // A path that is in trouble is not waited for: parity stands in for it.
+  Duration slowest{};
+  for (const PathHealth& path : paths)
+    slowest = std::max(slowest, crossing.takes(path.way()) ? path.ordinary_way() : 0ns);
+  return {frames, output, flow.intake + crossing.pacing + slowest + kMargin,
+          2 * std::ranges::min(paths, {}, &PathHealth::delay).delay + PathHealth::kOrdinaryJitter,
+          static_cast<int>(usual_shape(show, flow).symbols)};
 }
 
 const Cut* cut_at(const OutputCuts& output, FrameNumber frame) {

@@ -7,6 +7,8 @@ namespace {
 
 /// A relayed symbol that has not arrived by then is taken to be lost.
 constexpr Duration kRelayTime = 40ms;
+/// A router that is short of time asks while the frame is still coming, and asks again within this.
+constexpr Duration kFetchStands = 4ms;
 
 Lane lane_to(const NodeConfig& neighbour, const Nack& nack) {
   return Lane::to(neighbour, kLan, neighbour.paths[kLan].address).for_frame(nack.flow, nack.frame);
@@ -32,26 +34,46 @@ void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetc
   if (!kit_.decryptor.decrypt(fetch, plain.data())) return kit_.counters.add(Count::kForged);
   auto nack = decode<Nack>(Bytes(plain).first(fetch.payload_bytes()));
   if (!nack) return kit_.counters.add(Count::kMalformed);
-  const FrameSlot* slot = merger_.find(nack->flow, nack->frame);
+  const Lane lane = lane_to(neighbour, *nack);
+  send_symbols(now, lane, *nack);
+  std::erase_if(standing_, [&](const StandingFetch& old) {
+    return old.lane.peer == lane.peer && old.nack.flow == nack->flow && old.nack.frame == nack->frame &&
+           old.nack.first_block == nack->first_block;
+  });
+  standing_.push_back({lane, std::move(*nack), kit_.timebase.show(now), now + kFetchStands});
+}
+
+void Relay::pass_on_new_symbols(MonoTime now) {
+  std::erase_if(standing_, [&](const StandingFetch& fetch) { return fetch.lapses < now; });
+  for (StandingFetch& fetch : standing_) {
+    const FrameSlot* slot = merger_.find(fetch.nack.flow, fetch.nack.frame);
+    if (slot == nullptr || slot->reached_hub <= fetch.answered_to) continue;
+    fetch.answered_to = slot->reached_hub;
+    send_symbols(now, fetch.lane, fetch.nack);
+  }
+}
+
+void Relay::send_symbols(MonoTime now, const Lane& lane, Nack nack) {
+  const FrameSlot* slot = merger_.find(nack.flow, nack.frame);
   if (slot == nullptr || slot->closed) return;
 
   const Assembly& assembly = *slot->assembly;
   const Shape& shape = assembly.shape();
-  Relayed& relayed = relayed_[{nack->frame, nack->flow, neighbour.id}];
+  Relayed& relayed = relayed_[{nack.frame, nack.flow, lane.peer}];
   if (relayed.forgotten < now || relayed.rows.size() != shape.blocks)
     relayed = {std::vector<Rows>(shape.blocks), now + kRelayTime};
-  if (nack->held.empty()) *nack = {nack->flow, nack->frame, assembly.version(), 0, relayed.rows};
-  for (std::size_t i = 0; i < nack->held.size() && nack->first_block + i < shape.blocks; ++i)
-    nack->held[i] |= relayed.rows[nack->first_block + i];
+  if (nack.held.empty()) nack = {nack.flow, nack.frame, assembly.version(), 0, relayed.rows};
+  for (std::size_t i = 0; i < nack.held.size() && nack.first_block + i < shape.blocks; ++i)
+    nack.held[i] |= relayed.rows[nack.first_block + i];
 
   SymbolGroup group{
-      nack->fill(shape, assembly.version(), [&](std::uint32_t block) { return assembly.held()[block]; }),
-      {lane_to(neighbour, *nack)}};
+      nack.fill(shape, assembly.version(), [&](std::uint32_t block) { return assembly.held()[block]; }),
+      {lane}};
   if (group.indexes.empty()) return;
   for (const std::uint32_t index : group.indexes) relayed.rows[shape.block_of(index)] |= shape.row_of(index);
   sender_.add({.kind = PacketKind::kRelay,
-               .flow = nack->flow,
-               .frame = nack->frame,
+               .flow = nack.flow,
+               .frame = nack.frame,
                .grain = assembly.snapshot(),
                .groups = {std::move(group)},
                .finish_by = now,
@@ -60,6 +82,7 @@ void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetc
 }
 
 MonoTime Relay::poll(MonoTime now) {
+  pass_on_new_symbols(now);
   if (now >= next_sweep_) {
     next_sweep_ = now + kRelayTime;
     std::erase_if(relayed_, [&](const auto& entry) { return entry.second.forgotten < now; });

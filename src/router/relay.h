@@ -12,7 +12,7 @@ class Relay {
 
   /// Asks the hub's other routers for what these frames lack.
   void fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted);
-  /// Sends what it holds of the frame that a neighbour's fetch names.
+  /// Sends what it holds of the frame that a neighbour's fetch names, and for a moment whatever more comes.
   void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch);
   MonoTime poll(MonoTime now);
 
@@ -23,11 +23,22 @@ class Relay {
     MonoTime forgotten;
   };
 
+  struct StandingFetch {
+    Lane lane;
+    Nack nack;
+    ShowTime answered_to;  ///< What had reached the hub by then has been offered.
+    MonoTime lapses;
+  };
+
+  void pass_on_new_symbols(MonoTime now);
+  void send_symbols(MonoTime now, const Lane& lane, Nack nack);
+
   WorkerKit& kit_;
   Merger& merger_;
   Sender sender_;
   Outbox fetches_;
   std::map<std::tuple<FrameNumber, Id, Id>, Relayed> relayed_;  ///< By frame, flow and neighbour.
+  std::vector<StandingFetch> standing_;
   MonoTime next_sweep_;
 };
 

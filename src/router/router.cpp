@@ -123,17 +123,28 @@ void Router::take_reports(MonoTime now) {
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
   for (const SendOutcome& aired : outcomes) log_.add(now, aired);
   productions_.on_outcomes(now, outcomes);
+  advise(now, shared_.arrivals.take());
+}
+
+void Router::advise(MonoTime now, const std::vector<Arrival>& arrivals) {
   const auto plan = shared_.plan.get();
-  for (const Arrival& arrival : shared_.arrivals.take()) {
-    if (const FrameNumber* end = lookup(backlog_ends_, arrival.camera);
-        end != nullptr && arrival.frame < *end)
+  std::set<Id> followed;
+  for (const Arrival& arrival : arrivals) {
+    const Flow* flow = lookup(show().flows, arrival.camera);
+    const FrameNumber* backlog_end = lookup(backlog_ends_, arrival.camera);
+    if (flow == nullptr || (backlog_end != nullptr && arrival.frame < *backlog_end)) continue;
+    if (arrival.fate == Arrival::Fate::kLostOrSkipped &&
+        arrival.frame <= subscriber_.source_status(flow->site).last_skipped)
       continue;
+    Hindsight& hindsight = hindsights_[flow->site];
+    if (followed.insert(flow->site).second) hindsight.follow(now, link_to_venue(*this, now, flow->site));
+    const std::optional<Advice> advice = hindsight.advise(show(), *flow, arrival);
+    if (!advice) continue;
     for (const Need& need : plan->needs) {
       if (need.frames.flow != arrival.camera || need.frames.delay != arrival.delay ||
           !need.frames.covers(arrival.frame) || need.output == Id{})
         continue;
-      for (const Id subject : {need.output, plan->show->flows.at(arrival.camera).site})
-        adviser_.add(now, subject, arrival, need);
+      for (const Id subject : {need.output, flow->site}) adviser_.add(now, subject, arrival.delay, *advice);
     }
   }
 }

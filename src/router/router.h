@@ -48,6 +48,7 @@ class Router final : public Node, private CameraOutlook {
   void add_need(MonoTime now, const Subscription& subscription, Id output, RouterPlan& plan);
   std::vector<Id> out_of_reach(MonoTime now);
   void take_reports(MonoTime now);
+  void advise(MonoTime now, const std::vector<Arrival>& arrivals);
 
   RouterShared shared_;
   WorkerPool<RouterWorker> workers_;
@@ -56,6 +57,7 @@ class Router final : public Node, private CameraOutlook {
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
   ReplicaCounts log_;
+  std::map<Id, Hindsight> hindsights_;  ///< By venue.
   DelayAdviser adviser_;
   FramesInHand in_hand_;
   std::map<Id, FrameNumber> backlog_ends_;  ///< By flow. Earlier frames may have been held at the venue.

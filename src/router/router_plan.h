@@ -20,17 +20,12 @@ struct Need {
   Subscription frames;
   Id output{};               ///< None for a carried camera that is not on air.
   Duration usual_arrival{};  ///< How long after its capture all of a frame should have reached the hub.
-  Duration easy_arrival{};   ///< The same, if the delay were so long that it took every path at ease.
-  Duration least_delay{};    ///< At which it would still outlive any one path.
   Duration round_trip{};     ///< To its venue.
   int usual_packets = 0;     ///< Of a frame's data.
-  Duration easy_delay{};     ///< From which it takes every path at ease.
-  Duration quick_way{};      ///< The longest that a path may take, at the least delay.
-  std::array<Duration, kMaxPaths + 1> ways{};  ///< Of each path that is up, on a day without trouble.
 };
 
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
-inline constexpr Duration kLateWatch = 300ms;
+inline constexpr Duration kLateWatch = 400ms;
 
 /// From a replica's death until another has taken over its carried cameras, and fetched what it lacks of
 /// them.
@@ -39,13 +34,18 @@ inline constexpr Duration kTakeOver = 200ms;
 /// A worker looks at the plan at least this often, so it is woken only for a frame that it needs sooner.
 inline Duration longest_rest(Rate rate) { return 2 * rate.period(); }
 
-/// How long after its capture a needed frame was at hand.
+/// What became of a needed frame.
 struct Arrival {
+  /// One that left no sign may also have been skipped by its camera.
+  enum class Fate : std::uint8_t { kCame, kResent, kLost, kLostOrSkipped };
+
   Id camera{};
   FrameNumber frame = 0;
   Duration delay{};  ///< That of the need.
-  Duration after{};
-  bool needed_slow_paths = false;  ///< Each path that the least delay would have left it was held up.
+  Duration after{};  ///< From its capture until it was at hand, or was found to be lost.
+  /// The same for the last packet that each path brought to this router. Zero if it brought none.
+  std::array<Duration, kMaxPaths + 1> by_path{};
+  Fate fate = Fate::kCame;
 };
 
 /// A frame of a backlog.
@@ -67,7 +67,7 @@ struct RouterPlan {
   std::vector<Subscription> backlogs;  ///< That takes are waiting for.
 
   Duration least_slack() const {
-    Duration least = needs.empty() ? 0ns : kMaxDelay;
+    Duration least = kMaxDelay;
     for (const Need& need : needs) least = std::min(least, need.frames.delay - need.usual_arrival);
     return least;
   }

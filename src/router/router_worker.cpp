@@ -9,6 +9,9 @@ namespace {
 /// A frame that is past its time is let go once its packets have stopped for this long.
 constexpr Duration kQuiet = 40ms;
 constexpr Duration kLongLag = 5ms;
+/// A gateway sends a frame within a period, at the lowest rate.
+constexpr Duration kLongestSending = 45ms;
+constexpr Duration kHurriedHoldoff = 250us;
 
 }  // namespace
 
@@ -21,10 +24,14 @@ RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, Router
   };
 }
 
-/// A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
 Duration RouterWorker::longest_holdoff() const {
-  const Duration spare = FrameTimeline::spare_for_reading(kit_.rate, plan_ ? plan_->least_slack() : 0ns);
-  return std::clamp(spare, MediaWorker::longest_holdoff(), schedule::kLeastLead / 5);
+  const Duration usual = MediaWorker::longest_holdoff();
+  if (!plan_ || plan_->needs.empty()) return usual;
+  // A frame's packets wait once at the neighbour that they come to, and once here.
+  const Duration slack = plan_->least_slack();
+  if (slack < 2 * usual + FrameTimeline::kRouterHandling) return kHurriedHoldoff;
+  // A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
+  return std::clamp(FrameTimeline::spare_for_reading(kit_.rate, slack), usual, schedule::kLeastLead / 5);
 }
 
 void RouterWorker::resend(Id receiver, Nack nack) {
@@ -44,12 +51,12 @@ void RouterWorker::refresh(MonoTime now) {
   if (std::exchange(window_, window).first == window.first) return;
 
   repair_.set_window(window);
-  const FrameNumber oldest_due = kit_.rate.frame_from(time - plan_->hold);
-  shared_.frames.keep_only(oldest_due, window.last + 1);
+  oldest_due_ = kit_.rate.frame_from(time - plan_->hold);
+  shared_.frames.keep_only(oldest_due_, window.last + 1);
   shares_.sweep(window, [&](Id flow, const FrameSlot& slot) {
     const bool may_be_taken_over = plan_->show->protection == Protection::kDuplicate && !slot.grain();
     const Duration kept = may_be_taken_over ? kTakeOver : kQuiet;
-    if (window.contains(slot.frame) && (slot.frame >= oldest_due || now - slot.last_arrival < kept))
+    if (window.contains(slot.frame) && (slot.frame >= oldest_due_ || now - slot.last_arrival < kept))
       return false;
     kit_.observer->on_released(flow, slot);
     return true;
@@ -82,18 +89,37 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
     return kit_.counters.add(Count::kForged);
 
   FrameSlot* slot = shares_.take(now, packet, window_, flow->site);
-  if (slot == nullptr) return;
-  if (slot->reached_hub == ShowTime{}) shared_.frames.begin(flow->id, slot->frame);
+  if (slot == nullptr) return note_if_too_late(now, packet);
+  if (slot->reached_hub == ShowTime{}) {
+    shared_.frames.begin(flow->id, slot->frame);
+    slot->first_sent_us = header.sent_us;
+  }
   ShowTime reached_hub = kit_.timebase.show(now);
   const Duration transit =
       std::max(0, static_cast<std::int32_t>(stamp_us(reached_hub) - header.sent_us)) * 1us;
-  slot->transits[packet.path] = std::max(slot->transits[packet.path], transit);
   if (is_relayed) {
     slot->has_relayed = true;
     reached_hub -= transit;
+  } else {
+    if (packet.path != kLan) slot->transit = std::max(slot->transit, transit);
+    slot->reached_by[packet.path] = reached_hub;
+    slot->was_sent_again |=
+        static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
   }
   slot->reached_hub = std::max(slot->reached_hub, reached_hub);
   if (slot->grain()) publish(flow->id, *slot);
+}
+
+/// The rest of a frame that has been let go shows that it was held up, and not lost.
+void RouterWorker::note_if_too_late(MonoTime now, const Packet& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.frame() >= oldest_due_ || header.kind != PacketKind::kSource) return;
+  FrameSlot* slot = shares_.find(header.flow, header.frame());
+  if (slot == nullptr || !slot->closed || now - slot->last_arrival < kQuiet ||
+      !kit_.decryptor.is_authentic(packet))
+    return;
+  slot->last_arrival = now;
+  slot->reached_hub = kit_.timebase.show(now);
 }
 
 void RouterWorker::publish(Id flow, const FrameSlot& slot) {
@@ -117,7 +143,7 @@ MonoTime RouterWorker::gather_backlogs(ShowTime now) {
 /// A thread that is behind reads in every turn, so one that has read nothing for a while has caught up.
 void RouterWorker::measure_lag(MonoTime now) {
   if (const MonoTime newest = std::exchange(newest_read_, {}); newest != MonoTime{}) {
-    lag_ = std::max(now - newest - longest_holdoff(), 0ns);
+    lag_ = std::max(now - newest - std::max(longest_holdoff(), MediaWorker::longest_holdoff()), 0ns);
     last_read_ = now;
   } else if (now - last_read_ > kLongLag) {
     lag_ = {};

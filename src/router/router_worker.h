@@ -31,6 +31,7 @@ class RouterWorker final : public MediaWorker {
   MonoTime gather_backlogs(ShowTime now);
   void measure_lag(MonoTime now);
   bool only_stands_by(const Need& need) const;
+  void note_if_too_late(MonoTime now, const Packet& packet);
   void publish(Id flow, const FrameSlot& slot);
 
   RouterShared& shared_;
@@ -38,6 +39,7 @@ class RouterWorker final : public MediaWorker {
   Mailbox<std::pair<Id, Allowance>> allowances_;
   std::shared_ptr<const RouterPlan> plan_;
   FrameWindow window_;
+  FrameNumber oldest_due_ = 0;
   MonoTime newest_read_;  ///< The latest arrival among the packets of this turn.
   MonoTime last_read_;
   Duration lag_{};

@@ -128,7 +128,14 @@ void Venue::publish_plan(std::map<Id, std::vector<SendOrder>> orders) {
 }
 
 void Venue::announce_sources(MonoTime now) {
-  for (const auto& [flow, latency] : signals_.take()) {
+  std::vector<Signal> signals = signals_.take();
+  std::ranges::sort(signals, {}, &Signal::frame);
+  FrameNumber last_skipped = announced_.last_skipped;
+  for (const auto& [flow, frame, latency] : signals) {
+    FrameNumber& newest = newest_frames_[flow];
+    const bool is_source = show().cameras.contains(flow) || show().sounds.contains(flow);
+    if (is_source && frame > newest + 1) last_skipped = frame - 1;
+    newest = std::max(newest, frame);
     last_signal_[flow] = now;
     Duration& least = least_latency_.try_emplace(flow, latency).first->second;
     least = std::min(least, latency);
@@ -154,6 +161,7 @@ void Venue::announce_sources(MonoTime now) {
   }
   const ShowTime time = timebase().locked ? timebase().show(now) : ShowTime{};
   SourceStatus status{no_signal_, subscriptions_.shed(), latencies_, time};
+  status.last_skipped = last_skipped;
   if (has_twin) status.streams = streams_.reports(time);
   const bool is_news = status.is_news_after(announced_);
   if (!is_news && !is_due) return;

@@ -47,6 +47,7 @@ class Venue final : public Node, public Intake {
   std::map<Id, Duration> latencies_;
   std::vector<Id> no_signal_;
   std::map<Id, MonoTime> last_signal_;
+  std::map<Id, FrameNumber> newest_frames_;
   std::map<Id, Duration> least_latency_;  ///< Since the last SourceStatus.
   FrameNumber first_new_ = kForever;      ///< The earliest that is wanted, and not yet in the plan.
   MonoTime next_plan_;

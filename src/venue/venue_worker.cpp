@@ -7,7 +7,11 @@ namespace {
 
 /// Resends may add this share to what is sent anyway, so that they cannot swell a link that is failing.
 constexpr double kResendShare = 0.1;
-constexpr double kMostResendCreditPackets = 8000;
+/// What is not used is saved up for an outage: this many packets, and the share of about this long.
+constexpr double kLeastResendSavingsPackets = 8000;
+constexpr Duration kResendSavingTime = 10s;
+/// A repair of this many is not worth saving on.
+constexpr std::size_t kFewPackets = 32;
 /// A hub's routers can share one resend of a frame, so a second must leave credit for other frames' first.
 constexpr std::size_t kResendsKeptInHand = 4;
 
@@ -129,6 +133,8 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
       while (!frames.empty() && frames.front().frame < oldest) frames.pop_front();
     }
     slice_sender_.keep_only(oldest, rate.frame_at(kit_.timebase.show(now) + 1s));
+    resend_credit_packets_ -= std::max(resend_credit_packets_ - kLeastResendSavingsPackets, 0.0) *
+                              to_seconds(rate.period()) / to_seconds(kResendSavingTime);
     capture_synthetic(now);
     return now;
   }
@@ -226,7 +232,8 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
     kit_.counters.add(Count::kFramesRefused);
     return;
   }
-  signals_.post({captured.flow, kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame)});
+  signals_.post(
+      {captured.flow, captured.frame, kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame)});
   captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
   fill_orders(now, frames.emplace_back(std::move(captured)));
 }
@@ -277,8 +284,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
     if (sent == captured.copies.end()) {
       std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
       captured.copies.push_back(own);
-      resend_credit_packets_ =
-          std::min(resend_credit_packets_ + kResendShare * shape.symbols, kMostResendCreditPackets);
+      resend_credit_packets_ += kResendShare * shape.symbols;
     } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows) {
       std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn),
                         std::back_inserter(shares));
@@ -310,12 +316,20 @@ void VenueWorker::serve(MonoTime now, Resend request) {
 
   const Crossing crossing = order.route.narrow(kit_.rate, frame_due - now);
   SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};
-  const std::size_t packets = group.indexes.size() * group.lanes.size();
+  const std::size_t symbols = captured->grain->symbols.size();
+  const std::size_t repair = group.indexes.size() * group.lanes.size();
+  // Where much is missing, a new copy costs less, serves all in the hub, and is paced behind the live frames.
+  const bool is_new_copy = repair > std::max(2 * symbols, kFewPackets);
+  const std::size_t packets = is_new_copy ? symbols : repair;
   const std::size_t kept = captured->resent_to.contains(order.hub) ? kResendsKeptInHand * packets : 0;
   if (static_cast<double>(packets + kept) > resend_credit_packets_) return;
   captured->resent_to.insert(order.hub);
   resend_credit_packets_ -= static_cast<double>(packets);
   kit_.counters.add(Count::kPacketsResent, packets);
+  if (is_new_copy) {
+    std::erase_if(captured->copies, [&](const Copy& lost) { return lost.hub == order.hub; });
+    return fill_orders(now, *captured, true);
+  }
 
   Transmission load = transmission(*captured, now + crossing.pacing);
   load.priority = order.subscription.priority;

@@ -16,6 +16,7 @@ namespace framelock {
 /// A frame of this flow has reached the gateway, this long after its capture.
 struct Signal {
   Id flow{};
+  FrameNumber frame = 0;
   Duration latency{};
 };
 

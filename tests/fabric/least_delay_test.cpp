@@ -87,6 +87,62 @@ TEST(LeastDelay, TheOnlyPathThatIsInTimeIsUsedEvenWhileItsProbesAreLost) {
   EXPECT_GT(probes_lost, 100);
 }
 
+/// Loses the routers' probes on one path, from `begin` to `end`, and returns how many.
+int lose_probes(Fabric& fabric, Path path, Duration begin, Duration end) {
+  fabric.run_to(begin);
+  int lost = 0;
+  fabric.world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
+    const bool is_control = from == sender.config().paths.at(batch.path).address;
+    return !(is_control && sender.config().role == Role::kRouter && batch.path == path && ++lost > 0);
+  };
+  fabric.run_to(end);
+  fabric.world.tap = {};
+  return lost;
+}
+
+TEST(LeastDelay, AFrameDoesNotRestOnADeadPathBecauseTheOtherHasLostItsProbes) {
+  // Path 2 seems down just before path 1 is known to be, or long after.
+  for (const Duration begin : {900ms, 1700ms}) {
+    Scene scene = scene_of(kDelaysMs, 80, kQuickestIsCut);
+    scene.operators = "per_minute = 0";
+    Fabric fabric(scene);
+    EXPECT_GT(lose_probes(fabric, 2, begin, begin + 300ms), 20);
+    fabric.finish();
+  }
+}
+
+TEST(LeastDelay, AFrameLeavesItsRouterAlmostAsSoonAsItsLastPacketHasCome) {
+  // That is 6.7 ms to send it, 60 on the way and 5 of jitter.
+  for (const double mbps : {2, 30, 150}) {
+    SCOPED_TRACE(mbps);
+    Scene scene = scene_of(kDelaysMs, 76, kQuickestIsCut);
+    scene.mbps = mbps;
+    Fabric(scene).finish();
+  }
+}
+
+TEST(LeastDelay, OncePathsHaveFailedTogetherALongerDelayIsNoWorse) {
+  for (const double delay_ms : {85, 120, 200}) {
+    SCOPED_TRACE(delay_ms);
+    Scene scene = scene_of(kDelaysMs, delay_ms);
+    scene.seconds = 5;
+    scene.operators = "per_minute = 0";
+    scene.events =
+        R"({ at_s = 0.2, for_s = 0.1, do = "cut", site = "a", paths = [2, 3, 4], excuses = ["v1", "v2"] },
+                      { at_s = 4.5, for_s = 0.1, do = "cut", site = "a", paths = [1, 3, 4] })";
+    Fabric(scene).finish();
+  }
+}
+
+TEST(LeastDelay, ResendsMendAnOutageOfEveryPathThatTheDelayHasTimeFor) {
+  Scene scene = scene_of(kDelaysMs, 560);
+  scene.seconds = 5;
+  scene.mbps = 150;
+  scene.operators = "per_minute = 0";
+  scene.events = R"({ at_s = 4, for_s = 0.3, do = "cut", site = "v1" })";
+  Fabric(scene).finish();
+}
+
 TEST(LeastDelay, ADeadPathDoesNotDisplaceOneThatIsOnlyJustTooSlow) {
   Scene scene = scene_of({50, 60}, 75, R"(do = "cut", site = "a", paths = [1], excuses = ["v1", "v2"])");
   scene.operators = "per_minute = 0";
@@ -173,14 +229,47 @@ TEST(LeastDelay, TheAdviceAllowsForPathsThatFailTogether) {
   }
 }
 
-TEST(LeastDelay, AdviceForWholeCopiesLeavesThemAllTheirPaths) {
+TEST(LeastDelay, TheAdviceAllowsForAnOutageOfEveryPath) {
+  for (const double tried_ms : {85, 200}) {
+    Scene scene = scene_of(kDelaysMs, tried_ms);
+    scene.operators = "per_minute = 0";
+    scene.events = R"({ at_s = 0.997, for_s = 0.2, do = "cut", site = "v1" })";
+    EXPECT_LT(expect_clean_advice_ms(scene), 500) << tried_ms;
+  }
+}
+
+TEST(LeastDelay, FramesThatACameraSkipsCallForNoLongerDelay) {
+  Scene scene = scene_of(kDelaysMs, 120);
+  scene.operators = "per_minute = 0";
+  scene.cameras = 1;
+  scene.events = R"({ at_s = 1, for_s = 0.1, do = "camera_off", camera = "v1/cam1", excuses = ["v1"] })";
+  Fabric fabric(scene);
+  EXPECT_GT(fabric.finish().excused_repeats, 0);
+  EXPECT_THAT(fabric.values("a/r", "clean_delay_seconds"), testing::Each(testing::Lt(0.083)));
+}
+
+TEST(LeastDelay, TheDelayThatCheckNamesIsCleanAndNearlyTheLeastForWholeCopies) {
+  for (const auto& [delays_ms, gateways] : {std::pair(kDelaysMs, 1), {{20, 45}, 1}, {{30, 35, 90}, 2}}) {
+    Scene scene = scene_of(delays_ms, 200, kQuickestIsCut);
+    scene.network += R"(, protection = "duplicate")";
+    scene.gateways = gateways;
+    const ShowPtr show = Fabric(scene).show;
+    scene.delay_ms -= to_ms(budget_of(*show, show->productions.at(id_of("one"))).in_hand);
+    SCOPED_TRACE(scene.delay_ms);
+    Fabric(scene).finish();
+    scene.delay_ms -= 5;
+    EXPECT_GT(Fabric(scene).finish(drill::kExpected).repeats, 0);
+  }
+}
+
+TEST(LeastDelay, AdviceForWholeCopiesHoldsWhenAPathFails) {
   const auto duplicated = [](double delay_ms, const std::string& fault) {
     Scene scene = scene_of(kDelaysMs, delay_ms, fault);
     scene.network += R"(, protection = "duplicate")";
     return scene;
   };
   const double advised_ms = expect_clean_advice_ms(duplicated(200, ""));
-  EXPECT_LT(advised_ms, 120);
+  EXPECT_LT(advised_ms, 83);
   Fabric(duplicated(advised_ms, kQuickestIsCut)).finish();
 }
 

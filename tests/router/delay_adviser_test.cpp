@@ -8,43 +8,13 @@ namespace {
 using testing::DoubleNear;
 using testing::Pointwise;
 
-Need need(Duration delay, Duration usual_arrival, Duration easy_arrival, Duration least_delay) {
-  return {.frames = {.delay = delay},
-          .usual_arrival = usual_arrival,
-          .easy_arrival = easy_arrival,
-          .least_delay = least_delay};
-}
-
-double advice_ms(Duration arrival, const Need& need) {
-  DelayAdviser adviser;
-  adviser.add({}, Id{1}, {.after = arrival}, need);
-  Status status;
-  adviser.report({}, Show{}, status);
-  return 1000 * status.metrics.back().value;
-}
-
-TEST(DelayAdviser, AFrameThatTookTheSlowPathsAtItsEaseNeededOnlyTheLeastDelay) {
-  EXPECT_NEAR(advice_ms(100ms, need(200ms, 104ms, 104ms, 78ms)), 78, 1e-6);
-}
-
-TEST(DelayAdviser, TroubleForAHurriedFrameComesOnTopOfTheEasyCrossing) {
-  EXPECT_NEAR(advice_ms(110ms, need(85ms, 80ms, 104ms, 78ms)), 104 + 30 + 4, 1e-6);
-}
-
-TEST(DelayAdviser, APathThatTheAdvisedDelayWouldLeaveOutAddsNothingToIt) {
-  Need with_satellite = need(85ms, 80ms, 424ms, 78ms);
-  with_satellite.easy_delay = 430ms;
-  with_satellite.ways = {0ms, 407ms, 57ms, 97ms, 67ms};
-  EXPECT_NEAR(advice_ms(110ms, with_satellite), 114 + 30 + 4, 1e-6);
-}
-
 TEST(DelayAdviser, EachFigureKeepsTheWorstFrameForItsOwnWindow) {
   DelayAdviser adviser;
   Duration now{};
   /// The slack, and the clean delay over a minute and over an hour.
   const auto expect_at = [&](Duration time, const std::vector<double>& expected) {
     for (; now < time; now += 100ms)
-      adviser.add(MonoTime(now), Id{1}, {.after = now == 10s ? 246ms : 96ms}, need(200ms, 96ms, 96ms, 100ms));
+      adviser.add(MonoTime(now), Id{1}, 200ms, now == 10s ? Advice{250ms, 260ms} : Advice{100ms, 100ms});
     Status status;
     adviser.report(MonoTime(now), Show{}, status);
     std::vector<double> figures;

@@ -20,7 +20,7 @@ constexpr std::size_t kSymbolBytes = 512;
 class Repairing : public testing::Test {
  protected:
   static Need need(Duration delay, int packets = 500) {
-    return {{kCamera, 0, kForever, Priority::kOnAir, delay}, Id{1}, 100ms, 100ms, 90ms, 40ms, packets};
+    return {{kCamera, 0, kForever, Priority::kOnAir, delay}, Id{1}, 100ms, 40ms, packets};
   }
 
   /// Hands over that many of a frame's four symbols.
@@ -107,6 +107,15 @@ TEST_F(Repairing, AskingForAFrameWithNoSignCostsNoMoreThanAShareOfIt) {
   run_to(300ms);
   EXPECT_EQ(fetches, std::vector<Duration>{191ms});
   EXPECT_THAT(resends, IsEmpty());
+}
+
+TEST_F(Repairing, TheVenueIsAskedSoonAfterAnOutageEndsAndAgainWhenNoAnswerComes) {
+  repair.follow({need(700ms)});
+  run_to(300ms);
+  arrive(12, 4);
+  run_to(450ms);
+  ASSERT_THAT(resends, SizeIs(3));
+  EXPECT_LT(resends.front(), 320ms);
 }
 
 TEST_F(Repairing, TheVenueIsAskedOnlyAfterALaterFrameHasComeAndWhileThereIsTime) {
