@@ -69,4 +69,4 @@ Frames of which nothing ever comes look like those of a camera that has stopped.
 ## What it showed of the protection
 
 A longer delay can be worse. At 85 ms only the two quickest paths are used, and each carries the whole frame. At 120 or 200 ms a frame is spread over four, with
-parity for the loss of one, and a resend does not yet fit. Two of eight seeds of shared outages had no repeat at 85 ms, and 14 and 16 at 200. This is not mended.
+parity for the loss of one, and a resend does not yet fit. Two of eight seeds of shared outages had no repeat at 85 ms, and 14 and 16 at 200. [less-waiting.md](less-waiting.md) has the mend.
