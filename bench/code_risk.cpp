@@ -38,8 +38,8 @@ PathPackets packets_of(const Options& options, const Shape& shape, double loss, 
   std::vector<SymbolGroup> groups;
   for (std::uint32_t index = 0; options.sliced && index < shape.symbols; ++index)
     groups.push_back({{index}, lanes_for_slice(route, 0, index / Slice::kSymbols)});
-  std::ranges::copy(options.sliced ? group_by_row(parity_after_slices(route, shape, 0), shape)
-                                   : group_symbols(allot_rows(route, shape, 0), shape),
+  std::ranges::copy(options.sliced ? group_symbols(parity_after_slices(route, shape, 0), shape, 1)
+                                   : interleave(allot_rows(route, shape, 0), shape, kSymbolBytes),
                     std::back_inserter(groups));
   PathPackets paths;
   for (const SymbolGroup& group : groups) {

@@ -16,7 +16,8 @@ std::size_t payload_bytes(const Grain& grain) {
 
 }  // namespace
 
-std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape) {
+std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
+                                       std::uint32_t most_rows) {
   Rows left = 0;
   for (const RowShare& share : shares) left |= share.rows;
   std::vector<SymbolGroup> groups;
@@ -29,10 +30,17 @@ std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, cons
       alike &= takes ? share.rows : ~share.rows;
       if (takes) group.lanes.push_back(share.lane);
     }
+    while (count_rows(alike) > most_rows) alike ^= std::bit_floor(alike);
     group.indexes = shape.indexes(alike);
     left &= ~alike;
   }
   return groups;
+}
+
+std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
+                                    std::size_t symbol_bytes) {
+  const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
+  return group_symbols(shares, shape, std::max(1U, batch / shape.blocks));
 }
 
 void Sender::add(Transmission transmission) {

@@ -28,18 +28,6 @@ bool calls_for_slices(const VenuePlan& plan, Id flow, FrameNumber frame, Duratio
          });
 }
 
-std::vector<SymbolGroup> group_by_row(const std::vector<RowShare>& shares, const Shape& shape) {
-  std::vector<SymbolGroup> groups;
-  for_each_row(first_rows(kMaxRows), [&](std::uint32_t row) {
-    std::vector<Lane> lanes;
-    for (const RowShare& share : shares) {
-      if ((share.rows >> row & 1) != 0) lanes.push_back(share.lane);
-    }
-    if (!lanes.empty()) groups.push_back({shape.indexes(Rows{1} << row), std::move(lanes)});
-  });
-  return groups;
-}
-
 SymbolGroup SliceSender::Started::next_group(std::uint32_t first, std::uint32_t end) const {
   SymbolGroup group{std::vector<std::uint32_t>(end - first)};
   std::iota(group.indexes.begin(), group.indexes.end(), first);
@@ -120,7 +108,8 @@ std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, 
   std::vector<RowShare> parity;
   for (const Route& route : started.routes)
     std::ranges::copy(parity_after_slices(route, shape, started.turn()), std::back_inserter(parity));
-  std::ranges::move(group_by_row(parity, shape), std::back_inserter(load.groups));
+  // A row at a time, so that one run of loss cannot take every packet that names the frame to a router.
+  std::ranges::move(group_symbols(parity, shape, 1), std::back_inserter(load.groups));
   sender_.add(std::move(load));
   return std::move(started.copies);
 }

@@ -21,9 +21,6 @@ struct Slice {
 /// Whether some order has too little time for such a frame to leave only once it is whole.
 bool calls_for_slices(const VenuePlan& plan, Id flow, FrameNumber frame, Duration latency, std::size_t bytes);
 
-/// A row at a time, so that one run of loss cannot take every packet that names the frame to a router.
-std::vector<SymbolGroup> group_by_row(const std::vector<RowShare>& shares, const Shape& shape);
-
 class SliceSender {
  public:
   SliceSender(WorkerKit& kit, Sender& sender) : kit_(kit), sender_(sender) {}

@@ -91,7 +91,7 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   Transmission load = transmission(captured, now + std::min(pacing, turn.end - turn.start));
   load.deadline = frame_due - route.quickest;
-  load.groups = group_symbols(allot_rows(route, shape, captured.frame), shape);
+  load.groups = interleave(allot_rows(route, shape, captured.frame), shape, captured.grain->symbol_bytes);
   captured.copies.emplace_back(order.hub, route, load.finish_by);
   backlog_sender_.add(std::move(load));
 }
@@ -286,7 +286,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   }
   for (auto& [sent_by, each] : loads) {
     auto& [load, shares] = each;
-    load.groups = group_symbols(shares, shape);
+    load.groups = interleave(shares, shape, captured.grain->symbol_bytes);
     load.run_ahead = (sent_by - now) / 3;
     sender_.add(std::move(load));
   }
