@@ -27,6 +27,25 @@ FrameNumber first_new_frame(const std::vector<Subscription>& before, const std::
   return first;
 }
 
+FrameNumber first_dropped_frame(const std::vector<Subscription>& before,
+                                const std::vector<Subscription>& after) {
+  FrameNumber first = kForever;
+  for (const Subscription& old : before) {
+    if (old.last != kForever) continue;
+    FrameNumber frame = old.first;
+    for (const Subscription& subscription : after) {
+      if (subscription.flow == old.flow) frame = std::max(frame, std::min(subscription.last, kForever) + 1);
+    }
+    first = std::min(first, frame);
+  }
+  return first;
+}
+
+FrameNumber first_changed_frame(const std::vector<Subscription>& before,
+                                const std::vector<Subscription>& after) {
+  return std::min(first_new_frame(before, after), first_dropped_frame(before, after));
+}
+
 void tidy(std::vector<Subscription>& subscriptions) {
   std::ranges::sort(subscriptions, {}, [](const Subscription& subscription) {
     return std::pair(kind(subscription), subscription.first);
@@ -56,7 +75,7 @@ void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_ve
   for (auto& [venue, subscriptions] : by_gateway) {
     Asked& asked = asked_[venue];
     if (same_reach && subscriptions == asked.subscriptions) continue;
-    const bool is_urgent = !same_reach || first_new_frame(asked.subscriptions, subscriptions) <= soon;
+    const bool is_urgent = !same_reach || first_changed_frame(asked.subscriptions, subscriptions) <= soon;
     asked.subscriptions = std::move(subscriptions);
     const bool is_one_of_many = now - std::exchange(asked.changed, now) < kSubscriptionRepeat;
     if (is_urgent) {

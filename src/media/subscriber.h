@@ -13,7 +13,7 @@ class Subscriber {
  public:
   explicit Subscriber(Node& node) : node_(node) {}
 
-  /// Replaces all that this node wants. A venue is told at once if it must soon send more.
+  /// Replaces all that this node wants. A venue is told at once if it must soon send more, or may stop.
   void ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_venue,
            const std::vector<Id>& out_of_reach = {});
   const std::vector<Id>& out_of_reach() const { return out_of_reach_; }
@@ -59,5 +59,9 @@ void tidy(std::vector<Subscription>& subscriptions);
 
 /// The earliest frame that only `after` asks for, or kForever. Both are tidy.
 FrameNumber first_new_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
+/// The first of a flow that was wanted without end, and no longer is.
+FrameNumber first_dropped_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
+/// The venue must act by the capture of this one: too late costs a new frame, or the bytes of a dropped one.
+FrameNumber first_changed_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
 
 }  // namespace framelock

@@ -16,7 +16,7 @@ class SubscriptionTable {
   SubscriptionTable(Node& node, const PathMonitor& monitor, const TwinWatch& twin)
       : node_(node), monitor_(monitor), twin_(twin) {}
 
-  /// Empty if nothing has changed. Otherwise the first frame that must now be sent anew, or kForever.
+  /// Empty if nothing has changed. Otherwise the first frame that is to be treated differently, or kForever.
   std::optional<FrameNumber> take(MonoTime now, Id subscriber, Subscriptions subscriptions);
   /// The thread has woken this much after its time.
   void wake_late(MonoTime now, Duration late);
@@ -55,6 +55,7 @@ class SubscriptionTable {
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
   };
 
+  bool is_superseded(const NodeConfig& subscriber, const Subscription& subscription) const;
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   void admit_backlogs(Hub& hub, std::vector<Request>& requests) const;
   int lanes_up(MonoTime now, Id site) const;
