@@ -34,6 +34,7 @@ struct Options {
   double seconds = 30;
   bool no_gro = false;
   std::optional<double> delay_ms;
+  std::optional<double> window_ms;
 };
 
 constexpr Rate kRate;
@@ -73,6 +74,7 @@ std::string show_text(const Options& options) {
   text += fmt::format("metrics = \"{}\"\n", metrics_address(kReceiverMachine).to_string());
   text += fmt::format("[[production]]\nname = \"p\"\nformat = \"{}\"\n", rtp::kXs.to_string());
   if (options.delay_ms) text += fmt::format("delay_ms = {}\n", *options.delay_ms);
+  if (options.window_ms) text += fmt::format("window_ms = {}\n", *options.window_ms);
   for (int i = 0; i < options.outputs; ++i) {
     text += fmt::format("[[production.output]]\nname = \"o{0}\"\ninitial = \"v/c{0}\"\nrtp.to = \"{1}\"\n", i,
                         output_address(i).to_string());
@@ -294,6 +296,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--no-gro", options.no_gro,
                "Cameras send a packet a call, so the venue gains nothing from GRO");
   app.add_option("--delay-ms", options.delay_ms, "The production's, with the venue 50 to 80 ms away");
+  app.add_option("--window-ms", options.window_ms, "The receiver's");
   CLI11_PARSE(app, argc, argv);
 
   const auto folder = std::filesystem::temp_directory_path() / fmt::format("framelock-bench-{}", getpid());
