@@ -20,5 +20,14 @@ TEST(FirstNewFrame, CountsAPreviewThatGoesOnAirSinceItMayHaveBeenShed) {
   EXPECT_EQ(first_new_frame({{kCamera, 10, kForever, Priority::kPreview}}, {{kCamera, 50, kForever}}), 50);
 }
 
+TEST(FirstDroppedFrame, IsWhereAFlowNowEndsUnlessSomethingElseStillWantsIt) {
+  const std::vector<Subscription> before{{kCamera, 10, kForever}, {Id{2}, 0, 9}};
+  EXPECT_EQ(first_dropped_frame(before, before), kForever);
+  EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, kForever}}), kForever);
+  EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, 49}, {Id{2}, 50, kForever}}), 50);
+  EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, 49}, {kCamera, 40, kForever, Priority::kPreview}}), kForever);
+  EXPECT_EQ(first_dropped_frame(before, {}), 10);
+}
+
 }  // namespace
 }  // namespace framelock
