@@ -135,6 +135,22 @@ RC_GTEST_PROP(Parcels, GiveEachLaneItsRowsAndSealEachSymbolOnce, (const std::vec
     RC_ASSERT(std::ranges::equal(got[i], shape.indexes(rows[i])));
 }
 
+TEST(Protection, APathsLanesTakeTurnsInWholeRows) {
+  const auto shares = allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), kFullRate, 0);
+  std::map<Path, Id> last_peer;
+  std::size_t packets = 0;
+  for (const SymbolGroup& group : interleave(shares, kFullRate, kSymbolBytes)) {
+    const Lane& lane = group.lanes.at(0);
+    EXPECT_NE(std::exchange(last_peer[lane.path], lane.peer), lane.peer);
+    EXPECT_EQ(group.indexes, kFullRate.indexes(kFullRate.row_of(group.indexes.front())));
+    packets += group.indexes.size();
+  }
+  EXPECT_EQ(packets, 955);
+  // The short rows of a small frame still fill a batch.
+  const Shape small(100'000, kSymbolBytes);
+  EXPECT_EQ(interleave(allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), small, 0), small, kSymbolBytes).size(), 12);
+}
+
 TEST(Protection, EveryHolderGetsSomethingEvenOfTwoWholeCopies) {
   Route route{.protection = Protection::kDuplicate, .cover = Cover::kAnyPathOrPeer};
   for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
