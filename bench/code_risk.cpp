@@ -1,6 +1,6 @@
 // What the gateway's own choice of rows costs in bytes, and how many frames it loses between a router's
 // sudden death and the gateway's learning of it. Each path loses packets on its own, in runs.
-// With --path-dies it is a path that dies, and with --sliced the frame leaves in slices.
+// With --dies it is a path or a twin gateway that dies, and with --sliced the frame leaves in slices.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -18,7 +18,8 @@ constexpr Path kDeadPath = 1;
 
 struct Options {
   int paths = 4;
-  bool path_dies = false;
+  std::string dies = "router";
+  bool twins = false;
   bool sliced = false;
   std::int64_t frames = 10'000'000;
 };
@@ -26,48 +27,59 @@ struct Options {
 struct Sent {
   std::uint32_t index;
   bool is_doomed;
-  std::size_t peer;
+  std::size_t scan;  ///< One for each router and gateway.
+
+  bool operator==(const Sent&) const = default;
 };
 using PathPackets = std::array<std::vector<Sent>, 4>;
 
-PathPackets packets_of(const Options& options, const Shape& shape, double loss, Part part) {
+void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
   Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part};
   for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
     for (Path path = 1; path <= options.paths; ++path) route.lanes.push_back({peer, path});
   }
+  if (options.sliced && part != Part::kAllRows)
+    route.own_paths = paths_of_twin(part, std::vector<Duration>(options.paths));
+  route.narrow(Rate{}, kMaxDelay);
   std::vector<SymbolGroup> groups;
   for (std::uint32_t index = 0; options.sliced && index < shape.symbols; ++index)
     groups.push_back({{index}, lanes_for_slice(route, 0, index / Slice::kSymbols)});
   std::ranges::copy(options.sliced ? group_symbols(parity_after_slices(route, shape, 0), shape, 1)
                                    : interleave(allot_rows(route, shape, 0), shape, kSymbolBytes),
                     std::back_inserter(groups));
-  PathPackets paths;
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {
-      for (const std::uint32_t index : group.indexes)
-        paths.at(lane.path - 1)
-            .push_back({index, options.path_dies ? lane.path == kDeadPath : lane.peer == kDeadRouter,
-                        static_cast<std::size_t>(lane.peer)});
+      const bool is_doomed = options.dies == "path"   ? lane.path == kDeadPath
+                             : options.dies == "twin" ? part == Part::kEvenRows
+                                                      : lane.peer == kDeadRouter;
+      const std::size_t scan = 2 * static_cast<std::size_t>(lane.peer) + (part == Part::kOddRows ? 1 : 0);
+      for (const std::uint32_t index : group.indexes) paths.at(lane.path - 1).push_back({index, is_doomed, scan});
     }
   }
+}
+
+PathPackets packets_of(const Options& options, const Shape& shape, double loss, bool twins) {
+  PathPackets paths;
+  for (const Part part : twins ? std::vector{Part::kEvenRows, Part::kOddRows} : std::vector{Part::kAllRows})
+    add_packets(options, shape, loss, part, paths);
   return paths;
 }
 
-double bytes_ratio(const Options& options, const Shape& shape, double loss, Part part) {
+double bytes_ratio(const Options& options, const Shape& shape, double loss, bool twins) {
   double packets = 0;
-  for (const auto& path : packets_of(options, shape, loss, part)) packets += static_cast<double>(path.size());
+  for (const auto& path : packets_of(options, shape, loss, twins)) packets += static_cast<double>(path.size());
   return packets / shape.symbols;
 }
 
 std::int64_t frames_lost(const Options& options, const Shape& shape, double loss, double run) {
-  const PathPackets paths = packets_of(options, shape, loss, Part::kAllRows);
+  const PathPackets paths = packets_of(options, shape, loss, options.twins || options.dies == "twin");
   std::vector<int> copies(shape.index(kMaxRows, 0));
-  std::array<int, 4> parity_at{};  // A router that gets none of it cannot use its slices.
+  std::array<int, 8> parity_at{};  // By scan. A router that gets none of it cannot use those slices.
   std::vector<int> spare(shape.blocks, -static_cast<int>(shape.data_rows));
   for (auto index = shape.symbols; shape.is_padding(index); ++index) ++spare[shape.block_of(index)];
   for (const auto& path : paths) {
     for (const Sent& sent : path) {
-      parity_at.at(sent.peer) += !sent.is_doomed && sent.index >= shape.symbols ? 1 : 0;
+      parity_at.at(sent.scan) += !sent.is_doomed && sent.index >= shape.symbols ? 1 : 0;
       if (!sent.is_doomed && copies[sent.index]++ == 0) ++spare[shape.block_of(sent.index)];
     }
   }
@@ -76,6 +88,13 @@ std::int64_t frames_lost(const Options& options, const Shape& shape, double loss
   std::geometric_distribution<std::int64_t> length(1 / run);
   std::array<std::pair<std::int64_t, std::int64_t>, 4> runs{};  // Each path's next, from its frame's start.
   std::vector<Sent> gone;
+  const auto lose_slices = [&](std::size_t scan) {
+    for (const auto& path : paths) {
+      for (const Sent& sent : path) {
+        if (sent.scan == scan && !sent.is_doomed && std::ranges::count(gone, sent) == 0) gone.push_back(sent);
+      }
+    }
+  };
   std::int64_t lost = 0;
   for (std::int64_t frame = 0; frame < options.frames; ++frame) {
     for (std::size_t path = 0; path < paths.size(); ++path) {
@@ -92,14 +111,14 @@ std::int64_t frames_lost(const Options& options, const Shape& shape, double loss
       first -= count;
       end -= count;
     }
-    bool is_lost = false;
+    // The slices of a scan that was never named are as good as lost.
     auto parity_left = parity_at;
-    for (const auto& [index, is_doomed, peer] : gone) {
-      is_lost |= --copies[index] == 0 && --spare[shape.block_of(index)] < 0;
-      is_lost |= options.sliced && index >= shape.symbols && --parity_left.at(peer) == 0;
+    for (std::size_t at = 0, count = options.sliced ? gone.size() : 0; at < count; ++at) {
+      if (gone[at].index >= shape.symbols && --parity_left.at(gone[at].scan) == 0) lose_slices(gone[at].scan);
     }
-    for (const auto& [index, is_doomed, peer] : gone)
-      spare[shape.block_of(index)] += copies[index]++ == 0 ? 1 : 0;
+    bool is_lost = false;
+    for (const Sent& sent : gone) is_lost |= --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0;
+    for (const Sent& sent : gone) spare[shape.block_of(sent.index)] += copies[sent.index]++ == 0 ? 1 : 0;
     gone.clear();
     lost += is_lost ? 1 : 0;
   }
@@ -118,7 +137,8 @@ int main(int argc, char** argv) {
   app.add_option("--frame-bytes", sizes);
   app.add_option("--frames", options.frames);
   app.add_option("--paths", options.paths)->check(CLI::Range(1, 4));
-  app.add_flag("--path-dies", options.path_dies);
+  app.add_option("--dies", options.dies)->check(CLI::IsMember({"router", "path", "twin"}));
+  app.add_flag("--twins", options.twins);
   app.add_flag("--sliced", options.sliced);
   CLI11_PARSE(app, argc, argv);
   fmt::print("frame bytes | packets for each of data: at 0.5%, 1%, twins | lost of {} at 1%: runs of 4, 30\n",
@@ -126,10 +146,9 @@ int main(int argc, char** argv) {
   for (const std::size_t bytes : sizes) {
     const Shape shape(bytes, kSymbolBytes);
     fmt::print("{:>11} | {:.2f} {:.2f} {:.2f} | {} {}\n", bytes,
-               bytes_ratio(options, shape, 0.005, Part::kAllRows),
-               bytes_ratio(options, shape, 0.01, Part::kAllRows),
-               bytes_ratio(options, shape, 0.005, Part::kEvenRows) +
-                   bytes_ratio(options, shape, 0.005, Part::kOddRows),
+               bytes_ratio(options, shape, 0.005, false),
+               bytes_ratio(options, shape, 0.01, false),
+               bytes_ratio(options, shape, 0.005, true),
                frames_lost(options, shape, 0.01, 4), frames_lost(options, shape, 0.01, 30));
   }
 }

@@ -1,6 +1,5 @@
 #include "media/protection.h"
 
-#include <bitset>
 #include <cmath>
 #include <tuple>
 #include <utility>
@@ -55,6 +54,11 @@ std::uint32_t rows_for_sudden_loss(const Shape& shape) {
   return shape.data_rows + (shape.data_rows + std::min(shape.data_rows, Shape::kShortRows)) / 2;
 }
 
+/// Whether each twin sends a slice once. A failure then leaves the other's copy.
+bool twins_share_slices(const Route& route) {
+  return route.part != Part::kAllRows && route.protection == Protection::kCoded && (route.is_apart || route.paths() == 1);
+}
+
 /// Deals rows out so that lanes, paths and peers each have as even a share as can be.
 class Deal {
  public:
@@ -100,8 +104,9 @@ class Deal {
 
   /// The same for rows of parity, when any one failure leaves a whole copy of the data on its way.
   bool is_enough_after_slices(const Route& route, const Shape& shape) const {
-    const bool has_twin = route.part != Part::kAllRows;
-    const bool may_lose_path = route.cover != Cover::kLossOnly && route.paths() > 1;
+    // A twin's parity is for the failure that leaves its own copy alone.
+    const bool may_fail = route.cover != Cover::kLossOnly && !twins_share_slices(route);
+    const bool may_lose_path = may_fail && route.paths() > 1;
     // A peer can use its slices only once a later packet has named their frame.
     for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
       std::uint32_t on_a_lane = 0;
@@ -111,16 +116,14 @@ class Deal {
         on_a_lane = std::max(on_a_lane, count_rows(share.rows));
         ++lanes;
       }
-      if (on_peer_[peer] - (may_lose_path && lanes > 1 ? on_a_lane : 0) < (has_twin ? 1 : 2)) return false;
+      if (on_peer_[peer] - (may_lose_path && lanes > 1 ? on_a_lane : 0) < 2) return false;
     }
     std::uint32_t at_stake = may_lose_path ? std::ranges::max(on_path_) : 0;
-    if (route.cover == Cover::kAnyPathOrPeer && peers_.size() > 1)
+    if (may_fail && route.cover == Cover::kAnyPathOrPeer && peers_.size() > 1)
       at_stake = std::max(at_stake, std::ranges::max(on_peer_));
     const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
     const std::uint32_t rows = shape.data_rows + rows_;
-    if (route.cover == Cover::kLossOnly) return risk(shape, rows, rows, loss) <= kFailureRisk;
-    // With a twin, any one failure leaves two copies.
-    if (has_twin) return risk(shape, rows - at_stake, rows, loss * loss) <= kSteadyRisk;
+    if (!may_fail) return risk(shape, rows, rows, loss) <= kFailureRisk;
     return risk(shape, rows, rows, loss) <= kSteadyRisk &&
            risk(shape, rows - at_stake, rows, loss) <= kFailureRisk;
   }
@@ -161,6 +164,14 @@ void move_to_part(std::vector<RowShare>& shares, Part part) {
   }
 }
 
+/// Twins take the peers in the same turn, one ahead of the other.
+Lane lane_of_twin(const Route& route, std::uint64_t turn) {
+  const std::vector<Id> peers = route.peers();
+  const Id peer = peers[(turn + (route.part == Part::kOddRows ? 1 : 0)) % peers.size()];
+  const auto first = std::ranges::find(route.lanes, peer, &Lane::peer);
+  return first[static_cast<int>(turn / peers.size() % std::ranges::count(route.lanes, peer, &Lane::peer))];
+}
+
 /// Enough parity for one run of loss, in the rows after the first `used`.
 Rows parity_for_a_run(const Shape& shape, std::uint32_t used) {
   return first_rows(used + std::min(rows_in_a_run(shape), shape.data_rows)) & ~first_rows(used);
@@ -190,7 +201,6 @@ std::vector<RowShare> duplicate(const Route& route, const Shape& shape, std::uin
 /// With more paths than peers, one peer may get all that goes down two paths, and would take both with it. So
 /// another gets some parity down one of them: enough for a run of loss.
 void back_up_peers(const Route& route, const Shape& shape, std::vector<RowShare>& shares) {
-  using Paths = std::bitset<kMaxPaths + 1>;
   const auto paths_without = [&](Id peer) {
     Paths paths;
     for (const RowShare& share : shares) {
@@ -278,6 +288,7 @@ std::vector<RowShare> allot_rows(const Route& route, const Shape& shape, std::ui
 }
 
 std::vector<Lane> lanes_for_slice(const Route& route, std::uint64_t turn, std::size_t slice) {
+  if (twins_share_slices(route)) return {lane_of_twin(route, turn + slice)};
   const auto lane_at = [&](std::uint64_t place) -> const Lane& {
     return route.lanes[place % route.lanes.size()];
   };

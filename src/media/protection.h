@@ -19,7 +19,7 @@ std::vector<RowShare> allot_rows(const Route& route, const Shape& shape, std::ui
 /// parity.
 inline bool is_worth_slicing(const Shape& shape) { return shape.blocks >= 12; }
 /// A slice leaves before the frame's shape is known, and so cannot be coded. It takes lanes of which any one
-/// failure leaves one.
+/// failure leaves one, those of a twin that keeps apart included.
 std::vector<Lane> lanes_for_slice(const Route& route, std::uint64_t turn, std::size_t slice);
 /// What protects a frame whose data has all gone that way.
 std::vector<RowShare> parity_after_slices(const Route& route, const Shape& shape, std::uint64_t turn);

@@ -1,7 +1,7 @@
 #include "media/route.h"
 
-#include <bitset>
 #include <boost/container/static_vector.hpp>
+#include <numeric>
 
 namespace framelock {
 namespace {
@@ -25,7 +25,30 @@ Path quickest_of(const Ways& ways) {
   return static_cast<Path>(std::ranges::min_element(ways) - ways.begin());
 }
 
+/// For a twin that has several paths in time. One of its own will do even if two of its twin's are a little
+/// quicker. With none, it must do alone, since its twin may have all on one path.
+void keep_apart(Route& route, Crossing& crossing, Duration time_left) {
+  Duration own_way = Duration::max();
+  for (const Lane& lane : route.lanes) own_way = route.own_paths[lane.path] ? std::min(own_way, lane.way) : own_way;
+  route.is_apart = crossing.takes(own_way) || own_way <= time_left - crossing.pacing - FrameTimeline::kRouterHandling;
+  if (route.is_apart) {
+    crossing.longest_way = std::max(crossing.longest_way, own_way);
+    std::erase_if(route.lanes, [&](const Lane& lane) { return !route.own_paths[lane.path]; });
+  } else {
+    route.part = Part::kAllRows;
+  }
+}
+
 }  // namespace
+
+Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
+  std::vector<Path> by_speed(usual_ways.size());
+  std::iota(by_speed.begin(), by_speed.end(), 1);
+  std::ranges::stable_sort(by_speed, {}, [&](Path path) { return usual_ways[path - 1]; });
+  Paths paths;
+  for (std::size_t rank = part == Part::kOddRows ? 1 : 0; rank < by_speed.size(); rank += 2) paths.set(by_speed[rank]);
+  return paths;
+}
 
 void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned) {
   const auto lay = [&](const Ways& ways, const auto& is_taken) {
@@ -61,12 +84,14 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration ti
 Crossing Route::narrow(Rate rate, Duration time_left, bool is_scanned) {
   if (lanes.empty()) return {};
   boost::container::static_vector<Duration, kMaxPaths + 1> ways;
-  std::bitset<kMaxPaths + 1> seen;
+  Paths seen;
   for (const Lane& lane : lanes) {
     if (!seen[lane.path]) ways.push_back(lane.way);
     seen.set(lane.path);
   }
-  const Crossing crossing = plan_crossing(rate, {ways.data(), ways.size()}, time_left, is_scanned);
+  Crossing crossing = plan_crossing(rate, {ways.data(), ways.size()}, time_left, is_scanned);
+  if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
+    keep_apart(*this, crossing, time_left);
   std::erase_if(lanes, [&](const Lane& lane) { return !crossing.takes(lane.way); });
   return crossing;
 }
@@ -80,7 +105,7 @@ std::vector<Id> Route::peers() const {
 }
 
 int Route::paths() const {
-  std::bitset<kMaxPaths + 1> used;
+  Paths used;
   for (const Lane& lane : lanes) used.set(lane.path);
   return static_cast<int>(used.count());
 }

@@ -1,6 +1,8 @@
 // The links by which one copy of a flow travels.
 #pragma once
 
+#include <bitset>
+
 #include "link/health.h"
 #include "show/crossing.h"
 #include "show/worker_placement.h"
@@ -47,6 +49,13 @@ enum class Part : std::uint8_t { kAllRows, kEvenRows, kOddRows };
 /// packets, which a code of twice the size rides out.
 inline constexpr std::size_t kLeastHolders = 3;
 
+using Paths = std::bitset<kMaxPaths + 1>;
+
+/// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure then
+/// leaves one twin's whole frame, so a slice need leave each only once. Their measurements may differ, so this
+/// goes by the show file's `usual_ways` alone.
+Paths paths_of_twin(Part part, std::span<const Duration> usual_ways);
+
 struct Route {
   Protection protection = Protection::kCoded;
   Cover cover = Cover::kAnyPath;
@@ -54,12 +63,14 @@ struct Route {
   std::vector<Lane> lanes;
   Duration quickest = kMaxDelay;  ///< The delay of its best lane, with no jitter.
   Part part = Part::kAllRows;
+  Paths own_paths;        ///< None, unless twins are to keep apart.
+  bool is_apart = false;  ///< It has been narrowed to those, and its twin has another path in time.
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. If only a path that seems down can bring a frame in
   /// `time_left`, it takes that and the quickest that is up.
   void lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned = false);
-  /// Leaves out the lanes that are too slow for a frame that is due in `time_left`.
+  /// Leaves out the lanes that are too slow for a frame that is due in `time_left`, and those of its twin.
   Crossing narrow(Rate rate, Duration time_left, bool is_scanned = false);
   /// In order, each once.
   std::vector<Id> peers() const;

@@ -41,6 +41,7 @@ class WireCost {
     const auto bytes = static_cast<std::size_t>(std::ceil(picture_mbps * 1e6 / 8 / show_.rate.per_second()));
     const Shape shape(bytes, show_.packet_bytes() - kPacketOverhead);
     const bool is_sliced = may_slice && is_worth_slicing(shape);
+    route.is_apart = is_sliced && part != Part::kAllRows;
     std::size_t packets = is_sliced ? shape.symbols * lanes_for_slice(route, 0, 0).size() : 0;
     for (const RowShare& share : (is_sliced ? parity_after_slices : allot_rows)(route, shape, 0))
       packets += shape.indexes(share.rows).size();

@@ -23,7 +23,7 @@ struct SendOrder {
 struct Copy {
   Id hub{};
   std::vector<Id> holders;
-  int paths = 0;
+  int paths = 0;  ///< Counting one of a twin that keeps apart.
   MonoTime sent_by;
   MonoTime arrival;  ///< Of its last packet.
   Part part = Part::kAllRows;
@@ -31,7 +31,7 @@ struct Copy {
   Copy(Id to, const Route& route, MonoTime last_packet)
       : hub(to),
         holders(route.peers()),
-        paths(route.paths()),
+        paths(route.paths() + (route.is_apart ? 1 : 0)),
         sent_by(last_packet),
         arrival(sent_by + std::ranges::max(route.lanes, {}, &Lane::way).way),
         part(route.part) {}

@@ -26,6 +26,13 @@ bool is_idle(const Subscription& subscription) {
 /// stands alone is never shed.
 Id shed_with(const Flow& flow) { return flow.essence == Essence::kProxy ? flow.id : flow.source; }
 
+/// Twins must agree on this, so it rests on the show file alone, with a margin for paths that are slower.
+bool may_be_sliced(const Show& show, const Flow& flow, std::span<const Duration> usual_ways, Duration delay) {
+  const Duration time_left = delay - flow.intake - show.rate.period() / 2;
+  return show.protection == Protection::kCoded && flow.is_scanned() && is_worth_slicing(usual_shape(show, flow)) &&
+         plan_crossing(show.rate, usual_ways, time_left, true).calls_for_slices(show.rate);
+}
+
 }  // namespace
 
 std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, Subscriptions subscriptions) {
@@ -266,9 +273,10 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   route.cover = hub.controller.state() == State::kLean ? Cover::kLossOnly
                 : has_all_holders                      ? Cover::kAnyPathOrPeer
                                                        : Cover::kAnyPath;
-  if (twin_.shares(now, subscriber.site, show.flows.at(subscription.flow)))
-    route.part =
-        show.sites.at(node_.self().site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
+  if (!twin_.shares(now, subscriber.site, flow)) return route;
+  route.part = show.sites.at(flow.site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
+  if (const auto ways = usual_ways(show, flow.site, subscriber.site); may_be_sliced(show, flow, ways, subscription.delay))
+    route.own_paths = paths_of_twin(route.part, ways);
   return route;
 }
 

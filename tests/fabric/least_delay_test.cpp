@@ -222,6 +222,67 @@ TEST_P(InSlices, OneFaultCostsNoFrame) {
   }
 }
 
+/// The packets that v1's gateways send in a second, for each one of data.
+double packets_for_each_of_data(Fabric& fabric) {
+  std::map<std::pair<Id, FrameNumber>, std::pair<double, std::uint32_t>> frames;
+  fabric.run_to(0s);
+  const FrameNumber first = fabric.show->rate.frame_at(fabric.world.now()) + 2;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes).value().header;
+    if (sender.site != id_of("v1") || header.frame() < first || header.frame() >= first + 45) return true;
+    auto& [packets, bytes] = frames[{header.flow, header.frame()}];
+    packets += static_cast<double>(packets_in(batch));
+    bytes = std::max(bytes, header.frame_bytes);
+    return true;
+  });
+  fabric.run_to(1s);
+  fabric.world.tap = {};
+  double packets = 0;
+  double symbols = 0;
+  for (const auto& [key, frame] : frames) {
+    packets += frame.first;
+    symbols += Shape(frame.second, symbol_bytes(*fabric.show)).symbols;
+  }
+  return packets / symbols;
+}
+
+Scene scanning_twins(const std::vector<int>& delays_ms, double delay_ms, const std::string& fault = "") {
+  Scene scene = scene_of(delays_ms, delay_ms, fault);
+  scene.seconds = 1.5;
+  scene.mbps = 300;
+  scene.cameras = 1;
+  scene.gateways = 2;
+  scene.video = ", scan = true";
+  scene.operators = "per_minute = 0";
+  return scene;
+}
+
+TEST(SlicingTwins, SendEachSliceOnceEachWhicheverPathsAreQuickest) {
+  for (const auto& delays_ms : {kDelaysMs, {60, 80, 50, 70}, {60, 60, 60, 60}, {60, 50}}) {
+    Fabric fabric(scanning_twins(delays_ms, 94));
+    EXPECT_LT(packets_for_each_of_data(fabric), 2.6) << testing::PrintToString(delays_ms);
+    fabric.finish();
+  }
+}
+
+TEST(SlicingTwins, SendNoSecondCopyForAProductionThatHasMoreTime) {
+  Scene scene = scanning_twins(kDelaysMs, 94);
+  scene.more_productions =
+      R"({ name = "slow", venues = ["v1"], outputs = 1, delay_ms = 200, survive = "router" })";
+  Fabric fabric(scene);
+  EXPECT_LT(packets_for_each_of_data(fabric), 2.6);
+  fabric.finish();
+}
+
+TEST(SlicingTwins, OutliveAPathWhereOnlyOneOfThemSlices) {
+  // The first gateway's paths are 3 ms longer, so that it slices at this delay and its twin does not.
+  for (const int path : {1, 2}) {
+    Scene scene = scanning_twins(kDelaysMs, 102, fmt::format(R"(do = "cut", site = "a", paths = [{}])", path));
+    scene.events += R"(, { at_s = 0, do = "delay", node = "v1/g1", extra_ms = 3 })";
+    Fabric(scene).finish();
+  }
+}
+
 TEST(LeastDelay, AFrameThatLeftInSlicesIsNotSentAgainWhole) {
   for (const double delay_ms : {89, 91, 93}) {
     Fabric fabric(scanned(scene_of(kDelaysMs, delay_ms)));
@@ -258,12 +319,16 @@ TEST(LeastDelay, SlicesOfAPictureThatItsEncoderAbandonedAreNeverAired) {
 }
 
 TEST(LeastDelay, AShowWithTimeInHandSendsNoSlices) {
-  Fabric fabric(scanned(scene_of(kDelaysMs, 106)));
-  fabric.run_to(0s);
-  int slices = 0;
-  count_slices(fabric, slices);
-  fabric.finish();
-  EXPECT_EQ(slices, 0);
+  for (const int gateways : {1, 2}) {
+    Scene scene = scanned(scene_of(kDelaysMs, 106));
+    scene.gateways = gateways;
+    Fabric fabric(scene);
+    fabric.run_to(0s);
+    int slices = 0;
+    count_slices(fabric, slices);
+    fabric.finish();
+    EXPECT_EQ(slices, 0);
+  }
 }
 
 }  // namespace

@@ -66,5 +66,48 @@ TEST(TwinParts, AreToppedUpWithRowsThatHaveNotBeenSent) {
   }
 }
 
+/// A twin's route for a camera that scans, as it has measured the paths for itself.
+Route narrowed(Part part, const std::vector<Duration>& usual_ways, const std::vector<Duration>& ways) {
+  Route route = route_for(part, static_cast<int>(ways.size()));
+  route.own_paths = paths_of_twin(part, usual_ways);
+  for (Lane& lane : route.lanes) lane.way = ways[lane.path - 1];
+  route.narrow(Rate{}, 80ms, true);
+  return route;
+}
+
+RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhetherToSlice, (std::uint32_t turn)) {
+  const int paths = *rc::gen::inRange(2, kMaxPaths + 1);
+  const auto draw_ways = [&] {
+    std::vector<Duration> ways(paths);
+    for (Duration& way : ways) way = *rc::gen::inRange(40, 80) * 1ms;
+    return ways;
+  };
+  const auto usual_ways = draw_ways();
+  std::vector<std::tuple<Part, Lane, std::uint32_t>> sent;
+  for (const Part part : {Part::kEvenRows, Part::kOddRows}) {
+    const Route route = narrowed(part, usual_ways, draw_ways());
+    const bool slices = *rc::gen::arbitrary<bool>();
+    for (std::uint32_t index = 0; slices && index < kFullRate.symbols; ++index) {
+      for (const Lane& lane : lanes_for_slice(route, turn, index / 32)) sent.emplace_back(part, lane, index);
+    }
+    for (const RowShare& share : (slices ? parity_after_slices : allot_rows)(route, kFullRate, turn)) {
+      for (const std::uint32_t index : kFullRate.indexes(share.rows)) sent.emplace_back(part, share.lane, index);
+    }
+  }
+  const auto least_spare = [&](Part lost_twin, Path lost_path, Id lost_peer) {
+    std::vector<Rows> held(kFullRate.blocks);
+    for (const auto& [part, lane, index] : sent) {
+      if (part != lost_twin && lane.path != lost_path && lane.peer != lost_peer)
+        held[kFullRate.block_of(index)] |= kFullRate.row_of(index);
+    }
+    for (auto index = kFullRate.symbols; kFullRate.is_padding(index); ++index)
+      held[kFullRate.block_of(index)] |= kFullRate.row_of(index);
+    return static_cast<int>(count_rows(std::ranges::min(held, {}, count_rows)) - kFullRate.data_rows);
+  };
+  for (const Part twin : {Part::kEvenRows, Part::kOddRows}) RC_ASSERT(least_spare(twin, kLan, Id{}) >= 4);
+  for (Path path = 1; path <= paths; ++path) RC_ASSERT(least_spare(Part::kAllRows, path, Id{}) >= 4);
+  for (const Id peer : {Id{1}, Id{2}, Id{3}}) RC_ASSERT(least_spare(Part::kAllRows, kLan, peer) >= 4);
+}
+
 }  // namespace
 }  // namespace framelock
