@@ -11,8 +11,6 @@ using State = CongestionController::State;
 constexpr Duration kLongestBacklog = 100ms;
 /// Two of the slowest plans. In a burst most subscriptions lie further ahead, and need no route yet.
 constexpr Duration kOrderAhead = 2 * kSlowBeat;
-/// More than chance loss explains.
-constexpr Duration kMissedRepeats = 3 * kSubscriptionRepeat;
 
 double weight_in_cameras(const Subscription& subscription) {
   return subscription.priority == Priority::kProxy ? 1.0 / 32 : 1;
@@ -39,7 +37,7 @@ std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, 
   Subscribed& subscribed = subscribers_[subscriber];
   // A lower number is an overtaken message, unless it persists: then the subscriber has restarted.
   if (subscriptions.sequence < subscribed.subscriptions.sequence &&
-      now - subscribed.heard < kMissedRepeats)
+      now - subscribed.heard < 3 * kSubscriptionRepeat)
     return std::nullopt;
   std::erase_if(subscriptions.subscriptions, [](const Subscription& subscription) {
     return subscription.delay <= 0ms || subscription.delay > kMaxDelay;
@@ -67,9 +65,8 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
   for (const auto& [id, subscribed] : subscribers_) {
     const NodeConfig& subscriber = show.nodes.at(id);
-    const bool is_silent = now - subscribed.heard > kMissedRepeats;
     for (const Subscription& subscription : subscribed.subscriptions.subscriptions) {
-      if (show.flows.contains(subscription.flow) && !(is_silent && is_superseded(subscriber, subscription)))
+      if (show.flows.contains(subscription.flow))
         by_hub[subscriber.site].push_back({&subscriber, subscription});
     }
   }
@@ -103,16 +100,6 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   for (auto& [flow, list] : orders)
     std::ranges::stable_sort(list, {}, [](const SendOrder& order) { return order.subscription.delay; });
   return orders;
-}
-
-/// A hub's replicas ask alike. So the last words of one that has fallen silent only keep cameras that the
-/// others have since left.
-bool SubscriptionTable::is_superseded(const NodeConfig& subscriber, const Subscription& subscription) const {
-  const MonoTime missed_by = subscribers_.at(subscriber.id).heard + kMissedRepeats;
-  return std::ranges::any_of(subscribers_of(subscriber, subscription), [&](Id neighbour) {
-    const Subscribed* other = lookup(subscribers_, neighbour);
-    return other != nullptr && other->heard > missed_by && std::ranges::count(other->subscriptions.subscriptions, subscription.production, &Subscription::production) > 0;
-  });
 }
 
 /// Leaves in `requests` all that is on air, and as much of the rest as the hub's controller allows.

@@ -55,7 +55,6 @@ class SubscriptionTable {
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
   };
 
-  bool is_superseded(const NodeConfig& subscriber, const Subscription& subscription) const;
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   void admit_backlogs(Hub& hub, std::vector<Request>& requests) const;
   int lanes_up(MonoTime now, Id site) const;
