@@ -279,7 +279,16 @@ TEST(SlicingTwins, OutliveAPathWhereOnlyOneOfThemSlices) {
   for (const int path : {1, 2}) {
     Scene scene = scanning_twins(kDelaysMs, 102, fmt::format(R"(do = "cut", site = "a", paths = [{}])", path));
     scene.events += R"(, { at_s = 0, do = "delay", node = "v1/g1", extra_ms = 3 })";
-    Fabric(scene).finish();
+    Fabric fabric(scene);
+    std::set<std::string> slicers;
+    fabric.run_to(900ms);
+    fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+      if (sender.site == id_of("v1") && Packet::parse(batch.bytes).value().header.scan != 0) slicers.insert(sender.name);
+      return true;
+    });
+    fabric.run_to(1s);
+    EXPECT_THAT(slicers, testing::ElementsAre("v1/g1"));
+    fabric.finish();
   }
 }
 
