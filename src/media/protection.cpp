@@ -92,7 +92,7 @@ class Deal {
     std::uint32_t at_stake = 0;
     if (route.cover != Cover::kLossOnly && on_a_path < rows) at_stake = on_a_path;
     if (route.cover == Cover::kAnyPathOrPeer && on_a_peer < rows) at_stake = std::max(at_stake, on_a_peer);
-    if (at_stake > 0 && rows < rows_for_sudden_loss(shape)) return false;
+    if (at_stake > 0 && route.cover != Cover::kAnyPathOnly && rows < rows_for_sudden_loss(shape)) return false;
     const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
     if (senders > 1 && route.cover != Cover::kLossOnly &&
         risk(shape, rows_, on_a_path / senders, loss) > kLoneTwinRisk * shape.blocks)

@@ -58,6 +58,7 @@ class SubscriptionTable {
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   void admit_backlogs(Hub& hub, std::vector<Request>& requests) const;
   int lanes_up(MonoTime now, Id site) const;
+  bool has_other_hub(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);
   std::vector<Id> subscribers_of(const NodeConfig& subscriber, const Subscription& subscription) const;
