@@ -56,13 +56,14 @@ SliceSender::Started SliceSender::start(MonoTime now, const VenuePlan& plan, con
                    .scan = scan}};
   Transmission& load = started.load;
   const MonoTime capture = kit_.timebase.mono(kit_.rate.capture(slice.frame));
+  started.whole_at = capture + slice.latency;
   for (const SendOrder& order : orders_of(plan, slice.flow)) {
     const MonoTime due = capture + order.subscription.delay;
     const MonoTime deadline = due - order.route.quickest;
-    if (!wants(order, slice.frame) || deadline <= std::max(now, capture + slice.latency)) continue;
+    if (!wants(order, slice.frame) || deadline <= std::max(now, started.whole_at)) continue;
     Route route = order.route;
     const Crossing crossing = route.narrow(kit_.rate, order.subscription.delay - slice.latency, true);
-    Copy own(order.hub, route, capture + slice.latency + crossing.pacing);
+    Copy own(order.hub, route, started.whole_at + crossing.pacing);
     if (std::ranges::none_of(started.copies,
                              [&](const Copy& copy) { return copy.serves(order, due, own); })) {
       if (!crossing.calls_for_slices(kit_.rate)) continue;
@@ -112,6 +113,12 @@ std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, 
   std::ranges::move(group_symbols(parity, shape, 1), std::back_inserter(load.groups));
   sender_.add(std::move(load));
   return std::move(started.copies);
+}
+
+MonoTime SliceSender::next_whole() const {
+  MonoTime next = kNever;
+  for (const auto& [key, started] : started_) next = started.slices.empty() ? next : std::min(next, started.whole_at);
+  return next;
 }
 
 void SliceSender::keep_only(FrameNumber first, FrameNumber last) {

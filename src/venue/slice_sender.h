@@ -30,6 +30,8 @@ class SliceSender {
   /// Sends the rest of the frame and its parity, if the slices that have left are the start of this very
   /// picture. Returns the copies that are then on their way.
   std::vector<Copy> finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
+  /// When the next frame of which slices have left should be whole. It may be past.
+  MonoTime next_whole() const;
   /// Gives up on frames outside this range, which their cameras never finished.
   void keep_only(FrameNumber first, FrameNumber last);
 
@@ -39,6 +41,7 @@ class SliceSender {
     std::vector<Route> routes;
     std::vector<Copy> copies;  ///< One for each route.
     std::vector<GrainPtr> slices;
+    MonoTime whole_at;
 
     std::uint32_t symbols() const { return static_cast<std::uint32_t>(slices.size()) * Slice::kSymbols; }
     std::uint64_t turn() const { return load.frame + static_cast<std::uint32_t>(load.flow); }

@@ -32,6 +32,9 @@ VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const La
       sender_(kit_),
       backlog_sender_(kit_) {}
 
+/// Slices can wait for each other, but what the end of their frame waits is added to the least delay.
+Duration VenueWorker::longest_holdoff() const { return awaits_sliced_frame_ ? 0ns : MediaWorker::longest_holdoff(); }
+
 void VenueWorker::deliver(Id flow, FrameNumber frame, Bytes bytes) {
   delivered_.post(
       {flow, frame,
@@ -142,6 +145,8 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
       continue;
     keep(now, std::move(captured));
   }
+  // The next turn may be a holdoff away, and would begin another.
+  awaits_sliced_frame_ = slice_sender_.next_whole() <= now + 2 * MediaWorker::longest_holdoff();
   for (Resend& request : resends_.take()) serve(now, std::move(request));
   const auto first_turn = [&] {
     return std::ranges::min_element(next_turns_, {}, [](const auto& turn) { return turn.second; });

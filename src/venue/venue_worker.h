@@ -25,6 +25,8 @@ class VenueWorker final : public MediaWorker {
   VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
               Mailbox<Signal>& signals);
 
+  Duration longest_holdoff() const override;
+
   // Any thread may call these.
 
   void deliver(Id flow, FrameNumber frame, Bytes bytes);
@@ -74,6 +76,7 @@ class VenueWorker final : public MediaWorker {
   BacklogPacer pacer_;
   std::map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
   SliceSender slice_sender_{kit_, sender_};
+  bool awaits_sliced_frame_ = false;
   std::map<Id, std::deque<Captured>> history_;
   FrameNumber next_capture_ = 0;
   double resend_credit_packets_ = 0;

@@ -46,7 +46,7 @@ class InterruptModerator {
     const std::int64_t bytes = std::max<std::int64_t>(std::exchange(bytes_, 0), 1);
     const Duration shortest = std::max(kShortestHoldoff, is_patient ? longest - kUsualHoldoff : 0ns);
     const std::int64_t bunch = is_patient ? kPatientBunchBytes : kBunchBytes;
-    const Duration holdoff = std::clamp(gap * bunch / bytes, shortest, longest);
+    const Duration holdoff = std::min(std::max(gap * bunch / bytes, shortest), longest);
     if (were_held || gap < holdoff) held_until_ = now + holdoff;
     last_turn_ = now;
   }
