@@ -91,7 +91,7 @@ class Reader final : public ServiceLoop {
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing,
             [this, key = key](const Sighting& picture) { return agree(key, picture); });
         if (key.second == Use::kPicture)
-          stream.input->offer_slices_to(std::bind_front(&Intake::begin_slices, &intake_, key.first));
+          stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
       }
       const RtpInput& old = stream.input->setting();
       for (std::size_t leg = 0; leg < old.legs(); ++leg) {
@@ -131,7 +131,18 @@ class Reader final : public ServiceLoop {
     while (reads < kMaxReads && stream.legs.at(leg).socket->receive(space_, take) >= ReceiveSpace::kBatches)
       ++reads;
     has_read_ = true;
-    is_behind_ = is_behind_ || reads == kMaxReads;
+    is_pressed_ = is_pressed_ || reads == kMaxReads;
+  }
+
+  /// A frame that leaves in slices has no time to spare, so its last packets are read as they come.
+  SliceSink begin_slices(Id camera, FrameNumber frame, Duration latency, std::size_t bytes) {
+    SliceSink sink = intake_.begin_slices(camera, frame, latency, bytes);
+    if (!sink) return sink;
+    const auto nearly_all = static_cast<double>(bytes) * (1 - to_seconds(2 * kReadInterval) * show().rate.per_second());
+    return [this, nearly_all, sink = std::move(sink)](Bytes so_far) {
+      is_pressed_ = is_pressed_ || static_cast<double>(so_far.size()) > nearly_all;
+      sink(so_far);
+    };
   }
 
   std::optional<FrameNumber> agree(Key key, const Sighting& picture) {
@@ -155,8 +166,8 @@ class Reader final : public ServiceLoop {
   }
 
   MonoTime on_poll(MonoTime now) override {
-    const bool is_behind = std::exchange(is_behind_, false);
-    if (std::exchange(has_read_, false) && !is_behind) {
+    const bool is_pressed = std::exchange(is_pressed_, false);
+    if (std::exchange(has_read_, false) && !is_pressed) {
       std::this_thread::sleep_for(round_began_ + kReadInterval - now);
       round_began_ = clock().now();
     }
@@ -209,7 +220,7 @@ class Reader final : public ServiceLoop {
   std::map<Key, Stream> streams_;
   ReceiveSpace space_;
   bool has_read_ = false;
-  bool is_behind_ = false;
+  bool is_pressed_ = false;
   MonoTime round_began_;
 };
 
