@@ -327,6 +327,39 @@ TEST(LeastDelay, SlicesOfAPictureThatItsEncoderAbandonedAreNeverAired) {
   fabric.finish();
 }
 
+TEST(LeastDelay, TheEndOfAFrameFromARealCameraWaitsForNoneOfItsSlices) {
+  Scene scene = scanned(scene_of(kDelaysMs, 93));
+  scene.cameras = 1;
+  scene.operators = "per_minute = 0";
+  scene.events = R"({ at_s = 0, do = "camera_off", camera = "v1/cam1", excuses = ["v1"] })";
+  Fabric fabric(scene);
+  fabric.run_to(100ms);
+  auto& venue = dynamic_cast<Venue&>(*fabric.world.machine(id_of("v1")).node());
+  const Rate rate = fabric.show->rate;
+  const Id camera = id_of("v1/cam1");
+  bool has_named_frame = false;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    has_named_frame |= sender.name == "v1" && Packet::parse(batch.bytes).value().header.frame_bytes != 0;
+    return true;
+  });
+  const Buffer picture(750'000, 0x55);
+  // The end falls at each point of a holdoff in turn.
+  for (int reads = 17; reads <= 20; ++reads) {
+    const FrameNumber frame = rate.frame_at(fabric.world.now()) + 2;
+    fabric.world.run_until(rate.capture(frame));
+    const SliceSink slices = venue.begin_slices(camera, frame, reads * 1ms, picture.size());
+    ASSERT_TRUE(slices);
+    for (int read = 1; read <= reads; ++read) {
+      fabric.world.run_for(1ms);
+      slices(Bytes(picture).first(picture.size() * read / reads));
+    }
+    has_named_frame = false;
+    venue.deliver(camera, frame, picture);
+    fabric.world.run_for(200us);
+    EXPECT_TRUE(has_named_frame) << reads;
+  }
+}
+
 TEST(LeastDelay, AShowWithTimeInHandSendsNoSlices) {
   for (const int gateways : {1, 2}) {
     Scene scene = scanned(scene_of(kDelaysMs, 106));
