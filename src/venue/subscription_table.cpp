@@ -145,17 +145,19 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
   std::erase_if(hub.shed_until,
                 [&](const auto& entry) { return entry.second + rate.frames_in(longest_delay) < present; });
+  for (auto& [flow, first] : hub.resumes_at) first = std::min(first, present + 1);
+  std::erase_if(hub.resumes_at, [&](const auto& entry) { return !hub.shed_until.contains(entry.first); });
   std::erase_if(requests, [&](const Request& request) {
     const Subscription& subscription = request.subscription;
     const double* load = lookup(load_with, shed_with(node_.show().flows.at(subscription.flow)));
     if (!is_idle(subscription) || load == nullptr || *load <= hub.controller.idle_allowance()) return false;
-    hub.shed_until[subscription.flow] = kForever;
+    hub.shed_until[subscription.flow] = hub.resumes_at[subscription.flow] = kForever;
     return true;
   });
   // A flow resumes with its next frame. Sending those that it missed would fill the path again.
   for (auto& [subscriber, subscription] : requests) {
-    const FrameNumber* until = lookup(hub.shed_until, subscription.flow);
-    if (until != nullptr && is_idle(subscription)) subscription.first = std::max(subscription.first, *until);
+    const FrameNumber* first = lookup(hub.resumes_at, subscription.flow);
+    if (first != nullptr && is_idle(subscription)) subscription.first = std::max(subscription.first, *first);
   }
 }
 

@@ -53,6 +53,8 @@ class SubscriptionTable {
     double loss = 0;
     std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
+    /// The same for idle flows alone. A camera whose backlog is refused may well have room on preview.
+    std::map<Id, FrameNumber> resumes_at;
   };
 
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
