@@ -53,7 +53,8 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
                              : options.dies == "twin" ? part == Part::kEvenRows
                                                       : lane.peer == kDeadRouter;
       const std::size_t scan = 2 * static_cast<std::size_t>(lane.peer) + (part == Part::kOddRows ? 1 : 0);
-      for (const std::uint32_t index : group.indexes) paths.at(lane.path - 1).push_back({index, is_doomed, scan});
+      for (const std::uint32_t index : group.indexes)
+        paths.at(lane.path - 1).push_back({index, is_doomed, scan});
     }
   }
 }
@@ -67,7 +68,8 @@ PathPackets packets_of(const Options& options, const Shape& shape, double loss, 
 
 double bytes_ratio(const Options& options, const Shape& shape, double loss, bool twins) {
   double packets = 0;
-  for (const auto& path : packets_of(options, shape, loss, twins)) packets += static_cast<double>(path.size());
+  for (const auto& path : packets_of(options, shape, loss, twins))
+    packets += static_cast<double>(path.size());
   return packets / shape.symbols;
 }
 
@@ -117,7 +119,8 @@ std::int64_t frames_lost(const Options& options, const Shape& shape, double loss
       if (gone[at].index >= shape.symbols && --parity_left.at(gone[at].scan) == 0) lose_slices(gone[at].scan);
     }
     bool is_lost = false;
-    for (const Sent& sent : gone) is_lost |= --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0;
+    for (const Sent& sent : gone)
+      is_lost |= --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0;
     for (const Sent& sent : gone) spare[shape.block_of(sent.index)] += copies[sent.index]++ == 0 ? 1 : 0;
     gone.clear();
     lost += is_lost ? 1 : 0;
@@ -145,10 +148,8 @@ int main(int argc, char** argv) {
              options.frames);
   for (const std::size_t bytes : sizes) {
     const Shape shape(bytes, kSymbolBytes);
-    fmt::print("{:>11} | {:.2f} {:.2f} {:.2f} | {} {}\n", bytes,
-               bytes_ratio(options, shape, 0.005, false),
-               bytes_ratio(options, shape, 0.01, false),
-               bytes_ratio(options, shape, 0.005, true),
+    fmt::print("{:>11} | {:.2f} {:.2f} {:.2f} | {} {}\n", bytes, bytes_ratio(options, shape, 0.005, false),
+               bytes_ratio(options, shape, 0.01, false), bytes_ratio(options, shape, 0.005, true),
                frames_lost(options, shape, 0.01, 4), frames_lost(options, shape, 0.01, 30));
   }
 }

@@ -56,7 +56,8 @@ std::uint32_t rows_for_sudden_loss(const Shape& shape) {
 
 /// Whether each twin sends a slice once. A failure then leaves the other's copy.
 bool twins_share_slices(const Route& route) {
-  return route.part != Part::kAllRows && route.protection == Protection::kCoded && (route.is_apart || route.paths() == 1);
+  return route.part != Part::kAllRows && route.protection == Protection::kCoded &&
+         (route.is_apart || route.paths() == 1);
 }
 
 /// Deals rows out so that lanes, paths and peers each have as even a share as can be.
@@ -92,7 +93,8 @@ class Deal {
     std::uint32_t at_stake = 0;
     if (route.cover != Cover::kLossOnly && on_a_path < rows) at_stake = on_a_path;
     if (route.cover == Cover::kAnyPathOrPeer && on_a_peer < rows) at_stake = std::max(at_stake, on_a_peer);
-    if (at_stake > 0 && route.cover != Cover::kAnyPathOnly && rows < rows_for_sudden_loss(shape)) return false;
+    if (at_stake > 0 && route.cover != Cover::kAnyPathOnly && rows < rows_for_sudden_loss(shape))
+      return false;
     const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
     if (senders > 1 && route.cover != Cover::kLossOnly &&
         risk(shape, rows_, on_a_path / senders, loss) > kLoneTwinRisk * shape.blocks)
@@ -168,8 +170,9 @@ void move_to_part(std::vector<RowShare>& shares, Part part) {
 Lane lane_of_twin(const Route& route, std::uint64_t turn) {
   const std::vector<Id> peers = route.peers();
   const Id peer = peers[(turn + (route.part == Part::kOddRows ? 1 : 0)) % peers.size()];
-  const auto first = std::ranges::find(route.lanes, peer, &Lane::peer);
-  return first[static_cast<int>(turn / peers.size() % std::ranges::count(route.lanes, peer, &Lane::peer))];
+  std::vector<Lane> lanes = route.lanes;
+  std::erase_if(lanes, [&](const Lane& lane) { return lane.peer != peer; });
+  return lanes[turn / peers.size() % lanes.size()];
 }
 
 /// Enough parity for one run of loss, in the rows after the first `used`.

@@ -29,8 +29,10 @@ Path quickest_of(const Ways& ways) {
 /// quicker. With none, it must do alone, since its twin may have all on one path.
 void keep_apart(Route& route, Crossing& crossing, Duration time_left) {
   Duration own_way = Duration::max();
-  for (const Lane& lane : route.lanes) own_way = route.own_paths[lane.path] ? std::min(own_way, lane.way) : own_way;
-  route.is_apart = crossing.takes(own_way) || own_way <= time_left - crossing.pacing - FrameTimeline::kRouterHandling;
+  for (const Lane& lane : route.lanes)
+    own_way = route.own_paths[lane.path] ? std::min(own_way, lane.way) : own_way;
+  route.is_apart =
+      crossing.takes(own_way) || own_way <= time_left - crossing.pacing - FrameTimeline::kRouterHandling;
   if (route.is_apart) {
     crossing.longest_way = std::max(crossing.longest_way, own_way);
     std::erase_if(route.lanes, [&](const Lane& lane) { return !route.own_paths[lane.path]; });
@@ -46,7 +48,8 @@ Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
   std::iota(by_speed.begin(), by_speed.end(), 1);
   std::ranges::stable_sort(by_speed, {}, [&](Path path) { return usual_ways[path - 1]; });
   Paths paths;
-  for (std::size_t rank = part == Part::kOddRows ? 1 : 0; rank < by_speed.size(); rank += 2) paths.set(by_speed[rank]);
+  for (std::size_t rank = part == Part::kOddRows ? 1 : 0; rank < by_speed.size(); rank += 2)
+    paths.set(by_speed[rank]);
   return paths;
 }
 

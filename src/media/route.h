@@ -56,9 +56,9 @@ inline constexpr std::size_t kLeastHolders = 3;
 
 using Paths = std::bitset<kMaxPaths + 1>;
 
-/// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure then
-/// leaves one twin's whole frame, so a slice need leave each only once. Their measurements may differ, so this
-/// goes by the show file's `usual_ways` alone.
+/// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure
+/// then leaves one twin's whole frame, so a slice need leave each only once. Their measurements may differ,
+/// so this goes by the show file's `usual_ways` alone.
 Paths paths_of_twin(Part part, std::span<const Duration> usual_ways);
 
 struct Route {

@@ -60,8 +60,10 @@ void tidy(std::vector<Subscription>& subscriptions);
 /// The earliest frame that only `after` asks for, or kForever. Both are tidy.
 FrameNumber first_new_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
 /// The first of a flow that was wanted without end, and no longer is.
-FrameNumber first_dropped_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
+FrameNumber first_dropped_frame(const std::vector<Subscription>& before,
+                                const std::vector<Subscription>& after);
 /// The venue must act by the capture of this one: too late costs a new frame, or the bytes of a dropped one.
-FrameNumber first_changed_frame(const std::vector<Subscription>& before, const std::vector<Subscription>& after);
+FrameNumber first_changed_frame(const std::vector<Subscription>& before,
+                                const std::vector<Subscription>& after);
 
 }  // namespace framelock

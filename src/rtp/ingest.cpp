@@ -138,7 +138,8 @@ class Reader final : public ServiceLoop {
   SliceSink begin_slices(Id camera, FrameNumber frame, Duration latency, std::size_t bytes) {
     SliceSink sink = intake_.begin_slices(camera, frame, latency, bytes);
     if (!sink) return sink;
-    const auto nearly_all = static_cast<double>(bytes) * (1 - to_seconds(2 * kReadInterval) * show().rate.per_second());
+    const auto nearly_all =
+        static_cast<double>(bytes) * (1 - to_seconds(2 * kReadInterval) * show().rate.per_second());
     return [this, nearly_all, sink = std::move(sink)](Bytes so_far) {
       is_pressed_ = is_pressed_ || static_cast<double>(so_far.size()) > nearly_all;
       sink(so_far);

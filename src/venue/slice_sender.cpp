@@ -117,7 +117,8 @@ std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, 
 
 MonoTime SliceSender::next_whole() const {
   MonoTime next = kNever;
-  for (const auto& [key, started] : started_) next = started.slices.empty() ? next : std::min(next, started.whole_at);
+  for (const auto& [key, started] : started_)
+    next = started.slices.empty() ? next : std::min(next, started.whole_at);
   return next;
 }
 

@@ -27,7 +27,8 @@ Id shed_with(const Flow& flow) { return flow.essence == Essence::kProxy ? flow.i
 /// Twins must agree on this, so it rests on the show file alone, with a margin for paths that are slower.
 bool may_be_sliced(const Show& show, const Flow& flow, std::span<const Duration> usual_ways, Duration delay) {
   const Duration time_left = delay - flow.intake - show.rate.period() / 2;
-  return show.protection == Protection::kCoded && flow.is_scanned() && is_worth_slicing(usual_shape(show, flow)) &&
+  return show.protection == Protection::kCoded && flow.is_scanned() &&
+         is_worth_slicing(usual_shape(show, flow)) &&
          plan_crossing(show.rate, usual_ways, time_left, true).calls_for_slices(show.rate);
 }
 
@@ -244,13 +245,15 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
 }
 
 /// Whether the production's other replica stands in another hub, and is getting a copy of its own.
-bool SubscriptionTable::has_other_hub(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription) const {
+bool SubscriptionTable::has_other_hub(MonoTime now, const NodeConfig& subscriber,
+                                      const Subscription& subscription) const {
   const Production* production = lookup(node_.show().productions, subscription.production);
   return production != nullptr && std::ranges::any_of(production->routers, [&](Id router) {
-    const Subscribed* other = lookup(subscribers_, router);
-    return other != nullptr && node_.show().nodes.at(router).site != subscriber.site && node_.link(now, router).up &&
-           std::ranges::count(other->subscriptions.subscriptions, subscription) > 0;
-  });
+           const Subscribed* other = lookup(subscribers_, router);
+           return other != nullptr && node_.show().nodes.at(router).site != subscriber.site &&
+                  node_.link(now, router).up &&
+                  std::ranges::count(other->subscriptions.subscriptions, subscription) > 0;
+         });
 }
 
 Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
@@ -276,7 +279,8 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
     route.cover = Cover::kAnyPathOnly;
   if (!twin_.shares(now, subscriber.site, flow)) return route;
   route.part = show.sites.at(flow.site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
-  if (const auto ways = usual_ways(show, flow.site, subscriber.site); may_be_sliced(show, flow, ways, subscription.delay))
+  if (const auto ways = usual_ways(show, flow.site, subscriber.site);
+      may_be_sliced(show, flow, ways, subscription.delay))
     route.own_paths = paths_of_twin(route.part, ways);
   return route;
 }

@@ -33,7 +33,9 @@ VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const La
       backlog_sender_(kit_) {}
 
 /// Slices can wait for each other, but what the end of their frame waits is added to the least delay.
-Duration VenueWorker::longest_holdoff() const { return awaits_sliced_frame_ ? 0ns : MediaWorker::longest_holdoff(); }
+Duration VenueWorker::longest_holdoff() const {
+  return awaits_sliced_frame_ ? 0ns : MediaWorker::longest_holdoff();
+}
 
 void VenueWorker::deliver(Id flow, FrameNumber frame, Bytes bytes) {
   delivered_.post(

@@ -17,7 +17,10 @@ void count_packets(Fabric& fabric, PacketsSent& sent) {
 }
 
 TEST(Bytes, ACameraThatLeavesTheAirStopsAsSoonAsTheWordCanReachItsVenue) {
-  Fabric fabric({.seconds = 10, .mbps = 1, .cameras = 200, .operators = "per_minute = 240, zipf = 0, preview_share = 0"});
+  Fabric fabric({.seconds = 10,
+                 .mbps = 1,
+                 .cameras = 200,
+                 .operators = "per_minute = 240, zipf = 0, preview_share = 0"});
   PacketsSent sent;
   count_packets(fabric, sent);
   fabric.finish();
@@ -29,7 +32,8 @@ TEST(Bytes, ACameraThatLeavesTheAirStopsAsSoonAsTheWordCanReachItsVenue) {
   std::vector<FrameNumber> overruns;
   for (const auto& [output, cameras] : cuts) {
     for (auto cut = cameras.begin(); std::next(cut) != cameras.end(); ++cut) {
-      if (sent.contains(cut->second)) overruns.push_back(sent.at(cut->second).rbegin()->first + 1 - std::next(cut)->first);
+      if (sent.contains(cut->second))
+        overruns.push_back(sent.at(cut->second).rbegin()->first + 1 - std::next(cut)->first);
     }
   }
   ASSERT_GT(overruns.size(), 10);
@@ -39,12 +43,13 @@ TEST(Bytes, ACameraThatLeavesTheAirStopsAsSoonAsTheWordCanReachItsVenue) {
 }
 
 TEST(Bytes, ACopyHasLessParityOnlyWhileAnotherHubGetsOneToo) {
-  Fabric fabric({.seconds = 2,
-                 .mbps = 300,
-                 .cameras = 1,
-                 .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-                 .production = R"(survive = "hub", deliver = ["a", "b"])",
-                 .events = R"({ at_s = 0.5, do = "kill", node = "b/r1" })"});
+  Fabric fabric(
+      {.seconds = 2,
+       .mbps = 300,
+       .cameras = 1,
+       .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+       .production = R"(survive = "hub", deliver = ["a", "b"])",
+       .events = R"({ at_s = 0.5, do = "kill", node = "b/r1" })"});
   PacketsSent sent;
   count_packets(fabric, sent);
   const FrameNumber zero = fabric.show->rate.frame_at(fabric.world.now());

@@ -148,7 +148,9 @@ TEST(Protection, APathsLanesTakeTurnsInWholeRows) {
   EXPECT_EQ(packets, 955);
   // The short rows of a small frame still fill a batch.
   const Shape small(100'000, kSymbolBytes);
-  EXPECT_EQ(interleave(allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), small, 0), small, kSymbolBytes).size(), 12);
+  EXPECT_EQ(
+      interleave(allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), small, 0), small, kSymbolBytes).size(),
+      12);
 }
 
 TEST(Protection, EveryHolderGetsSomethingEvenOfTwoWholeCopies) {

@@ -25,7 +25,8 @@ TEST(FirstDroppedFrame, IsWhereAFlowNowEndsUnlessSomethingElseStillWantsIt) {
   EXPECT_EQ(first_dropped_frame(before, before), kForever);
   EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, kForever}}), kForever);
   EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, 49}, {Id{2}, 50, kForever}}), 50);
-  EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, 49}, {kCamera, 40, kForever, Priority::kPreview}}), kForever);
+  EXPECT_EQ(first_dropped_frame(before, {{kCamera, 10, 49}, {kCamera, 40, kForever, Priority::kPreview}}),
+            kForever);
   EXPECT_EQ(first_dropped_frame(before, {}), 10);
 }
 

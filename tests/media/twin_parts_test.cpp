@@ -75,7 +75,8 @@ Route narrowed(Part part, const std::vector<Duration>& usual_ways, const std::ve
   return route;
 }
 
-RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhetherToSlice, (std::uint32_t turn)) {
+RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhetherToSlice,
+              (std::uint32_t turn)) {
   const int paths = *rc::gen::inRange(2, kMaxPaths + 1);
   const auto draw_ways = [&] {
     std::vector<Duration> ways(paths);
@@ -91,7 +92,8 @@ RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhether
       for (const Lane& lane : lanes_for_slice(route, turn, index / 32)) sent.emplace_back(part, lane, index);
     }
     for (const RowShare& share : (slices ? parity_after_slices : allot_rows)(route, kFullRate, turn)) {
-      for (const std::uint32_t index : kFullRate.indexes(share.rows)) sent.emplace_back(part, share.lane, index);
+      for (const std::uint32_t index : kFullRate.indexes(share.rows))
+        sent.emplace_back(part, share.lane, index);
     }
   }
   const auto least_spare = [&](Part lost_twin, Path lost_path, Id lost_peer) {
