@@ -34,7 +34,8 @@ It is a quarter of the packets, so at the old peak rate it takes 1.7 ms, as the 
 | 250 kB, `--sliced` | 3.06 | 0 | 13,589 | 0 | 32 |
 
 Twins pay more: 4.51 packets between them, against 2.36. Each sends both copies. With one copy each, a dead path would take both
-whenever they disagreed on which paths are in time, and each judges that for itself.
+whenever they disagreed on which paths are in time, and each judges that for itself. That has since been mended: see
+[twins-keep-apart](twins-keep-apart.md), and [last-packet-out](last-packet-out.md) for the delay.
 
 ## Two pictures under one number
 A slice cannot bear the picture's checksum. A version from the camera's SSRC and timestamp would not do: a main and a spare encoder

@@ -1,0 +1,42 @@
+# Twins that slice keep apart
+
+## Problem
+Twin gateways each sent every [slice](slices.md) twice: 4.5 packets for each of data, against 2.36 for whole frames. One copy from each is enough, if the two
+never share a path or a router. But each twin measures the paths for itself, and decides for itself whether to slice.
+
+## Options
+Only the last was built.
+
+| | why not |
+| --- | --- |
+| The first twin takes the quickest path, and the second the next. | They meet on one path whenever two are nearly equal. |
+| The first takes the lowest number that is in time, and the second the highest. | They meet when the second and third paths are nearly equal. |
+| Each says which path it takes, through the routers. | A handshake for each change, and a round trip in which they may be wrong. |
+| The second sends sums of pairs of slices. | It needs no agreement, but routers would need a second code. |
+| **The show file shares out the paths.** | Chosen. Both have the same file, so they cannot disagree. A wrong file costs bytes, and no protection. |
+
+Paths are ranked by their usual delays, and each twin owns every other one. Routers take slices in turn, with the second twin one ahead.
+
+The catch is a twin that does not slice while the other does. If it spread its 28 rows over both paths, the death of the slicer's path would leave 14. So
+twins keep apart for whole frames too, whenever the show file says that slices are within half a period of being needed. A twin that has none of its own
+paths in time, and two of the other's, sends what a lone gateway would.
+
+## Measured
+Each twin is then one path's half of a lone gateway, and the worst failure has the same risk. By `code_risk --paths 2 --sliced`, for 750 kB at 1% loss, frames lost in a million:
+
+| | packets for each of data | a path or twin dies: runs of 4 | of 30 | a router dies: runs of 4 | of 30 |
+| --- | --- | --- | --- | --- | --- |
+| one gateway | 2.51 | 1 | 3,522 | 0 | 11 |
+| twins | 2.51 | 1 | 3,522 | 0 | 946 |
+
+Before, two copies outlived a path or a router, so twins were safer there than one gateway. They no longer are.
+
+In the simulator, `real-cameras.toml` was given twins and two outputs, and in 9 s lost each of its two quickest paths, a twin at each venue, and a router.
+No run had a repeat. Bytes, as a multiple of those needed:
+
+| delay, ms | 91 | 93 | 98 | 101 | 104 | 110 | 116 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 5.01 | 4.85 | 4.98 | 4.21 | 3.21 | 3.20 | 2.93 |
+| now | 3.00 | 2.86 | 2.98 | 2.92 | 2.84 | 2.85 | 2.85 |
+
+Slices stop at about 102 ms. Whole frames were clean from 98 or 100, but with nothing in hand, and there slices now cost 6% more packets for 5 ms of slack.
