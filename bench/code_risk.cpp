@@ -40,7 +40,7 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
   }
   if (options.sliced && part != Part::kAllRows)
     route.own_paths = paths_of_twin(part, std::vector<Duration>(options.paths));
-  route.narrow(Rate{}, kMaxDelay);
+  route.narrow(Supply::whole({}), kMaxDelay);
   std::vector<SymbolGroup> groups;
   for (std::uint32_t index = 0; options.sliced && index < shape.symbols; ++index)
     groups.push_back({{index}, lanes_for_slice(route, 0, index / Slice::kSymbols)});

@@ -53,7 +53,7 @@ Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
   return paths;
 }
 
-void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned) {
+void Route::lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duration time_left) {
   const auto lay = [&](const Ways& ways, const auto& is_taken) {
     for (const auto& [peer, link, worker] : links) {
       for (Path path = 0; path <= kMaxPaths; ++path) {
@@ -68,7 +68,7 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration ti
   const auto is_known = [](const LinkHealth& link, Path path) { return link.paths[path].delay > 0ms; };
   const auto may_be_up = [&](const LinkHealth& link, Path path) { return link.up && is_known(link, path); };
   const auto is_in_time = [&](Duration way) {
-    return way != Duration::max() && least_crossing_time(rate, {&way, 1}, is_scanned) <= time_left;
+    return way != Duration::max() && least_crossing_time(supply, {&way, 1}) <= time_left;
   };
 
   const Ways up = ways_where(links, is_up);
@@ -84,7 +84,7 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration ti
   lay(pair, may_be_up);
 }
 
-Crossing Route::narrow(Rate rate, Duration time_left, bool is_scanned) {
+Crossing Route::narrow(Supply supply, Duration time_left) {
   if (lanes.empty()) return {};
   boost::container::static_vector<Duration, kMaxPaths + 1> ways;
   Paths seen;
@@ -92,7 +92,7 @@ Crossing Route::narrow(Rate rate, Duration time_left, bool is_scanned) {
     if (!seen[lane.path]) ways.push_back(lane.way);
     seen.set(lane.path);
   }
-  Crossing crossing = plan_crossing(rate, {ways.data(), ways.size()}, time_left, is_scanned);
+  Crossing crossing = plan_crossing(supply, {ways.data(), ways.size()}, time_left);
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
     keep_apart(*this, crossing, time_left);
   std::erase_if(lanes, [&](const Lane& lane) { return !crossing.takes(lane.way); });

@@ -74,9 +74,9 @@ struct Route {
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. If only a path that seems down can bring a frame in
   /// `time_left`, it takes that and the quickest that is up.
-  void lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned = false);
+  void lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duration time_left);
   /// Leaves out the lanes that are too slow for a frame that is due in `time_left`, and those of its twin.
-  Crossing narrow(Rate rate, Duration time_left, bool is_scanned = false);
+  Crossing narrow(Supply supply, Duration time_left);
   /// In order, each once.
   std::vector<Id> peers() const;
   int paths() const;

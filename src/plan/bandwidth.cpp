@@ -260,7 +260,7 @@ class TrafficCount {
   /// On the path that has `own_way`. Only those that are in time carry a share.
   double flow_mbps(const Flow& flow, Id hub, const std::vector<Duration>& ways, Duration own_way,
                    Duration delay) {
-    const Crossing crossing = plan_crossing(show_.rate, ways, delay - flow.intake, flow.is_scanned());
+    const Crossing crossing = plan_crossing({show_.rate, flow.intake}, ways, delay - flow.intake);
     if (!crossing.takes(own_way)) return 0;
     const auto paths = std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); });
     const std::size_t gateways = gateways_at(flow.site);

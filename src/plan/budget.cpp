@@ -24,7 +24,7 @@ Duration intake_at(const Show& show, Id venue, bool counts_latency = true) {
 
 /// From a frame's being whole at the venue to its leaving a replica, with any one path lost.
 Duration crossing_time(const Show& show, Id venue, Id hub) {
-  return least_crossing_time(show.rate, usual_ways(show, venue, hub), intake_at(show, venue) > 0ns);
+  return least_crossing_time({show.rate, intake_at(show, venue)}, usual_ways(show, venue, hub));
 }
 
 Id farthest_venue(const Show& show, const Production& production, Id hub) {
@@ -46,8 +46,7 @@ Budget budget_of(const Show& show, const Production& production) {
       if (intake_at(show, venue) + crossing <= budget.intake + budget.way + budget.sending) continue;
       budget.intake = intake_at(show, venue);
       budget.farthest_venue = venue;
-      budget.sending =
-          FrameTimeline::least_pacing(show.rate, budget.intake > 0ns) + FrameTimeline::kRouterHandling;
+      budget.sending = Supply(show.rate, budget.intake).least_pacing() + FrameTimeline::kRouterHandling;
       budget.way = crossing - budget.sending;
     }
   }

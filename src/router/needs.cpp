@@ -82,12 +82,13 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
 Need time_need(const Show& show, const Subscription& frames, Id output, const LinkHealth& venue) {
   constexpr Duration kMargin = 2ms;
   const Flow& flow = show.flows.at(frames.flow);
+  const Supply supply(show.rate, flow.intake);
   std::vector<PathHealth> paths;
   std::ranges::copy_if(venue.paths, std::back_inserter(paths),
                        [](const PathHealth& path) { return path.up || path.delay > 0ns; });
   if (paths.empty()) paths.push_back({.delay = venue.delay});
   // A path that is down counts here, since it is the failure for which the least delay allows.
-  Duration least = least_crossing_time(show.rate, ways_of(paths), flow.is_scanned());
+  Duration least = least_crossing_time(supply, ways_of(paths));
   // Whole copies have next to no parity, so they need every path that they can have.
   for (const PathHealth& path : paths) {
     if (show.protection == Protection::kDuplicate && path.delay < frames.delay)
@@ -97,7 +98,7 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
 
   const std::vector<Duration> ways = ways_of(paths);
   const auto arrival = [&](Duration delay) {
-    const Crossing crossing = plan_crossing(show.rate, ways, delay - flow.intake, flow.is_scanned());
+    const Crossing crossing = plan_crossing(supply, ways, delay - flow.intake);
     // A path that is in trouble is not waited for: parity stands in for it.
     Duration slowest{};
     for (const PathHealth& path : paths)
@@ -105,8 +106,7 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
     return flow.intake + crossing.pacing + slowest + kMargin;
   };
   const Duration quickest = std::ranges::min(ways);
-  const Duration least_time =
-      std::max(least, least_crossing_time(show.rate, {&quickest, 1}, flow.is_scanned()));
+  const Duration least_time = std::max(least, least_crossing_time(supply, {&quickest, 1}));
   Need need{frames,
             output,
             arrival(frames.delay),
@@ -115,7 +115,7 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
             2 * std::ranges::min(paths, {}, &PathHealth::delay).delay + PathHealth::kOrdinaryJitter,
             static_cast<int>(usual_shape(show, flow).symbols),
             flow.intake + easy_crossing_time(show.rate, ways),
-            plan_crossing(show.rate, ways, least_time, flow.is_scanned()).longest_way};
+            plan_crossing(supply, ways, least_time).longest_way};
   std::ranges::transform(venue.paths, need.ways.begin(),
                          [](const PathHealth& path) { return path.up ? path.ordinary_way() : 0ns; });
   return need;

@@ -231,9 +231,9 @@ void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_
     // A picture is usually ready a period before it is due.
     const Duration time_left = show().rate.period() + delivery.window;
     routes.back().lay_lanes(
-        {{&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id)}}, show().rate,
-        time_left);
-    routes.back().narrow(show().rate, time_left);
+        {{&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id)}},
+        Supply::whole(show().rate), time_left);
+    routes.back().narrow(Supply::whole(show().rate), time_left);
   }
 
   const OutputCuts* cuts = lookup(*cut_list.outputs, output.id);

@@ -24,13 +24,14 @@ Duration time_for(Duration pacing, Duration way) { return pacing + way + FrameTi
 
 }  // namespace
 
-Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_left, bool is_scanned) {
+Crossing plan_crossing(Supply supply, std::span<const Duration> ways, Duration time_left) {
+  const Rate rate = supply.rate();
   const auto [quickest, second] = two_quickest(ways);
-  const Duration hurried = FrameTimeline::least_pacing(rate, is_scanned);
+  const Duration hurried = supply.least_pacing();
   // Slices take a path before it is known just when the frame will be whole, so it gets the benefit of the
   // doubt.
   const auto is_in_time = [&](Duration way) {
-    return (is_scanned ? way : time_for(hurried, way)) <= time_left;
+    return (supply.is_scanned() ? way : time_for(hurried, way)) <= time_left;
   };
   // No path is in time by its way, but some packets are quicker than that, and so may be this direction.
   if (!is_in_time(quickest)) return {hurried, std::max(second, time_left)};
@@ -41,8 +42,8 @@ Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_
   return {pacing, std::max(needed, at_ease - pacing)};
 }
 
-Duration least_crossing_time(Rate rate, std::span<const Duration> ways, bool is_scanned) {
-  return time_for(FrameTimeline::least_pacing(rate, is_scanned), two_quickest(ways).second);
+Duration least_crossing_time(Supply supply, std::span<const Duration> ways) {
+  return time_for(supply.least_pacing(), two_quickest(ways).second);
 }
 
 Duration easy_crossing_time(Rate rate, std::span<const Duration> ways) {

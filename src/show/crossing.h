@@ -8,6 +8,25 @@
 
 namespace framelock {
 
+/// How frames come to the node that sends them: all at once, or scanned out over a period.
+class Supply {
+ public:
+  /// `intake` is as in a Flow.
+  Supply(Rate rate, Duration intake) : rate_(rate), is_scanned_(intake > 0ns) {}
+  static Supply whole(Rate rate) { return {rate, 0ns}; }
+  static Supply scanned(Rate rate) { return {rate, rate.period()}; }
+
+  Rate rate() const { return rate_; }
+  bool is_scanned() const { return is_scanned_; }
+  /// The least time in which a frame leaves, once it is whole. Of a scanned one the slices have gone by then,
+  /// and only the parity is left, which is a quarter of the packets.
+  Duration least_pacing() const { return FrameTimeline::hurried_pacing(rate_) / (is_scanned_ ? 4 : 1); }
+
+ private:
+  Rate rate_;
+  bool is_scanned_;
+};
+
 /// How one frame crosses the wide area. A path's **way** is its delay, jitter included.
 struct Crossing {
   Duration pacing{};       ///< Its packets are spread over this long.
@@ -21,12 +40,11 @@ struct Crossing {
 /// With time to spare a frame takes every path, at an easy pace. With less it leaves out the slow ones. When
 /// only the two quickest are left it hurries, since either of them may fail. Then it takes the quickest
 /// alone. `ways` are those of the paths that are up, in any order, and `time_left` runs to when the frame is
-/// due, from when it is whole. A frame that `is_scanned` can hurry more.
-Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_left,
-                       bool is_scanned = false);
+/// due, from when it is whole.
+Crossing plan_crossing(Supply supply, std::span<const Duration> ways, Duration time_left);
 
 /// The least `time_left` in which a frame still outlives the failure of any one of these paths.
-Duration least_crossing_time(Rate rate, std::span<const Duration> ways, bool is_scanned = false);
+Duration least_crossing_time(Supply supply, std::span<const Duration> ways);
 
 /// The least `time_left` in which a frame takes all of these paths, at an easy pace.
 Duration easy_crossing_time(Rate rate, std::span<const Duration> ways);

@@ -69,9 +69,6 @@ struct Flow {
   Id site{};  ///< Whose gateways send it.
   double mbps = 0;
   Duration intake{};  ///< From a frame's capture until its gateway has all of it.
-
-  /// Whether its frames come in over a period, and not all at once.
-  bool is_scanned() const { return intake > 0ns; }
 };
 
 /// An output goes to its receivers as several flows, so that no level waits for another. Its picture layers

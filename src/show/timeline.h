@@ -21,11 +21,6 @@ class FrameTimeline {
   static Duration venue_pacing(Rate rate) { return rate.period() * 3 / 4; }
   /// Or over as little as this, if the delay is too short for that (show/crossing.h).
   static Duration hurried_pacing(Rate rate) { return rate.period() / 3; }
-  /// The least that it takes. A scanned frame can leave in slices as it comes, and once it is whole only the
-  /// parity is left, which is a quarter of the packets.
-  static Duration least_pacing(Rate rate, bool is_scanned) {
-    return hurried_pacing(rate) / (is_scanned ? 4 : 1);
-  }
   /// A router that has the time spreads a picture's packets over this long.
   static Duration router_pacing(Rate rate) { return rate.period() * 2 / 5; }
   /// How long a packet may wait to be read, by a thread whose frames have this much slack.

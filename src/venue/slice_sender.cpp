@@ -22,9 +22,10 @@ bool calls_for_slices(const VenuePlan& plan, Id flow, FrameNumber frame, Duratio
   const Rate rate = plan.show->rate;
   return bytes > 0 && is_worth_slicing({bytes, symbol_bytes(*plan.show)}) &&
          std::ranges::any_of(orders_of(plan, flow), [&](const SendOrder& order) {
-           return wants(order, frame) && Route(order.route)
-                                             .narrow(rate, order.subscription.delay - latency, true)
-                                             .calls_for_slices(rate);
+           return wants(order, frame) &&
+                  Route(order.route)
+                      .narrow(Supply::scanned(rate), order.subscription.delay - latency)
+                      .calls_for_slices(rate);
          });
 }
 
@@ -62,7 +63,8 @@ SliceSender::Started SliceSender::start(MonoTime now, const VenuePlan& plan, con
     const MonoTime deadline = due - order.route.quickest;
     if (!wants(order, slice.frame) || deadline <= std::max(now, started.whole_at)) continue;
     Route route = order.route;
-    const Crossing crossing = route.narrow(kit_.rate, order.subscription.delay - slice.latency, true);
+    const Crossing crossing =
+        route.narrow(Supply::scanned(kit_.rate), order.subscription.delay - slice.latency);
     Copy own(order.hub, route, started.whole_at + crossing.pacing);
     if (std::ranges::none_of(started.copies,
                              [&](const Copy& copy) { return copy.serves(order, due, own); })) {
@@ -90,7 +92,7 @@ void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
   load.grain = slice.grain;
   load.slice_at = slice.first;
   load.groups = {started->next_group(0, Slice::kSymbols)};
-  load.finish_by = now + FrameTimeline::least_pacing(kit_.rate, true);
+  load.finish_by = now + Supply::scanned(kit_.rate).least_pacing();
   sender_.add(std::move(load));
   started->slices.push_back(slice.grain);
 }
@@ -104,7 +106,7 @@ std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, 
 
   Transmission load = started.load;
   load.grain = picture;
-  load.finish_by = std::max(load.finish_by, now + FrameTimeline::least_pacing(kit_.rate, true));
+  load.finish_by = std::max(load.finish_by, now + Supply::scanned(kit_.rate).least_pacing());
   load.groups = {started.next_group(started.symbols(), shape.symbols)};
   std::vector<RowShare> parity;
   for (const Route& route : started.routes)

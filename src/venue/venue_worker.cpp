@@ -92,7 +92,7 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
   }
   const MonoTime frame_due = due(order, captured.frame);
   Route route = order.route;
-  const Duration pacing = route.narrow(kit_.rate, frame_due - now).pacing;
+  const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   Transmission load = transmission(captured, now + std::min(pacing, turn.end - turn.start));
   load.deadline = frame_due - route.quickest;
@@ -257,7 +257,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   const std::uint64_t turn = captured.frame + static_cast<std::uint32_t>(captured.flow);
   const Flow* flow = lookup(plan_->show->flows, captured.flow);
-  const bool is_scanned = flow != nullptr && flow->is_scanned();
+  const Supply supply(kit_.rate, flow != nullptr ? flow->intake : 0ns);
   // Copies that leave at one pace are coded and encrypted together.
   std::map<MonoTime, std::pair<Transmission, std::vector<RowShare>>> loads;
   for (const SendOrder& order : *orders) {
@@ -272,7 +272,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
       }
     }
     Route route = order.route;
-    const Crossing crossing = route.narrow(kit_.rate, frame_due - now, is_scanned);
+    const Crossing crossing = route.narrow(supply, frame_due - now);
     const Copy own(order.hub, route, now + crossing.pacing);
     const auto sent = std::ranges::find_if(
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
@@ -315,7 +315,7 @@ void VenueWorker::serve(MonoTime now, Resend request) {
                                                           : now < copy->sent_by + 2 * order.route.quickest;
   if (is_too_soon) return;
 
-  const Crossing crossing = order.route.narrow(kit_.rate, frame_due - now);
+  const Crossing crossing = order.route.narrow(Supply::whole(kit_.rate), frame_due - now);
   SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};
   const std::size_t packets = group.indexes.size() * group.lanes.size();
   const std::size_t kept = captured->resent_to.contains(order.hub) ? kResendsKeptInHand * packets : 0;

@@ -71,7 +71,7 @@ Route narrowed(Part part, const std::vector<Duration>& usual_ways, const std::ve
   Route route = route_for(part, static_cast<int>(ways.size()));
   route.own_paths = paths_of_twin(part, usual_ways);
   for (Lane& lane : route.lanes) lane.way = ways[lane.path - 1];
-  route.narrow(Rate{}, 80ms, true);
+  route.narrow(Supply::scanned({}), 80ms);
   return route;
 }
 

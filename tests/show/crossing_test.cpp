@@ -15,7 +15,7 @@ std::ptrdiff_t taken(const Crossing& crossing, const std::vector<Duration>& ways
 
 /// The paths that it takes, and that bring the whole frame with time to send it on.
 std::ptrdiff_t in_time(const std::vector<Duration>& ways, Duration time_left) {
-  const Crossing crossing = plan_crossing(kRate, ways, time_left);
+  const Crossing crossing = plan_crossing(Supply::whole(kRate), ways, time_left);
   return std::ranges::count_if(ways, [&](Duration way) {
     return crossing.takes(way) && crossing.pacing + way + FrameTimeline::kRouterHandling <= time_left;
   });
@@ -30,14 +30,16 @@ std::vector<Duration> draw_ways() {
 }
 
 TEST(Crossing, AScannedFrameIsSlicedOnlyWhenHurryingIsNotEnough) {
-  EXPECT_FALSE(plan_crossing(kRate, kWays, 80ms, true).calls_for_slices(kRate));
+  EXPECT_FALSE(plan_crossing(Supply::scanned(kRate), kWays, 80ms).calls_for_slices(kRate));
   for (const Duration time_left : {79ms, 71ms, 65ms}) {
-    const Crossing crossing = plan_crossing(kRate, kWays, time_left, true);
+    const Crossing crossing = plan_crossing(Supply::scanned(kRate), kWays, time_left);
     EXPECT_TRUE(crossing.calls_for_slices(kRate));
     EXPECT_EQ(taken(crossing, kWays), 2);
-    EXPECT_FALSE(plan_crossing(kRate, kWays, time_left).calls_for_slices(kRate));
+    EXPECT_FALSE(plan_crossing(Supply::whole(kRate), kWays, time_left).calls_for_slices(kRate));
   }
-  EXPECT_EQ(least_crossing_time(kRate, kWays) - least_crossing_time(kRate, kWays, true), 5ms);
+  EXPECT_EQ(
+      least_crossing_time(Supply::whole(kRate), kWays) - least_crossing_time(Supply::scanned(kRate), kWays),
+      5ms);
 }
 
 TEST(Crossing, SlowPathsGoFirstThenTheEasyPaceThenTheSpare) {
@@ -51,7 +53,7 @@ TEST(Crossing, SlowPathsGoFirstThenTheEasyPaceThenTheSpare) {
                                                         {76ms, 2, hurried},
                                                         {75ms, 1, 12ms},
                                                         {66ms, 1, hurried}}) {
-    const Crossing crossing = plan_crossing(kRate, kWays, time_left);
+    const Crossing crossing = plan_crossing(Supply::whole(kRate), kWays, time_left);
     EXPECT_EQ(taken(crossing, kWays), paths) << to_ms(time_left);
     EXPECT_EQ(crossing.pacing, pacing) << to_ms(time_left);
   }
@@ -68,14 +70,14 @@ RC_GTEST_PROP(Crossing, APathThatIsAddedNeverCostsAFrameItsTimeOrItsSparePath, (
 RC_GTEST_PROP(Crossing, NoRowIsSpentOnALatePathWhileAnyIsInTime, ()) {
   const std::vector<Duration> ways = draw_ways();
   const Duration time_left = draw_ms(130);
-  const auto all = taken(plan_crossing(kRate, ways, time_left), ways);
+  const auto all = taken(plan_crossing(Supply::whole(kRate), ways, time_left), ways);
   RC_ASSERT(all > 0);
   RC_ASSERT(in_time(ways, time_left) == 0 || in_time(ways, time_left) == all);
 }
 
 RC_GTEST_PROP(Crossing, TheLeastTimeIsJustEnoughForASparePath, ()) {
   const std::vector<Duration> ways = draw_ways();
-  const Duration least = least_crossing_time(kRate, ways);
+  const Duration least = least_crossing_time(Supply::whole(kRate), ways);
   const auto wanted = std::min<std::ptrdiff_t>(std::ssize(ways), 2);
   RC_ASSERT(in_time(ways, least + draw_ms(100)) >= wanted);
   RC_ASSERT(in_time(ways, least - 1us) < wanted);

@@ -55,7 +55,7 @@ FrameNumber first_cold_frame(Node& node, MonoTime now, const Production& product
       const ShowTime at_latest =
           asked.latest.at(member) + quickest_usual_delay(show, hub, venue) + kUsualJitter;
       // A request that comes late finds the frame at the venue, which then sends it by its quickest paths.
-      const Duration back = least_crossing_time(show.rate, usual_ways(show, venue, hub));
+      const Duration back = least_crossing_time(Supply::whole(show.rate), usual_ways(show, venue, hub));
       cold = std::max(cold,
                       show.rate.frame_from(std::max(as_expected, at_latest - std::max(delay - back, 0ns))));
     }
@@ -91,7 +91,8 @@ Duration time_to_fetch(Node& node, MonoTime now, const Production& production, c
       }
       if (ways.empty()) ways = usual_ways(show, venue, hub);
       const Duration word = hub == here ? 0ns : quickest_usual_delay(show, hub, here);
-      longest = std::max(longest, std::ranges::min(ways) + least_crossing_time(show.rate, ways) + word);
+      longest = std::max(longest,
+                         std::ranges::min(ways) + least_crossing_time(Supply::whole(show.rate), ways) + word);
     }
   }
   return longest;
