@@ -39,4 +39,7 @@ No run had a repeat. Bytes, as a multiple of those needed:
 | before | 5.01 | 4.85 | 4.98 | 4.21 | 3.21 | 3.20 | 2.93 |
 | now | 3.00 | 2.86 | 2.98 | 2.92 | 2.84 | 2.85 | 2.85 |
 
+Live at 93 ms on 8 cores, the same drill is not always clean. Seven runs had 4, 2, 0, 0, 2, 0 and 0 repeats of about 900, on 2.9 times the bytes. All were
+80 ms after the quickest path came back, and the cause was not found. Six runs of b4eebdc, in turn with them, had 4, 3, 7, 1, 4 and 4 on 4.9 times, many at that same moment.
+
 Slices stop at about 102 ms. Whole frames were clean from 98 or 100, but with nothing in hand, and there slices now cost 6% more packets for 5 ms of slack.
