@@ -46,7 +46,8 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
   if (now - state.followed_at > kCoastingAlarmAfter) {
     status.alarm("clock_coasting", self.name,
                  fmt::format("No timekeeper has given the time for {} s. Show time may be {:.1f} ms out.{}",
-                             (now - state.followed_at) / 1s, to_ms(timebase.error), slow_paths));
+                             (now - state.followed_at) / 1s, to_ms(timebase.error), slow_paths),
+                 "", now - state.followed_at);
   } else if (std::chrono::abs(state.correction) > tolerance) {
     status.alarm(
         "clock_slewing", self.name,

@@ -46,11 +46,13 @@ bool add_failed_send(MonoTime now, const Show& show, const Peer& peer, Path path
         "path_mtu", name,
         fmt::format("Path {} to {} is down: this machine's interface has a smaller MTU than the show's "
                     "{}, and refuses packets of {} bytes.",
-                    path, name, show.mtu, show.packet_bytes()));
+                    path, name, show.mtu, show.packet_bytes()),
+        std::to_string(path));
   } else {
     status.alarm("path_down", name,
                  fmt::format("Path {} to {} is down: this machine cannot send on it ({}).", path, name,
-                             std::make_error_code(failed.error).message()));
+                             std::make_error_code(failed.error).message()),
+                 std::to_string(path));
   }
   return true;
 }
@@ -62,12 +64,14 @@ void add_lost_probes(MonoTime now, const Show& show, const std::string& name, co
         "path_mtu", name,
         fmt::format("Path {} to {} passes small packets, but drops those of {} bytes that the show's "
                     "MTU of {} allows.",
-                    path, name, show.packet_bytes(), show.mtu));
+                    path, name, show.packet_bytes(), show.mtu),
+        std::to_string(path));
   } else if (link_up && !watch.reachable(now) && now - watch.reached_at() > kAlarmAfter) {
     status.alarm("path_down", name,
                  watch.hearing(now)
                      ? fmt::format("Path {} to {} is down: it is heard, but does not hear.", path, name)
-                     : fmt::format("Path {} to {} is down.", path, name));
+                     : fmt::format("Path {} to {} is down.", path, name),
+                 std::to_string(path), now - watch.reached_at());
   }
 }
 
@@ -142,7 +146,8 @@ void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& s
       reached_at = std::max(reached_at, watch.reached_at());
     }
     if (!link.up && now - reached_at > kAlarmAfter) {
-      status.alarm("peer_down", name, fmt::format("{} does not answer on any path.", name));
+      status.alarm("peer_down", name, fmt::format("{} does not answer on any path.", name), "",
+                   now - reached_at);
     }
   }
 }

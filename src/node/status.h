@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "time/time.h"
+
 namespace framelock {
 
 using Labels = std::map<std::string, std::string>;
@@ -21,6 +23,8 @@ struct Alarm {
   std::string kind;     ///< A fixed word, such as "path_down".
   std::string subject;  ///< The name of what it concerns.
   std::string text;     ///< The cause, in a sentence.
+  std::string about;    ///< What the subject leaves open: a path's number, a camera, or a kind of repeat.
+  Duration age{};       ///< How long ago its cause began, if that is known.
 };
 
 struct Status {
@@ -30,8 +34,9 @@ struct Status {
   void add(std::string name, Labels labels, double value) {
     metrics.push_back({std::move(name), std::move(labels), value});
   }
-  void alarm(std::string kind, std::string subject, std::string text) {
-    alarms.push_back({std::move(kind), std::move(subject), std::move(text)});
+  void alarm(std::string kind, std::string subject, std::string text, std::string about = {},
+             Duration age = {}) {
+    alarms.push_back({std::move(kind), std::move(subject), std::move(text), std::move(about), age});
   }
 };
 

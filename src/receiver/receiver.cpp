@@ -203,7 +203,8 @@ void Receiver::on_status(MonoTime now, Status& status) {
       if (counts.last_trouble == PlayoutResult::kLeftToTwin) {
         status.alarm("leg_silent", output.name, cause);
       } else {
-        status.alarm("repeats", output.name, counts.lacked_room ? kNoRoom : cause);
+        status.alarm("repeats", output.name, counts.lacked_room ? kNoRoom : cause,
+                     kWordings.at(static_cast<std::size_t>(counts.last_trouble)).label);
       }
     }
   }

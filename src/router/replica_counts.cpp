@@ -28,9 +28,9 @@ void ReplicaCounts::report(MonoTime now, const Show& show, Status& status) const
                  static_cast<double>(counts.frames[how]));
     }
     if (now < counts.missing_until) {
-      status.alarm(
-          "camera_late", output->name,
-          "Frames of " + show.name_of(counts.missing_camera) + " did not reach this replica in time.");
+      const std::string camera = show.name_of(counts.missing_camera);
+      status.alarm("camera_late", output->name,
+                   "Frames of " + camera + " did not reach this replica in time.", camera);
     }
   }
 }

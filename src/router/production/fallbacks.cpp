@@ -122,7 +122,8 @@ void Fallbacks::add_status(MonoTime now, const Production& production, Status& s
           "on_fallback", output->name,
           fmt::format("It fell back to {} when {} was lost{}. It stays there until an operator cuts.",
                       show.name_of(cut.cameras[level]), show.name_of(lost),
-                      is_back ? ", which now has a signal at its venue" : ""));
+                      is_back ? ", which now has a signal at its venue" : ""),
+          show.name_of(lost));
     }
   }
 }
