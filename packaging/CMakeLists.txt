@@ -2,7 +2,7 @@ include(GNUInstallDirs)
 
 install(TARGETS framelock)
 install(DIRECTORY ../docs ../examples ../drills DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES ../README.md ../CHANGELOG.md alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ../README.md ../CHANGELOG.md alerts.yml grafana.json DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME framelock.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framelock.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-framelock.conf)

@@ -31,6 +31,35 @@ describe("monitoring", () => {
       assert.ok(all.includes(`\n${name}{`), name);
   });
 
+  test("the Grafana dashboard's queries parse, and name only metrics and labels that nodes have", async () => {
+    /** @type {{panels: {targets?: {expr: string, legendFormat?: string}[]}[]}} */
+    const { panels } = JSON.parse(fs.readFileSync(`${ROOT}/packaging/grafana.json`, "utf8"));
+    const queries = panels.flatMap(({ targets }) => targets ?? []);
+    assert.ok(queries.length > 10);
+    const rules = queries.map(({ expr }, at) => ({ record: `q${at}`, expr: expr.replace(/\$__\w+/, "5m") }));
+    fs.writeFileSync(`${show.folder}/rules.yml`, JSON.stringify({ groups: [{ name: "dashboard", rules }] }));
+    promtool(["check", "rules", `${show.folder}/rules.yml`]);
+
+    // Some series appear only with a first answer or alarm.
+    await show.take("world/out1", [`${AWKWARD_NAME}/cam2`]);
+    await show.stop("london/r3");
+    await eventually(() => show.metric("london/r1", "alarm{"));
+    const texts = await Promise.all(
+      [...show.processes.keys()].map(async (name) => (await show.scrape(name)).text()),
+    );
+    const series = texts.join("").split("\n");
+    for (const { expr, legendFormat = "" } of queries) {
+      const labels = `${expr} ${legendFormat}`.match(/\w+(?=[!=][=~]?"|}})/g) ?? [];
+      for (const name of expr.match(/framelock_\w+/g) ?? []) {
+        const own = series.filter((line) => line.startsWith(`${name}{`)).join();
+        assert.ok(own, name);
+        for (const label of labels)
+          assert.ok(label === "instance" || own.includes(`${label}="`), `${name}: ${label}`);
+      }
+    }
+    show.start("london/r3");
+  });
+
   test("promtool accepts the alert rules, and they fire when they should", () => {
     promtool(["check", "rules", "packaging/alerts.yml"]);
     promtool(["test", "rules", "tests/node/alerts.test.yml"]);
