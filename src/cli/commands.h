@@ -22,6 +22,7 @@ void add_hand_off(CLI::App& app);
 // Operating.
 void add_take(CLI::App& app);
 void add_status(CLI::App& app);
+void add_incidents(CLI::App& app);
 void add_token(CLI::App& app);
 
 // Rehearsing.

@@ -1,6 +1,6 @@
 #include "cli/desk_client.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "access/token_file.h"
 #include "desk/desk.h"
@@ -49,6 +49,16 @@ http::Request json_post(const std::string& target, const nlohmann::json& body) {
 }
 
 }  // namespace
+
+std::string query_of(std::span<CLI::Option* const> options) {
+  std::string query;
+  for (const CLI::Option* option : options) {
+    const auto value = option->as<std::string>();
+    const std::vector<std::uint8_t> bytes(value.begin(), value.end());
+    if (!bytes.empty()) query += fmt::format("{}=%{:02x}&", option->get_single_name(), fmt::join(bytes, "%"));
+  }
+  return query;
+}
 
 void add_show_option(CLI::App& command, std::string& show_file) {
   show_file = "show.toml";

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "io/http_client.h"
 
@@ -34,6 +35,9 @@ class DeskClient {
   std::string token_file_;
   std::string authority_;
 };
+
+/// The options that were given, as the parameters of a request.
+std::string query_of(std::span<CLI::Option* const> options);
 
 /// Adds --show, which the environment or the working folder may stand in for.
 void add_show_option(CLI::App& command, std::string& show_file);

@@ -25,6 +25,7 @@ int run(int argc, char** argv) {
   // Operating.
   add_take(app);
   add_status(app);
+  add_incidents(app);
   add_token(app);
 
   // Rehearsing.

@@ -9,7 +9,7 @@
 #include "cli/signals.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
-#include "io/alarm_logger.h"
+#include "io/historian.h"
 #include "io/metrics_server.h"
 #include "io/process_host.h"
 #include "io/store.h"
@@ -61,17 +61,17 @@ class NodeProcess {
   NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
   rtp::Setup service_setup() const { return {running_.show(), config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
+  bool follows_crash() const { return running_.follows_crash(); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
   /// Called with each new show before the node has it, and not on any thread of the node's.
   std::function<void(const Show&)> before_reload = [](const Show& /*show*/) {};
 
   /// Returns when the process is told to stop, and throws if the node does.
-  void run(Node& node, std::vector<rtp::Service*> services = {}) {
+  void run(Node& node, Historian& historian, std::vector<rtp::Service*> services = {}) {
     services_ = std::move(services);
     std::optional<MetricsServer> metrics;
     if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
-    const AlarmLogger alarms(node);
     refusal_.publish(running_.refusal());
     node.add_reporter([this](Status& status) { report(status); });
     node.set_undecided(running_.is_undecided());
@@ -83,11 +83,17 @@ class NodeProcess {
     spdlog::info("{} has started", config_.name);
     if (running_.is_undecided()) reload(node);
     node.set_undecided(false);
-    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) {
-      reload(node);
-      reload_bundle();
+    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
+      if (signal == SIGHUP) {
+        reload(node);
+        reload_bundle();
+      } else {
+        running_.adopt_refusal();
+        refusal_.publish(running_.refusal());
+      }
     }
     host_.stop();
+    historian.stop();
     for (const auto& failure : failures_.take()) end_by(failure);
     running_.note_stopped();
   }
@@ -156,7 +162,8 @@ void run_venue(NodeProcess& process) {
   proxy::Proxies proxies(process.service_setup(), venue, venue.shared_timebase());
   rtp::Ingest ingest(process.service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies));
-  process.run(venue, {&ingest, &proxies});
+  Historian historian(venue, process.follows_crash());
+  process.run(venue, historian, {&ingest, &proxies});
 }
 
 void run_router(NodeProcess& process) {
@@ -169,14 +176,16 @@ void run_router(NodeProcess& process) {
   };
   process.before_reload(*process.setup().show);
   const TokenKeeper tokens(*router, router->tokens());
-  process.run(*router);
+  Historian historian(*router, process.follows_crash());
+  process.run(*router, historian);
 }
 
 void run_receiver(NodeProcess& process) {
   Receiver receiver(process.setup());
   rtp::Egress egress(process.service_setup());
   receiver.connect(egress);
-  process.run(receiver, {&egress});
+  Historian historian(receiver, process.follows_crash());
+  process.run(receiver, historian, {&egress});
 }
 
 void run_desk(NodeProcess& process) {
@@ -185,8 +194,9 @@ void run_desk(NodeProcess& process) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
-  const ApiServer api(desk, process.platform());
-  process.run(desk);
+  Historian historian(desk, process.follows_crash());
+  const ApiServer api(desk, historian, process.platform());
+  process.run(desk, historian);
 }
 
 void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(NodeProcess&)) {

@@ -4,11 +4,15 @@
 
 namespace framelock {
 
-/// Holds back the signals to stop and to reload, until they are waited for. Later threads inherit this.
+/// From `up` to its nodes: it has refused the new show file, and noted why.
+inline constexpr int kRefusalSignal = SIGUSR1;
+
+/// Holds back that, and the signals to stop and to reload, until they are waited for. Later threads inherit
+/// this.
 inline sigset_t hold_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, kRefusalSignal}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/terminal.h"
 #include "desk/api/requests.h"
 #include "show/input_error.h"
 
@@ -30,18 +31,6 @@ void print_table(const std::vector<Row>& rows) {
     for (std::size_t at = 0; at < row.size(); ++at) line += fmt::format("{:<{}}  ", row[at], widths[at]);
     fmt::print("{}\n", CLI::detail::rtrim(line));
   }
-}
-
-std::string text(const json& value) {
-  if (value.is_null()) return "-";
-  if (value.is_array()) {
-    Row items;
-    for (const json& item : value) items.push_back(text(item));
-    return items.empty() ? "-" : fmt::to_string(fmt::join(items, "+"));
-  }
-  // Some of it comes from venues, which must not be able to drive an engineer's terminal.
-  const bool is_plain = value.is_string() && !has_control_character(value.get<std::string>());
-  return is_plain ? value.get<std::string>() : value.dump(-1, ' ', true);
 }
 
 /// What viewers lack, in capitals, or nothing.
@@ -162,10 +151,6 @@ void print_status(const json& status, bool all_paths) {
   if (status["alarms"].empty()) fmt::print("\nNo alarms.\n");
 }
 
-std::string percent_encoded(const std::string& name) {
-  return fmt::format("%{:02x}", fmt::join(std::vector<std::uint8_t>(name.begin(), name.end()), "%"));
-}
-
 }  // namespace
 
 void add_status(CLI::App& app) {
@@ -191,13 +176,8 @@ void add_status(CLI::App& app) {
                            as_run->add_option("--until", "The end, which is not included"),
                            as_run->add_option("--limit", "Only the newest so many cuts")};
   as_run->callback([options, desk = std::make_shared<DeskClient>(*as_run)] {
-    std::string target = "/v1/as-run.csv?partial=1&";
-    for (const CLI::Option* option : options) {
-      const auto value = option->as<std::string>();
-      if (!value.empty()) target += fmt::format("{}={}&", option->get_single_name(), percent_encoded(value));
-    }
     const auto print = [](std::string_view text) { fmt::print("{}", text); };
-    const http::Response response = desk->get(target, print);
+    const http::Response response = desk->get("/v1/as-run.csv?partial=1&" + query_of(options), print);
     print(response.body);
     if (response.headers.contains("as-run-missing"))
       throw InputError("this log lacks a production whose routers do not answer; its last row says which");

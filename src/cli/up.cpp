@@ -9,6 +9,7 @@
 #include "io/platform.h"
 #include "show/private_file.h"
 #include "show/reload.h"
+#include "show/running_show.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 
@@ -63,6 +64,15 @@ class LocalShow {
       }
     }
     show_ = std::move(next);
+  }
+
+  /// The nodes raise the alarm. They are not told to reload, since one of them might take the file.
+  void refuse(const std::string& cause) {
+    spdlog::error("the new show file is refused, and the old one stays: {}", cause);
+    for (auto& [id, child] : children_) {
+      RunningShow::note_refusal(file_, show_->name_of(id), cause);
+      child.signal(kRefusalSignal);
+    }
   }
 
   void announce() const {
@@ -126,7 +136,7 @@ void up(const std::filesystem::path& file) {
     try {
       if (signal == SIGHUP) show.reload();
     } catch (const InputError& error) {
-      spdlog::error("the new show file is refused, and the old one stays: {}", error.what());
+      show.refuse(error.what());
     }
     show.tend();
   }

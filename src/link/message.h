@@ -32,6 +32,9 @@ enum class Topic : std::uint8_t {
   kInHand,          ///< Router to router, about the frames that cold takes wait for.
   kAirRequest,      ///< Desk to receiver.
   kAir,             ///< Receiver to desk.
+  kFacts,           ///< Any node to a router that keeps facts or to a desk, and back.
+  kHistoryRequest,  ///< Desk to any node.
+  kHistory,         ///< Any node to desk.
 };
 
 enum class Haste : std::uint8_t {

@@ -17,6 +17,8 @@ inline std::optional<KeyId> key_between(const NodeConfig& one, const NodeConfig&
 constexpr bool may_send(Role role, Topic topic) {
   switch (topic) {
     case Topic::kStatus:
+    case Topic::kFacts:
+    case Topic::kHistory:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -24,6 +26,7 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kDesk || role == Role::kRouter;
     case Topic::kStatusRequest:
     case Topic::kAirRequest:
+    case Topic::kHistoryRequest:
     case Topic::kWatch:
       return role == Role::kDesk;
     case Topic::kSchedule:

@@ -7,6 +7,12 @@
 
 namespace framelock {
 
+AlarmLog::Line AlarmLog::line(bool starts, std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return letter < ' '; }, ' ');
+  return {starts, std::move(text)};
+}
+
 std::vector<AlarmLog::Line> AlarmLog::follow(MonoTime now, const std::vector<Alarm>& alarms) {
   auto ended = std::exchange(started_, {});
   std::vector<Line> lines;
@@ -16,17 +22,13 @@ std::vector<AlarmLog::Line> AlarmLog::follow(MonoTime now, const std::vector<Ala
       started_.insert(std::move(standing));
     } else if (started_.try_emplace(key, now).second) {
       lines.push_back(
-          {true, fmt::format("alarm {} starts for {}: {}", alarm.kind, alarm.subject, alarm.text)});
+          line(true, fmt::format("alarm {} starts for {}: {}", alarm.kind, alarm.subject, alarm.text)));
     }
   }
   for (const auto& [key, since] : ended) {
-    lines.push_back({false, fmt::format("alarm {} ends for {}, after {:.0f} s", key.first, key.second,
-                                        to_seconds(now - since))});
+    lines.push_back(line(false, fmt::format("alarm {} ends for {}, after {:.0f} s", key.first, key.second,
+                                            to_seconds(now - since))));
   }
-  // A text may quote what a stranger sent, which must not pass for a line of its own.
-  for (Line& line : lines)
-    std::ranges::replace_if(
-        line.text, [](unsigned char letter) { return letter < ' '; }, ' ');
   return lines;
 }
 

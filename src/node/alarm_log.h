@@ -13,6 +13,9 @@ class AlarmLog {
     std::string text;
   };
 
+  /// A text may quote what a stranger sent, which must not pass for a line of its own.
+  static Line line(bool starts, std::string text);
+
   /// An alarm is known by its kind and subject, since its text may hold a figure that keeps changing.
   std::vector<Line> follow(MonoTime now, const std::vector<Alarm>& alarms);
 

@@ -31,6 +31,9 @@ struct Node::Parts final : Mesh::Owner {
   void deliver(MonoTime now, const Message& message) override {
     if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
+    } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
+                             message.topic == Topic::kHistory)) {
+      historian(now, message);
     } else if (message.topic != Topic::kCameraUse || !take_camera_use(message)) {
       node.on_message(now, message);
     }
@@ -78,6 +81,7 @@ struct Node::Parts final : Mesh::Owner {
   Latest<Timebase> timebase;
   Mailbox<std::function<void(MonoTime)>> jobs;
   std::vector<std::function<void(Status&)>> reporters;
+  std::function<void(MonoTime, const Message&)> historian;
 };
 
 Node::Node(NodeSetup setup) : parts_(std::make_unique<Parts>(*this, std::move(setup))) {}
@@ -146,6 +150,10 @@ Status Node::status(MonoTime now) {
 
 void Node::add_reporter(std::function<void(Status&)> reporter) {
   parts_->reporters.push_back(std::move(reporter));
+}
+
+void Node::set_historian(std::function<void(MonoTime now, const Message&)> historian) {
+  parts_->historian = std::move(historian);
 }
 
 void Node::keep(MonoTime now, Id peer, Attention attention) { parts_->mesh.keep(now, peer, attention); }

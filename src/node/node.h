@@ -66,6 +66,9 @@ class Node : public Actor {
   Status status(MonoTime now);
   /// Adds to every status. It may also be called before the node's threads start.
   void add_reporter(std::function<void(Status&)> reporter);
+  /// Gives it the messages about facts and history, in place of the role. Call it before the node's threads
+  /// start.
+  void set_historian(std::function<void(MonoTime now, const Message&)> historian);
 
   /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);

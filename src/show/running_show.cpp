@@ -49,7 +49,7 @@ RunningShow::RunningShow(fs::path file, std::string_view node, const std::string
     if (const std::string note = read(Note::kRefusal); note.starts_with(digest))
       throw InputError(note.substr(digest.size()));
     show_ = parse(text_);
-    if (node_in(*show_) == nullptr && !read(Note::kRunning).empty())
+    if (node_in(*show_) == nullptr && follows_crash())
       throw InputError(fmt::format("{} is no longer in the show, and must be stopped", node));
     hold_dropped_cameras();
   } catch (const InputError& error) {
@@ -122,6 +122,17 @@ bool RunningShow::reload(const NodeConfig& self, std::optional<ShowTime> now, co
   refusal_.clear();
   note_started();
   return true;
+}
+
+void RunningShow::note_refusal(fs::path file, std::string_view node, std::string_view cause) {
+  const RunningShow notes(Unread{}, std::move(file), node);
+  notes.save(Note::kRefusal, digest_of(text_in(notes.file_)).append(cause));
+}
+
+void RunningShow::adopt_refusal() {
+  const std::string note = text_in(place_of(Note::kRefusal, node_name()));
+  const std::size_t cause_at = digest_of("").size();
+  refuse(note.size() > cause_at ? note.substr(cause_at) : "the log of `framelock up` says why");
 }
 
 void RunningShow::note_started() {

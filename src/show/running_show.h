@@ -29,6 +29,13 @@ class RunningShow {
   /// The node then reloads at once.
   bool is_undecided() const { return is_undecided_; }
 
+  /// Whether the node's last process ended without `note_stopped`. Ask before `note_started`.
+  bool follows_crash() const { return !read(Note::kRunning).empty(); }
+
+  /// For whoever runs the nodes, and has refused the file for all of them. Each then calls `adopt_refusal`.
+  static void note_refusal(std::filesystem::path file, std::string_view node, std::string_view cause);
+  void adopt_refusal();
+
   /// Says why the cameras that a show lacks must stay, or nothing.
   using JudgeRemoval = std::function<std::string(const ShowPtr& next)>;
   /// Returns whether the file has been taken into use. The first arguments are those of `check_reload`.
@@ -47,6 +54,11 @@ class RunningShow {
     kRunning,  ///< It is left behind by a crash.
     kHosts,    ///< The addresses of its host names.
   };
+
+  struct Unread {};
+
+  RunningShow(Unread /*tag*/, std::filesystem::path file, std::string_view node)
+      : file_(std::move(file)), given_name_(node) {}
 
   ShowPtr parse(const std::string& text);
   const NodeConfig* node_in(const Show& show) const;

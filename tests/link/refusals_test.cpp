@@ -106,7 +106,8 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   for (const auto& message : rig.node(kRouter).inbox) heard.push_back(message.topic);
   EXPECT_THAT(heard, testing::UnorderedElementsAre(Topic::kStatus, Topic::kReceiverReport, Topic::kNack,
                                                    Topic::kHolder, Topic::kReceipts, Topic::kSilentLeg,
-                                                   Topic::kPlacement, Topic::kAllowances, Topic::kAir));
+                                                   Topic::kPlacement, Topic::kAllowances, Topic::kAir,
+                                                   Topic::kFacts, Topic::kHistory));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {

@@ -198,6 +198,24 @@ describe("the desk's API", () => {
     );
   });
 
+  test("with every router down, the desk still has the incident, and says that its list may lack some", async () => {
+    const { body } = await eventually(async () => {
+      const answer = await show.call("/v1/incidents?production=news");
+      return !answer.body.complete && answer.body.incidents[0]?.kind === "hub" ? answer : null;
+    });
+    assert.deepEqual([body.incidents[0].end, body.incidents[0].outputs[0].output], [null, "news/out1"]);
+    const { paths } = (await show.call("/v1/history?node=london/desk&peer=london/r1")).body;
+    assert.equal(paths[0].samples.at(-1), false);
+    assert.equal((await show.call("/v1/history?node=london/r1&peer=london/desk")).status, 503);
+    for (const target of [
+      "history?node=v1",
+      "history?node=v1&peer=v9",
+      "incidents?since=noon",
+      "incidents?production=nwes",
+    ])
+      assert.equal((await show.call(`/v1/${target}`)).status, 400);
+  });
+
   test("every route and kind of event has been seen, and no route is left undescribed", () => {
     const events = sockets.flatMap((socket) => socket.events);
     for (const event of events) assertFits("#/components/schemas/Event", event);

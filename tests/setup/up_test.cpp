@@ -73,6 +73,12 @@ TEST_F(LiveUp, RefusesABadFileAndThenTakesOnAVenueAnOutputAndAMovedRouter) {
   const std::string first = read_text_file(show);
   reload(first + "layers = 2");
   EXPECT_TRUE(logs("the old one stays: world/out")) << log();
+  scratch.write("good.toml", first);
+  EXPECT_TRUE(eventually([&] {
+    const std::string incidents = run_command({program, "incidents", "--show", scratch / "good.toml"}).output;
+    return incidents.find("NOW NOTICE: The new show file is refused") != std::string::npos &&
+           incidents.find("the old one stays: world/out") != std::string::npos;
+  })) << log();
 
   reload(replaced(replaced(first, "outputs = 2", "outputs = 3"), ":7200", ":9200") +
          fmt::format("[[venue]]\nname = \"kraków\"\ncameras = [\"grúa\"]\naddress = \"{}:9000\"", ip));
@@ -85,14 +91,14 @@ TEST_F(LiveUp, RefusesABadFileAndThenTakesOnAVenueAnOutputAndAMovedRouter) {
 
 TEST_F(LiveUp, NodesOfEveryRoleThatDieAfterARefusedReloadStartOnTheLastGoodFile) {
   const std::string first = read_text_file(show);
-  std::size_t killed = 0;
   for (const std::string& bad : {first + "layers = 2", first + "[[venue"}) {
     const std::size_t logged = log().size();
     reload(bad);
     ASSERT_TRUE(eventually([&] { return log().find("the old one stays", logged) != std::string::npos; }));
     std::map<std::string, pid_t> one_of_each_role;
     std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", up->pid()));
-    for (pid_t pid = 0; children >> pid;) {
+    std::size_t nodes = 0;
+    for (pid_t pid = 0; children >> pid; ++nodes) {
       std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
       std::string role;
       std::getline(std::getline(words, role, '\0'), role, '\0');
@@ -100,7 +106,6 @@ TEST_F(LiveUp, NodesOfEveryRoleThatDieAfterARefusedReloadStartOnTheLastGoodFile)
     }
     ASSERT_EQ(one_of_each_role.size(), 4);
     for (const auto& [role, pid] : one_of_each_role) kill(pid, SIGKILL);
-    killed += one_of_each_role.size();
 
     scratch.write("good.toml", first);
     std::string status;
@@ -108,7 +113,8 @@ TEST_F(LiveUp, NodesOfEveryRoleThatDieAfterARefusedReloadStartOnTheLastGoodFile)
       status = run_command({program, "status", "--json", "--show", scratch / "good.toml"}).output;
       std::size_t alarms = 0;
       for (std::size_t at = 0; (at = status.find("show_refused", at + 1)) != std::string::npos;) ++alarms;
-      return alarms == killed && status.find("show_differs") == std::string::npos;
+      return alarms == nodes && status.find("node_silent") == std::string::npos &&
+             status.find("show_differs") == std::string::npos;
     })) << status
         << log();
   }

@@ -14,8 +14,11 @@ http::Response json_text_response(std::string text) {
 
 }  // namespace
 
-Api::Api(ApiContext& context, Streams& streams)
-    : context_(context), streams_(streams), as_run_(context, std::bind_front(&Api::render, this)) {
+Api::Api(ApiContext& context, Streams& streams, Historian& historian)
+    : context_(context),
+      streams_(streams),
+      as_run_(context, std::bind_front(&Api::render, this)),
+      engineer_(context, historian, std::bind_front(&Api::render, this)) {
   clerk_.start();
 }
 
@@ -48,6 +51,8 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
       {"GET", "/v1/show", 10, &Api::get_show},
       {"GET", "/v1/outputs", 10, &Api::get_outputs},
       {"GET", "/v1/status", 20, &Api::get_status},
+      {"GET", "/v1/incidents", 20, &Api::get_incidents},
+      {"GET", "/v1/history", 5, &Api::get_history},
       {"GET", "/v1/as-run", 50, &Api::get_as_run},
       {"GET", "/v1/as-run.csv", 50, &Api::get_as_run},
       {"GET", "/v1/commands", 10, &Api::open_socket},

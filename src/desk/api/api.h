@@ -1,6 +1,7 @@
 #pragma once
 
 #include "desk/api/as_run_api.h"
+#include "desk/api/engineer_api.h"
 #include "desk/api/status_report.h"
 #include "desk/api/streams.h"
 
@@ -9,7 +10,7 @@ namespace framelock {
 /// The routes of docs/api.md.
 class Api final : public http::Handler {
  public:
-  Api(ApiContext& context, Streams& streams);
+  Api(ApiContext& context, Streams& streams, Historian& historian);
 
   /// Until this is called, requests that need a token wait. A desk that has just started may hold tokens that
   /// were withdrawn while it was down, and lack new ones.
@@ -40,6 +41,8 @@ class Api final : public http::Handler {
   void get_outputs(const Call& call);
   void get_status(const Call& call);
   void gather_status();
+  void get_incidents(const Call& call) { engineer_.get_incidents(call.request, call.grant, call.reply); }
+  void get_history(const Call& call) { engineer_.get_history(call.request, call.grant, call.reply); }
   void get_as_run(const Call& call);
   void open_socket(const Call& call);
   /// Makes a large response on the clerk's thread, so that no take waits for it.
@@ -52,6 +55,7 @@ class Api final : public http::Handler {
   std::map<StatusQuery, std::vector<http::Reply>> awaiting_status_;
   bool is_gathering_status_ = false;
   AsRunApi as_run_;
+  EngineerApi engineer_;
   ServiceThread clerk_;
 };
 

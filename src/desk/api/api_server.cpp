@@ -27,8 +27,11 @@ http::Headers protective_headers() {
 }  // namespace
 
 struct ApiServer::Parts {
-  Parts(Desk& desk, const Platform& clock)
-      : context(desk, clock), tokens(desk.tokens()), viewers(context, desk) {
+  Parts(Desk& desk, Historian& historian, const Platform& clock)
+      : context(desk, clock),
+        tokens(desk.tokens()),
+        viewers(context, desk),
+        api(context, streams, historian) {
     follow_admissions();
     const ApiConfig& config = desk.self().api;
     http::serve(context.thread, {config.listen, config.certificate, config.private_key, protective_headers()},
@@ -53,12 +56,13 @@ struct ApiServer::Parts {
   MonoTime started = context.desk_handle.now();
   Viewers viewers;
   Streams streams{context, viewers};
-  Api api{context, streams};
+  Api api;
   Panels panels{context};
   Tally tally{context};
 };
 
-ApiServer::ApiServer(Desk& desk, const Platform& clock) : parts_(std::make_unique<Parts>(desk, clock)) {}
+ApiServer::ApiServer(Desk& desk, Historian& historian, const Platform& clock)
+    : parts_(std::make_unique<Parts>(desk, historian, clock)) {}
 ApiServer::~ApiServer() = default;
 
 }  // namespace framelock

@@ -5,12 +5,14 @@
 
 namespace framelock {
 
+class Historian;
+
 /// How operators reach a desk: the API, the console, panels and tally, on threads of its own.
 /// Construct it before the desk's threads start, and destroy it after they stop. It follows the desk's
 /// reloads by itself. Throws if it cannot listen, or cannot read its certificate.
 class ApiServer {
  public:
-  ApiServer(Desk& desk, const Platform& clock);
+  ApiServer(Desk& desk, Historian& historian, const Platform& clock);
   ~ApiServer();
 
  private:

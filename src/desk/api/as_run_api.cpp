@@ -17,23 +17,6 @@ constexpr std::size_t kExportPartCuts = 20'000;
 constexpr int kMaxUnderWay = 16;
 constexpr const char* kCsv = "text/csv; charset=utf-8";
 
-/// As RFC 3339 writes it.
-std::optional<ShowTime> read_time(const Query& query, const std::string& key) {
-  if (!query.has(key)) return std::nullopt;
-  std::string text = *query.all(key).begin();
-  std::ranges::replace(text, ' ', '+');  // A zone's plus that was not escaped.
-  std::tm fields{};
-  double fraction = 0;
-  const char* rest = strptime(text.c_str(), "%FT%T", &fields);
-  if (rest != nullptr && *rest == '.')
-    rest = std::from_chars(rest, text.c_str() + text.size(), fraction, std::chars_format::fixed).ptr;
-  if (rest != nullptr) rest = strptime(rest, "%z", &fields);
-  if (rest == nullptr || *rest != '\0' || fields.tm_year < 71 || fields.tm_year > 300)
-    reject(key, "a time with its zone is needed, such as 2030-06-13T19:00:00Z or 2030-06-13T21:00:00+02:00");
-  const std::chrono::seconds zone(fields.tm_gmtoff);
-  return ShowTime(std::chrono::seconds(timegm(&fields)) - zone + tai_ahead_of_utc() + from_seconds(fraction));
-}
-
 std::string cursor_of(const AsRunPlace& place) {
   return fmt::format("{}-{}", place.first.time_since_epoch().count(),
                      static_cast<std::uint32_t>(place.second));
@@ -88,9 +71,8 @@ AsRunSearch read_search(const Show& show, const Grant& grant, const Query& query
     return std::min(query.integer(key, kForever, fallback), last);
   };
   return {
-      .from = std::max(show.rate.capture(frame("from", 0)), read_time(query, "since").value_or(ShowTime())),
-      .until =
-          std::min(show.rate.capture(frame("to", last) + 1), read_time(query, "until").value_or(kEndOfTime)),
+      .from = std::max(show.rate.capture(frame("from", 0)), query.time("since").value_or(ShowTime())),
+      .until = std::min(show.rate.capture(frame("to", last) + 1), query.time("until").value_or(kEndOfTime)),
       .productions = read_productions(grant, query),
       .outputs = read_things(query, "output", show.outputs),
       .sources = read_things(query, "camera", show.cameras),

@@ -34,6 +34,8 @@ class DeskHandle {
   MonoTime now() const { return clock_.now(); }
   const ShowPtr& show() const { return show_; }
   Snapshot snapshot() const;
+  /// Show time, or the host's until the clock has locked.
+  ShowTime best_time() const { return snapshot().time.value_or(clock_.wall()); }
 
   void submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done);
   void order_start(Id production);

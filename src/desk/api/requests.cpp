@@ -327,6 +327,22 @@ std::vector<Id> Query::productions(const Show& show, const Grant& grant) const {
   return productions;
 }
 
+std::optional<ShowTime> Query::time(const std::string& key) const {
+  if (!has(key)) return std::nullopt;
+  std::string text = *all(key).begin();
+  std::ranges::replace(text, ' ', '+');  // A zone's plus that was not escaped.
+  std::tm fields{};
+  double fraction = 0;
+  const char* rest = strptime(text.c_str(), "%FT%T", &fields);
+  if (rest != nullptr && *rest == '.')
+    rest = std::from_chars(rest, text.c_str() + text.size(), fraction, std::chars_format::fixed).ptr;
+  if (rest != nullptr) rest = strptime(rest, "%z", &fields);
+  if (rest == nullptr || *rest != '\0' || fields.tm_year < 71 || fields.tm_year > 300)
+    reject(key, "a time with its zone is needed, such as 2030-06-13T19:00:00Z or 2030-06-13T21:00:00+02:00");
+  const std::chrono::seconds zone(fields.tm_gmtoff);
+  return ShowTime(std::chrono::seconds(timegm(&fields)) - zone + tai_ahead_of_utc() + from_seconds(fraction));
+}
+
 std::int64_t Query::integer(const std::string& key, std::int64_t most, std::int64_t fallback) const {
   const std::string* text = lookup(values_, key);
   if (text == nullptr) return fallback;

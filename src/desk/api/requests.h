@@ -42,6 +42,8 @@ class Query {
   std::set<std::string> all(const std::string& key) const;
   /// Those that it names, or else all that the token sees. Naming another is refused.
   std::vector<Id> productions(const Show& show, const Grant& grant) const;
+  /// As RFC 3339 writes it.
+  std::optional<ShowTime> time(const std::string& key) const;
   std::int64_t integer(const std::string& key, std::int64_t most, std::int64_t fallback) const;
 
  private:

@@ -6,16 +6,10 @@
 
 #include "desk/api/json_text.h"
 #include "desk/api/reports.h"
+#include "incident/path_history.h"
 
 namespace framelock {
 namespace {
-
-struct PathFigures {
-  bool up = false;
-  double delay_ms = 0;
-  double jitter_ms = 0;
-  double loss = 0;
-};
 
 /// The metrics of a node's clock and paths get fields of their own, and the rest are passed on.
 struct Figures {
@@ -34,7 +28,7 @@ std::string report_metric(const Metric& metric) {
 }
 
 Figures figures_of(const Status& status, const MetricNames& wanted) {
-  Figures figures;
+  Figures figures{.paths = path_figures(status)};
   for (const Metric& metric : status.metrics) {
     const auto& [name, labels, value] = metric;
     if (!std::isfinite(value * 1000)) continue;  // JSON has no such numbers.
@@ -42,24 +36,11 @@ Figures figures_of(const Status& status, const MetricNames& wanted) {
       figures.clock_locked = value != 0;
     } else if (name == "clock_error_seconds") {
       figures.clock_error_ms = fmt::to_string(value * 1000);
-    } else if (name == "path_up") {
-      figures.paths[labels].up = value != 0;
-    } else if (name == "path_delay_seconds") {
-      figures.paths[labels].delay_ms = value * 1000;
-    } else if (name == "path_jitter_seconds") {
-      figures.paths[labels].jitter_ms = value * 1000;
-    } else if (name == "path_loss_ratio") {
-      figures.paths[labels].loss = value;
-    } else if (wanted.empty() || wanted.contains(name)) {
+    } else if (!is_path_figure(name) && (wanted.empty() || wanted.contains(name))) {
       add_item(figures.others, report_metric(metric));
     }
   }
   return figures;
-}
-
-/// These quote a file that was not accepted, so the desk cannot know whose names are in them.
-bool quotes_a_file(const Alarm& alarm) {
-  return alarm.kind == "show_refused" || alarm.kind == "bundle_refused" || alarm.kind == "tokens_unreadable";
 }
 
 bool names_a_part(std::string_view label) {
@@ -81,13 +62,7 @@ void cut_down(Status& status, const TokenScope& scope) {
     });
   });
   std::erase_if(status.alarms, [&](const Alarm& alarm) { return hides(alarm.subject); });
-  for (Alarm& alarm : status.alarms) {
-    if (quotes_a_file(alarm) && !scope.sees_all()) {
-      alarm.text = "Its cause quotes a file, which only a token for the whole show may read.";
-    } else if (scope.hides_text(alarm.text)) {
-      alarm.text = "Its cause names a part of the show that this token does not see.";
-    }
-  }
+  for (Alarm& alarm : status.alarms) alarm.text = scope.cause_to_show(alarm.kind, alarm.text);
 }
 
 std::string report_path(std::string_view node, Labels labels, const PathFigures& path) {

@@ -47,6 +47,13 @@ bool TokenScope::sees_name(std::string_view name) const {
   return sees_all_ || seen_names_.contains(name) || seen_names_.contains(name.substr(0, name.find('/')));
 }
 
+std::string TokenScope::cause_to_show(std::string_view kind, const std::string& text) const {
+  // These quote a file that was not accepted, so the desk cannot know whose names are in them.
+  if (!sees_all_ && (kind == "show_refused" || kind == "bundle_refused" || kind == "tokens_unreadable"))
+    return "Its cause quotes a file, which only a token for the whole show may read.";
+  return hides_text(text) ? "Its cause names a part of the show that this token does not see." : text;
+}
+
 bool TokenScope::hides_text(std::string_view text) const {
   // "v1" is not named by "v10/cam1". A name that is also a plain word hides more than it need, never less.
   const auto is_in_word = [&](std::size_t at) {

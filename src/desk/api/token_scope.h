@@ -22,6 +22,8 @@ class TokenScope {
   bool sees_all() const { return sees_all_; }
   /// Whether a sentence names something hidden.
   bool hides_text(std::string_view text) const;
+  /// The text of an alarm of that kind, or why it is withheld.
+  std::string cause_to_show(std::string_view kind, const std::string& text) const;
   /// In the order of the show file.
   const std::vector<Id>& productions() const { return productions_; }
 

@@ -1,0 +1,210 @@
+#include "incident/episodes.h"
+
+#include <algorithm>
+#include <set>
+
+namespace framelock {
+namespace {
+
+/// A trouble that comes back sooner than this never went away.
+constexpr Duration kLeastPause = 3s;
+
+ShowTime end_of(const Fact& fact, ShowTime now) {
+  return stands_at(fact, now) ? std::max(now, fact.end) : fact.end;
+}
+
+/// How many nodes say that one does not answer.
+class Accusers {
+ public:
+  void add(ShowTime start, ShowTime end) {
+    steps_[start].rise += 1;
+    steps_[end].rise -= 1;
+  }
+  void sum_up() {
+    for (auto at = steps_.begin(), before = at; at != steps_.end(); before = at++) {
+      at->second.seconds = seconds_until(*before, at->first);
+      at->second.count = before->second.count + at->second.rise;
+    }
+  }
+  double mean(ShowTime start, ShowTime end) const {
+    return (seconds_until(end) - seconds_until(start)) / to_seconds(end - start);
+  }
+
+ private:
+  struct Step {
+    int rise = 0;
+    int count = 0;
+    double seconds = 0;  ///< Of all accusations before it.
+  };
+
+  static double seconds_until(const std::pair<const ShowTime, Step>& step, ShowTime time) {
+    return step.second.seconds + step.second.count * to_seconds(time - step.first);
+  }
+  double seconds_until(ShowTime time) const {
+    const auto next = steps_.upper_bound(time);
+    return next == steps_.begin() ? 0 : seconds_until(*std::prev(next), time);
+  }
+
+  std::map<ShowTime, Step> steps_;
+};
+
+/// A node that is cut off says that all the others are down. The end of the link that more nodes miss is to
+/// blame, and if nobody else misses either end, the link is.
+class Jury {
+ public:
+  Jury(const Facts& facts, ShowTime now) : now_(now) {
+    for (const FactPtr& fact : facts) {
+      if (kind_of(fact->kind).trouble != Trouble::kNode) continue;
+      const std::string site = first_part(fact->witness);
+      const auto add = [&](Accusers& accusers) { accusers.add(fact->start, end_of(*fact, now) + 1ms); };
+      add(of_node_[{fact->subject, kAnywhere}]);
+      add(of_node_[{fact->subject, site}]);
+      add(of_site_[{first_part(fact->subject), site}]);
+      if (fact->context.role != Role::kRouter) continue;
+      Hub& hub = hubs_[first_part(fact->subject)];
+      hub.routers.insert(fact->subject);
+      hub.size = fact->context.fellows;
+    }
+    for (auto* tally : {&of_node_, &of_site_}) {
+      for (auto& [key, accusers] : *tally) accusers.sum_up();
+    }
+  }
+
+  Episode judge(const Fact& fact) const {
+    const std::string near = first_part(fact.witness);
+    const std::string far = first_part(fact.subject);
+    const bool by_onlookers = fact.context.has_onlookers;
+    const auto against = [&](const std::string& node, const std::string& other_end) {
+      return count(of_node_, node, kAnywhere, fact) -
+             (by_onlookers ? count(of_node_, node, other_end, fact) : 0);
+    };
+    const double subject = against(fact.subject, near);
+    double witness = against(fact.witness, far);
+    // Few miss a receiver or desk whose whole hub is cut off, so its routers stand for it.
+    if (const Hub* hub = lookup(hubs_, near);
+        hub != nullptr && near != far && hub->size > 0 && hub->routers.size() >= hub->size) {
+      std::vector<double> counts;
+      for (const std::string& router : hub->routers) counts.push_back(against(router, far));
+      std::ranges::sort(counts, std::greater());
+      witness = std::max(witness, counts[hub->size - 1]);
+    }
+    if (witness > subject + kHalf) return {Trouble::kCutOff, {fact.witness}};
+    if (by_onlookers && subject < kHalf && count(of_site_, near, far, fact) > kHalf) return link(near, far);
+    if (!by_onlookers && subject < 1 + kHalf && witness > kHalf) return link(fact.witness, fact.subject);
+    return {Trouble::kNode, {fact.subject}};
+  }
+
+ private:
+  /// By the accused, and the site of the accusers.
+  using Tally = std::map<std::pair<std::string, std::string>, Accusers>;
+  struct Hub {
+    std::set<std::string> routers;  ///< That have ever been missed.
+    std::size_t size = 0;
+  };
+
+  static constexpr const char* kAnywhere = "";
+  /// Of one accuser. Two of them never begin and end quite together.
+  static constexpr double kHalf = 0.5;
+
+  static Episode link(const std::string& one, const std::string& other) {
+    return {Trouble::kLink, {std::min(one, other), std::max(one, other)}};
+  }
+  double count(const Tally& tally, const std::string& accused, const std::string& site,
+               const Fact& during) const {
+    const Accusers* accusers = lookup(tally, std::pair(accused, site));
+    return accusers == nullptr ? 0 : accusers->mean(during.start, end_of(during, now_) + 1ms);
+  }
+
+  ShowTime now_;
+  Tally of_node_;
+  Tally of_site_;
+  std::map<std::string, Hub> hubs_;
+};
+
+/// Ends what a node's earlier runs left standing, and leaves out the facts that only say so.
+Facts settle_restarts(const Facts& reported) {
+  std::map<Id, const Fact*> last_starts;
+  for (const FactPtr& fact : reported) {
+    if (fact->kind != kNodeStarted && fact->kind != kNodeCrashed) continue;
+    const Fact*& last = last_starts[fact->id.node];
+    if (last == nullptr || fact->start > last->start) last = fact.get();
+  }
+  Facts facts;
+  for (FactPtr fact : reported) {
+    const Fact* const* last = lookup(last_starts, fact->id.node);
+    if (fact->stands && last != nullptr && (*last)->id.run != fact->id.run && (*last)->start > fact->end) {
+      Fact ended = *fact;
+      ended.stands = false;
+      fact = std::make_shared<const Fact>(std::move(ended));
+    }
+    if (fact->kind != kNodeStarted) facts.push_back(std::move(fact));
+  }
+  return facts;
+}
+
+Episode episode_of(const Fact& fact, const Jury& jury) {
+  const Kind& kind = kind_of(fact.kind);
+  if (kind.trouble == Trouble::kNode) return jury.judge(fact);
+  if (kind.trouble == Trouble::kPath) {
+    const std::set sites{first_part(fact.witness), first_part(fact.subject)};
+    return {kind.trouble, {sites.begin(), sites.end()}, fact.about};
+  }
+  // Matters of set-up have nothing to do with each other.
+  return {kind.trouble,
+          {kind.blame == Blame::kWitness ? fact.witness : fact.subject},
+          kind.trouble == Trouble::kSetup ? fact.kind : fact.about};
+}
+
+}  // namespace
+
+Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
+  const Facts facts = settle_restarts(reported);
+  const Jury jury(facts, now);
+  std::map<std::tuple<Trouble, std::vector<std::string>, std::string>, Facts> alike;
+  for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);
+  for (auto& [key, own] : alike) {
+    std::ranges::sort(own, {}, [](const FactPtr& fact) { return std::pair(fact->start, fact->id); });
+    for (const FactPtr& fact : own) {
+      if (fact == own.front() || fact->start > all_.back().end + kLeastPause)
+        all_.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), fact->start});
+      Episode& episode = all_.back();
+      episode.end = std::max(episode.end, end_of(*fact, now));
+      episode.stands = episode.stands || stands_at(*fact, now);
+      episode.facts.push_back(fact);
+    }
+  }
+}
+
+const Episode* Episodes::at(const Episode& like, ShowTime time, Duration margin) const {
+  const Episode* nearest = nullptr;
+  const auto distance = [&](const Episode& episode) {
+    return std::max({episode.start - time, time - episode.end, 0ns});
+  };
+  auto next = std::ranges::partition_point(all_, [&](const Episode& episode) {
+    return episode.key() == like.key() ? episode.end < time - margin : episode.key() < like.key();
+  });
+  for (; next != all_.end() && next->key() == like.key() && next->start <= time + margin; ++next) {
+    if (nearest == nullptr || distance(*next) < distance(*nearest)) nearest = &*next;
+  }
+  return nearest;
+}
+
+std::vector<const Episode*> Episodes::lost(const Team& team, ShowTime time) const {
+  std::vector<const Episode*> outages;
+  for (const std::string& member : team.members) {
+    if (const Episode* outage = at({Trouble::kNode, {member}}, time)) outages.push_back(outage);
+  }
+  return outages;
+}
+
+int Episodes::spares(const Team& team, ShowTime time) const {
+  const int needed = team.production.empty() ? 1 : 2;
+  return static_cast<int>(team.members.size() - lost(team, time).size()) - needed;
+}
+
+bool Episodes::stops_a_team(const Episode& outage, ShowTime time) const {
+  return std::ranges::any_of(outage.facts.front()->context.teams,
+                             [&](const Team& team) { return spares(team, time) < 0; });
+}
+
+}  // namespace framelock

@@ -1,0 +1,168 @@
+#include "incident/incidents.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "incident/wording.h"
+
+namespace framelock {
+namespace {
+
+/// A run of lost probes looks like a path that is down for less than this.
+constexpr Duration kBlip = 3s;
+/// The start and the end of an outage are each known to about a second.
+constexpr Duration kEstimateError = 3s;
+
+bool has_any(const std::set<std::string>& wanted, const std::vector<std::string>& productions) {
+  return std::ranges::any_of(productions, [&](const std::string& name) { return wanted.contains(name); });
+}
+
+/// The story as these productions may know it. `copies` holds its episodes.
+Story cut_down(const Story& story, const std::set<std::string>& productions, std::deque<Episode>& copies) {
+  const auto seen = [&](const std::vector<const Episode*>& episodes) {
+    std::vector<const Episode*> kept;
+    for (const Episode* episode : episodes) {
+      Episode copy = *episode;
+      std::erase_if(copy.facts,
+                    [&](const FactPtr& fact) { return !has_any(productions, fact->context.productions); });
+      if (!copy.facts.empty()) kept.push_back(&copies.emplace_back(std::move(copy)));
+    }
+    return kept;
+  };
+  Story own{seen(story.causes), seen(story.effects)};
+  if (own.causes.empty() && !own.effects.empty()) {
+    const Trouble first = own.effects.front()->trouble;
+    const auto rest =
+        std::ranges::find_if(own.effects, [&](const Episode* each) { return each->trouble != first; });
+    own = {{own.effects.begin(), rest}, {rest, own.effects.end()}};
+  }
+  return own;
+}
+
+void date(const Story& story, Incident& incident) {
+  incident.start = ShowTime::max();
+  ShowTime end;
+  bool stands = false;
+  for (const auto* episodes : {&story.causes, &story.effects}) {
+    for (const Episode* episode : *episodes) {
+      const bool is_exact = episodes == &story.causes || episode->trouble == Trouble::kRepeats;
+      if (is_exact) incident.start = std::min(incident.start, episode->start);
+      if (!is_exact && !story.is_prolonged_by(*episode)) continue;
+      end = std::max(end, episode->end);
+      stands = stands || episode->stands;
+    }
+  }
+  if (!stands) incident.end = end;
+}
+
+bool is_blip(const Story& story) {
+  return story.effects.empty() && std::ranges::all_of(story.causes, [](const Episode* cause) {
+           return cause->trouble == Trouble::kPath && cause->end - cause->start < kBlip;
+         });
+}
+
+/// Whether it touched an output, or stopped something that has no spare.
+bool is_grave(const Episodes& episodes, const Story& story) {
+  const auto matters = [&](const Episode* episode) {
+    return episode->trouble == Trouble::kOutput || episode->trouble >= Trouble::kFallback ||
+           (episode->trouble == Trouble::kNode && episodes.stops_a_team(*episode, episode->under_way()));
+  };
+  return std::ranges::any_of(story.causes, matters) || std::ranges::any_of(story.effects, matters);
+}
+
+void count_costs(Incident& incident) {
+  // Each receiver of an output counts for its own viewers, and the worst stands for all.
+  std::map<std::pair<std::string, Id>, std::int64_t> counted;
+  for (const FactPtr& fact : incident.facts) {
+    const Kind& kind = kind_of(fact->kind);
+    incident.severity = std::max(incident.severity, kind.severity);
+    if (kind.severity != Severity::kOnAir) continue;
+    Cost& cost = incident.costs[output_part(fact->subject)];
+    cost.frames = std::max(cost.frames, counted[{fact->subject, fact->id.node}] += fact->frames);
+    if (!kind.effect.empty()) cost.effects.insert(kind.effect);
+  }
+}
+
+/// A dead receiver counts nothing, and nor does one that died with its routers.
+void estimate_costs(const Episodes& episodes, const Episode& outage, const IncidentQuery& query,
+                    Incident& incident) {
+  const ShowTime time = outage.under_way();
+  for (const FactPtr& fact : outage.facts) {
+    for (const Team& team : fact->context.teams) {
+      const int missing = -episodes.spares(team, time);
+      std::vector<const Episode*> lost = episodes.lost(team, time);
+      if (missing <= 0 || std::ssize(lost) < missing) continue;
+      std::ranges::sort(lost, {}, &Episode::end);
+      const Duration stopped = std::min(lost[missing - 1]->end, outage.end) - outage.start;
+      const auto frames_in = [&](Duration span) {
+        return static_cast<std::int64_t>(to_seconds(span) * fact->context.frames_per_second);
+      };
+      for (const std::string& output : team.outputs) {
+        if (query.productions && !query.productions->contains(first_part(output))) continue;
+        Cost& cost = incident.costs[output];
+        if (cost.frames == 0 || cost.frames < frames_in(stopped - kEstimateError))
+          std::tie(cost.frames, cost.is_estimate) = std::pair(frames_in(stopped), true);
+        incident.severity = Severity::kOnAir;
+      }
+    }
+  }
+}
+
+Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery& query) {
+  Incident incident;
+  date(story, incident);
+  for (const auto* parts : {&story.causes, &story.effects}) {
+    for (const Episode* episode : *parts)
+      incident.facts.insert(incident.facts.end(), episode->facts.begin(), episode->facts.end());
+  }
+  for (const FactPtr& fact : incident.facts) {
+    for (const std::string& production : fact->context.productions) {
+      if (!query.productions || query.productions->contains(production))
+        incident.productions.insert(production);
+    }
+  }
+  count_costs(incident);
+  for (const Episode* cause : story.causes) {
+    if (cause->trouble == Trouble::kNode) estimate_costs(episodes, *cause, query, incident);
+  }
+  put_into_words(episodes, story, incident);
+  return incident;
+}
+
+}  // namespace
+
+std::int64_t Incident::frames() const {
+  std::int64_t sum = 0;
+  for (const auto& [output, cost] : costs) sum += cost.frames;
+  return sum;
+}
+
+IncidentList Incidents::find(const IncidentQuery& query) const {
+  // To tell a story takes time, so they are chosen by a rougher order than they are listed in.
+  std::vector<std::tuple<bool, ShowTime, const Story*>> chosen;
+  for (const Story& story : stories_) {
+    Incident dated;
+    date(story, dated);
+    const ShowTime end = dated.end.value_or(ShowTime::max());
+    if (dated.start < query.until && end >= query.since && !is_blip(story))
+      chosen.emplace_back(!dated.end || is_grave(episodes_, story), end, &story);
+  }
+  std::ranges::sort(chosen, std::greater());
+
+  IncidentList list;
+  for (const auto& [is_first, end, whole] : chosen) {
+    std::deque<Episode> copies;
+    const Story story = query.productions ? cut_down(*whole, *query.productions, copies) : *whole;
+    if (story.causes.empty()) continue;
+    list.more = list.incidents.size() >= query.most;
+    if (list.more && end != ShowTime::max()) break;
+    list.incidents.push_back(tell(episodes_, story, query));
+  }
+  std::ranges::stable_sort(list.incidents, std::greater(), [](const Incident& incident) {
+    return std::tuple(!incident.end, incident.severity, incident.frames(), incident.start);
+  });
+  if (list.more) list.incidents.resize(query.most);
+  return list;
+}
+
+}  // namespace framelock

@@ -1,0 +1,73 @@
+#include "incident/path_history.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+namespace framelock {
+namespace {
+
+void raise(std::uint16_t& worst, double value) {
+  constexpr double kMost = std::numeric_limits<std::uint16_t>::max();
+  worst = std::max(worst, static_cast<std::uint16_t>(std::lround(std::clamp(value, 0.0, kMost))));
+}
+
+}  // namespace
+
+bool is_path_figure(std::string_view metric) {
+  return metric == "path_up" || metric == "path_delay_seconds" || metric == "path_jitter_seconds" ||
+         metric == "path_loss_ratio";
+}
+
+std::map<Labels, PathFigures> path_figures(const Status& status) {
+  std::map<Labels, PathFigures> paths;
+  for (const auto& [name, labels, value] : status.metrics) {
+    if (!std::isfinite(value * 1000)) continue;
+    if (name == "path_up") {
+      paths[labels].up = value != 0;
+    } else if (name == "path_delay_seconds") {
+      paths[labels].delay_ms = value * 1000;
+    } else if (name == "path_jitter_seconds") {
+      paths[labels].jitter_ms = value * 1000;
+    } else if (name == "path_loss_ratio") {
+      paths[labels].loss = value;
+    }
+  }
+  return paths;
+}
+
+void PathHistory::add(MonoTime now, const Status& status) {
+  advance(now);
+  for (const auto& [labels, path] : path_figures(status)) {
+    std::optional<PathSample>& sample = links_[labels.at("peer")][std::stoi(labels.at("path"))].back();
+    if (!sample) sample = PathSample{.up = true};
+    sample->up = sample->up && path.up;
+    raise(sample->delay_100us, path.delay_ms * 10);
+    raise(sample->jitter_100us, path.jitter_ms * 10);
+    raise(sample->loss_per_mille, path.loss * 1000);
+  }
+}
+
+LinkHistory PathHistory::of(MonoTime now, const std::string& peer) {
+  // The step that has just begun would look like a gap.
+  advance(now - kHistoryStep);
+  const auto link = links_.find(peer);
+  return link == links_.end() ? LinkHistory{peer} : LinkHistory{peer, link->second};
+}
+
+void PathHistory::advance(MonoTime now) {
+  const std::int64_t step = now.time_since_epoch() / kHistoryStep;
+  if (step <= step_) return;
+  const std::int64_t steps = std::min<std::int64_t>(step - std::exchange(step_, step), kHistorySteps);
+  for (auto& [peer, paths] : links_) {
+    for (auto& [path, trace] : paths)
+      std::fill(std::shift_left(trace.begin(), trace.end(), steps), trace.end(), std::nullopt);
+    std::erase_if(paths, [](const auto& path) {
+      return std::ranges::none_of(path.second, [](const auto& sample) { return sample.has_value(); });
+    });
+  }
+  std::erase_if(links_, [](const auto& link) { return link.second.empty(); });
+}
+
+}  // namespace framelock

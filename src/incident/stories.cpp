@@ -1,0 +1,199 @@
+#include "incident/stories.h"
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <set>
+
+namespace framelock {
+namespace {
+
+using enum Trouble;
+
+/// An alarm outlasts its cause by up to 5 s, and a node that comes back takes a moment to rejoin.
+constexpr Duration kAlarmsLinger = 8s;
+/// A trouble that goes on this long after its cause has ended is one of its own.
+constexpr Duration kLongestAftermath = 15s;
+/// A node's paths come back one by one.
+constexpr Duration kPathsReturn = 3s;
+/// An effect may be noticed this long before its cause, or half that if the cause's alarms say when it began.
+constexpr Duration kEarliestEffect = 3s;
+
+bool is_serious(const Episode& episode) {
+  return std::ranges::any_of(
+      episode.facts, [](const FactPtr& fact) { return kind_of(fact->kind).severity != Severity::kNotice; });
+}
+
+bool is_at_once(ShowTime one, ShowTime other) { return std::chrono::abs(one - other) <= kAtOnce; }
+
+/// Like troubles that begin at once are one incident if they share any of these.
+std::set<std::string> places_of(const Episode& episode) {
+  const Fact& fact = *episode.facts.front();
+  const std::string site = first_part(episode.things.front());
+  std::set<std::string> places;
+  switch (episode.trouble) {
+    case kNode:
+      for (const Team& team : fact.context.teams) {
+        if (!team.production.empty()) places.insert("/" + team.production);
+      }
+      places.insert(site);
+      return places;
+    case kLink:
+      return {episode.things.begin(), episode.things.end()};
+    case kPath:
+      return {site + "/" + episode.detail, episode.things.back() + "/" + episode.detail};
+    case kCongestion:
+      return {fact.subject};
+    case kLateness:
+      return {first_part(episode.detail)};
+    case kRepeats:
+    case kSilence:
+    case kOutput:
+      return {first_part(fact.witness) + "/" + episode.detail};
+    case kShowFile:
+    case kSetup:
+    case kHostClock:
+    case kClock:
+    case kTokens:
+    case kCrash:
+      return {episode.detail};
+    default:
+      return {site};
+  }
+}
+
+class Detective {
+ public:
+  explicit Detective(const Episodes& episodes) : episodes_(episodes) {
+    const Episode* before = nullptr;
+    for (const Episode& episode : episodes.all()) {
+      if (before != nullptr && before->key() == episode.key()) continue;
+      before = &episode;
+      for (const std::string& thing : episode.things) {
+        known_[thing].push_back(&episode);
+        const bool is_of_site = episode.trouble == kNode || episode.trouble == kCamera;
+        if (is_of_site && first_part(thing) != thing) known_[first_part(thing)].push_back(&episode);
+      }
+    }
+  }
+
+  /// Null if nothing explains it.
+  const Episode* cause_of(const Episode& effect) const {
+    const Episode* best = nullptr;
+    Likelihood best_likelihood;
+    int place = 0;
+    for (const std::string& suspect : suspects_of(effect)) {
+      --place;
+      const auto* likes = lookup(known_, suspect);
+      if (likes == nullptr) continue;
+      for (const Episode* like : *likes) {
+        if (tier_of(like->trouble) >= tier_of(effect.trouble)) continue;
+        const Episode* cause = episodes_.at(*like, effect.start, kAtOnce);
+        if (cause == nullptr || !can_explain(*cause, effect) || !fits_in_time(*cause, effect)) continue;
+        const bool is_named = std::ranges::count(cause->things, suspect) > 0;
+        const bool is_enough = is_named && is_enough_for(*cause, effect);
+        const bool is_timely = is_at_once(cause->start, effect.start) ||
+                               (!cause->stands && is_at_once(cause->end, effect.start)) ||
+                               (cause->trouble == kNode && cause->things.front() == effect.facts[0]->witness);
+        const Likelihood likelihood{is_enough, is_timely, is_named, place};
+        if ((is_enough || is_timely) && (best == nullptr || likelihood > best_likelihood))
+          std::tie(best, best_likelihood) = std::pair(cause, likelihood);
+      }
+    }
+    return best;
+  }
+
+ private:
+  using Likelihood = std::tuple<bool, bool, bool, int>;
+
+  static std::vector<std::string> suspects_of(const Episode& effect) {
+    if (effect.trouble == kCutOff || effect.trouble == kCrash)
+      return {effect.things.front(), first_part(effect.things.front())};
+    std::vector<std::string> suspects;
+    std::set<std::string_view> listed;
+    for (const FactPtr& fact : effect.facts) {
+      for (const std::string& suspect : fact->context.suspects) {
+        if (listed.insert(suspect).second) suspects.push_back(suspect);
+      }
+    }
+    return suspects;
+  }
+
+  static bool can_explain(const Episode& cause, const Episode& effect) {
+    // No picture waits for a disk.
+    if (cause.trouble == kDisk || cause.trouble == kShowFile || cause.trouble == kSetup) return false;
+    if (cause.trouble == kHostClock) return effect.trouble == kClock || effect.trouble >= kSchedule;
+    if (cause.trouble == kSchedule || cause.trouble == kCamera) return is_serious(cause);
+    // A marker that stands for a missing frame may itself be lost.
+    if (cause.trouble == kLateness && effect.trouble == kRepeats)
+      return effect.detail == "marked" || (effect.detail != "skipped" && effect.end <= cause.end);
+    // A gateway sees its cameras without any link, though not while it starts.
+    return effect.trouble != kCamera || (cause.trouble == kNode && effect.start > cause.start);
+  }
+
+  static bool fits_in_time(const Episode& cause, const Episode& effect) {
+    const bool is_dated_back = cause.trouble == kNode || cause.trouble == kLink || cause.trouble == kPath;
+    if (effect.start < cause.start - (is_dated_back ? kEarliestEffect / 2 : kEarliestEffect)) return false;
+    // What is on an output stays with its cause, as a fallback must.
+    return effect.trouble >= kLateness ||
+           effect.end <= cause.end + (effect.trouble == kPath ? kPathsReturn : kLongestAftermath);
+  }
+
+  /// Whether it explains an effect that begins long after it, as when someone cuts to a dead camera. A lost
+  /// spare does not.
+  bool is_enough_for(const Episode& cause, const Episode& effect) const {
+    const ShowTime time = std::clamp(effect.under_way(), cause.start, cause.end);
+    if (cause.trouble == kNode) return episodes_.stops_a_team(cause, time);
+    if (cause.trouble == kLink)
+      return effect.trouble == kLateness && std::ranges::count(cause.things, first_part(effect.detail)) > 0;
+    return is_serious(cause) && (cause.trouble == kCamera || cause.trouble == kCongestion ||
+                                 cause.trouble == kClock || cause.trouble >= kLateness);
+  }
+
+  const Episodes& episodes_;
+  /// By a thing or its site, one episode for each key.
+  std::map<std::string, std::vector<const Episode*>> known_;
+};
+
+}  // namespace
+
+bool Story::is_prolonged_by(const Episode& effect) const {
+  return effect.trouble == kFallback || std::ranges::all_of(causes, [&](const Episode* cause) {
+           return effect.end > cause->end + kAlarmsLinger;
+         });
+}
+
+std::vector<Story> find_stories(const Episodes& episodes) {
+  const std::vector<Episode>& all = episodes.all();
+  const Detective detective(episodes);
+  boost::disjoint_sets_with_storage<> together(all.size());
+  std::vector<bool> is_effect(all.size());
+  std::map<std::pair<Trouble, std::string>, std::set<std::pair<ShowTime, std::size_t>>> starts;
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    if (const Episode* cause = detective.cause_of(all[at])) {
+      is_effect[at] = true;
+      together.union_set(at, static_cast<std::size_t>(cause - all.data()));
+    } else {
+      for (const std::string& place : places_of(all[at]))
+        starts[{all[at].trouble, place}].emplace(all[at].start, at);
+    }
+  }
+  for (const auto& [place, alike] : starts) {
+    auto first = *alike.begin();
+    for (const auto& each : alike) {
+      if (!is_at_once(first.first, each.first)) first = each;
+      together.union_set(first.second, each.second);
+    }
+  }
+
+  std::map<std::size_t, Story> by_set;
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    Story& story = by_set[together.find_set(at)];
+    (is_effect[at] ? story.effects : story.causes).push_back(&all[at]);
+  }
+  std::vector<Story> stories;
+  stories.reserve(by_set.size());
+  for (auto& [set, story] : by_set) stories.push_back(std::move(story));
+  return stories;
+}
+
+}  // namespace framelock

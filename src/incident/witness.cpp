@@ -1,0 +1,170 @@
+#include "incident/witness.h"
+
+#include <fmt/core.h>
+
+#include "incident/context.h"
+#include "incident/path_history.h"
+
+namespace framelock {
+namespace {
+
+/// A node that has just started has no time, peers or signals yet, and that is no incident unless it lasts.
+constexpr Duration kStartingTime = 2s;
+constexpr Duration kLongestStart = 5s;
+constexpr Duration kRepeatsHeld = 3s;
+/// It tells of the start itself.
+constexpr std::uint64_t kFirstFact = 1;
+constexpr std::size_t kMaxMisdated = 1000;
+
+constexpr double kPoorLoss = 0.03;
+/// The estimate of loss takes minutes to forget a single burst, so there must also have been three in this
+/// time.
+constexpr Duration kLossWindow = 1min;
+constexpr Duration kLongestBurst = 5s;
+/// For each status. On a busy link the estimate itself passes kPoorLoss with every burst.
+constexpr double kMeanLossGain = 0.1;
+/// Beyond the slowest path that the show file gives for the two sites.
+constexpr Duration kPoorExtraDelay = 30ms;
+constexpr Duration kPoorAfter = 3s;
+constexpr Duration kPoorHeld = 20s;
+constexpr Duration kSlowSync = 500ms;
+
+double value_of(const Status& status, std::string_view name) {
+  const auto found = std::ranges::find(status.metrics, name, &Metric::name);
+  return found == status.metrics.end() ? 0 : found->value;
+}
+
+}  // namespace
+
+std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show& show,
+                                  const Status& status) {
+  before_ = started_ ? now_ : now;
+  now_ = now;
+  if (!started_) {
+    started_ = now;
+    const std::string name = show.name_of(next_id_.node);
+    see(show, follows_crash_ ? Alarm{kNodeCrashed, name, "It has started again, after no orderly stop."}
+                             : Alarm{kNodeStarted, name});
+  }
+  for (const Alarm& alarm : status.alarms) {
+    if (alarm.kind != "repeats") see(show, alarm);
+  }
+  count_repeats(show, status);
+  judge_paths(show, status);
+  judge_disk(show, status);
+  return take_changes(time);
+}
+
+Witness::Open& Witness::see(const Show& show, const Alarm& alarm, Duration held) {
+  const auto [at, is_new] = open_.try_emplace({alarm.kind, alarm.subject, alarm.about});
+  Open& open = at->second;
+  if (is_new) {
+    const NodeConfig& self = show.nodes.at(next_id_.node);
+    ++next_id_.number;
+    open.fact = {.id = next_id_,
+                 .witness = self.name,
+                 .kind = alarm.kind,
+                 .subject = alarm.subject,
+                 .about = alarm.about};
+    open.fact.context = context_of(show, self, open.fact);
+    open.start = now_ - alarm.age;
+  }
+  open.fact.text = alarm.text;
+  open.end = now_;
+  open.expires = now_ + held + 1ns;
+  return open;
+}
+
+void Witness::count_repeats(const Show& show, const Status& status) {
+  std::map<std::string, const Alarm*> alarms;
+  for (const Alarm& alarm : status.alarms) {
+    if (alarm.kind == "repeats") alarms[alarm.subject] = &alarm;
+  }
+  const bool is_covered = show.nodes.at(next_id_.node).has_twin() &&
+                          std::ranges::count(status.alarms, "twin_silent", &Alarm::kind) == 0;
+  const auto before = std::exchange(frames_, {});
+  for (const auto& [name, labels, count] : status.metrics) {
+    if (name != "output_frames_total") continue;
+    frames_[labels] = count;
+    const std::string& kind = labels.at("kind");
+    const double* last = lookup(before, labels);
+    // The alarm leaves out the repeats of a receiver that is starting.
+    const Alarm* const* alarm = lookup(alarms, labels.at("output"));
+    if (kind == "picture" || kind == "left_to_twin" || last == nullptr || count <= *last || alarm == nullptr)
+      continue;
+    // They are taken to be one run, which places the start and the end of an outage to within a few frames.
+    const Duration run = std::min(scaled(show.rate.period(), count - *last), now_ - before_);
+    // The alarm gives the cause of only the last repeat.
+    const std::string text =
+        (*alarm)->about == kind ? (*alarm)->text : "Frames were lost, and counted as " + kind + '.';
+    if (kind == "skipped" && is_covered) {
+      see(show, {"leg_silent", (*alarm)->subject, text, kind, run}, kRepeatsHeld);
+      continue;
+    }
+    Open& open = see(show, {"repeats", (*alarm)->subject, text, kind, run}, kRepeatsHeld);
+    if (open.fact.frames > 0) open.end = before_ + run;
+    open.fact.frames += static_cast<std::uint32_t>(count - *last);
+    open.has_changed = true;
+  }
+}
+
+void Witness::judge_paths(const Show& show, const Status& status) {
+  auto before = std::exchange(paths_, {});
+  const Id site = show.nodes.at(next_id_.node).site;
+  for (const auto& [labels, path] : path_figures(status)) {
+    const NodeConfig* peer = lookup_named(show.nodes, labels.at("peer"));
+    if (peer == nullptr || !path.up) continue;
+    PathTrend& trend = paths_[labels] = before.try_emplace(labels, PathTrend{.good_at = now_}).first->second;
+    if (path.loss > std::exchange(trend.loss, path.loss) && trend.losses[2] < now_ - kLongestBurst)
+      trend.losses = {trend.losses[1], trend.losses[2], now_};
+    trend.mean_loss += kMeanLossGain * (path.loss - trend.mean_loss);
+    const Duration usual = std::max(show.usual_delay(site, peer->site), show.usual_delay(peer->site, site));
+    const bool is_lossy = trend.mean_loss >= kPoorLoss && trend.losses[0] > now_ - kLossWindow;
+    if (!is_lossy && from_ms(path.delay_ms) <= usual + kPoorExtraDelay) trend.good_at = now_;
+    if (now_ - trend.good_at < kPoorAfter) continue;
+    see(show,
+        {"path_poor", peer->name,
+         fmt::format("Path {} to {} takes {:.0f} ms, where the show file allows {:.0f}, and loses {:.1f}%.",
+                     labels.at("path"), peer->name, path.delay_ms, to_ms(usual), 100 * path.loss),
+         labels.at("path"), now_ - trend.good_at},
+        is_lossy ? kPoorHeld : 0s);
+  }
+}
+
+void Witness::judge_disk(const Show& show, const Status& status) {
+  const double syncs = value_of(status, "store_syncs_total");
+  const Duration took = from_seconds(value_of(status, "store_sync_seconds"));
+  if (std::exchange(syncs_, syncs) == syncs || took < kSlowSync) return;
+  see(show,
+      {"store_slow", show.name_of(next_id_.node), fmt::format("A save took {:.0f} ms.", to_ms(took)), "",
+       took},
+      kPoorHeld);
+}
+
+std::vector<Fact> Witness::take_changes(const Timebase& time) {
+  std::vector<Fact> changes;
+  const auto report = [&](Open& open) {
+    ++open.fact.version;
+    open.fact.start = time.show(open.start);
+    open.fact.end = time.show(open.fact.stands ? now_ : open.end);
+    open.has_changed = false;
+    changes.push_back(open.fact);
+  };
+  if (time.locked && std::exchange(lock_, time.lock) != time.lock) {
+    for (Open& open : std::exchange(misdated_, {})) report(open);
+  }
+  // All nodes refresh in the same second, which keepers then save at one go.
+  const auto beat = [](ShowTime at) { return at.time_since_epoch() / kFactRefresh; };
+  for (auto at = open_.begin(); at != open_.end();) {
+    Open& open = at->second;
+    const bool stands = open.fact.stands = now_ < open.expires;
+    const bool counts = open.start - *started_ >= kStartingTime || open.end - *started_ >= kLongestStart ||
+                        open.fact.frames > 0 || open.fact.id.number == kFirstFact;
+    if (counts && (open.has_changed || !stands || beat(open.fact.end) != beat(time.show(now_)))) report(open);
+    if (counts && !stands && !time.locked && misdated_.size() < kMaxMisdated) misdated_.push_back(open);
+    at = stands ? std::next(at) : open_.erase(at);
+  }
+  return changes;
+}
+
+}  // namespace framelock

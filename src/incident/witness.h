@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <tuple>
+
+#include "incident/fact.h"
+#include "node/status.h"
+#include "time/timebase.h"
+
+namespace framelock {
+
+/// Turns one node's status, a second after a second, into facts. Besides its alarms, it counts repeats, and
+/// notices paths and a disk that work badly.
+class Witness {
+ public:
+  /// `follows_crash`: the node's last process did not stop in an orderly way.
+  Witness(Id self, std::uint64_t run, bool follows_crash)
+      : next_id_{self, run}, follows_crash_(follows_crash) {}
+
+  /// Returns the facts that are new or have changed. `time` need not be locked: facts are dated afresh once
+  /// it is.
+  std::vector<Fact> follow(MonoTime now, const Timebase& time, const Show& show, const Status& status);
+
+ private:
+  using Key = std::tuple<std::string, std::string, std::string>;  ///< Kind, subject and `about`.
+
+  struct Open {
+    Fact fact;
+    MonoTime start;
+    MonoTime end;
+    MonoTime expires;  ///< It is over at the first status from then on that lacks it.
+    bool has_changed = true;
+  };
+  struct PathTrend {
+    double loss = 0;
+    double mean_loss = 0;
+    std::array<MonoTime, 3> losses{MonoTime::min(), MonoTime::min(), MonoTime::min()};  ///< The oldest first.
+    MonoTime good_at;
+  };
+
+  Open& see(const Show& show, const Alarm& alarm, Duration held = {});
+  void count_repeats(const Show& show, const Status& status);
+  void judge_paths(const Show& show, const Status& status);
+  void judge_disk(const Show& show, const Status& status);
+  std::vector<Fact> take_changes(const Timebase& time);
+
+  FactId next_id_;
+  bool follows_crash_;
+  std::optional<MonoTime> started_;
+  MonoTime now_;
+  MonoTime before_;  ///< When the last status was taken.
+  std::map<Key, Open> open_;
+  std::vector<Open> misdated_;  ///< Ended before the clock locked.
+  std::uint32_t lock_ = 0;
+  std::map<Labels, double> frames_;
+  std::map<Labels, PathTrend> paths_;
+  double syncs_ = 0;
+};
+
+}  // namespace framelock

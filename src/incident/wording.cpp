@@ -1,0 +1,272 @@
+#include "incident/wording.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace framelock {
+namespace {
+
+using enum Trouble;
+using Causes = std::vector<const Episode*>;
+
+constexpr auto kTroubleWords = std::to_array<std::string_view>(
+    {"node",     "link",   "disk",        "clock",    "show_file", "setup",  "link",
+     "crash",    "path",   "congestion",  "router",   "camera",    "clock",  "desk",
+     "schedule", "output", "late_frames", "fallback", "repeats",   "silence"});
+static_assert(kTroubleWords.size() == static_cast<std::size_t>(kSilence) + 1);
+
+std::string in_words(const auto& all) {
+  constexpr std::size_t kMostNamed = 3;
+  std::vector<std::string> names(all.begin(), all.end());
+  if (names.size() > kMostNamed) {
+    names[kMostNamed - 1] = fmt::format("{} more", names.size() - kMostNamed + 1);
+    names.resize(kMostNamed);
+  }
+  if (names.size() < 2) return names.empty() ? "" : names.front();
+  return fmt::format("{} and {}", fmt::join(names.begin(), names.end() - 1, ", "), names.back());
+}
+
+std::string counted(std::int64_t count, std::string_view thing) {
+  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
+}
+
+/// While an incident stands, it is described by what is still wrong.
+Causes still_wrong(const Causes& all) {
+  Causes standing;
+  std::ranges::copy_if(all, std::back_inserter(standing), &Episode::stands);
+  return standing.empty() ? all : standing;
+}
+
+std::set<std::string> things_of(const Causes& causes) {
+  std::set<std::string> things;
+  for (const Episode* cause : causes) {
+    if (cause->trouble == kLateness) {
+      things.insert(cause->detail);
+    } else {
+      things.insert(cause->things.begin(), cause->things.end());
+    }
+  }
+  return things;
+}
+
+/// The fact that says most.
+const Fact& leading_fact(const Causes& causes, ShowTime now) {
+  Facts facts;
+  for (const Episode* cause : causes) facts.insert(facts.end(), cause->facts.begin(), cause->facts.end());
+  return **std::ranges::min_element(facts, {}, [&](const FactPtr& fact) {
+    return std::tuple(!stands_at(*fact, now), &kind_of(fact->kind), -std::int64_t{fact->frames});
+  });
+}
+
+std::string witnesses_of(const Causes& causes) {
+  std::set<std::string> nodes;
+  std::set<std::string> sites;
+  for (const Episode* cause : causes) {
+    for (const FactPtr& fact : cause->facts) {
+      nodes.insert(fact->witness);
+      sites.insert(first_part(fact->witness));
+    }
+  }
+  if (nodes.size() <= 2) return in_words(nodes);
+  return fmt::format("{} nodes at {}", nodes.size(),
+                     sites.size() == 1 ? *sites.begin() : counted(std::ssize(sites), "site"));
+}
+
+class Writer {
+ public:
+  Writer(const Episodes& episodes, const Story& story, Incident& incident)
+      : episodes_(episodes),
+        story_(story),
+        incident_(incident),
+        causes_(still_wrong(story.causes)),
+        things_(things_of(causes_)),
+        fact_(leading_fact(causes_, episodes.now())),
+        kind_(kind_of(fact_.kind)) {}
+
+  void write() {
+    const Trouble trouble = causes_.front()->trouble;
+    incident_.kind = kTroubleWords.at(static_cast<std::size_t>(trouble));
+    incident_.subjects = {things_.begin(), things_.end()};
+    incident_.title = fmt::format(fmt::runtime(kind_.title), subjects_in_words());
+    incident_.cause = fmt::format("{} Seen by {}.", sentence(fact_.text), witnesses_of(causes_));
+    incident_.leading_kind = kind_.name;
+    incident_.remedy = kind_.remedy;
+    if (trouble == kNode) {
+      write_outage();
+    } else if (trouble == kPath) {
+      write_path();
+    } else if (trouble == kLink || trouble == kCutOff) {
+      incident_.title =
+          trouble == kLink ? "No link between " + in_words(things_) : in_words(things_) + " is cut off";
+      incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
+      incident_.remedy = "Check the network and the firewalls between them.";
+    } else if (trouble == kDisk && kind_.severity == Severity::kAtRisk) {
+      incident_.protection = {"Answers to takes need two of a production's three disks."};
+    }
+    write_recovery();
+  }
+
+ private:
+  static std::string sentence(const std::string& text) { return text.ends_with('.') ? text : text + '.'; }
+
+  /// Long names would crowd a title.
+  std::string subjects_in_words() const {
+    const bool are_outputs =
+        kind_.trouble == kOutput || (kind_.trouble >= kFallback && kind_.trouble != kSilence);
+    if (things_.size() <= 2 || (!are_outputs && kind_.blame != Blame::kWitness)) return in_words(things_);
+    return counted(std::ssize(things_), are_outputs ? "output" : "node");
+  }
+
+  /// When protection is judged.
+  ShowTime time_of(const Episode& cause) const { return cause.stands ? episodes_.now() : cause.under_way(); }
+
+  void protect(std::string text, bool is_last_spare_gone) {
+    if (is_last_spare_gone) incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
+    if (std::ranges::count(incident_.protection, text) == 0) incident_.protection.push_back(std::move(text));
+  }
+
+  void write_outage() {
+    std::map<Role, std::size_t> lost;
+    std::set<std::string> sites;
+    for (const Episode* cause : causes_) {
+      const Context& context = cause->facts.front()->context;
+      ++lost[context.role];
+      sites.insert(first_part(cause->things.front()));
+      for (const Team& team : context.teams) protect(team, context.role, time_of(*cause));
+    }
+    const Role role = lost.begin()->first;
+    const Context& context =
+        (*std::ranges::find(causes_, role,
+                            [](const Episode* cause) { return cause->facts.front()->context.role; }))
+            ->facts.front()
+            ->context;
+    const bool is_whole_site = role <= Role::kRouter && sites.size() == 1 && lost[role] >= context.fellows;
+    incident_.kind = role == Role::kVenue              ? (is_whole_site ? "venue" : "gateway")
+                     : is_whole_site && lost[role] > 1 ? "hub"
+                                                       : role_name(role);
+    if (fact_.kind == "wrong_secret" || fact_.kind == "wire_version") return;
+    incident_.cause =
+        fmt::format("No answer on any path from {}. Seen by {}.", in_words(things_), witnesses_of(causes_));
+    if (incident_.kind == "venue") {
+      incident_.title = "Venue down: " + *sites.begin();
+      incident_.remedy = "Cut away from its cameras. Check its gateway, its power and its uplinks.";
+    } else if (incident_.kind == "hub") {
+      incident_.title = "All routers down: " + *sites.begin();
+      incident_.remedy = "Check the hub's power, its LAN and its uplinks, and start its routers.";
+    } else {
+      std::string what(lost.size() > 1 ? "node" : incident_.kind);
+      what.front() = static_cast<char>(std::toupper(what.front()));
+      incident_.title = fmt::format("{}{} down: {}", what, things_.size() > 1 ? "s" : "", in_words(things_));
+      incident_.remedy = things_.size() > 1 ? "Start them, or mend their network." : kind_.remedy;
+      if (role == Role::kRouter)
+        incident_.remedy += " Stop no other router of the same productions meanwhile.";
+      if (role == Role::kDesk) incident_.remedy += " Outputs stay on air meanwhile.";
+    }
+  }
+
+  void protect(const Team& team, Role role, ShowTime time) {
+    const int spares = episodes_.spares(team, time);
+    const auto left = std::ssize(team.members) - std::ssize(episodes_.lost(team, time));
+    if (role == Role::kRouter) {
+      if (!incident_.productions.contains(team.production)) return;
+      protect(fmt::format("{}: {} of 3 routers left, {}.", team.production, left,
+                          spares < 0 ? "too few to stay on air" : "and no spare"),
+              true);
+    } else if (role == Role::kDesk) {
+      protect(fmt::format("{} of {} left{}.", left, counted(std::ssize(team.members), "desk"),
+                          left == 0 ? ", so nobody can cut" : ""),
+              left == 0);
+    } else if (spares >= 0) {
+      protect(fmt::format("The twin {} carries on alone.", role == Role::kVenue ? "gateway" : "receiver"),
+              true);
+    } else {
+      protect(role == Role::kVenue ? "None: no camera of this venue can be aired."
+                                   : "None: no twin receiver is there to carry on.",
+              true);
+    }
+  }
+
+  void write_path() {
+    // The carrier has failed at the site that all the links share.
+    std::set<std::string> shared = things_;
+    std::int64_t fewest = fact_.context.fellows;
+    for (const Episode* cause : causes_) {
+      std::erase_if(shared,
+                    [&](const std::string& site) { return std::ranges::count(cause->things, site) == 0; });
+      fewest = std::min(fewest, sound_paths(*cause));
+    }
+    if (shared.empty()) shared = things_;
+    incident_.subjects = {shared.begin(), shared.end()};
+    const std::string name = fact_.about == "0" ? "The LAN" : "Path " + fact_.about;
+    const bool is_one_link = causes_.size() == 1 && shared.size() == 2;
+    incident_.title =
+        fmt::format(fmt::runtime(kind_.title),
+                    fmt::format("{} {} {}", name, is_one_link ? "between" : "at", in_words(shared)));
+    incident_.cause = fmt::format("At {}: {} Seen by {}.", fact_.witness, fact_.text, witnesses_of(causes_));
+    if (fact_.about == "0") return;
+    protect(fmt::format("{} of {} sound{}.", fewest, counted(fact_.context.fellows, "path"),
+                        fewest <= 1 ? ", and no spare" : ""),
+            fewest <= 1);
+  }
+
+  std::int64_t sound_paths(const Episode& cause) const {
+    std::int64_t sound = 0;
+    for (std::uint32_t path = 1; path <= std::min<std::uint32_t>(fact_.context.fellows, kMaxPaths); ++path)
+      sound += episodes_.at({kPath, cause.things, std::to_string(path)}, time_of(cause)) == nullptr ? 1 : 0;
+    return sound;
+  }
+
+  /// An incident may stand when a part or all of its cause is over.
+  void write_recovery() {
+    if (incident_.end) return;
+    Causes effects;
+    std::ranges::copy_if(story_.effects, std::back_inserter(effects), [&](const Episode* effect) {
+      return effect->stands && story_.is_prolonged_by(*effect);
+    });
+    if (causes_.front()->stands || effects.empty()) {
+      std::set<std::string> back = things_of(story_.causes);
+      std::erase_if(back, [&](const std::string& thing) { return things_.contains(thing); });
+      if (!back.empty()) incident_.cause += fmt::format(" It is over for {}.", in_words(back));
+      return;
+    }
+    const Fact& left = leading_fact(effects, episodes_.now());
+    incident_.title =
+        fmt::format("{}. Before that: {}", fmt::format(fmt::runtime(kind_of(left.kind).title), left.subject),
+                    incident_.title);
+    incident_.cause += " That is over. " + sentence(left.text);
+    incident_.remedy = kind_of(left.kind).remedy;
+    incident_.protection.clear();
+  }
+
+  const Episodes& episodes_;
+  const Story& story_;
+  Incident& incident_;
+  Causes causes_;
+  std::set<std::string> things_;
+  const Fact& fact_;
+  const Kind& kind_;
+};
+
+}  // namespace
+
+void put_into_words(const Episodes& episodes, const Story& story, Incident& incident) {
+  Writer(episodes, story, incident).write();
+}
+
+std::string cost_in_words(const Incident& incident) {
+  if (incident.costs.empty()) return "nothing on air";
+  std::set<std::string_view> effects;
+  bool is_estimate = false;
+  for (const auto& [output, cost] : incident.costs) {
+    effects.insert(cost.effects.begin(), cost.effects.end());
+    is_estimate = is_estimate || cost.is_estimate;
+  }
+  std::vector<std::string> parts(effects.begin(), effects.end());
+  if (incident.frames() > 0 || parts.empty())
+    parts.insert(parts.begin(), (is_estimate ? "about " : "") + counted(incident.frames(), "frame"));
+  return fmt::format("{} on {}", in_words(parts), counted(std::ssize(incident.costs), "output"));
+}
+
+}  // namespace framelock

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "incident/fact_sync.h"
+#include "incident/incident_log.h"
+#include "incident/path_history.h"
+#include "incident/witness.h"
+#include "io/fact_file.h"
+#include "io/service_thread.h"
+#include "node/node.h"
+
+namespace framelock {
+
+/// What a desk knows of the last 30 days.
+struct KnownFacts {
+  Facts facts;
+  bool is_complete = false;  ///< Whether it is in step with a keeper.
+};
+
+/// A node's memory of what has gone wrong. Once a second it takes the node's status, logs alarms, reports
+/// them as facts, and adds to the history of paths. On a keeper it also saves all nodes' facts, and logs
+/// incidents. It has threads of its own, so the control thread only passes messages. Construct it before the
+/// node's threads start, and destroy it after they stop.
+class Historian {
+ public:
+  using HistoryDone = std::function<void(const std::shared_ptr<const LinkHistory>&)>;
+
+  Historian(Node& node, bool follows_crash);
+  ~Historian() { stop(); }
+  /// It calls nothing back after this.
+  void stop();
+
+  // Any thread of a desk may call these.
+
+  const Latest<KnownFacts>& known_facts() const { return known_; }
+  /// Asks `node` for its paths to `peer`, and calls back on the historian's thread: with null, if it does not
+  /// answer. Those who ask within a step of the history share one answer.
+  void fetch_history(Id node, std::string peer, HistoryDone done);
+
+ private:
+  struct Look {
+    MonoTime now;
+    Timebase time;
+    ShowPtr show;
+    Status status;
+  };
+  struct Fetch {
+    std::vector<HistoryDone> waiting;
+    std::shared_ptr<const LinkHistory> history;
+    int looks = 0;  ///< Since it began.
+  };
+
+  void ask_node();
+  void follow(const Look& look);
+  void keep_facts(const Look& look);
+  void follow_fetches();
+  void on_message(MonoTime now, const Message& message);
+  void on_history(Id from, LinkHistory history);
+  void send(Id to, Topic topic, Buffer body);
+
+  ServiceThread thread_;
+  ServiceThread disk_thread_;  ///< A disk that hangs must not stop the report of it.
+  Node& node_;
+  NodeConfig self_;
+  ShowPtr show_;
+  std::uint64_t run_;
+  bool is_asking_ = false;
+  AlarmLog alarms_;
+  Witness witness_;
+  FactLog facts_;
+  FactSync sync_;
+  Latest<KnownFacts> known_;
+  PathHistory history_;
+  std::map<std::pair<Id, std::string>, Fetch> fetches_;
+
+  std::optional<IncidentLog> incidents_;
+  std::optional<FactFile> file_;  ///< Once this router is a keeper. Only the disk's thread calls it.
+  bool is_saving_ = false;
+  FactLog::Revision saved_ = 0;
+  Latest<std::string> save_failure_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,334 @@
+#include <regex>
+
+#include "incident/incident_log.h"
+#include "incident/scene.h"
+#include "incident/wording.h"
+#include "show/setting.h"
+
+namespace framelock {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+const std::vector<std::string> kLondon{"london/r1", "london/r2", "london/r3", "london/receiver",
+                                       "london/desk"};
+
+class OneFault : public Scene {
+ protected:
+  void SetUp() override {
+    use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"router\""));
+  }
+  void lose_path(const std::string& one, const std::string& other, const char* path, int from, int to) {
+    raise(one, from, to, {"path_down", other, "It is down.", path});
+    raise(other, from, to, {"path_down", one, "It is down.", path});
+  }
+};
+using TwoFaults = OneFault;
+
+TEST_F(OneFault, ADeadRouterIsOneIncidentThroughItsRestart) {
+  kill({"london/r3"}, 10, 30);
+  raise("v1", 10, 11, {"path_down", "london/r3", "It is down.", "2"});
+  raise("london/r3", 31, 32, {"schedule_not_joined", "world", "It waits."});
+  raise("london/r3", 31, 31, {"clock_unlocked", "london/r3", "It has no time."});
+  const Incident standing = only(20);
+  EXPECT_EQ(standing.title, "Router down: london/r3");
+  EXPECT_EQ(standing.severity, Severity::kAtRisk);
+  EXPECT_EQ(standing.end, std::nullopt);
+  EXPECT_THAT(standing.cause, HasSubstr("16 nodes at 5 sites"));
+  EXPECT_THAT(standing.protection, ElementsAre("world: 2 of 3 routers left, and no spare."));
+  EXPECT_THAT(standing.costs, IsEmpty());
+  const Incident over = only(100);
+  EXPECT_EQ(over.start, kDawn + 10s);
+  EXPECT_EQ(over.end, kDawn + 30s);
+  EXPECT_EQ(over.protection, standing.protection);
+}
+
+TEST_F(OneFault, AVenueThatIsCutOffIsToBlameThoughItMissesEveryone) {
+  part({"v1"}, all_but({"v1", "v2"}), 10, 30);
+  raise("v1", 15, 30, {"clock_coasting", "v1", "No time."});
+  starve("world/out1", "v1/cam1", 10, 30);
+  starve("world/out2", "v1/cam2", 22, 24);
+  const Incident incident = only(100);
+  EXPECT_EQ(incident.title, "Venue down: v1");
+  EXPECT_EQ(incident.end, kDawn + 30s);
+  EXPECT_EQ(cost_in_words(incident), "1100 frames on 2 outputs");
+  EXPECT_EQ(incident.costs.at("world/out2").frames, 100);
+}
+
+TEST_F(OneFault, AHubThatIsCutOffIsOneIncident) {
+  miss(kLondon, {"v1", "v2", "madrid/r1", "madrid/r2", "oslo/r1"}, 10, 30);
+  miss(all_but(kLondon), {"london/r1", "london/r2", "london/r3"}, 10, 30);
+  for (const char* output : {"world/out1", "world/out2", "world/out3"}) starve(output, "v1/cam1", 10, 30);
+  const Incident incident = only(100);
+  EXPECT_EQ(incident.kind, "hub");
+  EXPECT_EQ(cost_in_words(incident), "3000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, WhatADeadHubCostIsWorkedOutFromTheTime) {
+  kill(kLondon, 10, 30);
+  EXPECT_EQ(only(20).title, "All routers down: london");
+  EXPECT_EQ(cost_in_words(only(20)), "about 1500 frames on 3 outputs");
+  EXPECT_EQ(cost_in_words(only(100)), "about 3000 frames on 3 outputs");
+  EXPECT_THAT(only(20).protection, Contains("world: 0 of 3 routers left, too few to stay on air."));
+}
+
+TEST_F(OneFault, ADeadReceiverCostsItsOutputsUnlessOnlyADeskMissesIt) {
+  miss({"madrid/desk"}, {"london/receiver"}, 10, 20);
+  kill({"london/receiver"}, 50, 60);
+  const auto incidents = at(100);
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_EQ(incidents[0].title, "Receiver down: london/receiver");
+  EXPECT_EQ(cost_in_words(incidents[0]), "about 1500 frames on 3 outputs");
+  EXPECT_THAT(incidents[1].costs, IsEmpty());
+}
+
+TEST_F(OneFault, ATwinGatewayLeavesItsVenueOnAir) {
+  use(replaced(small_show(), "address = \"10.1.1.1:7000\"",
+               "gateway = [{ address = \"10.1.1.1:7000\" }, { address = \"10.1.1.2:7000\" }]"));
+  const std::string second = show->name_of(show->sites.at(id_of("v1")).gateways.at(1));
+  kill({second}, 10, 30);
+  EXPECT_EQ(only(20).kind, "gateway");
+  EXPECT_THAT(only(20).protection, ElementsAre("The twin gateway carries on alone."));
+}
+
+TEST_F(OneFault, ADeadDeskIsANoticeWhileThereAreOthers) {
+  kill({"oslo/desk"}, 10, 30);
+  EXPECT_EQ(only(20).severity, Severity::kNotice);
+  EXPECT_THAT(only(20).protection, ElementsAre("2 of 3 desks left."));
+}
+
+TEST_F(OneFault, TwoNodesThatMissOnlyEachOtherHaveLostTheirLink) {
+  part({"london/r1"}, {"london/r2"}, 10, 30);
+  EXPECT_EQ(only(20).title, "No link between london/r1 and london/r2");
+}
+
+TEST_F(OneFault, TwoSitesThatOthersStillReachHaveLostTheirLink) {
+  use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nsurvive = \"hub\""));
+  part(kLondon, {"madrid/r1", "madrid/r2", "madrid/r3"}, 10, 30);
+  EXPECT_EQ(only(20).title, "No link between london and madrid");
+  EXPECT_THAT(only(20).costs, IsEmpty());
+  part({"v1"}, {"london/r1", "london/desk"}, 60, 100);
+  starve("world/out1", "v1/cam1", 80, 81);
+  EXPECT_THAT(titles(90), ElementsAre("No link between london and v1", "No link between london and madrid"));
+}
+
+TEST_F(OneFault, AFewLostProbesAreNoIncident) {
+  lose_path("v1", "london/r1", "2", 10, 11);
+  EXPECT_THAT(titles(20), IsEmpty());
+}
+
+TEST_F(TwoFaults, AWrongHostClockIsNotTheEffectOfAnOutage) {
+  raise("v1", 10, 200, {"host_clock", "v1", "It is ahead."});
+  kill(kLondon, 12, 20);
+  EXPECT_THAT(titles(30), ElementsAre("Wrong host clock at v1", "All routers down: london"));
+}
+
+TEST_F(OneFault, APathIsDownAtTheSiteThatItsLinksShare) {
+  for (const char* router : {"london/r1", "london/r2", "madrid/r1", "oslo/r1"})
+    lose_path("v1", router, "2", 10, 60);
+  EXPECT_EQ(only(20).title, "Path 2 at v1 is down");
+  EXPECT_THAT(only(20).protection, ElementsAre("3 of 4 paths sound."));
+  lose_path("v2", "london/r1", "2", 40, 45);
+  for (const char* path : {"1", "3"}) lose_path("v1", "oslo/r1", path, 50, 60);
+  EXPECT_THAT(titles(55), Contains("Path 2 between london and v2 is down"));
+  EXPECT_THAT(at(55)[0].protection, ElementsAre("1 of 4 paths sound, and no spare."));
+}
+
+TEST_F(OneFault, APathIsPoorWhileItIsSlowOrKeepsLosingButNotAfterOneBurst) {
+  script("v1", [](int second, Status& status) {
+    const auto add = [&](const char* path, double delay, double loss) {
+      const Labels labels{{"peer", "london/r1"}, {"path", path}};
+      status.add("path_up", labels, 1);
+      status.add("path_delay_seconds", labels, delay);
+      status.add("path_loss_ratio", labels, loss);
+    };
+    add("1", 0.142, 0);
+    add("2", 0.02, second % 4 == 0 ? 0.045 : 0.04);
+    add("3", 0.02, second < 10 ? 0 : 0.2 - second / 1000.0);
+    add("4", 0.08, second % 4 == 0 ? 0.012 : 0.01);
+  });
+  EXPECT_THAT(titles(60), UnorderedElementsAre("Path 1 between london and v1 is slow or lossy",
+                                               "Path 2 between london and v1 is slow or lossy"));
+}
+
+TEST_F(OneFault, CamerasThatDieTogetherAreOneIncidentNamedForThoseStillDead) {
+  for (const char* camera : {"v1/cam1", "v1/cam2", "v1/cam3", "v1/cam4"}) {
+    raise("v1", 10, camera == std::string("v1/cam3") ? 90 : 30, {"no_signal", camera, "None."});
+    raise("v1", 11, 30, {"rtp_no_signal", camera, "none"});
+  }
+  EXPECT_EQ(only(20).title, "No signal from v1/cam1, v1/cam2 and 2 more");
+  EXPECT_EQ(only(60).title, "No signal from v1/cam3");
+}
+
+TEST_F(OneFault, AFallbackKeepsTheIncidentOpenAndSaysThatItsCauseIsOver) {
+  raise("v1", 10, 20, {"no_signal", "v1/cam1", "None."});
+  starve("world/out1", "v1/cam1", 10, 11);
+  raise("london/r1", 11, 80, {"on_fallback", "world/out1", "It fell back.", "v1/cam1"});
+  EXPECT_EQ(only(60).title, "Fallback on world/out1. Before that: No signal from v1/cam1");
+  EXPECT_THAT(only(60).remedy, HasSubstr("back once the lost one has a signal"));
+  EXPECT_EQ(cost_in_words(only(100)), "50 frames and fallback on 1 output");
+  EXPECT_EQ(only(100).end, kDawn + 80s);
+}
+
+TEST_F(OneFault, ClocksDisksAndRefusedFilesAreIncidentsToo) {
+  raise("v2", 10, 90, {"host_clock", "v2", "It is 37 s behind."});
+  raise("london/r2", 20, 90, {"store_failing", "/var/schedule.db", "Saving fails."});
+  raise("london/r2", 21, 90, {"as_run_failing", "/var/as-run", "It is full."});
+  for (const std::string& node : all_but({})) raise(node, 30, 90, {"show_refused", node, "Line 3."});
+  script("oslo/r1", [](int second, Status& status) {
+    status.add("store_syncs_total", {}, second);
+    status.add("store_sync_seconds", {}, second < 40 ? 0.01 : 0.6);
+  });
+  EXPECT_THAT(titles(50), ElementsAre("The disk fails at london/r2", "The disk is slow at oslo/r1",
+                                      HasSubstr("The new show file is refused"), "Wrong host clock at v2"));
+}
+
+TEST_F(OneFault, WhatEndsAsANodeStartsIsNoIncident) {
+  raise("v1", 0, 2, {"clock_unlocked", "v1", "None yet."});
+  raise("v2", 0, 20, {"clock_unlocked", "v2", "None yet."});
+  EXPECT_EQ(only(30).title, "No show time at v2");
+  EXPECT_EQ(only(30).start, kDawn);
+}
+
+TEST_F(TwoFaults, ALostSpareIsNotBlamedForLaterRepeats) {
+  kill({"london/r3"}, 10, 200);
+  starve("world/out1", "v2/cam1", 60, 62);
+  raise("v1", 20, 200, {"no_signal", "v1/cam2", "None."});
+  starve("world/out2", "v1/cam2", 100, 110);
+  starve("world/out3", "v1/cam1", 150, 151);
+  const auto incidents = at(180);
+  EXPECT_THAT(titles(180), ElementsAre("No signal from v1/cam2", "Router down: london/r3",
+                                       "Late frames from v2/cam1", "Late frames from v1/cam1"));
+  EXPECT_EQ(incidents.at(0).frames(), 500);
+  EXPECT_EQ(incidents.at(1).frames(), 0);
+}
+
+TEST_F(TwoFaults, WhatComesJustBeforeOrAfterAnOutageIsNotPartOfIt) {
+  repeat("world/out1", "incomplete", 16, 17);
+  kill({"london/r1"}, 20, 23);
+  repeat("world/out2", "skipped", 21, 22);
+  lose_path("v1", "london/r1", "2", 27, 31);
+  EXPECT_THAT(titles(60), ElementsAre("Repeats on world/out2", "Repeats on world/out1",
+                                      "Router down: london/r1", "Path 2 between london and v1 is down"));
+}
+
+TEST_F(OneFault, ATwinReceiverThatIsHeldUpCostsNoFrame) {
+  use(replaced(small_show(), "receiver = { address = \"10.2.1.100:7000\" }",
+               "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
+               "\"receiver\" }]"));
+  repeat("world/out1", "skipped", 10, 11);
+  EXPECT_EQ(only(30).title, "One twin's leg is silent on world/out1");
+  EXPECT_THAT(only(30).costs, IsEmpty());
+}
+
+TEST_F(OneFault, AVenueCutOffFromItsOnlyHubIsToBlame) {
+  use(small_show());
+  raise("v1", 8, 40, {"no_signal", "v1/cam1", "None."});
+  part({"v1"}, {"london/r1", "london/r2", "london/r3"}, 10, 13);
+  EXPECT_THAT(titles(15), ElementsAre("No signal from v1/cam1", "Venue down: v1"));
+}
+
+TEST_F(TwoFaults, TheSecondRouterCostsTheFrames) {
+  kill({"london/r3"}, 10, 200);
+  miss(all_but({"london/r2", "london/r3"}), {"london/r2"}, 60, 80);
+  raise("london/r1", 60, 81, {"schedule_stalled", "world", "It stalls."});
+  for (const char* output : {"world/out1", "world/out2", "world/out3"}) repeat(output, "silent", 60, 81);
+  EXPECT_THAT(titles(70), ElementsAre("Router down: london/r2", "Router down: london/r3"));
+  EXPECT_THAT(at(70)[1].protection, ElementsAre("world: 1 of 3 routers left, too few to stay on air."));
+  EXPECT_EQ(at(100)[0].frames(), 0);
+  EXPECT_EQ(cost_in_words(at(100).at(1)), "3150 frames on 3 outputs");
+}
+
+TEST_F(TwoFaults, ARouterAndAVenueThatDieTogetherAreToldApart) {
+  kill({"london/r3", "v1"}, 10, 30);
+  starve("world/out1", "v1/cam1", 10, 30);
+  EXPECT_THAT(titles(50), ElementsAre("Venue down: v1", "Router down: london/r3"));
+  EXPECT_EQ(at(50)[1].frames(), 0);
+}
+
+TEST_F(TwoFaults, ARouterThatRestartsIsNotBlamedForAVenueThatItFindsDead) {
+  miss({"london/r1", "london/r2", "london/desk"}, {"v1"}, 10, 200);
+  miss(all_but({"london/r3", "v1"}), {"london/r3"}, 50, 60);
+  miss({"london/r3"}, {"v1"}, 60, 200);
+  EXPECT_THAT(titles(100), ElementsAre("Venue down: v1", "Router down: london/r3"));
+  EXPECT_EQ(at(100)[1].end, kDawn + 60s);
+}
+
+TEST_F(TwoFaults, ATroubleThatOutlastsItsSeemingCauseIsOneOfItsOwn) {
+  kill({"v1"}, 10, 20);
+  raise("v1", 21, 100, {"no_signal", "v1/cam1", "None."});
+  EXPECT_THAT(titles(60), ElementsAre("No signal from v1/cam1", "Venue down: v1"));
+}
+
+TEST_F(TwoFaults, AQueryGetsItsTimeItsProductionsAndTheLatest) {
+  use(small_show() + "venues = [\"v1\"]\n[[production]]\nname = \"news\"\noutputs = 1\nvenues = [\"v2\"]\n");
+  kill({"v1"}, 10, 20);
+  kill({"v2"}, 40, 50);
+  kill({"london/r1", "london/r2"}, 70, 80);
+  const IncidentQuery news{.productions = std::set<std::string>{"news"}};
+  EXPECT_THAT(titles(100, news), ElementsAre("Routers down: london/r1 and london/r2", "Venue down: v2"));
+  EXPECT_EQ(cost_in_words(at(100, news)[0]), "about 500 frames on 1 output");
+  EXPECT_THAT(at(100, news)[0].protection, ElementsAre(HasSubstr("news")));
+  EXPECT_THAT(titles(100, {kDawn + 30s, kDawn + 60s}), ElementsAre("Venue down: v2"));
+  const IncidentList latest = Incidents(facts_at(100), kDawn + 100s).find({.most = 2});
+  EXPECT_TRUE(latest.more);
+  EXPECT_EQ(latest.incidents.at(1).title, "Venue down: v2");
+}
+
+TEST_F(OneFault, EndsIfItsOnlyWitnessFallsSilent) {
+  raise("v1", 10, 1000, {"no_signal", "v1/cam1", "None."});
+  const auto end = Incidents(facts_at(50), kDawn + 100s).find({}).incidents.at(0).end;
+  EXPECT_THAT(end, testing::Optional(testing::AllOf(testing::Gt(kDawn + 45s), testing::Le(kDawn + 50s))));
+}
+
+TEST_F(OneFault, EndsAsSoonAsItsOnlyWitnessHasRestarted) {
+  raise("v1", 10, 1000, {"no_signal", "v1/cam1", "None."});
+  Facts facts = facts_at(50);
+  for (const Fact& fact :
+       Witness(id_of("v1"), 2, false).follow(MonoTime(52s), {true, 1, {}, kDawn}, *show, {}))
+    facts.push_back(std::make_shared<const Fact>(fact));
+  const IncidentList list = Incidents(facts, kDawn + 53s).find({});
+  ASSERT_EQ(list.incidents.size(), 1);
+  EXPECT_TRUE(list.incidents[0].end);
+}
+
+TEST_F(OneFault, ALostMarkerIsPartOfTheOutageThatItMarks) {
+  kill({"v1"}, 10, 40);
+  starve("world/out1", "v1/cam1", 10, 40);
+  repeat("world/out1", "silent", 25, 26);
+  EXPECT_EQ(only(60).title, "Venue down: v1");
+}
+
+TEST_F(TwoFaults, ALimitKeepsWhatHitTheAir) {
+  starve("world/out1", "v1/cam1", 10, 11);
+  kill({"oslo/desk"}, 40, 50);
+  EXPECT_THAT(titles(100, {.most = 1}), ElementsAre("Late frames from v1/cam1"));
+}
+
+TEST_F(OneFault, IsLoggedOnceAsItStartsAndOnceAsItEnds) {
+  kill({"v1"}, 12, 100);
+  starve("world/out1", "v1/cam1", 10, 14);
+  IncidentLog log(kDawn);
+  Names lines;
+  for (int second = 0; second < 130; ++second) {
+    for (const auto& line : log.follow(kDawn + second * 1s, facts_at(second))) lines.push_back(line.text);
+  }
+  EXPECT_THAT(lines,
+              ElementsAre(HasSubstr("incident starts: Venue down: v1"),
+                          "incident ends: Venue down: v1. It lasted 90 s, and cost 200 frames on 1 output."));
+}
+
+TEST(Kinds, CoverEveryAlarmThatANodeRaises) {
+  const std::string page = read_text_file(SOURCE_DIR "/docs/alarms.md");
+  const std::regex row(R"(\n\| `(\w+)` \|)");
+  std::set<std::string> kinds(std::sregex_token_iterator(page.begin(), page.end(), row, 1), {});
+  ASSERT_EQ(kinds.erase("node_silent"), 1);  // It is a part of one answer of a desk's.
+  for (const std::string& kind : kinds) EXPECT_EQ(kind_of(kind).name, kind);
+}
+
+}  // namespace
+}  // namespace framelock
