@@ -2,6 +2,7 @@
 //
 //   node bench/console.js sight DELAY_MS [router|hub] [TAKES]   how many takes land on the frame that was seen
 //   node bench/console.js watch OPERATORS                       the frame rate of 24 tiles, while others watch
+//   node bench/console.js engineer OPERATORS                    repeats, while all have the engineer's page open and a router dies
 //
 // Venues are 80 ms from every hub, and the hubs 80 ms from each other.
 import { execFileSync, spawn } from "node:child_process";
@@ -21,15 +22,15 @@ const folder = fs.mkdtempSync(`${os.tmpdir()}/framelock-`);
 /**
  * Starts a drill. The console's hub is the last: the home of a production that survives a router, and
  * another hub for one that survives a hub.
- * @param {{survive: string, delayMs: number, seconds: number, perMinute: number}} plan
+ * @param {{survive: string, delayMs: number, seconds: number, perMinute: number, events?: string}} plan
  */
-async function startDrill({ survive, delayMs, seconds, perMinute }) {
+async function startDrill({ survive, delayMs, seconds, perMinute, events = "" }) {
   const hubs = survive === "hub" ? ["london", "madrid", "oslo"] : ["london"];
   const text = `name = "console"\nduration_s = ${seconds}\n[video]\nmbps = 10\n[network]\ndelay_ms = 80
     [[venue]]\nname = "wembley"\ncameras = 24\n[[venue]]\nname = "anfield"\ncameras = 24
     ${hubs.map((hub) => `[[hub]]\nname = "${hub}"`).join("\n")}
     [[production]]\nname = "world"\nhub = "london"\noutputs = 10\ndelay_ms = ${delayMs}\nsurvive = "${survive}"
-    [operators]\ncount = 20\nper_minute = ${perMinute}\n[expect]\nmax_cut_ms = 1000\n`;
+    [operators]\ncount = 20\nper_minute = ${perMinute}\n[expect]\nmax_cut_ms = 1000\n${events}`;
   fs.writeFileSync(`${folder}/drill.toml`, text);
   const words = ["--pdeathsig", "TERM", PROGRAM, "drill", `${folder}/drill.toml`, "--out", `${folder}/out`];
   const drill = spawn("setpriv", words, { stdio: "ignore" });
@@ -133,6 +134,56 @@ async function measureWatching(operators) {
   console.log(`the slowest of the others got ${Math.min(...counts)} instants in ${WATCH_SECONDS} s`);
   await report();
   await desk.ended;
+  reportDrill();
+}
+
+/** Each asks for what the engineer's page does, with a token of its own. @param {number} operators */
+async function measureEngineers(operators) {
+  const events = `[[event]]\nat_s = 20\nfor_s = 10\ndo = "kill"\nnode = "london/r3"`;
+  const desk = await startDrill({
+    survive: "router",
+    delayMs: 200,
+    seconds: WATCH_SECONDS + 10,
+    perMinute: 400,
+    events,
+  });
+  const links = ["wembley", "anfield", "london/receiver"].flatMap((peer) =>
+    [1, 2, 3].flatMap((router) => [
+      `node=london/r${router}&peer=${peer}`,
+      `node=${peer}&peer=london/r${router}`,
+    ]),
+  );
+  /** @type {number[]} */
+  const timesMs = [];
+  for (let at = 0; at < operators; ++at) {
+    const words = ["token", "add", `engineer${at}`, "-p", "*", "-s", `${folder}/out/cluster/show.toml`];
+    const headers = {
+      authorization: `Bearer ${String(execFileSync(PROGRAM, words, { stdio: "pipe" })).trim()}`,
+    };
+    /** @param {string} target @param {number} periodMs */
+    const poll = async (target, periodMs) => {
+      for (
+        await sleep(1000 + Math.random() * periodMs);
+        desk.drill.exitCode === null;
+        await sleep(periodMs)
+      ) {
+        const began = performance.now();
+        const text = await fetch(`http://${desk.address}/v1/${target}`, { headers })
+          .then((response) => response.text())
+          .catch(() => "");
+        if (text.includes('"incidents"')) timesMs.push(performance.now() - began);
+      }
+    };
+    for (const target of ["incidents?limit=50", "status?metric=slack_seconds", "as-run?limit=50&partial=1"])
+      poll(target, 1000);
+    for (const link of links) poll(`history?${link}`, 4000);
+  }
+  await desk.ended;
+  console.log(`${timesMs.length} lists of incidents, ms: ${spread(timesMs)}`);
+  reportDrill();
+}
+
+function reportDrill() {
   const {
     passed,
     repeats,
@@ -152,10 +203,11 @@ async function measureWatching(operators) {
 }
 
 const [what, number, survive = "router", takes = "200"] = process.argv.slice(2);
-if (!["sight", "watch"].includes(what) || !Number(number)) throw new Error("see the top of bench/console.js");
+if (!["sight", "watch", "engineer"].includes(what) || !Number(number))
+  throw new Error("see the top of bench/console.js");
 const browser = await launchBrowser();
 await (what === "sight"
   ? measureSight(Number(number), survive, Number(takes))
-  : measureWatching(Number(number)));
+  : (what === "watch" ? measureWatching : measureEngineers)(Number(number)));
 await browser.close();
 fs.rmSync(folder, { recursive: true });

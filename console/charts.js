@@ -1,60 +1,81 @@
-/** @import {Path} from "./types.js" */
-import { contextOf, make, styled } from "./dom.js";
+// Charts of paths, from the history that each node keeps.
 
-export const HISTORY_MS = 180_000;
-/** Samples further apart than this have time between them that nobody measured. */
-const GAP_MS = 3000;
-const [WIDTH, HEIGHT] = [240, 40];
+/** @import {Desk} from "./desk.js" */
+/** @import {History, Sample} from "./types.js" */
+import { contextOf, make } from "./dom.js";
 
-/** @typedef {Path & {at: number}} Sample */
+const [WIDTH, HEIGHT] = [300, 40];
+const REFRESH_MS = 4000;
+const FORGET_MS = 60_000;
 
-/** @param {Sample[]} samples @param {number} topMs */
-function draw(samples, topMs) {
-  const canvas = make("canvas", { width: WIDTH, height: HEIGHT });
-  const context = contextOf(canvas);
-  /** @param {number} at */
-  const xOf = (at) => Math.floor((WIDTH - 2) * (1 - (performance.now() - at) / HISTORY_MS));
-  context.fillStyle = "#3a404c";
-  context.fillRect(0, 0, WIDTH, HEIGHT);
-  samples.forEach(({ at, up, delay_ms: delayMs, jitter_ms: jitterMs, loss }, place) => {
-    const nextAt = samples[place + 1]?.at ?? Infinity;
-    const [x, width] = [xOf(at), nextAt - at < GAP_MS ? xOf(nextAt) - xOf(at) : 2];
-    /** @param {string} colour @param {number} from @param {number} share */
-    const bar = (colour, from, share) => {
-      context.fillStyle = colour;
-      context.fillRect(x, HEIGHT * (1 - from - share), width, HEIGHT * share);
-    };
-    bar(up ? "#0c0e12" : "#7a161d", 0, 1);
-    if (!up) return;
-    bar("#2b4f78", delayMs / topMs, jitterMs / topMs);
-    bar("#5aa9ff", delayMs / topMs, 1.5 / HEIGHT);
-    bar("#f5333f", 0, Math.sqrt(loss)); // So that 1% can be seen.
-  });
-  return canvas;
+export class Charts {
+  #desk;
+  /** By node and peer. `at` is when the history came, and it is null if none could be had. @type {Map<string, {askedAt: number, at: number, history?: History | null}>} */
+  #links = new Map();
+  #onChange;
+
+  /** @param {Desk} desk @param {() => void} onChange */
+  constructor(desk, onChange) {
+    this.#desk = desk;
+    this.#onChange = onChange;
+  }
+
+  /** One path as `node` has seen it, on the scale of all its paths to `peer`. @param {string} node @param {string} peer @param {number} path */
+  draw(node, peer, path) {
+    const { history, at } = this.#link(node, peer);
+    if (history === undefined) return "";
+    const canvas = make("canvas", { width: WIDTH, height: HEIGHT });
+    const context = contextOf(canvas);
+    context.fillStyle = "#3a404c";
+    context.fillRect(0, 0, WIDTH, HEIGHT);
+    if (!history) return canvas;
+    const all = history.paths.flatMap(({ samples }) => samples);
+    const topMs = 1.2 * Math.max(1, ...all.map((sample) => (sample ? sample[0] + sample[1] : 0)));
+    // A history that is not being refreshed slides to the left, and leaves a gap.
+    const age = Math.max(
+      0,
+      Math.floor((performance.now() - at - REFRESH_MS - history.step_ms) / history.step_ms),
+    );
+    const samples = history.paths.find((each) => each.path === path)?.samples ?? [];
+    samples.forEach((sample, step) =>
+      drawSample(context, WIDTH - samples.length + step - age, sample, topMs),
+    );
+    return canvas;
+  }
+
+  /** @param {string} node @param {string} peer */
+  #link(node, peer) {
+    const now = performance.now();
+    const key = new URLSearchParams({ node, peer }).toString().replaceAll("+", "%20");
+    const link = this.#links.get(key) ?? { askedAt: -Infinity, at: now };
+    if (now - link.askedAt < REFRESH_MS) return link;
+    for (const [other, { askedAt }] of this.#links) if (now - askedAt > FORGET_MS) this.#links.delete(other);
+    const isFirst = link.history === undefined;
+    link.askedAt = now;
+    this.#links.set(key, link);
+    this.#desk
+      .get(`/v1/history?${key}`)
+      .then(async (response) => {
+        Object.assign(link, { history: await response.json(), at: performance.now() });
+      })
+      .catch(() => (link.history ??= null))
+      .finally(() => isFirst && this.#onChange());
+    return link;
+  }
 }
 
-/**
- * One path over time, with its newest figures. Hundreds of canvases would freeze the page, so one that is out of
- * sight only keeps its place.
- * @param {Sample[]} samples @param {number} topMs @param {boolean} isInSight
- * @param {number} updatedAt When the newest status came.
- * @param {string} [silent] An end of the path that does not answer the desk.
- */
-export function pathChart(samples, topMs, isInSight, updatedAt, silent) {
-  const chart = make("div", {}, isInSight ? draw(samples, topMs) : "");
-  Object.assign(chart.style, { width: `${WIDTH}px`, height: `${HEIGHT}px` });
-  const now = samples[samples.length - 1];
-  if (now.at !== updatedAt) {
-    return make(
-      "div",
-      {},
-      chart,
-      silent ? styled("bad", `down: ${silent} is silent`) : styled("note", "not measured now"),
-    );
-  }
-  const [delay, jitter, loss] = [now.delay_ms, now.jitter_ms, now.loss * 100].map((value) =>
-    value.toFixed(1),
-  );
-  const figures = `${delay} + ${jitter} ms, ${loss}% lost`;
-  return make("div", {}, chart, now.up ? styled("note", figures) : styled("bad", "down"));
+/** @param {CanvasRenderingContext2D} context @param {number} x @param {Sample} sample @param {number} topMs */
+function drawSample(context, x, sample, topMs) {
+  if (sample === null) return;
+  /** @param {string} colour @param {number} from @param {number} share */
+  const bar = (colour, from, share) => {
+    context.fillStyle = colour;
+    context.fillRect(x, HEIGHT * (1 - from - share), 1, HEIGHT * share);
+  };
+  bar(sample ? "#0c0e12" : "#7a161d", 0, 1);
+  if (!sample) return;
+  const [delayMs, jitterMs, loss] = sample;
+  bar("#2b4f78", delayMs / topMs, jitterMs / topMs);
+  bar("#5aa9ff", delayMs / topMs, 1.5 / HEIGHT);
+  bar("#f5333f", 0, Math.sqrt(loss)); // So that 1% can be seen.
 }

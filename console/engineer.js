@@ -1,17 +1,14 @@
 // The engineer's page. It asks for the whole show's status, and only while it is open.
 
-/** @import {Sample} from "./charts.js" */
 /** @import {Desk} from "./desk.js" */
-/** @import {Cut, Status} from "./types.js" */
-import { HISTORY_MS, pathChart } from "./charts.js";
-import { byId, make, setOptions, setText, styled } from "./dom.js";
+/** @import {LoggedCut, Status} from "./types.js" */
+import { byId, make, setText, styled } from "./dom.js";
+import { Incidents } from "./incidents.js";
+import { Paths } from "./paths.js";
+import { fillTable } from "./tables.js";
 
 const POLL_MS = 1000;
 const STALE_AFTER_MS = 4000;
-/** A table is laid out afresh each second, and ten times Kestrel has over a thousand rows of slack. */
-const MAX_ROWS = 200;
-/** Twice what the list of paths shows at once. */
-const CHARTED_ROWS = 15;
 const METRICS = ["clock_host_offset_seconds", "slack_seconds", "clean_delay_seconds", "output_frames_total"];
 
 /** Those which mean that viewers are affected. */
@@ -38,10 +35,8 @@ const REPEAT_CAUSES = {
 
 export class Engineer {
   #desk;
-  /** By node, peer and path. @type {Map<string, Sample[]>} */
-  #history = new Map();
-  /** Those that did not answer the desk. @type {Set<string>} */
-  #silent = new Set();
+  #incidents;
+  #paths;
   #updatedAt = -Infinity;
   #askedAt = -Infinity;
   #isAsking = false;
@@ -49,7 +44,8 @@ export class Engineer {
   /** @param {Desk} desk */
   constructor(desk) {
     this.#desk = desk;
-    byId("path-node").onchange = byId("paths").onscroll = () => this.#listPaths();
+    this.#incidents = new Incidents(desk);
+    this.#paths = new Paths(desk);
     byId("download").onclick = () => this.#download();
   }
 
@@ -82,6 +78,7 @@ export class Engineer {
     this.#listDelays();
     // A failure leaves the page to go grey. Status must not wait for the log, which needs routers.
     this.#listAsRun();
+    this.#incidents.update();
     /** @type {Status | null} */
     const status = await this.#desk
       .get(`/v1/status?metric=${METRICS.join("&metric=")}`)
@@ -93,60 +90,20 @@ export class Engineer {
 
   /** @param {Status} status */
   #show(status) {
-    const at = (this.#updatedAt = performance.now());
-    for (const path of status.paths) {
-      const key = [path.node, path.peer, path.path].join();
-      const samples = this.#history.get(key) ?? [];
-      samples.push({ ...path, at });
-      this.#history.set(key, samples);
-    }
-    this.#silent = new Set(status.nodes.flatMap(({ name, up }) => (up ? [] : name)));
-    const names = new Set(status.nodes.map(({ name }) => name));
-    for (const [key, samples] of this.#history) {
-      const { node, peer } = samples[0];
-      // The path of a node that is down keeps its row for as long as that lasts.
-      const kept = this.#silent.has(node) || this.#silent.has(peer) ? 1 : 0;
-      while (samples.length > kept && at - samples[0].at >= HISTORY_MS) samples.shift();
-      if (samples.length === 0 || !names.has(node) || !names.has(peer)) this.#history.delete(key);
-    }
-    this.#listPaths();
+    this.#updatedAt = performance.now();
+    this.#paths.show(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
     fillTable(
       "clocks",
       ["Node", "Role", "Clock", "Error", "Host clock"],
       [...status.nodes].sort((a, b) => Number(a.clock.locked) - Number(b.clock.locked)).map(describeClock),
     );
-    fillTable("slack", ["Of", "At", "In hand", "Clean delay, last minute", "Last hour"], listSlack(status));
-    fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
-  }
-
-  #listPaths() {
-    const all = [...this.#history.values()];
-    const nodes = [...new Set(all.map(([{ node }]) => node))];
-    const select = byId("path-node", HTMLSelectElement);
-    const chosen = nodes.includes(select.value)
-      ? select.value
-      : (nodes.find((name) => name.includes("/")) ?? nodes[0]);
-    setOptions(select, nodes, chosen);
-    const own = all.filter(([{ node }]) => node === chosen);
-    own.sort(([a], [b]) => Number(a.path === 0) - Number(b.path === 0));
-    const numbers = [...new Set(own.map(([{ path }]) => path))].sort(
-      (a, b) => (a || Infinity) - (b || Infinity),
+    fillTable(
+      "slack",
+      ["Of", "At", "In hand", "Clean delay, last minute", "Last hour"],
+      [...listLacks(status), ...listSlack(status)],
     );
-    const peers = [...new Set(own.map(([{ peer }]) => peer))];
-    const { scrollTop, scrollHeight } = byId("paths");
-    const topRow = Math.min(peers.length, MAX_ROWS) * (scrollTop / scrollHeight || 0);
-    const rows = peers.map((peer, row) => {
-      const isInSight = row > topRow - CHARTED_ROWS / 3 && row < topRow + CHARTED_ROWS;
-      const paths = own.filter(([first]) => first.peer === peer);
-      const topMs = 1.2 * Math.max(1, ...paths.flat().map((sample) => sample.delay_ms + sample.jitter_ms));
-      const cells = numbers.map((number) => paths.find(([{ path }]) => path === number));
-      const silent = [chosen, peer].find((name) => this.#silent.has(name));
-      /** @param {Sample[]} samples */
-      const chart = (samples) => pathChart(samples, topMs, isInSight, this.#updatedAt, silent);
-      return [peer, ...cells.map((samples) => (samples ? chart(samples) : ""))];
-    });
-    fillTable("paths", ["To", ...numbers.map((number) => (number === 0 ? "LAN" : `Path ${number}`))], rows);
+    fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
   }
 
   #listDelays() {
@@ -164,12 +121,13 @@ export class Engineer {
 
   async #listAsRun() {
     try {
-      /** @type {{cuts: (Cut & {output: string, notice?: string})[], missing: string[]}} */
-      const { cuts, missing } = await (await this.#desk.get("/v1/as-run?limit=50&partial=1")).json();
+      /** @type {{cuts: LoggedCut[], missing: string[], next: string | null}} */
+      const { cuts, missing, next } = await (await this.#desk.get("/v1/as-run?limit=50&partial=1")).json();
       setText(
         "as-run-gap",
         missing.length > 0 ? `Without ${missing.join(", ")}: no router of it answers.` : "",
       );
+      if (missing.length === 0 || cuts.length > 0) this.#incidents.addCuts(cuts, !next);
       const rows = cuts
         .reverse()
         .map(({ timecode, frame, output, cameras, operator, notice }) => [
@@ -189,19 +147,6 @@ export class Engineer {
 /** @param {number | null | undefined} value */
 const ms = (value, digits = 1) =>
   typeof value === "number" && isFinite(value) ? `${value.toFixed(digits)} ms` : "";
-
-/** @param {string} id @param {string[]} headings @param {(Node | string)[][]} rows */
-function fillTable(id, headings, rows) {
-  const table = make(
-    "table",
-    {},
-    make("tr", {}, ...headings.map((heading) => make("th", {}, heading))),
-    ...rows.slice(0, MAX_ROWS).map((cells) => make("tr", {}, ...cells.map((cell) => make("td", {}, cell)))),
-  );
-  byId(id).replaceChildren(rows.length > 0 ? table : styled("note", "None."));
-  if (rows.length <= MAX_ROWS) return;
-  byId(id).append(styled("note", `And ${rows.length - MAX_ROWS} more, which framelock status --json lists.`));
-}
 
 /** One row for all the nodes that say the same. What viewers can see or hear comes first. @param {Status} status */
 function listAlarms({ alarms }) {
@@ -229,11 +174,39 @@ function describeClock({ name, role, up, clock, metrics }) {
   return [name, role, state, ms(clock.error_ms, 3), ms(hostOffset * 1000)];
 }
 
+/**
+ * Slack is measured on the frames that come, so it says nothing of those that do not.
+ * @param {Status} status @returns {Map<string, {at: string, cause: string}>} By venue or output.
+ */
+function findLacks({ nodes, alarms }) {
+  const lacks = new Map();
+  const gateways = nodes.filter(({ role }) => role === "venue");
+  for (const { name } of gateways) {
+    const [venue] = name.split("/");
+    if (gateways.every((other) => !other.up || other.name.split("/")[0] !== venue))
+      lacks.set(venue, { at: "every router", cause: "none: the venue is silent" });
+  }
+  for (const { kind, subject, node, text } of alarms) {
+    if (kind !== "camera_late") continue;
+    const venue = gateways
+      .map(({ name }) => name.split("/")[0])
+      .find((name) => text.includes(` of ${name}/`));
+    for (const name of [venue ?? subject, subject])
+      if (!lacks.has(name)) lacks.set(name, { at: node, cause: "none: frames are missing" });
+  }
+  return lacks;
+}
+
+/** @param {Status} status */
+const listLacks = (status) =>
+  [...findLacks(status)].map(([subject, { at, cause }]) => [subject, at, styled("bad", cause), "", ""]);
+
 /** The tightest first. @param {Status} status */
-function listSlack({ nodes }) {
-  const rows = nodes.flatMap(({ name: node, metrics }) =>
+function listSlack(status) {
+  const lacks = findLacks(status);
+  const rows = status.nodes.flatMap(({ name: node, metrics }) =>
     metrics
-      .filter(({ name }) => name === "slack_seconds")
+      .filter(({ name, labels }) => name === "slack_seconds" && !lacks.has(labels.venue ?? labels.output))
       .map(({ labels, value }) => {
         const clean = metrics.filter(
           (other) =>

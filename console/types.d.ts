@@ -100,6 +100,45 @@ export interface Path {
   loss: number;
 }
 
+/** Delay and jitter in ms, and loss. False while the path was down, and null while nobody measured it. */
+export type Sample = [number, number, number] | false | null;
+
+export interface History {
+  step_ms: number;
+  paths: { path: number; samples: Sample[] }[];
+}
+
+export interface LoggedCut extends Cut {
+  output: string;
+  notice?: string;
+}
+
+export interface Incident {
+  kind: string;
+  subjects: string[];
+  severity: "on_air" | "at_risk" | "notice";
+  title: string;
+  cause: string;
+  start: string;
+  start_frame: number;
+  end: string | null;
+  end_frame: number | null;
+  cost: string;
+  frames: number;
+  outputs: { output: string; frames: number; estimated: boolean; effects: string[] }[];
+  protection: string[];
+  remedy: string;
+  alarms: { kind: string; subject: string; text: string; nodes: string[] }[];
+}
+
+export interface IncidentList {
+  now: string;
+  frame: number;
+  complete: boolean;
+  more: boolean;
+  incidents: Incident[];
+}
+
 export interface Metric {
   name: string;
   labels: Record<string, string>;

@@ -130,29 +130,21 @@ test("a dead receiver takes every output off air, stops the monitor, and leaves 
   await tab.says("#last-trouble", /From .* UTC: 12 of 12 outputs/);
 });
 
-test("a stopped router is down in Paths, and time that nobody measured is a gap", async () => {
-  await tab.page.clock.install();
+test("a stopped router is down in Paths, from both ends", async () => {
   await tab.page.click("nav a[href='#engineer']");
   await tab.page.selectOption("#path-node", ROUTERS[0]);
   await tab.says("#paths tr", /london\/r3.*% lost/);
-  await tab.page.clock.fastForward(60_000);
   await show.stop(ROUTERS[2]);
-  await tab.says("#paths tr", /london\/r3down$/);
+  await tab.says("#paths tr", /london\/r3LAN: down/);
   await tab.says("#alarms tr", /peer_down.*london\/r3.*\d nodes/);
   assert.equal(await tab.page.locator("#alarms tr", { hasText: /peer_down.*london\/r3/ }).count(), 1);
   assert.equal(await tab.page.locator("#alarms td > span").first().getAttribute("class"), "bad");
-  const halfAMinuteAgo = await tab.page.evaluate(() => {
-    const row = [...document.querySelectorAll("#paths tr")].find((each) =>
-      each.textContent?.startsWith("london/r2"),
-    );
-    return [...(row?.querySelector("canvas")?.getContext("2d")?.getImageData(180, 0, 1, 40).data ?? [])];
-  });
-  assert.deepEqual(halfAMinuteAgo, Array(40).fill([0x3a, 0x40, 0x4c, 0xff]).flat());
   await tab.page.selectOption("#path-node", ROUTERS[2]);
   await tab.says("#paths tr", "down: london/r3 is silent");
 });
 
 test("a download lasts for as long as it keeps coming, and says so if it stalls", async () => {
+  await tab.page.clock.install();
   /** @type {http.ServerResponse[]} */
   const responses = [];
   const slowLink = http.createServer((_, response) => {

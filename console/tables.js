@@ -1,0 +1,17 @@
+import { byId, make, styled } from "./dom.js";
+
+/** A table is laid out afresh each second, and ten times Kestrel has over a thousand rows of slack. */
+export const MAX_ROWS = 200;
+
+/** @param {string} id @param {string[]} headings @param {(Node | string)[][]} rows */
+export function fillTable(id, headings, rows) {
+  const table = make(
+    "table",
+    {},
+    make("tr", {}, ...headings.map((heading) => make("th", {}, heading))),
+    ...rows.slice(0, MAX_ROWS).map((cells) => make("tr", {}, ...cells.map((cell) => make("td", {}, cell)))),
+  );
+  byId(id).replaceChildren(rows.length > 0 ? table : styled("note", "None."));
+  if (rows.length <= MAX_ROWS) return;
+  byId(id).append(styled("note", `And ${rows.length - MAX_ROWS} more, which framelock status --json lists.`));
+}
