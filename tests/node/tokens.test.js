@@ -27,13 +27,18 @@ describe("a token for one production", () => {
     }
     await eventually(async () => /world\/out1/.test((await show.call("/v1/as-run.csv")).body));
     await eventually(async () => /news\/out1/.test((await show.call("/v1/as-run.csv")).body));
+    await show.stop("london/receiver");
+    await eventually(async () => /world\/out1/.test(JSON.stringify((await show.call("/v1/incidents")).body)));
+    await eventually(async () => /news\/out1/.test(JSON.stringify((await show.call("/v1/incidents")).body)));
+    show.start("london/receiver");
   });
   after(() => show.down());
 
   test("reads its own on every route, and no word of the others", async () => {
     const { paths } = (await show.call("/openapi.json")).body;
+    const nameless = ["/v1/clock", "/v1/history"];
     const routes = Object.keys(paths).filter(
-      (path) => path.startsWith("/v1/") && path !== "/v1/clock" && paths[path].get?.responses[200],
+      (path) => path.startsWith("/v1/") && !nameless.includes(path) && paths[path].get?.responses[200],
     );
     assert.ok(routes.length >= 5);
     for (const route of routes) {
@@ -45,9 +50,10 @@ describe("a token for one production", () => {
   });
 
   test("is refused another production by name", async () => {
-    for (const route of ["outputs", "as-run", "as-run.csv"]) {
+    for (const route of ["outputs", "as-run", "as-run.csv", "incidents"]) {
       assert.equal((await show.call(`/v1/${route}?production=world`, undefined, nina)).status, 403);
     }
+    assert.equal((await show.call("/v1/history?node=london/r1&peer=wembley", undefined, nina)).status, 403);
     // What it does not see gets the very answer of what does not exist.
     for (const search of [
       "output=world/out1",
