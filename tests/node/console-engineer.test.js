@@ -147,14 +147,15 @@ describe("the engineer's page", () => {
 
   test("a dead venue comes first with its outputs and frames, has no green slack, and keeps its story", async () => {
     const since = await calm();
-    const counted = async () => {
+    const counted = async (/** @type {string} */ kinds) => {
       const text = await (await show.scrape("london/receiver")).text();
       const counts = text.matchAll(
-        /output_frames_total\{kind="marked",output="World feed\/[^"]* (?:2|8|14)"\} (\d+)/g,
+        new RegExp(`output_frames_total{kind="(?:${kinds})",output="${WORLD}/[^"]* (?:2|8|14)"} (\\d+)`, "g"),
       );
       return [...counts].reduce((sum, [, count]) => sum + Number(count), 0);
     };
-    const countedBefore = await counted();
+    const kinds = ["marked", "marked|incomplete|silent"];
+    const countedBefore = await Promise.all(kinds.map(counted));
     await show.stop(VENUES[1]);
     await tab.says(
       "#incidents article:first-child",
@@ -177,7 +178,11 @@ describe("the engineer's page", () => {
     const [venue, ...others] = (await incidentsSince(since)).filter(({ kind }) => kind === "venue");
     assert.deepEqual(others, []);
     assert.deepEqual(venue.outputs.map(({ output }) => output.split(" ").at(-1)).sort(), ["14", "2", "8"]);
-    assert.equal(venue.frames, (await counted()) - countedBefore);
+    // A repeat of another kind is the venue's only if it fell within the outage.
+    const [least, most] = (await Promise.all(kinds.map(counted))).map(
+      (count, at) => count - countedBefore[at],
+    );
+    assert.ok(0 < least && least <= venue.frames && venue.frames <= most, `${[least, venue.frames, most]}`);
     await card("Venue down").locator("h3").click();
     await tab.says("#incidents .evidence", new RegExp(`${WORLD}/${OUTPUTS[1]}: \\d+ frames`));
     await tab.says(".lane:has(.on_air)", "Venue down");
@@ -210,8 +215,9 @@ describe("the engineer's page", () => {
       await tab.page.selectOption("#path-node", node);
       const row = tab.page.locator("#paths tr", { hasText: peer });
       return eventually(async () => {
-        await row.scrollIntoViewIfNeeded().catch(() => {});
-        const seen = await steps(row.locator("canvas")).catch(() => "");
+        // The row is made afresh each second, and has its chart only once it is in sight.
+        await row.evaluate((element) => element.scrollIntoView());
+        const seen = (await row.locator("canvas").count()) > 0 ? await steps(row.locator("canvas")) : "";
         return seen.includes("u") ? seen : "";
       });
     };
