@@ -53,6 +53,14 @@ and 2,166 incidents. On a machine that was busy with builds:
 
 None of it is on a control thread, a worker or the thread that takes come in by.
 
+`node bench/console.js engineer N` asks for all that the engineer's page does, N times over, while a router dies. Once each,
+with the whole drill on two cores of a busy machine:
+
+| pages | repeats | press to answer, p99 | the desk's cores |
+| --- | --- | --- | --- |
+| 1 | 0 | 232 ms | 0.03 |
+| 60 | 0 | 217 ms | 0.11 |
+
 ## What it cannot tell
 
 - Two faults within 5 s, of which one could have caused the other, are told as one.
