@@ -1,6 +1,8 @@
 // The links by which one copy of a flow travels.
 #pragma once
 
+#include <bitset>
+
 #include "link/health.h"
 #include "show/crossing.h"
 #include "show/worker_placement.h"
@@ -15,8 +17,8 @@ struct Lane {
   KeyId key = kRootKey;  ///< The peer's.
   int workers = 1;
   Duration way{};  ///< The path's delay, jitter included.
-  bool is_in_doubt =
-      false;  ///< Its probes have only just stopped, so it carries a copy that is not counted on.
+  /// Its probes have only just stopped, so it carries a copy that is not counted on.
+  bool is_in_doubt = false;
 
   /// An output has a `worker`. A source has none.
   static Lane to(const NodeConfig& peer, Path path, const Address& control, std::optional<int> worker = {}) {
@@ -40,7 +42,12 @@ struct PeerLink {
 };
 
 /// The sudden failure that a copy has the parity to ride out, on top of its usual loss.
-enum class Cover : std::uint8_t { kLossOnly, kAnyPath, kAnyPathOrPeer };
+enum class Cover : std::uint8_t {
+  kLossOnly,
+  kAnyPathOnly,    ///< For one of two copies, either of which will do.
+  kAnyPath,        ///< Or a fifth of the packets on all paths.
+  kAnyPathOrPeer,  ///< Likewise.
+};
 
 /// Twin gateways send different rows of one code.
 enum class Part : std::uint8_t { kAllRows, kEvenRows, kOddRows };
@@ -49,6 +56,13 @@ enum class Part : std::uint8_t { kAllRows, kEvenRows, kOddRows };
 /// packets, which a code of twice the size rides out.
 inline constexpr std::size_t kLeastHolders = 3;
 
+using Paths = std::bitset<kMaxPaths + 1>;
+
+/// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure
+/// then leaves one twin's whole frame, so a slice need leave each only once. Their measurements may differ,
+/// so this goes by the show file's `usual_ways` alone.
+Paths paths_of_twin(Part part, std::span<const Duration> usual_ways);
+
 struct Route {
   Protection protection = Protection::kCoded;
   Cover cover = Cover::kAnyPath;
@@ -56,6 +70,8 @@ struct Route {
   std::vector<Lane> lanes;
   Duration quickest = kMaxDelay;  ///< The delay of its best lane, with no jitter.
   Part part = Part::kAllRows;
+  Paths own_paths;        ///< None, unless twins are to keep apart.
+  bool is_apart = false;  ///< It has been narrowed to those, and its twin has another path in time.
   /// Its paths have been seen to fail together, so each of the three quickest is to carry enough to do alone.
   bool covers_two_paths = false;
 
@@ -63,9 +79,9 @@ struct Route {
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in
   /// `time_left`, while another has only just fallen silent. If only paths that seem down can, it takes the
   /// one that was heard last and the quickest that is up.
-  void lay_lanes(const std::vector<PeerLink>& links, Rate rate, Duration time_left, bool is_scanned = false);
-  /// Leaves out the lanes that are too slow for a frame that is due in `time_left`.
-  Crossing narrow(Rate rate, Duration time_left, bool is_scanned = false);
+  void lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duration time_left);
+  /// Leaves out the lanes that are too slow for a frame that is due in `time_left`, and those of its twin.
+  Crossing narrow(Supply supply, Duration time_left);
   /// In order, each once.
   std::vector<Id> peers() const;
   int paths() const;

@@ -41,6 +41,7 @@ class WireCost {
     const auto bytes = static_cast<std::size_t>(std::ceil(picture_mbps * 1e6 / 8 / show_.rate.per_second()));
     const Shape shape(bytes, show_.packet_bytes() - kPacketOverhead);
     const bool is_sliced = may_slice && is_worth_slicing(shape);
+    route.is_apart = is_sliced && part != Part::kAllRows;
     std::size_t packets = is_sliced ? shape.symbols * lanes_for_slice(route, 0, 0).size() : 0;
     for (const RowShare& share : (is_sliced ? parity_after_slices : allot_rows)(route, shape, 0))
       packets += shape.indexes(share.rows).size();
@@ -259,7 +260,7 @@ class TrafficCount {
   /// On the path that has `own_way`. Only those that are in time carry a share.
   double flow_mbps(const Flow& flow, Id hub, const std::vector<Duration>& ways, Duration own_way,
                    Duration delay) {
-    const Crossing crossing = plan_crossing(show_.rate, ways, delay - flow.intake, flow.is_scanned());
+    const Crossing crossing = plan_crossing({show_.rate, flow.intake}, ways, delay - flow.intake);
     if (!crossing.takes(own_way)) return 0;
     const auto paths = std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); });
     const std::size_t gateways = gateways_at(flow.site);

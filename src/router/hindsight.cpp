@@ -51,16 +51,16 @@ void Hindsight::follow(MonoTime now, const LinkHealth& link) {
 
 std::optional<Advice> Hindsight::advise(const Show& show, const Flow& flow, const Arrival& arrival) const {
   if (paths_.empty() || last_followed_ < *first_followed_ + kTimeToMeasure) return std::nullopt;
-  const bool is_scanned = flow.is_scanned();
-  const Duration least = std::max(least_crossing_time(show.rate, known_ways_, is_scanned),
-                                  least_crossing_time(show.rate, {&ways_.front(), 1}, is_scanned));
+  const Supply supply(show.rate, flow.intake);
+  const Duration least =
+      std::max(least_crossing_time(supply, known_ways_), least_crossing_time(supply, {&ways_.front(), 1}));
   if (arrival.fate != Arrival::Fate::kCame) {
     const Duration resending =
         arrival.fate == Arrival::Fate::kResent ? 0ns : time_to_resend(show.rate, arrival);
     const Duration needed = std::max(arrival.after + resending + kHandling, flow.intake + least);
     return Advice{needed, needed};
   }
-  const Crossing crossing = plan_crossing(show.rate, ways_, arrival.delay - flow.intake, is_scanned);
+  const Crossing crossing = plan_crossing(supply, ways_, arrival.delay - flow.intake);
   const Passage passage = passage_of(show, flow, arrival, crossing);
   const bool was_held_up = passage.enough > ways_[passage.paths - 1] + kHandling;
   const Duration needed =
@@ -71,7 +71,7 @@ std::optional<Advice> Hindsight::advise(const Show& show, const Flow& flow, cons
   const std::size_t fewest_paths =
       ways_.size() < known_ways_.size() ? 1 : std::min<std::size_t>(ways_.size(), 2);
   for (std::size_t paths = fewest_paths; paths <= ways_.size(); ++paths)
-    clean = std::max(clean, time_too_short(show.rate, is_scanned, passage, paths));
+    clean = std::max(clean, time_too_short(supply, passage, paths));
   return Advice{flow.intake + needed, flow.intake + clean};
 }
 
@@ -115,20 +115,19 @@ Hindsight::Passage Hindsight::passage_of(const Show& show, const Flow& flow, con
   return passage;
 }
 
-Duration Hindsight::time_too_short(Rate rate, bool is_scanned, const Passage& passage,
-                                   std::size_t paths) const {
+Duration Hindsight::time_too_short(Supply supply, const Passage& passage, std::size_t paths) const {
   const Duration slowest = ways_[paths - 1];
   Duration enough =
       paths == passage.paths ? passage.enough : all_but_the_latest(std::span(passage.ways).first(paths));
   if (paths > passage.paths) enough = std::min(enough, std::max(passage.enough, slowest + passage.trouble));
   if (enough <= slowest + kHandling) return 0ns;
 
-  const Duration sending = FrameTimeline::venue_pacing(rate) + kHandling;
+  const Duration sending = FrameTimeline::venue_pacing(supply.rate()) + kHandling;
   if (paths == ways_.size()) return enough + sending;
   // From then on, it takes one path more.
   const auto more = std::span(ways_).first(paths + 1);
   const Duration next =
-      paths == 1 ? least_crossing_time(rate, more, is_scanned) : easy_crossing_time(rate, more);
+      paths == 1 ? least_crossing_time(supply, more) : easy_crossing_time(supply.rate(), more);
   return std::min(enough, next - sending) + sending;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "router/router_plan.h"
+#include "show/crossing.h"
 
 namespace framelock {
 
@@ -32,7 +33,7 @@ class Hindsight {
   Passage passage_of(const Show& show, const Flow& flow, const Arrival& arrival,
                      const Crossing& crossing) const;
   /// The longest time left in which the frame would have been late, on so many of the quickest paths.
-  Duration time_too_short(Rate rate, bool is_scanned, const Passage& passage, std::size_t paths) const;
+  Duration time_too_short(Supply supply, const Passage& passage, std::size_t paths) const;
 
   std::optional<MonoTime> first_followed_;
   MonoTime last_followed_;

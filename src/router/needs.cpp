@@ -82,14 +82,14 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
 Need time_need(const Show& show, const Subscription& frames, Id output, const LinkHealth& venue) {
   constexpr Duration kMargin = 2ms;
   const Flow& flow = show.flows.at(frames.flow);
+  const Supply supply(show.rate, flow.intake);
   std::vector<PathHealth> paths;
   std::ranges::copy_if(venue.paths, std::back_inserter(paths),
                        [](const PathHealth& path) { return path.up || path.delay > 0ns; });
   if (paths.empty()) paths.push_back({.delay = venue.delay});
   if (std::ranges::any_of(paths, &PathHealth::up)) std::erase_if(paths, std::not_fn(&PathHealth::up));
 
-  const Crossing crossing =
-      plan_crossing(show.rate, ways_of(paths), frames.delay - flow.intake, flow.is_scanned());
+  const Crossing crossing = plan_crossing(supply, ways_of(paths), frames.delay - flow.intake);
   // A path that is in trouble is not waited for: parity stands in for it.
   Duration slowest{};
   for (const PathHealth& path : paths)

@@ -21,20 +21,21 @@ std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
 }
 
 /// Slices have left before the frame is whole, and a router seldom waits for much of their parity.
-Duration time_to_reach_hub(Rate rate, Duration way, bool is_scanned) {
-  return way + (is_scanned ? 0ns : FrameTimeline::hurried_pacing(rate));
+Duration time_to_reach_hub(Supply supply, Duration way) {
+  return way + (supply.is_scanned() ? 0ns : supply.least_pacing());
 }
 
 }  // namespace
 
-bool can_cross(Rate rate, Duration way, Duration time_left, bool is_scanned) {
-  return time_to_reach_hub(rate, way, is_scanned) <= time_left;
+bool can_cross(Supply supply, Duration way, Duration time_left) {
+  return time_to_reach_hub(supply, way) <= time_left;
 }
 
-Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_left, bool is_scanned) {
+Crossing plan_crossing(Supply supply, std::span<const Duration> ways, Duration time_left) {
+  const Rate rate = supply.rate();
   const auto [quickest, second] = two_quickest(ways);
-  const Duration hurried = FrameTimeline::least_pacing(rate, is_scanned);
-  const auto is_in_time = [&](Duration way) { return can_cross(rate, way, time_left, is_scanned); };
+  const Duration hurried = supply.least_pacing();
+  const auto is_in_time = [&](Duration way) { return can_cross(supply, way, time_left); };
   // No path is in time by its way, but some packets are quicker than that, and so may be this direction.
   if (!is_in_time(quickest)) return {hurried, std::max(second, time_left)};
 
@@ -44,8 +45,8 @@ Crossing plan_crossing(Rate rate, std::span<const Duration> ways, Duration time_
   return {pacing, std::max(needed, at_ease - pacing)};
 }
 
-Duration least_crossing_time(Rate rate, std::span<const Duration> ways, bool is_scanned) {
-  return time_to_reach_hub(rate, two_quickest(ways).second, is_scanned) + FrameTimeline::kRouterHandling;
+Duration least_crossing_time(Supply supply, std::span<const Duration> ways) {
+  return time_to_reach_hub(supply, two_quickest(ways).second) + FrameTimeline::kRouterHandling;
 }
 
 Duration easy_crossing_time(Rate rate, std::span<const Duration> ways) {

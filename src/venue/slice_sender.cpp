@@ -22,22 +22,11 @@ bool calls_for_slices(const VenuePlan& plan, Id flow, FrameNumber frame, Duratio
   const Rate rate = plan.show->rate;
   return bytes > 0 && is_worth_slicing({bytes, symbol_bytes(*plan.show)}) &&
          std::ranges::any_of(orders_of(plan, flow), [&](const SendOrder& order) {
-           return wants(order, frame) && Route(order.route)
-                                             .narrow(rate, order.subscription.delay - latency, true)
-                                             .calls_for_slices(rate);
+           return wants(order, frame) &&
+                  Route(order.route)
+                      .narrow(Supply::scanned(rate), order.subscription.delay - latency)
+                      .calls_for_slices(rate);
          });
-}
-
-std::vector<SymbolGroup> group_by_row(const std::vector<RowShare>& shares, const Shape& shape) {
-  std::vector<SymbolGroup> groups;
-  for_each_row(first_rows(kMaxRows), [&](std::uint32_t row) {
-    std::vector<Lane> lanes;
-    for (const RowShare& share : shares) {
-      if ((share.rows >> row & 1) != 0) lanes.push_back(share.lane);
-    }
-    if (!lanes.empty()) groups.push_back({shape.indexes(Rows{1} << row), std::move(lanes)});
-  });
-  return groups;
 }
 
 SymbolGroup SliceSender::Started::next_group(std::uint32_t first, std::uint32_t end) const {
@@ -68,13 +57,15 @@ SliceSender::Started SliceSender::start(MonoTime now, const VenuePlan& plan, con
                    .scan = scan}};
   Transmission& load = started.load;
   const MonoTime capture = kit_.timebase.mono(kit_.rate.capture(slice.frame));
+  started.whole_at = capture + slice.latency;
   for (const SendOrder& order : orders_of(plan, slice.flow)) {
     const MonoTime due = capture + order.subscription.delay;
     const MonoTime deadline = due - order.route.quickest;
-    if (!wants(order, slice.frame) || deadline <= std::max(now, capture + slice.latency)) continue;
+    if (!wants(order, slice.frame) || deadline <= std::max(now, started.whole_at)) continue;
     Route route = order.route;
-    const Crossing crossing = route.narrow(kit_.rate, order.subscription.delay - slice.latency, true);
-    Copy own(order.hub, route, capture + slice.latency + crossing.pacing);
+    const Crossing crossing =
+        route.narrow(Supply::scanned(kit_.rate), order.subscription.delay - slice.latency);
+    Copy own(order.hub, route, started.whole_at + crossing.pacing);
     if (std::ranges::none_of(started.copies,
                              [&](const Copy& copy) { return copy.serves(order, due, own); })) {
       if (!crossing.calls_for_slices(kit_.rate)) continue;
@@ -101,7 +92,7 @@ void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
   load.grain = slice.grain;
   load.slice_at = slice.first;
   load.groups = {started->next_group(0, Slice::kSymbols)};
-  load.finish_by = now + FrameTimeline::least_pacing(kit_.rate, true);
+  load.finish_by = now + Supply::scanned(kit_.rate).least_pacing();
   sender_.add(std::move(load));
   started->slices.push_back(slice.grain);
 }
@@ -115,14 +106,22 @@ std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, 
 
   Transmission load = started.load;
   load.grain = picture;
-  load.finish_by = std::max(load.finish_by, now + FrameTimeline::least_pacing(kit_.rate, true));
+  load.finish_by = std::max(load.finish_by, now + Supply::scanned(kit_.rate).least_pacing());
   load.groups = {started.next_group(started.symbols(), shape.symbols)};
   std::vector<RowShare> parity;
   for (const Route& route : started.routes)
     std::ranges::copy(parity_after_slices(route, shape, started.turn()), std::back_inserter(parity));
-  std::ranges::move(group_by_row(parity, shape), std::back_inserter(load.groups));
+  // A row at a time, so that one run of loss cannot take every packet that names the frame to a router.
+  std::ranges::move(group_symbols(parity, shape, 1), std::back_inserter(load.groups));
   sender_.add(std::move(load));
   return std::move(started.copies);
+}
+
+MonoTime SliceSender::next_whole() const {
+  MonoTime next = kNever;
+  for (const auto& [key, started] : started_)
+    next = started.slices.empty() ? next : std::min(next, started.whole_at);
+  return next;
 }
 
 void SliceSender::keep_only(FrameNumber first, FrameNumber last) {

@@ -26,6 +26,15 @@ bool is_idle(const Subscription& subscription) {
 /// stands alone is never shed.
 Id shed_with(const Flow& flow) { return flow.essence == Essence::kProxy ? flow.id : flow.source; }
 
+/// Twins must agree on this, so it rests on the show file alone, with a margin for paths that are slower.
+bool may_be_sliced(const Show& show, const Flow& flow, std::span<const Duration> usual_ways, Duration delay) {
+  const Supply supply(show.rate, flow.intake);
+  const Duration time_left = delay - flow.intake - show.rate.period() / 2;
+  return show.protection == Protection::kCoded && supply.is_scanned() &&
+         is_worth_slicing(usual_shape(show, flow)) &&
+         plan_crossing(supply, usual_ways, time_left).calls_for_slices(show.rate);
+}
+
 }  // namespace
 
 std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, Subscriptions subscriptions) {
@@ -39,7 +48,7 @@ std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, 
   });
   std::optional<FrameNumber> changed;
   if (subscriptions.subscriptions != subscribed.subscriptions.subscriptions)
-    changed = first_new_frame(subscribed.subscriptions.subscriptions, subscriptions.subscriptions);
+    changed = first_changed_frame(subscribed.subscriptions.subscriptions, subscriptions.subscriptions);
   if (subscriptions.out_of_reach != subscribed.subscriptions.out_of_reach) changed = 0;
   subscribed = {std::move(subscriptions), now};
   node_.keep(now, subscriber, Attention::kSteady);
@@ -141,17 +150,19 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
   std::erase_if(hub.shed_until,
                 [&](const auto& entry) { return entry.second + rate.frames_in(longest_delay) < present; });
+  for (auto& [flow, first] : hub.resumes_at) first = std::min(first, present + 1);
+  std::erase_if(hub.resumes_at, [&](const auto& entry) { return !hub.shed_until.contains(entry.first); });
   std::erase_if(requests, [&](const Request& request) {
     const Subscription& subscription = request.subscription;
     const double* load = lookup(load_with, shed_with(node_.show().flows.at(subscription.flow)));
     if (!is_idle(subscription) || load == nullptr || *load <= hub.controller.idle_allowance()) return false;
-    hub.shed_until[subscription.flow] = kForever;
+    hub.shed_until[subscription.flow] = hub.resumes_at[subscription.flow] = kForever;
     return true;
   });
   // A flow resumes with its next frame. Sending those that it missed would fill the path again.
   for (auto& [subscriber, subscription] : requests) {
-    const FrameNumber* until = lookup(hub.shed_until, subscription.flow);
-    if (until != nullptr && is_idle(subscription)) subscription.first = std::max(subscription.first, *until);
+    const FrameNumber* first = lookup(hub.resumes_at, subscription.flow);
+    if (first != nullptr && is_idle(subscription)) subscription.first = std::max(subscription.first, *first);
   }
 }
 
@@ -227,7 +238,7 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);
   Route usual = order.route;
-  usual.narrow(node_.show().rate, subscription.delay - flow.intake, flow.is_scanned());
+  usual.narrow({node_.show().rate, flow.intake}, subscription.delay - flow.intake);
   const bool is_at_risk = subscriber->role == Role::kRouter &&
                           (node_.show().twin_of(node_.self().id) ||
                            !risks_.outlasts_two_failures(std::move(usual), usual_shape(node_.show(), flow)));
@@ -235,6 +246,18 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
     node_.keep(now, holder, is_at_risk ? Attention::kActive : Attention::kSteady);
   watches_closely_ |= is_at_risk;
   return order;
+}
+
+/// Whether the production's other replica stands in another hub, and is getting a copy of its own.
+bool SubscriptionTable::has_other_hub(MonoTime now, const NodeConfig& subscriber,
+                                      const Subscription& subscription) const {
+  const Production* production = lookup(node_.show().productions, subscription.production);
+  return production != nullptr && std::ranges::any_of(production->routers, [&](Id router) {
+           const Subscribed* other = lookup(subscribers_, router);
+           return other != nullptr && node_.show().nodes.at(router).site != subscriber.site &&
+                  node_.link(now, router).up &&
+                  std::ranges::count(other->subscriptions.subscriptions, subscription) > 0;
+         });
 }
 
 Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
@@ -248,7 +271,7 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   }
   Route route{.protection = show.protection, .loss = hub.loss};
   const Flow& flow = show.flows.at(subscription.flow);
-  route.lay_lanes(links, show.rate, subscription.delay - flow.intake, flow.is_scanned());
+  route.lay_lanes(links, {show.rate, flow.intake}, subscription.delay - flow.intake);
   // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
   // bytes.
   const bool has_all_holders =
@@ -259,9 +282,13 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   route.covers_two_paths =
       subscription.priority == Priority::kOnAir &&
       must_cover_two_paths(now, subscriber.site, route, subscription.delay - flow.intake);
-  if (twin_.shares(now, subscriber.site, show.flows.at(subscription.flow)))
-    route.part =
-        show.sites.at(node_.self().site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
+  if (route.cover != Cover::kLossOnly && peers.size() == 1 && has_other_hub(now, subscriber, subscription))
+    route.cover = Cover::kAnyPathOnly;
+  if (!twin_.shares(now, subscriber.site, flow)) return route;
+  route.part = show.sites.at(flow.site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
+  if (const auto ways = usual_ways(show, flow.site, subscriber.site);
+      may_be_sliced(show, flow, ways, subscription.delay))
+    route.own_paths = paths_of_twin(route.part, ways);
   return route;
 }
 

@@ -16,7 +16,7 @@ class SubscriptionTable {
   SubscriptionTable(Node& node, const PathMonitor& monitor, const TwinWatch& twin)
       : node_(node), monitor_(monitor), twin_(twin) {}
 
-  /// Empty if nothing has changed. Otherwise the first frame that must now be sent anew, or kForever.
+  /// Empty if nothing has changed. Otherwise the first frame that is to be treated differently, or kForever.
   std::optional<FrameNumber> take(MonoTime now, Id subscriber, Subscriptions subscriptions);
   /// The thread has woken this much after its time.
   void wake_late(MonoTime now, Duration late);
@@ -54,11 +54,14 @@ class SubscriptionTable {
     MonoTime last_full;           ///< When its paths last had a queue, or no room for spare protection.
     std::optional<int> lanes_up;  ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
+    /// The same for idle flows alone. A camera whose backlog is refused may well have room on preview.
+    std::map<Id, FrameNumber> resumes_at;
   };
 
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   void admit_backlogs(Hub& hub, std::vector<Request>& requests) const;
   int lanes_up(MonoTime now, Id site) const;
+  bool has_other_hub(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);
   bool must_cover_two_paths(MonoTime now, Id site, const Route& route, Duration time_left) const;

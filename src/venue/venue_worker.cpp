@@ -36,6 +36,11 @@ VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const La
       sender_(kit_),
       backlog_sender_(kit_) {}
 
+/// Slices can wait for each other, but what the end of their frame waits is added to the least delay.
+Duration VenueWorker::longest_holdoff() const {
+  return awaits_sliced_frame_ ? 0ns : MediaWorker::longest_holdoff();
+}
+
 void VenueWorker::deliver(Id flow, FrameNumber frame, Bytes bytes) {
   delivered_.post(
       {flow, frame,
@@ -91,11 +96,11 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
   }
   const MonoTime frame_due = due(order, captured.frame);
   Route route = order.route;
-  const Duration pacing = route.narrow(kit_.rate, frame_due - now).pacing;
+  const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   Transmission load = transmission(captured, now + std::min(pacing, turn.end - turn.start));
   load.deadline = frame_due - route.quickest;
-  load.groups = group_symbols(allot_rows(route, shape, captured.frame), shape);
+  load.groups = interleave(allot_rows(route, shape, captured.frame), shape, captured.grain->symbol_bytes);
   captured.copies.emplace_back(order.hub, route, load.finish_by);
   backlog_sender_.add(std::move(load));
 }
@@ -148,6 +153,8 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
       continue;
     keep(now, std::move(captured));
   }
+  // The next turn may be a holdoff away, and would begin another.
+  awaits_sliced_frame_ = slice_sender_.next_whole() <= now + 2 * MediaWorker::longest_holdoff();
   for (Resend& request : resends_.take()) serve(now, std::move(request));
   const auto first_turn = [&] {
     return std::ranges::min_element(next_turns_, {}, [](const auto& turn) { return turn.second; });
@@ -257,7 +264,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   const std::uint64_t turn = captured.frame + static_cast<std::uint32_t>(captured.flow);
   const Flow* flow = lookup(plan_->show->flows, captured.flow);
-  const bool is_scanned = flow != nullptr && flow->is_scanned();
+  const Supply supply(kit_.rate, flow != nullptr ? flow->intake : 0ns);
   // Copies that leave at one pace are coded and encrypted together.
   std::map<MonoTime, std::pair<Transmission, std::vector<RowShare>>> loads;
   for (const SendOrder& order : *orders) {
@@ -272,7 +279,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
       }
     }
     Route route = order.route;
-    const Crossing crossing = route.narrow(kit_.rate, frame_due - now, is_scanned);
+    const Crossing crossing = route.narrow(supply, frame_due - now);
     const Copy own(order.hub, route, now + crossing.pacing);
     const auto sent = std::ranges::find_if(
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
@@ -292,7 +299,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   }
   for (auto& [sent_by, each] : loads) {
     auto& [load, shares] = each;
-    load.groups = group_symbols(shares, shape);
+    load.groups = interleave(shares, shape, captured.grain->symbol_bytes);
     load.run_ahead = (sent_by - now) / 3;
     sender_.add(std::move(load));
   }
@@ -314,7 +321,7 @@ void VenueWorker::serve(MonoTime now, Resend request) {
                                                           : now < copy->sent_by + 2 * order.route.quickest;
   if (is_too_soon) return;
 
-  const Crossing crossing = order.route.narrow(kit_.rate, frame_due - now);
+  const Crossing crossing = order.route.narrow(Supply::whole(kit_.rate), frame_due - now);
   SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};
   const std::size_t symbols = captured->grain->symbols.size();
   const std::size_t repair = group.indexes.size() * group.lanes.size();

@@ -311,6 +311,78 @@ TEST_P(InSlices, OneFaultCostsNoFrame) {
   }
 }
 
+/// The packets that v1's gateways send in a second, for each one of data.
+double packets_for_each_of_data(Fabric& fabric) {
+  std::map<std::pair<Id, FrameNumber>, std::pair<double, std::uint32_t>> frames;
+  fabric.run_to(0s);
+  const FrameNumber first = fabric.show->rate.frame_at(fabric.world.now()) + 2;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes).value().header;
+    if (sender.site != id_of("v1") || header.frame() < first || header.frame() >= first + 45) return true;
+    auto& [packets, bytes] = frames[{header.flow, header.frame()}];
+    packets += static_cast<double>(packets_in(batch));
+    bytes = std::max(bytes, header.frame_bytes);
+    return true;
+  });
+  fabric.run_to(1s);
+  fabric.world.tap = {};
+  double packets = 0;
+  double symbols = 0;
+  for (const auto& [key, frame] : frames) {
+    packets += frame.first;
+    symbols += Shape(frame.second, symbol_bytes(*fabric.show)).symbols;
+  }
+  return packets / symbols;
+}
+
+Scene scanning_twins(const std::vector<int>& delays_ms, double delay_ms, const std::string& fault = "") {
+  Scene scene = scene_of(delays_ms, delay_ms, fault);
+  scene.seconds = 1.5;
+  scene.mbps = 300;
+  scene.cameras = 1;
+  scene.gateways = 2;
+  scene.video = ", scan = true";
+  scene.operators = "per_minute = 0";
+  return scene;
+}
+
+TEST(SlicingTwins, SendEachSliceOnceEachWhicheverPathsAreQuickest) {
+  for (const auto& delays_ms : {kDelaysMs, {60, 80, 50, 70}, {60, 60, 60, 60}, {60, 50}}) {
+    Fabric fabric(scanning_twins(delays_ms, 94));
+    EXPECT_LT(packets_for_each_of_data(fabric), 2.6) << testing::PrintToString(delays_ms);
+    fabric.finish();
+  }
+}
+
+TEST(SlicingTwins, SendNoSecondCopyForAProductionThatHasMoreTime) {
+  Scene scene = scanning_twins(kDelaysMs, 94);
+  scene.more_productions =
+      R"({ name = "slow", venues = ["v1"], outputs = 1, delay_ms = 200, survive = "router" })";
+  Fabric fabric(scene);
+  EXPECT_LT(packets_for_each_of_data(fabric), 2.6);
+  fabric.finish();
+}
+
+TEST(SlicingTwins, OutliveAPathWhereOnlyOneOfThemSlices) {
+  // The first gateway's paths are 3 ms longer, so that it slices at this delay and its twin does not.
+  for (const int path : {1, 2}) {
+    Scene scene =
+        scanning_twins(kDelaysMs, 102, fmt::format(R"(do = "cut", site = "a", paths = [{}])", path));
+    scene.events += R"(, { at_s = 0, do = "delay", node = "v1/g1", extra_ms = 3 })";
+    Fabric fabric(scene);
+    std::set<std::string> slicers;
+    fabric.run_to(900ms);
+    fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+      if (sender.site == id_of("v1") && Packet::parse(batch.bytes).value().header.scan != 0)
+        slicers.insert(sender.name);
+      return true;
+    });
+    fabric.run_to(1s);
+    EXPECT_THAT(slicers, testing::ElementsAre("v1/g1"));
+    fabric.finish();
+  }
+}
+
 TEST(LeastDelay, AFrameThatLeftInSlicesIsNotSentAgainWhole) {
   for (const double delay_ms : {89, 91, 93}) {
     Fabric fabric(scanned(scene_of(kDelaysMs, delay_ms)));
@@ -346,13 +418,50 @@ TEST(LeastDelay, SlicesOfAPictureThatItsEncoderAbandonedAreNeverAired) {
   fabric.finish();
 }
 
+TEST(LeastDelay, TheEndOfAFrameFromARealCameraWaitsForNoneOfItsSlices) {
+  Scene scene = scanned(scene_of(kDelaysMs, 93));
+  scene.cameras = 1;
+  scene.operators = "per_minute = 0";
+  scene.events = R"({ at_s = 0, do = "camera_off", camera = "v1/cam1", excuses = ["v1"] })";
+  Fabric fabric(scene);
+  fabric.run_to(100ms);
+  auto& venue = dynamic_cast<Venue&>(*fabric.world.machine(id_of("v1")).node());
+  const Rate rate = fabric.show->rate;
+  const Id camera = id_of("v1/cam1");
+  bool has_named_frame = false;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    has_named_frame |= sender.name == "v1" && Packet::parse(batch.bytes).value().header.frame_bytes != 0;
+    return true;
+  });
+  const Buffer picture(750'000, 0x55);
+  // The end falls at each point of a holdoff in turn.
+  for (int reads = 17; reads <= 20; ++reads) {
+    const FrameNumber frame = rate.frame_at(fabric.world.now()) + 2;
+    fabric.world.run_until(rate.capture(frame));
+    const SliceSink slices = venue.begin_slices(camera, frame, reads * 1ms, picture.size());
+    ASSERT_TRUE(slices);
+    for (int read = 1; read <= reads; ++read) {
+      fabric.world.run_for(1ms);
+      slices(Bytes(picture).first(picture.size() * read / reads));
+    }
+    has_named_frame = false;
+    venue.deliver(camera, frame, picture);
+    fabric.world.run_for(200us);
+    EXPECT_TRUE(has_named_frame) << reads;
+  }
+}
+
 TEST(LeastDelay, AShowWithTimeInHandSendsNoSlices) {
-  Fabric fabric(scanned(scene_of(kDelaysMs, 106)));
-  fabric.run_to(0s);
-  int slices = 0;
-  count_slices(fabric, slices);
-  fabric.finish();
-  EXPECT_EQ(slices, 0);
+  for (const int gateways : {1, 2}) {
+    Scene scene = scanned(scene_of(kDelaysMs, 106));
+    scene.gateways = gateways;
+    Fabric fabric(scene);
+    fabric.run_to(0s);
+    int slices = 0;
+    count_slices(fabric, slices);
+    fabric.finish();
+    EXPECT_EQ(slices, 0);
+  }
 }
 
 }  // namespace
