@@ -16,6 +16,9 @@ struct Allowance {
   static constexpr double kOpen = 2.5;
   /// The first replica gets this much before the standby gets any.
   static constexpr double kCatchingUp = 1.2;
+  /// A frame may still be crossing the port for this long after it is due, which any receiver's window
+  /// covers.
+  static constexpr Duration kInWindow = 8ms;
 
   Id flow{};
   ShowTime given;
@@ -23,6 +26,9 @@ struct Allowance {
   Duration queue{};     ///< How long a packet may wait at the receiver.
   /// The other replica is sending the same frames, so one for which there is no room now is not kept.
   bool is_spare = false;
+  /// Goes up when it is this output's turn to shed a frame that cannot wait for the pace. Outputs that all
+  /// shed at once would leave the port idle.
+  std::uint32_t shed_turns = 0;
 };
 
 /// Topic::kAllowances.

@@ -10,8 +10,11 @@ namespace {
 constexpr Duration kKeptQueue = 2500us;
 /// The rest is drained over this long: a few times what a new budget takes to show.
 constexpr Duration kDrainTime = 80ms;
+constexpr int kWaysToDrain = 4;
 constexpr double kHardestDrain = 0.6;
 constexpr Duration kLeastGrowth = 300us;
+constexpr Duration kMostOverrun = 16ms;
+constexpr double kOverrunKept = 0.96;  ///< From one period to the next.
 constexpr int kEmptyEvery = 100;
 constexpr double kEmptying = 0.85;
 /// More than the error of one period's measure.
@@ -28,6 +31,10 @@ bool LoadBudget::update(const LoadSample& load, double one_copy) {
   // A longer way comes in one step, and a queue grows.
   const bool is_growing = latest.standing > std::max(kKeptQueue, recent_[1].standing + kLeastGrowth) &&
                           recent_[1].standing > recent_[2].standing + kLeastGrowth;
+  // Frames that may leave only late in their period can overrun the window, at a port that then stands idle.
+  const bool has_overrun = has_broken_frame_ && std::max(latest.standing, recent_[1].standing) <= kKeptQueue;
+  overrun_ = std::max(scaled(overrun_, kOverrunKept),
+                      has_overrun ? std::min(load.longest - Allowance::kInWindow, kMostOverrun) : 0ns);
   const bool is_harmful = std::exchange(has_broken_frame_, false) && latest.standing > LoadMeter::kNoise;
   if (!steady_ && (is_growing || is_harmful)) {
     steady_ = latest;
@@ -38,13 +45,17 @@ bool LoadBudget::update(const LoadSample& load, double one_copy) {
   if (steady_ && std::chrono::abs(latest.standing - steady_->standing) > LoadMeter::kNoise) steady_ = latest;
   const bool is_no_queue =
       steady_ && latest.standing > kKeptQueue && usual_copies() < steady_->copies / kMuch && !is_harmful;
-  const bool has_room = latest.standing <= LoadMeter::kNoise && usual_copies() > capacity_ * kMuch;
+  const bool has_room = latest.standing <= LoadMeter::kNoise &&
+                        std::ranges::min(recent_, {}, &Period::copies).copies > capacity_ * kMuch;
   // Under a hard limit little comes, so the first sign that it has gone must be enough.
-  const bool is_lifted = latest.copies >= kOpen && (copies_ < 1 / kMuch || recent_[1].copies >= kOpen);
+  const bool is_hard_limit = (steady_ ? capacity_ : copies_) < 1 / kMuch;
+  const bool is_lifted = latest.copies >= kOpen && (is_hard_limit || recent_[1].copies >= kOpen);
   if (is_no_queue || has_room || is_lifted) steady_.reset();
   if (is_lifted) copies_ = std::max(copies_, Allowance::kCatchingUp);
 
-  steady_ ? drain() : follow_bursts();
+  steady_ ? drain(load.way) : follow_bursts();
+  // It may only be a hiccup, so at first only the standby is held back.
+  if (load.is_sudden) copies_ = std::min(copies_, std::max(latest.burst_copies, Allowance::kCatchingUp));
   copies_ = std::clamp(copies_, kLeastCopies, kOpen);
   return !is_no_queue;
 }
@@ -55,13 +66,14 @@ double LoadBudget::usual_copies() const {
   return sorted[sorted.size() / 2].copies;
 }
 
-void LoadBudget::drain() {
-  const double excess = to_seconds(recent_[0].standing - kKeptQueue) / to_seconds(kDrainTime);
+void LoadBudget::drain(Duration way) {
+  const double excess =
+      to_seconds(recent_[0].standing - kKeptQueue + overrun_) / to_seconds(kDrainTime + kWaysToDrain * way);
   // A period with no queue may have been idle in part, so it can only hint that there is more room.
   if (usual_copies() < kOpen)
     capacity_ = recent_[0].standing > LoadMeter::kNoise
                     ? usual_copies()
-                    : std::min(usual_copies(), capacity_ * (1 + kFirstStep));
+                    : std::min(usual_copies(), capacity_ * (1 + kFirstStep / 2));
   copies_ = capacity_ * std::max(1 - excess, kHardestDrain);
   // The queue is emptied now and then, or it would come to pass for the usual delay.
   if (++periods_drained_ % kEmptyEvery == 0) copies_ *= kEmptying;

@@ -31,7 +31,7 @@ class LoadBudget {
   };
 
   double usual_copies() const;
-  void drain();
+  void drain(Duration way);
   void follow_bursts();
 
   double copies_ = kOpen;
@@ -40,6 +40,7 @@ class LoadBudget {
   /// Set while overloaded: the first period in which the queue was as long as it is now.
   std::optional<Period> steady_;
   double capacity_ = kOpen;  ///< While overloaded.
+  Duration overrun_{};       ///< Of the window, by a burst. It is drained as a queue would be.
   unsigned periods_drained_ = 0;
   double step_ = 0;  ///< By which share it last grew.
 };

@@ -16,6 +16,11 @@ constexpr Duration kLongSilence = 1s;
 constexpr Duration kForgotten = 10s;
 /// The end of a limit is told for this long, in case a message is lost.
 constexpr Duration kRetell = 100ms;
+/// In one period. Batches that meet by chance add less.
+constexpr Duration kFastGrowth = 6ms;
+constexpr int kMostFramesNotSaved = 3;
+/// A frame that is further behind the newest shows that the clock has stepped.
+constexpr FrameNumber kMostFramesPassed = 100;
 
 }  // namespace
 
@@ -25,25 +30,48 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
     if (!decryptor_.is_authentic(packet)) return;
     batch_ = batch;
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
-    meter_.begin_batch(header.sender, arrived - way, arrived);
+    meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
     Flow& flow = flows_[header.flow];
     flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
     flow.has_read_first |= header.sender == replicas.first;
-    if (std::exchange(flow.newest, header.frame()) != header.frame())
-      flow.frame_bytes += (header.frame_bytes - flow.frame_bytes) / (flow.frame_bytes > 0 ? 8 : 1);
+    batch_cost_ = header.sender == replicas.first ? &flow.of_first : &flow.of_standby;
+    batch_cost_->on_batch(packet);
   }
+  batch_cost_->bytes_since += static_cast<double>(packet.payload_bytes());
   meter_.add_bytes(packet.payload_bytes());
 }
 
+void LoadControl::Cost::on_batch(const Packet& first) {
+  if (first.header.frame() <= newest && first.header.frame() + kMostFramesPassed > newest) return;
+  newest = first.header.frame();
+  const double with_parity = std::exchange(bytes_since, 0);
+  const double bytes = std::max<double>(first.header.frame_bytes, first.path == kLan ? 0 : with_parity);
+  mean += (bytes - mean) / (mean > 0 ? 8 : 1);
+}
+
+/// A short queue hides in the jitter of a standby in another hub. But if its copies do not save the frames
+/// either, it is no sounder than the first replica.
+void LoadControl::on_broken_frame(Id id, FrameNumber frame) {
+  budget_.on_broken_frame();
+  const Flow* flow = lookup(flows_, id);
+  if (flow == nullptr || budget_.is_open() || flow->of_standby.newest < frame) return;
+  if (++frames_not_saved_[flow->replicas.standby] >= kMostFramesNotSaved)
+    limited_.insert(flow->replicas.standby);
+}
+
 std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
-  if (std::exchange(batch_, {}) != decltype(batch_){})
+  if (std::exchange(batch_, {}) != decltype(batch_){}) {
     behind_until_ = now - last_arrival_ > kLongLag ? now + kNextRead : now;
+    last_read_ = now;
+  }
   const std::optional<LoadSample> load = meter_.poll(now, period);
   if (load) on_load(now, period, *load);
   // However long the last packets waited, a silence shows that nothing is waiting now.
-  const bool is_silent = !limited_.empty() && now - told_ > 2 * period && now - measured_ < kLongSilence;
-  if (is_silent && !load) queue_ = {};
+  const bool has_emptied = now - last_read_ > period / 2 && queue(now) > period / 2;
+  const bool is_silent =
+      !limited_.empty() && (has_emptied || now - told_ > 2 * period) && now - measured_ < kLongSilence;
+  if (has_emptied || (is_silent && !load)) queue_ = {};
   if (!follow_silences(now, period) && !load && !is_silent) return {};
   told_ = now;
   return share_out(now);
@@ -77,20 +105,41 @@ bool LoadControl::follow_silences(ShowTime now, Duration period) {
 void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load) {
   std::erase_if(flows_, [&](const auto& entry) { return last_arrival_ - entry.second.heard > kForgotten; });
   if (!budget_.update(load, one_copy(period))) meter_.forget_usual_delays();
-  queue_ = std::min(load.longest, load.last + period / 2);
+  // One that is growing fast is already longer than any packet has yet shown.
+  const Duration growth = std::max(load.last - std::exchange(last_wait_, load.last), 0ns);
+  queue_ = std::min(load.longest, load.last + period / 2) + (growth > kFastGrowth ? growth : 0ns);
   measured_ = now;
+  deal_shed_turns(period);
   limited_.insert(load.senders.begin(), load.senders.end());
   if (!budget_.is_open()) tell_until_ = now + kRetell;
-  if (now >= tell_until_) limited_.clear();
+  if (now < tell_until_) return;
+  limited_.clear();
+  frames_not_saved_.clear();
+}
+
+void LoadControl::deal_shed_turns(Duration period) {
+  bytes_to_shed_ =
+      lacks_room() ? bytes_to_shed_ + (1 - budget_.copies()) * one_copy(period) * to_seconds(period) : 0;
+  // It ends, since the flow that was heard last is part of the load.
+  while (bytes_to_shed_ > 0) {
+    const auto next = flows_.upper_bound(last_to_shed_);
+    auto& [id, flow] = next != flows_.end() ? *next : *flows_.begin();
+    last_to_shed_ = id;
+    ++flow.shed_turns;
+    bytes_to_shed_ -= is_in_load(flow) ? std::max(flow.frame_bytes(), 1.0) : 0;
+  }
 }
 
 Duration LoadControl::spacing(ShowTime now, Duration period) const {
-  return queue(now) + (budget_.is_open() ? 0ns : scaled(period, 0.5 / budget_.copies()));
+  return std::max(queue(now), meter_.last_wait()) +
+         (budget_.is_open() ? 0ns : scaled(period, 0.5 / budget_.copies()));
 }
+
+bool LoadControl::is_in_load(const Flow& flow) const { return last_arrival_ - flow.heard < kGone; }
 
 double LoadControl::one_copy(Duration period) const {
   double bytes = 1;
-  for (const auto& [id, flow] : flows_) bytes += last_arrival_ - flow.heard < kGone ? flow.frame_bytes : 0;
+  for (const auto& [id, flow] : flows_) bytes += is_in_load(flow) ? flow.frame_bytes() : 0;
   return bytes / to_seconds(period);
 }
 
@@ -101,13 +150,15 @@ std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
   std::map<Id, Allowances> allowances;
   for (const auto& [id, flow] : flows_) {
     const auto [first, standby] = flow.replicas;
-    if (limited_.contains(first)) allowances[first].push_back({id, now, pace, queue(now)});
+    if (limited_.contains(first))
+      allowances[first].push_back({id, now, pace, queue(now), false, flow.shed_turns});
     if (!limited_.contains(standby)) continue;
-    const double left = flow.is_standby_needed ? pace : copies - pace;
+    const double dearer = std::max(flow.of_standby.mean / std::max(flow.frame_bytes(), 1.0), 1.0);
+    const double left = (flow.is_standby_needed ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
     const bool is_spare = !flow.is_standby_needed && (left < 1 || is_catching_up);
     // Half of what is left over is kept for the first replica's resends, and all while it catches up.
     const double spare = is_catching_up || budget_.is_overloaded() ? 0 : left / 2;
-    allowances[standby].push_back({id, now, is_spare ? spare : left, queue(now), is_spare});
+    allowances[standby].push_back({id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns});
   }
   return allowances;
 }

@@ -18,8 +18,8 @@ class LoadControl {
 
   /// Any packet of a picture from one of its replicas, which may yet be forged.
   void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas);
-  /// A frame was repeated, though part of it had come.
-  void on_broken_frame() { budget_.on_broken_frame(); }
+  /// A frame of that flow was repeated, though part of it had come.
+  void on_broken_frame(Id id, FrameNumber frame);
   /// Returns what to tell each replica. Call it after reading packets, and at least once a period.
   std::map<Id, Allowances> poll(ShowTime now, Duration period);
 
@@ -30,14 +30,25 @@ class LoadControl {
   bool is_behind(ShowTime now) const { return now < behind_until_; }
 
  private:
+  /// What one replica sends for each frame, parity included.
+  struct Cost {
+    FrameNumber newest = 0;
+    double bytes_since = 0;  ///< Since that one began to come.
+    double mean = 0;         ///< Of the last few frames.
+
+    void on_batch(const Packet& first);
+  };
   struct Flow {
     Replicas replicas;
-    double frame_bytes = 0;  ///< The mean of the last few.
-    FrameNumber newest = 0;
+    Cost of_first;
+    Cost of_standby;
     ShowTime heard;  ///< When a packet last arrived.
     bool has_read_first = false;
     ShowTime first_read;  ///< When one of the first replica's was last read.
     bool is_standby_needed = false;
+    std::uint32_t shed_turns = 0;  ///< As in Allowance.
+
+    double frame_bytes() const { return of_first.mean > 0 ? of_first.mean : of_standby.mean; }
   };
   /// A router that is the first replica of some output here, and so should be heard in every period.
   struct Router {
@@ -47,6 +58,8 @@ class LoadControl {
 
   void on_load(ShowTime now, Duration period, const LoadSample& load);
   bool follow_silences(ShowTime now, Duration period);
+  void deal_shed_turns(Duration period);
+  bool is_in_load(const Flow& flow) const;
   double one_copy(Duration period) const;
   Duration queue(ShowTime now) const { return std::max(queue_ - (now - measured_), 0ns); }
   std::map<Id, Allowances> share_out(ShowTime now) const;
@@ -58,11 +71,17 @@ class LoadControl {
   std::map<Id, Router> routers_;
   /// Of the batch that is being read: its sender, flow, stamp and arrival.
   std::tuple<Id, Id, std::uint32_t, ShowTime> batch_;
+  Cost* batch_cost_ = nullptr;  ///< What that batch adds to.
   ShowTime last_arrival_;
+  ShowTime last_read_;
   ShowTime behind_until_;
   /// Those whose packets have waited. One that has not may be the only sound replica, and is left free.
   std::set<Id> limited_;
+  std::map<Id, int> frames_not_saved_;  ///< By each standby, since the budget was last open.
+  double bytes_to_shed_ = 0;
+  Id last_to_shed_{};
   Duration queue_{};
+  Duration last_wait_{};  ///< At the end of the period before.
   ShowTime measured_;
   ShowTime catching_up_until_;
   ShowTime told_;

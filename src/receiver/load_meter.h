@@ -10,6 +10,7 @@
 
 #include "time/time.h"
 #include "wire/id.h"
+#include "wire/port.h"
 
 namespace framelock {
 
@@ -22,7 +23,9 @@ struct LoadSample {
   Duration standing{};  ///< How much longer than usual even the quickest packet took.
   Duration longest{};   ///< And the slowest.
   Duration last{};
-  std::set<Id> senders;
+  bool is_sudden = false;  ///< A long wait has come from nothing, so the period was cut short.
+  Duration way{};          ///< From the farthest sender, if none is in this hub.
+  std::set<Id> senders;    ///< Those whose packets waited.
 };
 
 class LoadMeter {
@@ -31,16 +34,19 @@ class LoadMeter {
   static constexpr Duration kNoise = 1ms;
 
   /// Authentic packets that left together, and arrived together.
-  void begin_batch(Id sender, ShowTime sent, ShowTime arrived);
+  void begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrived);
   void add_bytes(std::size_t bytes) { batches_.back().bytes += bytes; }
   /// The thread has read all batches so far. Returns a result once in each period that brought any.
   std::optional<LoadSample> poll(ShowTime now, Duration period);
+  /// Of the batch that was last read, if that came over the LAN in this period.
+  Duration last_wait() const { return last_wait_; }
   /// The standing wait has proved to be a longer way, and no queue.
   void forget_usual_delays() { usual_.clear(); }
 
  private:
   struct Batch {
     Id sender{};
+    Path path = kLan;
     ShowTime sent;
     ShowTime taken;  ///< Its arrival, or later if the thread was behind.
     std::size_t bytes = 0;
@@ -51,14 +57,17 @@ class LoadMeter {
     Duration before = Duration::max();
   };
 
+  Duration usual_way(const Batch& batch) const;
   LoadSample sum_up(ShowTime now);
   double rate_beyond(Duration wait) const;
 
   std::vector<Batch> batches_;
   std::size_t read_ = 0;
   ShowTime last_taken_;  ///< Before `batches_`.
+  Duration last_wait_{};
   ShowTime period_ends_;
-  std::map<Id, Usual> usual_;
+  bool was_long_ = false;  ///< A wait in the last period.
+  std::map<std::pair<Id, Path>, Usual> usual_;
   ShowTime spell_ends_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 /// Inside a hub, a frame of no more packets than this costs as little to send as to wait for.
 constexpr std::size_t kSmallFrameSymbols = 4;
+/// A late frame must be within its tolerance by the true time too, and when it has left this thread.
+constexpr Duration kPlayoutMargin = 1ms;
 
 }  // namespace
 
@@ -83,7 +85,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
     return kit_.counters.add(Count::kForged);
   if (header.kind == PacketKind::kOutput) {
-    if (feed->flow.essence == Essence::kPicture && show_->nodes.at(header.sender).site == kit_.site)
+    if (feed->flow.essence == Essence::kPicture)
       load_.on_packet(kit_.timebase.show(now), packet, feed->replicas());
     if (header.frame() < feed->next) {
       kit_.counters.add(Count::kUntimely);
@@ -197,7 +199,7 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
 void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   const Id output = feed.id;
   const Rate rate = show_->rate;
-  if (now - hand_on_time(feed) > FrameTimeline::playout_tolerance(rate)) {
+  if (now - hand_on_time(feed) > FrameTimeline::playout_tolerance(rate) - kPlayoutMargin) {
     const FrameNumber present = feed.production->first_due_from(rate, now - feed.window);
     if (feed.next != 0)
       shared_.handed.post({output, PlayoutResult::kSkipped, static_cast<std::uint32_t>(present - feed.next)});
@@ -217,7 +219,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
     feed.last_packets.reset();
   }
   if (!picture && feed.flow.essence == Essence::kPicture && merger_.has_any(output, feed.next))
-    load_.on_broken_frame();
+    load_.on_broken_frame(output, feed.next);
   std::string unfit;
   bool is_known = false;
   if (verdict != kUnknown) {

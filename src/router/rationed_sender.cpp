@@ -3,8 +3,6 @@
 namespace framelock {
 namespace {
 
-/// A frame may still be crossing the port for this long after it is due, which any receiver's window covers.
-constexpr Duration kInWindow = 8ms;
 /// A frame is paced to end this long before its deadline at the latest, in case the thread is held up.
 constexpr Duration kInHand = 4ms;
 /// What a request may take to come, through two threads at each end.
@@ -13,7 +11,9 @@ constexpr Duration kNackTime = 8ms;
 constexpr double kSmallRepair = 0.5;
 /// In frames.
 constexpr int kLongestLine = 3;
+constexpr double kMostDebt = 1.5;
 constexpr int kMostIdleSheds = 2;
+constexpr std::size_t kBatchesInFrame = 10;
 /// A turn that is this near is not worth another wake-up.
 constexpr Duration kEarly = 100us;
 
@@ -35,6 +35,17 @@ Transmission split_off(Transmission& all, Id receiver) {
   std::erase_if(own.groups,
                 [](const SymbolGroup& group) { return group.lanes.empty() || group.indexes.empty(); });
   return own;
+}
+
+/// A group leaves in batches as large as the kernel takes. A few of those at once overflow a short queue.
+void split_batches(Transmission& transmission) {
+  const std::size_t most = std::max<std::size_t>(transmission.grain->symbols.size() / kBatchesInFrame, 2);
+  for (const SymbolGroup& group : std::exchange(transmission.groups, {})) {
+    for (std::size_t at = 0; at < group.indexes.size(); at += most) {
+      const auto part = std::span(group.indexes).subspan(at, std::min(most, group.indexes.size() - at));
+      transmission.groups.push_back({{part.begin(), part.end()}, group.lanes});
+    }
+  }
 }
 
 }  // namespace
@@ -110,6 +121,10 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
   const Duration period = kit_.rate.period();
   const double pace = ration.allowance.pace;
   const Duration queue = std::max(ration.allowance.queue - (now - ration.given), 0ns);
+  // A shorter one is over within the window, even for a frame that leaves as late as it may.
+  const bool is_queue_long = pace < 1 && queue > kInHand + Allowance::kInWindow;
+  // With nothing waiting there, the port may well be quicker than the pace has yet grown to.
+  const bool may_hurry = pace >= Allowance::kCatchingUp && ration.allowance.queue == 0ns;
   if (ration.waiting.size() > 1 || (!ration.waiting.empty() && ration.debt > kSmallRepair))
     ration.behind_until = now + 2 * period;
   const auto time_for = [&](double frames, double least_pace) {
@@ -123,10 +138,17 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
     const MonoTime turn = is_repair && ration.debt <= 1 + kSmallRepair && pace > kSmallRepair
                               ? now
                               : now + time_for(ration.debt, 0.01);
-    // With room to catch up, no frame need be shed: any hurry now is made up for by the later ones.
-    const MonoTime start =
-        pace >= Allowance::kCatchingUp ? std::min(turn, transmission.deadline - kInHand - takes) : turn;
-    const MonoTime last_start = transmission.deadline + kInWindow - takes - (pace < 1 ? queue : 0ns);
+    // A frame that cannot wait for its turn goes ahead of it. With room to catch up, the later ones make up
+    // for that. Without, the receiver says which output is to shed.
+    const MonoTime unhurried = std::max(now, transmission.deadline - kInHand - takes);
+    const MonoTime start = is_repair && pace < Allowance::kCatchingUp ? turn : std::min(turn, unhurried);
+    const bool is_ahead = start <= now + kEarly && turn > now + kEarly;
+    const bool is_its_turn_to_shed = pace < 1 && ration.turns_shed != ration.allowance.shed_turns;
+    const bool makes_room =
+        is_ahead && pace < Allowance::kCatchingUp && (is_its_turn_to_shed || ration.debt > kMostDebt);
+    // It has the port to itself for part of its time, since other outputs shed.
+    const Duration needs = is_queue_long ? queue + takes : takes / 2;
+    const MonoTime last_start = transmission.deadline + (may_hurry ? 0ns : Allowance::kInWindow - needs);
     // Below a pace of one, some must be. Doing it early leaves the later frames time for a resend.
     const bool gives_way = pace < 1 && !is_repair && start <= now + kEarly &&
                            ration.waiting.rbegin()->first >= frame + kLongestLine &&
@@ -136,9 +158,10 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
     const bool has_no_room = is_spare && (ration.debt > 0 || pace == 0 || now - ration.given > 2 * period);
     // Where frames come too late for this pace, all would be shed, and nothing would show when there is room.
     const bool is_probe = ration.idle_sheds >= kMostIdleSheds && size == 1 && now < transmission.deadline;
-    if (((now > last_start || gives_way) && !is_probe) || has_no_room) {
+    if (((now > last_start || makes_room || gives_way) && !is_probe) || has_no_room) {
       if (size < 1 || is_spare) continue;
-      ration.idle_sheds += ration.debt == 0 ? 1 : 0;
+      ration.idle_sheds += ration.debt == 0 && !is_queue_long ? 1 : 0;
+      ration.turns_shed = ration.allowance.shed_turns;
       kit_.counters.add(Count::kFramesShed);
       ration.settled[frame] = transmission.deadline;
       continue;
@@ -148,6 +171,7 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
     if (pace < Allowance::kCatchingUp || now < ration.behind_until) {
       const MonoTime paced = std::min(now + time_for(size, kSmallRepair), transmission.deadline - kInHand);
       transmission.finish_by = std::max(transmission.finish_by, paced);
+      split_batches(transmission);
     }
     ration.debt += size;
     ration.idle_sheds = 0;

@@ -29,8 +29,9 @@ class RationedSender {
     Allowance allowance;
     MonoTime given;
     MonoTime lapses;
-    double debt = 0;     ///< The frames that have been sent ahead of the pace, as of `reckoned`.
-    int idle_sheds = 0;  ///< Frames shed with no debt, since one was last sent.
+    double debt = 0;               ///< The frames that have been sent ahead of the pace, as of `reckoned`.
+    int idle_sheds = 0;            ///< Frames shed with no debt, since one was last sent.
+    std::uint32_t turns_shed = 0;  ///< The allowance's count, when a frame was last shed.
     MonoTime reckoned;
     MonoTime behind_until;
     std::map<FrameNumber, Transmission> waiting;
