@@ -14,6 +14,11 @@ std::size_t payload_bytes(const Grain& grain) {
   return framelock::payload_bytes(grain.bytes, grain.symbol_bytes);
 }
 
+/// A queue that overflows drops the end of each period. Shared among the cameras on air, parity covers that.
+bool takes_turns(const Transmission& transmission) {
+  return transmission.kind == PacketKind::kSource && transmission.priority == Priority::kOnAir;
+}
+
 }  // namespace
 
 std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
@@ -52,14 +57,17 @@ void Sender::add(Transmission transmission) {
   Job job{std::move(transmission)};
   for (const SymbolGroup& group : job.transmission.groups)
     job.packets_left += group.indexes.size() * group.lanes.size();
-  const auto urgency = [](const Job& of) {
-    return std::tuple(of.transmission.priority, of.transmission.deadline);
-  };
-  jobs_.insert(std::ranges::find_if(jobs_, [&](const Job& other) { return urgency(other) > urgency(job); }),
-               std::move(job));
+  const auto place = place_for(job.transmission);
+  jobs_.insert(place, std::move(job));
   // The last batch was paced for less work. Waiting out a resend's pace would squeeze the next frames into a
   // burst.
   next_batch_ = std::min(next_batch_, last_batch_.at + time_for(last_batch_.packets, last_batch_.at));
+}
+
+std::list<Sender::Job>::iterator Sender::place_for(const Transmission& transmission) {
+  const auto urgency = [](const Transmission& of) { return std::tuple(of.priority, of.deadline); };
+  return std::ranges::find_if(
+      jobs_, [&](const Job& job) { return urgency(job.transmission) > urgency(transmission); });
 }
 
 MonoTime Sender::wake(MonoTime now) const {
@@ -148,6 +156,8 @@ Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
     kit_.counters.add(Count::kFramesTooLate, jobs_.remove_if([&](const Job& other) {
       return other.transmission.priority > priority && other.transmission.deadline <= now;
     }));
+  } else if (is_paced && takes_turns(job.transmission)) {
+    jobs_.splice(place_for(job.transmission), jobs_, jobs_.begin());
   }
   return step;
 }

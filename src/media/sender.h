@@ -76,6 +76,8 @@ class Sender {
     SymbolTable symbols;
     std::optional<Symbols> parity;
   };
+  /// Behind all that are as urgent.
+  std::list<Job>::iterator place_for(const Transmission& transmission);
   bool prepare(Job& job);
   /// As many of the first jobs as may leave together.
   struct Handful {
