@@ -20,6 +20,7 @@ struct PathHealth {
   bool up = false;    ///< Sends succeed, probes come back, and full-size ones are not being dropped.
   Duration delay{};   ///< Half the quickest recent round trip.
   Duration jitter{};  ///< How much longer than `delay` a packet usually takes, at worst.
+  Duration way_in{};  ///< How long the latest probe took to come.
   double loss = 0;    ///< On the way to the peer.
   Address address;    ///< The peer's control port, as last seen or else as the show file says.
 

@@ -52,6 +52,7 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   if (!newest) return false;
   if (exchange) newest_round_trips_.at(newest_seen_++ % kNewest) = exchange->round_trip();
 
+  if (exchange) way_in_.add(*exchange);
   owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
   const Duration pace = pace_from(probe.pace_ms);
@@ -158,7 +159,11 @@ Duration PathWatch::jitter_now() const {
 }
 
 PathHealth PathWatch::health(MonoTime now) const {
-  return {.up = reachable(now) && !narrow(), .delay = delay_, .jitter = jitter_now(), .loss = loss_out_};
+  return {.up = reachable(now) && !narrow(),
+          .delay = delay_,
+          .jitter = jitter_now(),
+          .way_in = way_in_.way_in(),
+          .loss = loss_out_};
 }
 
 }  // namespace framelock

@@ -3,6 +3,7 @@
 
 #include "link/health.h"
 #include "link/packet.h"
+#include "link/way_in_meter.h"
 
 namespace framelock {
 
@@ -67,6 +68,7 @@ class PathWatch {
   std::uint64_t received_ = 0;
   double loss_in_ = 0;
   std::uint8_t fillers_missed_in_ = 0;
+  WayInMeter way_in_;
 
   // To the peer.
   std::uint64_t sequence_ = 0;
