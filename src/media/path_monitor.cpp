@@ -43,15 +43,16 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
                        (!peer->settled || *report->interval != intervals_before(*peer->settled, 1));
   if (settles) peer->settled = report->interval;
 
-  bool has_filled = false;
+  if (report->is_port_full) peer->port_full_until = now + kReportLife;
+  bool has_filled = report->is_port_full;
   for (auto& [path, traffic] : peer->paths) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
     if (news.queue) {
-      has_filled |= traffic.queue <= kFullQueue && *news.queue > kFullQueue;
+      has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
       traffic.heard = now;
-      if (traffic.queue > kFullQueue) traffic.last_full = now;
+      if (traffic.queue > kFullQueue || report->is_port_full) traffic.last_full = now;
     }
     if (settles) traffic.settle(now, *report->interval, news);
     // Packets that have yet to come may be late or lost, but those that have come show that a loss is over.
@@ -96,12 +97,17 @@ std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) co
   std::array<PathLoad, kMaxPaths + 1> loads{};
   const auto* peers = lookup(sites_, site);
   if (peers == nullptr) return loads;
+  // One router with a full port is covered for by the others.
+  const auto is_full = [&](const auto& entry) { return now < entry.second.port_full_until; };
+  const bool is_at_ports = std::ranges::count_if(*peers, is_full) > 1;
   for (const auto& [id, peer] : *peers) {
+    if (is_at_ports && now >= peer.port_full_until) continue;
     for (const auto& [path, traffic] : peer.paths) {
       if (now - traffic.heard > kReportLife) continue;
       PathLoad& load = loads.at(path);
       load = {true, load.in_use ? std::min(load.queue, traffic.queue) : traffic.queue,
-              load.in_use ? std::min(load.recent_loss, traffic.recent_loss) : traffic.recent_loss};
+              load.in_use ? std::min(load.recent_loss, traffic.recent_loss) : traffic.recent_loss,
+              is_at_ports};
     }
   }
   return loads;

@@ -9,6 +9,7 @@ struct PathLoad {
   bool in_use = false;  ///< A report has lately spoken of it.
   Duration queue{};
   double recent_loss = 0;
+  bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
 };
 
 class PathMonitor {
@@ -17,13 +18,14 @@ class PathMonitor {
 
   /// Takes in the workers' counts. Call it several times a second.
   void collect();
-  /// Whether it tells of a queue that has just passed `kFullQueue`.
+  /// Whether it tells of a queue that is filling, and was not yet known to be full.
   bool on_report(MonoTime now, const Message& message);
 
   /// The loss of the middle path, leaving out what a full queue dropped. An edge node's word must not set
   /// the protection of its neighbours, so a sender to one names it as the `only` witness.
   double usual_loss(Id site, std::optional<Id> only = {}) const;
-  /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all.
+  /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all. If
+  /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
   void report(Status& status) const;
 
@@ -51,6 +53,7 @@ class PathMonitor {
   struct Peer {
     std::map<Path, PathTraffic> paths;
     std::optional<Interval> settled;
+    MonoTime port_full_until;
   };
   Peer* peer_of(Id node);
 

@@ -10,6 +10,8 @@ namespace framelock {
 
 /// A queue this long means that a path is full. Ordinary jitter and a frame's own pacing stay well below it.
 inline constexpr Duration kFullQueue = 20ms;
+/// One this long is worth watching closely.
+inline constexpr Duration kFillingQueue = kFullQueue / 2;
 
 class QueueMeter {
  public:

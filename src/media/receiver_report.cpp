@@ -12,10 +12,14 @@ constexpr Duration kLongRoute = 200ms;
 constexpr Duration kSettled = 600ms;
 /// An interval of this many can show a full path by its loss, and beside it a report's copies cost little.
 constexpr std::uint32_t kManyPackets = 100;
+/// A port with room empties in every period, so that its quickest packets wait less than this.
+constexpr Duration kStandingQueue = 3ms;
+/// From a queue's first sign until its sender's answer has come, through the queue.
+constexpr Duration kWordTime = 400ms;
 
 }  // namespace
 
-MonoTime ReceiverReporter::poll(MonoTime now) {
+MonoTime ReceiverReporter::poll(MonoTime now, Duration lan_wait) {
   if (now < next_check_) return next_check_;
   for (const TrafficCount& count : arrivals_.take()) {
     Source& source = sources_.try_emplace(count.peer, Source{.first_arrival = now}).first->second;
@@ -32,13 +36,14 @@ MonoTime ReceiverReporter::poll(MonoTime now) {
   std::erase_if(sources_,
                 [&](const auto& entry) { return now - entry.second.last_arrival > 6 * kUsualSpell; });
 
+  is_port_full_ = false;
   const bool forgets = now >= next_forgetting_;
   if (forgets) next_forgetting_ = now + kUsualSpell;
   for (auto& [peer, source] : sources_) {
     if (now - source.last_arrival > kSettled) continue;
     if (std::ranges::any_of(source.paths, [](const auto& entry) { return entry.second.meter.has_fallen(); }))
       source.jitter_hold = kJitterHoldPackets;
-    acknowledge(now, peer, source);
+    acknowledge(now, peer, source, lan_wait);
     for (auto& [path, arrivals] : source.paths) {
       arrivals.meter.end_beat();
       if (forgets) arrivals.meter.age_usual_delay();
@@ -47,11 +52,26 @@ MonoTime ReceiverReporter::poll(MonoTime now) {
   return next_check_ = sources_.empty() ? node_.slow_beat_after(now) : beat_after(now);
 }
 
+bool ReceiverReporter::is_filling(Id sender) const {
+  const Source* source = lookup(sources_, sender);
+  return source != nullptr && source->queued_since && next_check_ - *source->queued_since < kWordTime;
+}
+
 /// Reports go at each beat while there is a queue, and otherwise about once an interval.
-void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source) {
+void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Duration lan_wait) {
   const bool is_jittery = source.jitter_hold > 0;
-  const bool is_queueing = std::ranges::any_of(
-      source.paths, [&](const auto& entry) { return entry.second.meter.queue(is_jittery) > kFullQueue / 2; });
+  std::optional<Duration> least;  // Of the paths' queues.
+  Duration longest{};
+  for (const auto& [path, arrivals] : source.paths) {
+    if (const auto queue = arrivals.meter.queue(is_jittery)) {
+      least = std::min(least.value_or(*queue), *queue);
+      longest = std::max(longest, *queue);
+    }
+  }
+  source.queued_since = least > kFillingQueue ? source.queued_since.value_or(now) : std::optional<MonoTime>();
+  const bool is_port_full = lan_wait > kStandingQueue && least > kStandingQueue;
+  is_port_full_ |= is_port_full;
+  const bool is_queueing = is_port_full || longest > kFillingQueue;
   if (now < source.next_report && !is_queueing) return;
   source.next_report = node_.slow_beat_after(now);
 
@@ -59,7 +79,7 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source) {
   const ShowTime time = node_.timebase().show(now);
   source.settled_to = std::clamp(source.settled_to, time - std::max(source.slowest - kLongRoute, 0ns), time);
   const Interval interval = intervals_before(interval_of(stamp_us(source.settled_to)), kIntervalsToSettle);
-  ReceiverReport report;
+  ReceiverReport report{.is_port_full = is_port_full};
   if (now - source.first_arrival > kSettled) report.interval = interval;
   std::uint32_t packets = 0;
   for (const auto& [path, arrivals] : source.paths) {

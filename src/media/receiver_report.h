@@ -22,6 +22,8 @@ struct PathReport {
 struct ReceiverReport {
   std::optional<Interval> interval;  ///< The newest from which no more packets are expected.
   std::vector<PathReport> paths;
+  /// Packets from its own hub wait too, so a queue on every path is at its own port.
+  bool is_port_full = false;
 };
 
 /// Packets in each of the last few intervals.
@@ -44,7 +46,13 @@ class ReceiverReporter {
  public:
   ReceiverReporter(Node& node, Mailbox<TrafficCount>& arrivals) : node_(node), arrivals_(arrivals) {}
 
-  MonoTime poll(MonoTime now);
+  /// `lan_wait` is how long packets from its own hub are waiting.
+  MonoTime poll(MonoTime now, Duration lan_wait = {});
+  /// Whether a queue has just formed on all of a sender's paths. Its word of what it does about that has to
+  /// come through the same queue.
+  bool is_filling(Id sender) const;
+  /// As in a ReceiverReport, at the last beat.
+  bool is_port_full() const { return is_port_full_; }
 
  private:
   struct PathArrivals {
@@ -57,18 +65,20 @@ class ReceiverReporter {
     MonoTime first_arrival;
     MonoTime last_arrival;
     MonoTime next_report;
-    Duration slowest{};  ///< The longest one-way delay of late.
+    std::optional<MonoTime> queued_since;  ///< On every path.
+    Duration slowest{};                    ///< The longest one-way delay of late.
     MonoTime slowest_at;
     ShowTime settled_to;
     /// Packets to come before jitter is believed over. All paths count, since one may have too few to show
     /// it.
     std::uint32_t jitter_hold = 0;
   };
-  void acknowledge(MonoTime now, Id peer, Source& source);
+  void acknowledge(MonoTime now, Id peer, Source& source, Duration lan_wait);
 
   Node& node_;
   Mailbox<TrafficCount>& arrivals_;
   std::map<Id, Source> sources_;
+  bool is_port_full_ = false;
   MonoTime next_check_;
   MonoTime next_forgetting_;
 };

@@ -12,6 +12,18 @@ Lane lane_to(const NodeConfig& neighbour, const Nack& nack) {
   return Lane::to(neighbour, kLan, neighbour.paths[kLan].address).for_frame(nack.flow, nack.frame);
 }
 
+/// Leaves half of what each block lacks to another neighbour.
+void keep_half(std::vector<std::uint32_t>& indexes, const Shape& shape, const Nack& nack) {
+  std::vector<Rows> sent(shape.blocks);
+  std::erase_if(indexes, [&](std::uint32_t index) {
+    const std::uint32_t block = shape.block_of(index);
+    const bool has_half =
+        count_rows(nack.held[block - nack.first_block]) + 2 * count_rows(sent[block]) >= shape.data_rows;
+    if (!has_half) sent[block] |= shape.row_of(index);
+    return has_half;
+  });
+}
+
 }  // namespace
 
 void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted) {
@@ -27,7 +39,7 @@ void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wante
   fetches_.flush();
 }
 
-void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch) {
+void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded) {
   Buffer plain(fetch.bytes.size());
   if (!kit_.decryptor.decrypt(fetch, plain.data())) return kit_.counters.add(Count::kForged);
   auto nack = decode<Nack>(Bytes(plain).first(fetch.payload_bytes()));
@@ -38,8 +50,8 @@ void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetc
   const Assembly& assembly = *slot->assembly;
   const Shape& shape = assembly.shape();
   Relayed& relayed = relayed_[{nack->frame, nack->flow, neighbour.id}];
-  if (relayed.forgotten < now || relayed.rows.size() != shape.blocks)
-    relayed = {std::vector<Rows>(shape.blocks), now + kRelayTime};
+  const bool is_first = relayed.forgotten < now || relayed.rows.size() != shape.blocks;
+  if (is_first) relayed = {std::vector<Rows>(shape.blocks), now + kRelayTime};
   if (nack->held.empty()) *nack = {nack->flow, nack->frame, assembly.version(), 0, relayed.rows};
   for (std::size_t i = 0; i < nack->held.size() && nack->first_block + i < shape.blocks; ++i)
     nack->held[i] |= relayed.rows[nack->first_block + i];
@@ -47,6 +59,7 @@ void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetc
   SymbolGroup group{
       nack->fill(shape, assembly.version(), [&](std::uint32_t block) { return assembly.held()[block]; }),
       {lane_to(neighbour, *nack)}};
+  if (is_first && is_crowded) keep_half(group.indexes, shape, *nack);
   if (group.indexes.empty()) return;
   for (const std::uint32_t index : group.indexes) relayed.rows[shape.block_of(index)] |= shape.row_of(index);
   sender_.add({.kind = PacketKind::kRelay,

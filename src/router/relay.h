@@ -12,8 +12,9 @@ class Relay {
 
   /// Asks the hub's other routers for what these frames lack.
   void fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted);
-  /// Sends what it holds of the frame that a neighbour's fetch names.
-  void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch);
+  /// Sends what it holds of the frame that a neighbour's fetch names. Usually each neighbour sends all that
+  /// is lacking, in case another does not answer. While the LAN `is_crowded`, its first answer is only half.
+  void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded);
   MonoTime poll(MonoTime now);
 
  private:

@@ -104,6 +104,7 @@ void Router::on_message(MonoTime now, const Message& message) {
 MonoTime Router::on_poll(MonoTime now) {
   if (now - next_poll_ > kActivePace) links_current_at_ = now + kActivePace;
   for (const WholeFrame& whole : shared_.gathered.take()) in_hand_.add(whole);
+  watch_lan(now);
   const MonoTime schedule_wake = productions_.on_poll(now);
   const bool has_changed = productions_.take_changed();
   if (has_changed) follow_schedule(now);
@@ -114,8 +115,8 @@ MonoTime Router::on_poll(MonoTime now) {
     if (flow == nullptr) continue;
     for (const Id gateway : show().sites.at(flow->site).gateways) send(now, gateway, Topic::kNack, nack);
   }
-  return next_poll_ = std::min(
-             {schedule_wake, next_plan_, subscriber_.poll(now), reporter_.poll(now), tokens_.poll(now)});
+  return next_poll_ = std::min({schedule_wake, next_plan_, subscriber_.poll(now),
+                                reporter_.poll(now, lan_.wait()), tokens_.poll(now)});
 }
 
 void Router::take_reports(MonoTime now) {
@@ -149,6 +150,16 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
     if (!link(now, router).paths[kLan].up) routers.push_back(router);
   }
   return routers;
+}
+
+void Router::watch_lan(MonoTime now) {
+  std::vector<PathHealth> neighbours;
+  for (const Id router : show().sites.at(self().site).routers) {
+    if (router != self().id) neighbours.push_back(link(now, router).paths[kLan]);
+  }
+  lan_.update(now, neighbours, reporter_.is_port_full());
+  shared_.is_lan_crowded = lan_.is_crowded();
+  shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;
 }
 
 /// Most ticks change nothing but how far the schedule is committed.
@@ -305,7 +316,10 @@ void Router::add_need(MonoTime now, const Subscription& subscription, Id output,
     plan.needs.push_back(time_need(show(), subscription, output, link_to_venue(*this, now, flow->site)));
 }
 
+/// When a venue's paths fill, its idle cameras are the first to lose packets, well before it can say so.
 bool Router::is_shed(const Production& production, const Flow& flow) const {
+  const auto is_filling = [&](Id gateway) { return reporter_.is_filling(gateway); };
+  if (std::ranges::any_of(show().sites.at(flow.site).gateways, is_filling)) return true;
   return std::ranges::any_of(subscriber_.source_status(flow.site).shed, [&](const auto& shed) {
     return shed.second == flow.id && has_replica_at(show(), production, shed.first);
   });

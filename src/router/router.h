@@ -6,6 +6,7 @@
 #include "media/subscriber.h"
 #include "router/delay_adviser.h"
 #include "router/frames_in_hand.h"
+#include "router/lan_watch.h"
 #include "router/output_workers.h"
 #include "router/productions.h"
 #include "router/replica_counts.h"
@@ -47,6 +48,7 @@ class Router final : public Node, private CameraOutlook {
   void plan_backlogs(const Production& production, const CutList& cut_list, RouterPlan& plan);
   void add_need(MonoTime now, const Subscription& subscription, Id output, RouterPlan& plan);
   std::vector<Id> out_of_reach(MonoTime now);
+  void watch_lan(MonoTime now);
   void take_reports(MonoTime now);
 
   RouterShared shared_;
@@ -55,6 +57,7 @@ class Router final : public Node, private CameraOutlook {
   Subscriber subscriber_{*this};
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
+  LanWatch lan_;
   ReplicaCounts log_;
   DelayAdviser adviser_;
   FramesInHand in_hand_;

@@ -98,7 +98,9 @@ struct RouterShared {
   ReceiptBook receipts;
   Latest<Stills> stills;
   std::atomic<FrameCache::Workers> awaited_has_come = 0;
-  Mailbox<Nack> resends;  ///< For the control thread to send to venues.
+  std::atomic<bool> is_lan_crowded = false;  ///< As in LanWatch.
+  std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
+  Mailbox<Nack> resends;                     ///< For the control thread to send to venues.
   Mailbox<SendOutcome> aired;
   Mailbox<Arrival> arrivals;
   Mailbox<WholeFrame> gathered;

@@ -15,8 +15,10 @@ constexpr Duration kLongLag = 5ms;
 RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, RouterShared& shared)
     : MediaWorker(node, index, commons), shared_(shared) {
   repair_.wanted_from = [this](const Need& need, FrameNumber frame) {
-    // Behind, it finds every receipt late. To make second copies then would cost the first ones.
-    if (lag_ > kLongLag && only_stands_by(need)) return kit_.timebase.show(last_read_) + kLongLag;
+    // Behind, or on a crowded LAN, it finds every receipt late. To make second copies then would cost the
+    // first ones.
+    if ((lag_ > kLongLag || shared_.is_lan_crowded) && only_stands_by(need))
+      return kit_.timebase.show(last_read_) + kLongLag;
     return when_to_fetch(*plan_, shared_.receipts, need, frame);
   };
 }
@@ -76,7 +78,8 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
   const NodeConfig* sender = lookup(plan_->show->nodes, header.sender);
   if (flow == nullptr || sender == nullptr) return kit_.counters.add(Count::kForged);
   const bool is_neighbour = sender->role == Role::kRouter && sender->site == kit_.site;
-  if (is_neighbour && header.kind == PacketKind::kFetch) return relay_.answer(now, *sender, packet);
+  if (is_neighbour && header.kind == PacketKind::kFetch)
+    return relay_.answer(now, *sender, packet, shared_.is_lan_crowded);
   const bool is_relayed = is_neighbour && header.kind == PacketKind::kRelay;
   if (!is_relayed && !(header.kind == PacketKind::kSource && sender->sends(*flow)))
     return kit_.counters.add(Count::kForged);
@@ -122,7 +125,7 @@ void RouterWorker::measure_lag(MonoTime now) {
   } else if (now - last_read_ > kLongLag) {
     lag_ = {};
   }
-  repair_.set_lag(lag_);
+  repair_.set_lag(lag_ + shared_.lan_wait.load());
 }
 
 bool RouterWorker::only_stands_by(const Need& need) const {

@@ -33,6 +33,8 @@ constexpr double kBriskGrowth = 0.5;
 constexpr double kLeastLoadCameras = 2;
 constexpr double kHeadroomCameras = 8;
 
+bool has_few_idle(CongestionController::Demand demand) { return 2 * demand.idle <= demand.on_air; }
+
 }  // namespace
 
 void CongestionController::update(MonoTime now, const Congestion& congestion, Demand demand,
@@ -50,10 +52,12 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   const Duration queue = is_covered ? 0ms : congestion.queue;
   is_queueing_ = queue > 0ms;
   if (is_queueing_) last_queue_ = now;
+  were_full_lately_ = congestion.were_full_lately;
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
-  if ((congestion.is_losing && !is_covered) || queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
+  if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||
+      queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
   } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
     on_calm(now, demand, is_a_path_clear);
@@ -72,10 +76,11 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
                    ? now + kCalmAfterLongQueue
                    : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
   // With few idle cameras to shed, waiting to see whether that was enough would let the queue overflow.
-  const bool cannot_wait =
-      state_ != State::kLean && queue > 2 * kFullQueue && 2 * demand.idle <= demand.on_air;
+  const bool cannot_wait = state_ != State::kLean && has_few_idle(demand) &&
+                           queue > (were_full_lately_ || has_outgrown_cut(demand) ? 0ms : 2 * kFullQueue);
   if (now >= next_cut_ || cannot_wait) {
     cut(demand);
+    if (cannot_wait) state_ = State::kLean;
     next_cut_ = now + 2 * round_trip + queue;
   }
   // Until the cut can have shown, the queue's growth says nothing of whether it was enough.
@@ -86,9 +91,15 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
 /// So it never costs protection, and when it returns it only halves the idle cameras.
 void CongestionController::cut(Demand demand) {
   if (state_ == State::kLean) return;
+  on_air_at_cut_ = demand.on_air;
   const double idle_sent = std::min(idle_allowance_, demand.idle);
   state_ = is_queueing_ && idle_sent == 0 ? State::kLean : State::kShedding;
   idle_allowance_ = is_queueing_ || idle_allowance_ == kUnlimited ? 0 : std::floor(idle_sent / 2);
+}
+
+/// A take adds to a queue at once, a round trip before that shows.
+bool CongestionController::has_outgrown_cut(Demand demand) const {
+  return state_ == State::kShedding && demand.on_air > on_air_at_cut_ && has_few_idle(demand);
 }
 
 void CongestionController::on_calm(MonoTime now, Demand demand, bool is_a_path_clear) {

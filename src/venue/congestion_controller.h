@@ -43,7 +43,10 @@ class CongestionController {
   }
   /// A path that is full and still in use, while the others make up for it.
   std::optional<Path> covered_path() const { return covered_; }
-  bool has_room_to_spare() const { return !is_queueing_ && idle_allowance_ == kUnlimited; }
+  /// An allowance that no camera has taken up says nothing of paths that were lately full.
+  bool has_room_to_spare() const {
+    return !is_queueing_ && !were_full_lately_ && idle_allowance_ == kUnlimited;
+  }
   /// A resend would only wait in a queue that stands, and lengthen it.
   bool may_resend(bool is_on_air) const {
     return !is_queueing_ && (is_on_air ? state_ != State::kLean : state_ == State::kOpen);
@@ -55,6 +58,7 @@ class CongestionController {
 
   void on_overload(MonoTime now, Duration queue, Demand demand, Duration round_trip);
   void cut(Demand demand);
+  bool has_outgrown_cut(Demand demand) const;
   void on_calm(MonoTime now, Demand demand, bool is_a_path_clear);
   bool is_long_trouble() const;
   /// Whether the last overload was a queue, or news of what one dropped.
@@ -66,8 +70,10 @@ class CongestionController {
   Path rested_ = kLan;
   std::optional<Path> covered_;
   bool is_queueing_ = false;
+  bool were_full_lately_ = false;
   Duration answered_queue_{};  ///< A queue that has not grown beyond this is draining.
 
+  double on_air_at_cut_ = 0;
   MonoTime next_cut_;
   MonoTime next_step_;  ///< Toward Open.
 

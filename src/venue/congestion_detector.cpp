@@ -10,35 +10,47 @@ constexpr double kSlightLoss = 0.05;
 constexpr Duration kNearlyFull = kFullQueue * 3 / 4;
 /// From a packet's arrival until no report shows a quicker one from before it.
 constexpr Duration kReportLag = 100ms;
+/// A bottleneck that has been met is expected again for this long.
+constexpr Duration kWariness = 5s;
+/// A router's port also carries the schedule, which can wait far less than a frame.
+constexpr Duration kGrowthAtPorts = 5ms;
 
 }  // namespace
 
 Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration round_trip) {
   // A burst does not excuse a queue that was there before it.
   const bool is_own_burst = !was_congested_ && now < burst_ends_ + round_trip + kReportLag;
+  Congestion found{.were_full_lately = now < wary_until_};
   // Paths that share a bottleneck fill together. Waiting for the second would let another frame into it.
   const bool is_any_full =
       std::ranges::any_of(loads, [](const PathLoad& load) { return load.queue > kFullQueue; });
-  const bool are_all_near = std::ranges::all_of(
-      loads, [](const PathLoad& load) { return !load.in_use || load.queue > kNearlyFull; });
-  const Duration threshold = is_any_full && are_all_near ? kNearlyFull : kFullQueue;
-  Congestion found;
+  const Duration shared = found.were_full_lately ? kFillingQueue : kNearlyFull;
+  const bool are_all_near =
+      std::ranges::all_of(loads, [&](const PathLoad& load) { return !load.in_use || load.queue > shared; });
+  const Duration threshold = (is_any_full || found.were_full_lately) && are_all_near ? shared : kFullQueue;
+  int queueing_paths = 0;
   for (Path path = 1; path <= kMaxPaths; ++path) {
     const PathLoad& load = loads[path];
     if (!load.in_use) continue;
     // A queue builds up, while a longer route comes in one step and grows no further.
-    const Duration before = std::exchange(last_delay_[path], load.queue);
-    const bool is_step = before < kFullQueue / 2 && load.queue - before > kNearlyFull;
+    const PathLoad before = std::exchange(last_[path], load);
+    const bool is_step = (before.queue < kFullQueue / 2 && load.queue - before.queue > kNearlyFull) ||
+                         (load.is_at_ports && !before.is_at_ports && !was_congested_);
     excused_[path] = is_step || is_own_burst ? load.queue : std::min(excused_[path], load.queue);
-    const bool is_queueing = load.queue > std::max(threshold, excused_[path] + kFullQueue / 2);
+    const bool is_queueing =
+        load.queue > (load.is_at_ports ? excused_[path] + kGrowthAtPorts
+                                       : std::max(threshold, excused_[path] + kFullQueue / 2));
     const bool is_losing = load.recent_loss > kHeavyLoss;
     ++found.paths;
     if (load.queue < kFullQueue / 4 && load.recent_loss < kSlightLoss) ++found.clear_paths;
     if (is_queueing || is_losing) found.full.push_back(path);
     if (is_queueing) found.queue = std::max(found.queue, load.queue);
+    queueing_paths += is_queueing ? 1 : 0;
     found.is_losing |= is_losing;
   }
   was_congested_ = found.queue > 0ms;
+  have_all_filled_ |= was_congested_ && queueing_paths == found.paths;
+  if (!was_congested_ && std::exchange(have_all_filled_, false)) wary_until_ = now + kWariness;
   return found;
 }
 

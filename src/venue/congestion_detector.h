@@ -7,11 +7,12 @@ namespace framelock {
 
 /// What the paths to one hub show at one moment.
 struct Congestion {
-  int paths = 0;           ///< In use.
-  int clear_paths = 0;     ///< With hardly any queue or loss.
-  std::vector<Path> full;  ///< With a standing queue, or heavy loss.
-  Duration queue{};        ///< The longest of those queues.
-  bool is_losing = false;  ///< One of them has heavy loss.
+  int paths = 0;                  ///< In use.
+  int clear_paths = 0;            ///< With hardly any queue or loss.
+  std::vector<Path> full;         ///< With a standing queue, or heavy loss.
+  Duration queue{};               ///< The longest of those queues.
+  bool is_losing = false;         ///< One of them has heavy loss.
+  bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
 };
 
 class CongestionDetector {
@@ -24,10 +25,12 @@ class CongestionDetector {
   void expect_burst(MonoTime now, Duration backlog) { burst_ends_ = std::max(burst_ends_, now + backlog); }
 
  private:
-  std::array<Duration, kMaxPaths + 1> last_delay_{};
+  Loads last_{};
   std::array<Duration, kMaxPaths + 1> excused_{};  ///< The part that is a longer route, or our own burst.
   MonoTime burst_ends_ = MonoTime::min();  ///< When the last of a backlog has left the queue, at worst.
   bool was_congested_ = false;
+  bool have_all_filled_ = false;  ///< Since there was last no queue.
+  MonoTime wary_until_ = MonoTime::min();
 };
 
 }  // namespace framelock

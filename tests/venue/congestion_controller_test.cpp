@@ -51,6 +51,24 @@ TEST_F(Controlling, WithLittleToShedProtectionGoesAsSoonAsTheQueueHasDoubled) {
   EXPECT_EQ(controller.state(), kLean);
 }
 
+TEST_F(Controlling, ATakeThatUndoesTheSheddingCostsProtectionAtOnce) {
+  demand = {.on_air = 2, .idle = 2};
+  run_for(40ms, queue_of(24ms));
+  ASSERT_EQ(controller.state(), kShedding);
+  demand = {.on_air = 3, .idle = 1};
+  run_for(20ms, queue_of(24ms));
+  EXPECT_EQ(controller.state(), kLean);
+}
+
+TEST_F(Controlling, PathsThatWereLatelyFullGetNoBacklogAndNoTimeToOverflow) {
+  demand = {.on_air = 4, .idle = 1};
+  run_for(20ms, {.paths = 4, .clear_paths = 4, .were_full_lately = true});
+  EXPECT_FALSE(controller.has_room_to_spare());
+  run_for(20ms, {.paths = 4, .full = {1, 2, 3, 4}, .queue = 12ms, .were_full_lately = true});
+  EXPECT_EQ(controller.state(), kLean);
+  EXPECT_EQ(controller.idle_allowance(), 0);
+}
+
 TEST_F(Controlling, AQueueThatHasStoppedGrowingIsLeftToDrainUnlessItIsDeep) {
   run_for(2s, queue_of(50ms));
   EXPECT_EQ(controller.state(), kShedding);

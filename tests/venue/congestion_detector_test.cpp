@@ -73,5 +73,20 @@ TEST_F(Detecting, ABurstDoesNotExcuseAQueueThatWasThere) {
   EXPECT_EQ(see_delays({32}).queue, 32ms);
 }
 
+TEST_F(Detecting, PathsThatWereLatelyFullAreFullAgainAtHalfTheQueue) {
+  for (const Duration queue : {8ms, 16ms, 24ms, 0ms, 6ms}) see({PathLoad{}, {true, queue}, {true, queue}});
+  EXPECT_THAT(see({PathLoad{}, {true, 12ms}, {true, 12ms}}).full, ElementsAre(1, 2));
+  see({PathLoad{}, {true, 0ms}, {true, 0ms}});
+  now += 5s;
+  EXPECT_THAT(see({PathLoad{}, {true, 12ms}, {true, 12ms}}).full, IsEmpty());
+}
+
+TEST_F(Detecting, AQueueAtTheRoutersPortsCountsAsSoonAsItGrows) {
+  const auto at_ports = [&](Duration queue) { return see({PathLoad{}, {true, queue, 0, true}}).full; };
+  EXPECT_THAT(at_ports(8ms), IsEmpty());
+  EXPECT_THAT(at_ports(9ms), IsEmpty());
+  EXPECT_THAT(at_ports(14ms), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace framelock

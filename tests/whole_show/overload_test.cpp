@@ -81,6 +81,88 @@ INSTANTIATE_TEST_SUITE_P(Receiver, TenthTooMuch,
                                          R"(do = "limit", mbps = 197, queue_ms = 100)",
                                          R"(do = "slow_threads", extra_us = 60)"));
 
+/// Four cameras and outputs of 30 Mbit/s. The events last for 400 frames, and each leaves a port a tenth
+/// short of its usual load, or with no slack of one copy.
+struct Overload {
+  std::string name;
+  std::string production;
+  std::vector<std::string> events;
+  std::string hubs = R"({ name = "a", workers = 1 })";
+};
+void PrintTo(const Overload& overload, std::ostream* out) { *out << overload.name; }
+
+std::string limit(std::string_view node, int mbps, std::string_view way = "inbound") {
+  return fmt::format(R"(do = "limit", node = "{}", {} = true, mbps = {})", node, way, mbps);
+}
+
+void expect_to_cost_at_most(int repeats, const Overload& overload) {
+  spdlog::set_level(spdlog::level::off);
+  std::string events;
+  for (const std::string& event : overload.events) events += "{ at_s = 0.5, for_s = 2, " + event + " },";
+  const Outcome outcome =
+      play(drill::parse_drill(fmt::format(R"(
+      duration_s = 3
+      video = {{ mbps = 30 }}
+      venue = [{{ name = "v1", cameras = 4 }}]
+      hub = [{}]
+      network = {{ delay_ms = [25, 50] }}
+      operators = {{ per_minute = 0 }}
+      expect = {{ max_repeats = {} }}
+      production = [{{ name = "home", outputs = 4, {} }}]
+      event = [{}])",
+                                          overload.hubs, repeats, overload.production, events)));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+  EXPECT_LT(outcome.dark_after_events, 200ms);
+}
+
+class TenthTooMuchInAnyLayout : public testing::TestWithParam<Overload> {};
+
+TEST_P(TenthTooMuchInAnyLayout, CostsUnder15PercentOfFramesAndNoneSoonAfter) {
+  expect_to_cost_at_most(59, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Ports, TenthTooMuchInAnyLayout,
+    testing::Values(
+        Overload{"NoSlack", "slack_ms = 0", {limit("a/receiver", 120)}},
+        Overload{"FarStandby",
+                 R"(delay_ms = 300, hub = "a", survive = "hub", deliver = ["a"])",
+                 {limit("a/receiver", 125)},
+                 R"({ name = "a", workers = 1 }, { name = "b", workers = 1 }, { name = "c", workers = 1 })"},
+        Overload{"FarReplicas",
+                 R"(hub = "a", survive = "router", deliver = ["b"])",
+                 {limit("b/receiver", 503)},
+                 R"({ name = "a", workers = 1 }, { name = "b", routers = 0, workers = 1 })"},
+        Overload{"IntoEveryRouter",
+                 "delay_ms = 200",
+                 {limit("a/r1", 109), limit("a/r2", 120), limit("a/r3", 109)}}),
+    testing::PrintToStringParamName());
+
+// Shares for its neighbours take up to two fifths of what a router sends, so its outputs lack more than a
+// tenth.
+TEST(TenthTooMuchOutOfEveryRouter, CostsUnderAQuarterOfFrames) {
+  expect_to_cost_at_most(99, {.production = "delay_ms = 200",
+                              .events = {limit("a/r1", 50, "one_way"), limit("a/r2", 73, "one_way"),
+                                         limit("a/r3", 48, "one_way")}});
+}
+
+// Each batch holds the thread for so long that frames come to their turn at every lateness. The lopsided
+// route puts the receiver's clock 0.8 ms behind.
+TEST(CrawlingReceiver, HandsNothingOnLateThoughItsClockIsALittleWrong) {
+  spdlog::set_level(spdlog::level::off);
+  const Outcome outcome = play(drill::parse_drill(R"(
+      duration_s = 4
+      video = { mbps = 20, size_spread = 0.5 }
+      venue = [{ name = "v1", cameras = 2 }]
+      hub = [{ name = "a" }, { name = "b", routers = 0, receiver_workers = 1 }]
+      network = { delay_ms = 30, jitter_ms = 0 }
+      link = [{ between = ["a", "b"], delay_ms = 31.6, return_delay_ms = 30 }]
+      operators = { per_minute = 0 }
+      production = [{ name = "home", hub = "a", outputs = 1, layers = 2, survive = "router", deliver = ["b"] }]
+      event = [{ at_s = 0.2, for_s = 3, do = "slow_threads", node = "b/receiver", extra_us = 1000, excuses = ["b/receiver"] }])"));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
 TEST(TwiceTooMuch, LeavesNearlyHalfOfTheFrames) {
   const Outcome outcome = overload_receiver(R"(do = "limit", mbps = 108)");
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
