@@ -42,7 +42,54 @@ a packet, and from 52% to 27% at 31 us.
   budget. The first sign of room now restores a whole copy, and a silence clears the estimate of the queue.
 - **Hurrying a late frame in place of shedding it** gained a point with a deep queue, and lost 5 to 7 with a shallow one.
 
+## Every layout
+That design left out frames with no slack, replicas in another hub, and routers' ports. A table of layouts against faults showed how much. It is simulated, with four
+outputs of 30 Mbit/s, and a port or thread a tenth short of its usual load for 2 s. With no slack, a receiver's is a tenth short of one copy. Figures are shares of those 2 s, on one seed.
+
+| layout and fault | before | now |
+| --- | --- | --- |
+| `slack_ms = 0`, the receiver's port with 20 ms; 100 ms; its thread | 17; 18; 21% | 10; 11; 12% |
+| a delay of 90 ms, the same | 27; 32; 30% | 12; 15; 14% |
+| the standby in another hub, the same | 52; 53; 63% | 7; 9; 4% |
+| both replicas in another hub, the same | 2; 71; 67% | 0; 0; 0% |
+| 25 frames a second, the receiver's port with 5 ms | 22% | 2% |
+| into all three routers, with 20 ms; 100 ms | 35; 84% | 2; 4% |
+| the same, with `slack_ms = 0` | 12; 92% | 2; 10% |
+| out of all three routers, with 100 ms | 56% | 20% |
+
+### With no slack
+All outputs ran out of time in the same period, shed together, and left the port idle.
+
+| who sheds when | port with 20 ms | with 100 ms | thread |
+| --- | --- | --- | --- |
+| each output may run ahead of its pace by a different part of a frame | 12% | 19% | 18% |
+| and forfeits credit only by whole frames, to keep its phase | 12% | 16% | 21% |
+| **the receiver names the output, in rotation** | **12%** | **14%** | **14%** |
+
+Phases that each replica kept for itself drifted together after every long queue. The rest of the cost was the first 60 ms, in which both replicas sent, and
+answered NACKs for packets that were in the queue. So a sudden wait now ends the period's measure early, and holds back NACKs at once.
+
+We took the losses behind a 5 ms queue for too high a budget, and built a margin that grew with each broken frame. It gained 6 points of 46, and was dropped. With slack
+the cause was three routers' batches of 40 kB meeting, and smaller batches mended it.
+
+### Routers' ports
+We had blamed the schedule's wait. That was the effect. The gateway did go Lean, but the routers then fetched so much that the queue stayed at 95 ms. Receipts were late, so both replicas
+fetched, each before its own share had left the queue, and both neighbours answered in full. Shares from neighbours rose from 12 Mbit/s to 100.
+
+| what a router goes by | leases | `slack_ms = 0` |
+| --- | --- | --- |
+| half the latest round trip to its neighbours, counted as its own lag | 12% | 29% |
+| the way in alone, with half answers, and gateways told of full ports | 3% | 1% |
+| that, only once the wait has lasted 120 ms | 7% | 13% |
+| **or as soon as venues' packets wait too** | **2%** | **10%** |
+
+A round trip cannot tell whose port is full. The second row is the best here, but by it one chance wait on a port that has room would hold back a standby, just when the first
+replica might stop. That risk was reasoned, not measured. Making a neighbour ignore a second fetch for 25 ms gained nothing.
+
+### Late frames
+Two seeds of `overload` handed frames on 0.05 to 0.17 ms past the tolerance. The receiver had gone by its own clock, to the last microsecond. It now keeps 1 ms in hand.
+Late recoveries had three causes: a queue that had gone was believed for two more periods, a frame was shed though nothing waited, and at a very low pace only probes were sent.
+
 ## What is left
-A fixed `slack_ms = 0` leaves a frame no time to wait, so the port idles after each shed frame, and a tenth too much costs 19 to 26%.
-Replicas in another hub are not limited: their jitter looks like a queue, and their parity would need counting. When all three routers' ports are a tenth short behind
-100 ms of queue, about half the frames repeat, and 0.4% behind 20 ms. The likely reason is that the schedule's messages wait in the same queue.
+[congestion.md](../docs/congestion.md#when-a-receiver-or-a-router-is-overloaded) lists the cases that still cost 15% or more. With no slack, a single output costs 15 to 21%, and 60 frames
+a second 11 to 16%. A 5 ms queue into all three routers costs 7 to 18%, and 42% at 25 frames a second: gateways take its loss for their paths', and add parity.
