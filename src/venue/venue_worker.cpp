@@ -284,8 +284,6 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
     if (sent == captured.copies.end()) {
       std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
       captured.copies.push_back(own);
-      resend_credit_packets_ =
-          std::min(resend_credit_packets_ + kResendShare * shape.symbols, kMostResendCreditPackets);
     } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows) {
       std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn),
                         std::back_inserter(shares));
@@ -294,6 +292,9 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   for (auto& [sent_by, each] : loads) {
     auto& [load, shares] = each;
     load.groups = interleave(shares, shape, captured.grain->symbol_bytes);
+    for (const SymbolGroup& group : load.groups)
+      resend_credit_packets_ += kResendShare * static_cast<double>(group.indexes.size() * group.lanes.size());
+    resend_credit_packets_ = std::min(resend_credit_packets_, kMostResendCreditPackets);
     load.run_ahead = (sent_by - now) / 3;
     sender_.add(std::move(load));
   }
