@@ -34,7 +34,7 @@ and the new rules for twins had each been tested alone. This was their first lon
 We first suspected the routers' held sound for the silences. In each seed that we traced they had followed their rules, and the judge was wrong.
 
 ## What was left
-[failing-seeds](failing-seeds.md) says what became of the other seeds, here and below.
+The seeds of `overload` are [mended](overload.md#late-frames). [failing-seeds](failing-seeds.md) says what became of the other seeds, here and below.
 
 ## A longer sweep
 At 2048b28, from seed 4,000,001, `sick-machines` failed 12 of 16,800 and `sick-storm` 1 of 3,600. None had a wrong frame, sound or row.

@@ -90,6 +90,9 @@ replica might stop. That risk was reasoned, not measured. Making a neighbour ign
 Two seeds of `overload` handed frames on 0.05 to 0.17 ms past the tolerance. The receiver had gone by its own clock, to the last microsecond. It now keeps 1 ms in hand.
 Late recoveries had three causes: a queue that had gone was believed for two more periods, a frame was shed though nothing waited, and at a very low pace only probes were sent.
 
+Seeds 2,000,001 to 2,002,000 of `overload` now all pass. Live, on eight quiet cores and in turn with the build before, `drills/overload.toml` had 224, 223 and 225 repeats against 227, 226 and 229.
+Three runs through a real token bucket, three quarters full and with four stops, had none. The new layouts were run only in the simulator.
+
 ## What is left
 [congestion.md](../docs/congestion.md#when-a-receiver-or-a-router-is-overloaded) lists the cases that still cost 15% or more. With no slack, a single output costs 15 to 21%, and 60 frames
 a second 11 to 16%. A 5 ms queue into all three routers costs 7 to 18%, and 42% at 25 frames a second: gateways take its loss for their paths', and add parity.

@@ -31,6 +31,6 @@ No change did much alone, since most failing seeds had two causes. The quicker r
 cost protection. They apply only to a queue that comes back, which on 72 seeds left 2 or 3 either way.
 
 ## What is left
-FINAL
+Three seeds of 108 still have repeats in those 8 s, which hold the whole squeeze.
 In seeds 12 and 61 the backlogs of cold takes set out within 30 ms of the squeeze, and the queue overflows 40 to 90 ms into it. The round trip is 60 ms, and a report needs a period or two
 more, so no news can be in time. A gentler backlog would help, at the price of every cold cut. In seed 48 four cameras on air need all 35 Mbit/s even when Lean, and meet a queue that is already full.
