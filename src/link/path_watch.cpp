@@ -52,6 +52,7 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   if (!newest) return false;
   if (exchange) newest_round_trips_.at(newest_seen_++ % kNewest) = exchange->round_trip();
 
+  if (exchange) way_in_.add(*exchange);
   owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
   const Duration pace = pace_from(probe.pace_ms);
@@ -161,6 +162,7 @@ PathHealth PathWatch::health(MonoTime now) const {
   return {.up = reachable(now) && !narrow(),
           .delay = delay_,
           .jitter = jitter_now(),
+          .way_in = way_in_.way_in(),
           .loss = loss_out_,
           .silence = reached_at_ && !reachable(now) && !narrow() ? now - *reached_at_ : Duration::max()};
 }

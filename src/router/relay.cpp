@@ -14,6 +14,18 @@ Lane lane_to(const NodeConfig& neighbour, const Nack& nack) {
   return Lane::to(neighbour, kLan, neighbour.paths[kLan].address).for_frame(nack.flow, nack.frame);
 }
 
+/// Leaves half of what each block lacks to another neighbour.
+void keep_half(std::vector<std::uint32_t>& indexes, const Shape& shape, const Nack& nack) {
+  std::vector<Rows> sent(shape.blocks);
+  std::erase_if(indexes, [&](std::uint32_t index) {
+    const std::uint32_t block = shape.block_of(index);
+    const bool has_half =
+        count_rows(nack.held[block - nack.first_block]) + 2 * count_rows(sent[block]) >= shape.data_rows;
+    if (!has_half) sent[block] |= shape.row_of(index);
+    return has_half;
+  });
+}
+
 }  // namespace
 
 void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted) {
@@ -29,13 +41,14 @@ void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wante
   fetches_.flush();
 }
 
-void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch) {
+void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded) {
   Buffer plain(fetch.bytes.size());
   if (!kit_.decryptor.decrypt(fetch, plain.data())) return kit_.counters.add(Count::kForged);
   auto nack = decode<Nack>(Bytes(plain).first(fetch.payload_bytes()));
   if (!nack) return kit_.counters.add(Count::kMalformed);
   const Lane lane = lane_to(neighbour, *nack);
-  send_symbols(now, lane, *nack);
+  send_symbols(now, lane, *nack, is_crowded);
+  if (is_crowded) return;
   std::erase_if(standing_, [&](const StandingFetch& old) {
     return old.lane.peer == lane.peer && old.nack.flow == nack->flow && old.nack.frame == nack->frame &&
            old.nack.first_block == nack->first_block;
@@ -49,19 +62,19 @@ void Relay::pass_on_new_symbols(MonoTime now) {
     const FrameSlot* slot = merger_.find(fetch.nack.flow, fetch.nack.frame);
     if (slot == nullptr || slot->reached_hub <= fetch.answered_to) continue;
     fetch.answered_to = slot->reached_hub;
-    send_symbols(now, fetch.lane, fetch.nack);
+    send_symbols(now, fetch.lane, fetch.nack, false);
   }
 }
 
-void Relay::send_symbols(MonoTime now, const Lane& lane, Nack nack) {
+void Relay::send_symbols(MonoTime now, const Lane& lane, Nack nack, bool is_crowded) {
   const FrameSlot* slot = merger_.find(nack.flow, nack.frame);
   if (slot == nullptr || slot->closed) return;
 
   const Assembly& assembly = *slot->assembly;
   const Shape& shape = assembly.shape();
   Relayed& relayed = relayed_[{nack.frame, nack.flow, lane.peer}];
-  if (relayed.forgotten < now || relayed.rows.size() != shape.blocks)
-    relayed = {std::vector<Rows>(shape.blocks), now + kRelayTime};
+  const bool is_first = relayed.forgotten < now || relayed.rows.size() != shape.blocks;
+  if (is_first) relayed = {std::vector<Rows>(shape.blocks), now + kRelayTime};
   if (nack.held.empty()) nack = {nack.flow, nack.frame, assembly.version(), 0, relayed.rows};
   for (std::size_t i = 0; i < nack.held.size() && nack.first_block + i < shape.blocks; ++i)
     nack.held[i] |= relayed.rows[nack.first_block + i];
@@ -69,6 +82,7 @@ void Relay::send_symbols(MonoTime now, const Lane& lane, Nack nack) {
   SymbolGroup group{
       nack.fill(shape, assembly.version(), [&](std::uint32_t block) { return assembly.held()[block]; }),
       {lane}};
+  if (is_first && is_crowded) keep_half(group.indexes, shape, nack);
   if (group.indexes.empty()) return;
   for (const std::uint32_t index : group.indexes) relayed.rows[shape.block_of(index)] |= shape.row_of(index);
   sender_.add({.kind = PacketKind::kRelay,

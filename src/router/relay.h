@@ -13,7 +13,9 @@ class Relay {
   /// Asks the hub's other routers for what these frames lack.
   void fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted);
   /// Sends what it holds of the frame that a neighbour's fetch names, and for a moment whatever more comes.
-  void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch);
+  /// Usually each neighbour sends all that is lacking, in case another does not answer. While the LAN
+  /// `is_crowded`, its first answer is only half, and nothing follows unasked.
+  void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded);
   MonoTime poll(MonoTime now);
 
  private:
@@ -31,7 +33,7 @@ class Relay {
   };
 
   void pass_on_new_symbols(MonoTime now);
-  void send_symbols(MonoTime now, const Lane& lane, Nack nack);
+  void send_symbols(MonoTime now, const Lane& lane, Nack nack, bool is_crowded);
 
   WorkerKit& kit_;
   Merger& merger_;
