@@ -35,7 +35,9 @@ class Mesh {
   /// Probes these peers at these paces, in place of those of the last call.
   void keep_for_clock(MonoTime now, std::map<Id, Duration> paces);
 
-  void send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste);
+  /// The message leaves at the next flush, in one packet with others for that peer where they fit.
+  void send(MonoTime now, Id to, Topic topic, Buffer body, Haste haste);
+  void flush(MonoTime now);
   /// This machine has refused to send a packet to one of a peer's threads.
   void note_failed_send(MonoTime now, Path path, const Address& to, std::errc error);
   const LinkHealth& health(MonoTime now, Id id);
@@ -72,6 +74,7 @@ class Mesh {
   bool fresh(MonoTime now, const Stamp& echo) const;
   void challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp);
   void accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents);
+  void accept_fragment(MonoTime now, Peer& peer, PeerRun& run, Fragment fragment);
   void accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe);
 
   // mesh_send.cpp
@@ -83,8 +86,10 @@ class Mesh {
   MonoTime send_hellos(MonoTime now, Peer& peer);
   MonoTime send_probes(MonoTime now, Peer& peer, PeerRun& run);
   MonoTime send_backlog(MonoTime now, Peer& peer);
-  /// Sends the next few fragments, and returns whether they were the last.
-  bool send_fragments(MonoTime now, Peer& peer, Outgoing& message);
+  /// Sends the next burst of each message, which is all of a short one.
+  void send_bursts(MonoTime now, Peer& peer, PathSet paths, std::span<Outgoing> messages);
+  void send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments);
+  std::size_t fragment_bytes() const;
 
   Id self_;
   Session session_;
@@ -97,7 +102,8 @@ class Mesh {
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
   /// Of those. Walking their tree would miss the cache at each step.
   boost::unordered_flat_map<Id, Peer*> index_;
-  std::vector<Timer> timers_;  ///< Side by side, so that a poll touches only the peers that are due.
+  std::vector<Timer> timers_;     ///< Side by side, so that a poll touches only the peers that are due.
+  std::vector<Peer*> unflushed_;  ///< Those with something in their outbox.
   std::map<Id, Duration> clock_paces_;
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;

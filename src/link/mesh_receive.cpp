@@ -99,13 +99,17 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
     accept_probe(arrival, peer, run, contents.sent, *probe);
   } else if (std::holds_alternative<Filler>(contents.body)) {
     way.watch.hear_filler();
-  } else if (auto* fragment = std::get_if<Fragment>(&contents.body)) {
-    const Topic topic = fragment->topic;
-    if (!may_send(peer.config->role, topic)) {
-      ++counters_.forbidden;
-    } else if (auto body = run.reassembly.add(arrival.now, std::move(*fragment), counters_)) {
-      owner_.deliver(arrival.now, {peer.config->id, topic, std::move(*body)});
-    }
+  } else if (auto* fragments = std::get_if<Fragments>(&contents.body)) {
+    for (Fragment& fragment : *fragments) accept_fragment(arrival.now, peer, run, std::move(fragment));
+  }
+}
+
+void Mesh::accept_fragment(MonoTime now, Peer& peer, PeerRun& run, Fragment fragment) {
+  const Topic topic = fragment.topic;
+  if (!may_send(peer.config->role, topic)) {
+    ++counters_.forbidden;
+  } else if (auto body = run.reassembly.add(now, std::move(fragment), counters_)) {
+    owner_.deliver(now, {peer.config->id, topic, std::move(*body)});
   }
 }
 

@@ -96,7 +96,7 @@ void Mesh::note_failed_send(MonoTime now, Path path, const Address& to, std::err
   }
 }
 
-void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste) {
+void Mesh::send(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
   Peer* peer = find(to);
   if (peer == nullptr || peer->runs.empty()) {
     ++counters_.unreachable;
@@ -106,55 +106,80 @@ void Mesh::send(MonoTime now, Id to, Topic topic, Bytes body, Haste haste) {
     ++counters_.oversized;
     return;
   }
-  Outgoing message{topic, ++messages_, {body.begin(), body.end()}};
-  if (haste == Haste::kRoutine && peer->is_sound(now))
-    message.only_path = peer->paths[peer->routine_messages[topic]++ % peer->paths.size()];
-  if (body.size() <= kBurstFragments * (kSafePacketBytes - kFragmentOverheadBytes)) {
-    while (!send_fragments(now, *peer, message)) {
-    }
+  Outgoing message{topic, ++messages_, std::move(body), haste};
+  if (message.body.size() <= kBurstFragments * fragment_bytes()) {
+    if (peer->outbox.empty()) unflushed_.push_back(peer);
+    peer->outbox.push_back(std::move(message));
     return;
   }
-  std::size_t waiting_bytes = body.size();
+  std::size_t waiting_bytes = message.body.size();
   for (const Outgoing& waiting : peer->backlog) waiting_bytes += waiting.body.size();
   if (waiting_bytes > kMaxBacklogBytes) {
     ++counters_.backlogged;
     return;
   }
+  message.paths = peer->choose_paths(now, {&message, 1});
   peer->backlog.push_back(std::move(message));
   poll_soon(now, *peer);
 }
 
+void Mesh::flush(MonoTime now) {
+  for (Peer* peer : unflushed_) {
+    if (peer->config != nullptr) send_bursts(now, *peer, peer->choose_paths(now, peer->outbox), peer->outbox);
+    peer->outbox.clear();
+  }
+  unflushed_.clear();
+}
+
 MonoTime Mesh::send_backlog(MonoTime now, Peer& peer) {
   if (!peer.backlog.empty() && now >= peer.backlog_at) {
-    if (send_fragments(now, peer, peer.backlog.front())) peer.backlog.pop_front();
+    Outgoing& message = peer.backlog.front();
+    send_bursts(now, peer, message.paths, {&message, 1});
+    if (message.sent_bytes == message.body.size()) peer.backlog.pop_front();
     peer.backlog_at = now + kBurstGap;
   }
   return peer.backlog.empty() ? kNever : peer.backlog_at;
 }
 
-bool Mesh::send_fragments(MonoTime now, Peer& peer, Outgoing& message) {
-  const std::size_t most = std::min(kSafePacketBytes, show_->packet_bytes()) - kFragmentOverheadBytes;
-  for (int sent = 0; sent < kBurstFragments; ++sent) {
-    const Bytes rest = Bytes(message.body).subspan(message.sent_bytes);
-    const Bytes piece = rest.first(std::min(most, rest.size()));
-    Contents contents{.sent = now,
-                      .body = Fragment{message.topic,
-                                       message.number,
-                                       static_cast<std::uint32_t>(message.body.size()),
-                                       static_cast<std::uint32_t>(message.sent_bytes),
-                                       {piece.begin(), piece.end()}}};
-    for (const PeerRun& run : peer.runs) {
-      if (!peer.live(now, run)) continue;
-      contents.echo = run.stamp;
-      const Buffer packet = encrypt(peer, contents);
-      for (const Path path : peer.paths) {
-        if (path == message.only_path.value_or(path)) transmit(path, peer.address(run, path), packet);
+std::size_t Mesh::fragment_bytes() const {
+  return std::min(kSafePacketBytes, show_->packet_bytes()) - kFragmentOverheadBytes;
+}
+
+void Mesh::send_bursts(MonoTime now, Peer& peer, PathSet paths, std::span<Outgoing> messages) {
+  const std::size_t most = fragment_bytes();
+  Fragments packet;
+  std::size_t used = 0;
+  for (Outgoing& message : messages) {
+    const std::size_t end = std::min(message.body.size(), message.sent_bytes + kBurstFragments * most);
+    do {
+      const Bytes piece =
+          Bytes(message.body).subspan(message.sent_bytes, std::min(most, end - message.sent_bytes));
+      if (used + piece.size() > most) {
+        send_packet(now, peer, paths, std::exchange(packet, {}));
+        used = 0;
       }
-    }
-    message.sent_bytes += piece.size();
-    if (piece.size() == rest.size()) return true;
+      packet.push_back({message.topic,
+                        message.number,
+                        static_cast<std::uint32_t>(message.body.size()),
+                        static_cast<std::uint32_t>(message.sent_bytes),
+                        {piece.begin(), piece.end()}});
+      used += piece.size() + kFragmentHeaderBytes;
+      message.sent_bytes += piece.size();
+    } while (message.sent_bytes < end);
   }
-  return false;
+  send_packet(now, peer, paths, std::move(packet));
+}
+
+void Mesh::send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments) {
+  Contents contents{.sent = now, .body = std::move(fragments)};
+  for (const PeerRun& run : peer.runs) {
+    if (!peer.live(now, run)) continue;
+    contents.echo = run.stamp;
+    const Buffer packet = encrypt(peer, contents);
+    for (const Path path : peer.paths) {
+      if (paths[path]) transmit(path, peer.address(run, path), packet);
+    }
+  }
 }
 
 }  // namespace framelock

@@ -34,9 +34,13 @@ enum class Topic : std::uint8_t {
   kAir,             ///< Receiver to desk.
 };
 
+/// From the most paths to the fewest.
 enum class Haste : std::uint8_t {
   /// It goes on every path.
   kUrgent,
+  /// It should come soon, but its loss does no harm. While all paths are sound, it takes the
+  /// two quickest.
+  kPrompt,
   /// It repeats what is said at other times. While all paths are sound, it takes one in turn.
   kRoutine,
 };

@@ -31,9 +31,11 @@ bool sane(const Probe& probe) {
          (!probe.clock || sane(*probe.clock));
 }
 
-bool sane(const Fragment& fragment) {
-  return fragment.message_bytes <= kMaxMessageBytes &&
-         fragment.offset + fragment.bytes.size() <= fragment.message_bytes;
+bool sane(const Fragments& fragments) {
+  return std::ranges::all_of(fragments, [](const Fragment& fragment) {
+    return fragment.message_bytes <= kMaxMessageBytes &&
+           fragment.offset + fragment.bytes.size() <= fragment.message_bytes;
+  });
 }
 
 }  // namespace
@@ -83,8 +85,8 @@ std::optional<Contents> read_contents(Bytes plain) {
   auto contents = decode<Contents>(plain);
   if (!contents || !sane(contents->sent) || !sane(contents->echo.time)) return std::nullopt;
   const auto* probe = std::get_if<Probe>(&contents->body);
-  const auto* fragment = std::get_if<Fragment>(&contents->body);
-  if ((probe != nullptr && !sane(*probe)) || (fragment != nullptr && !sane(*fragment))) return std::nullopt;
+  const auto* fragments = std::get_if<Fragments>(&contents->body);
+  if ((probe != nullptr && !sane(*probe)) || (fragments != nullptr && !sane(*fragments))) return std::nullopt;
   return contents;
 }
 

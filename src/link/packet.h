@@ -65,14 +65,19 @@ struct Fragment {
   Buffer bytes;
 };
 
+/// Of messages that left for one peer in one turn.
+using Fragments = std::vector<Fragment>;
+
 struct Contents {
   MonoTime sent;
   Stamp echo;
-  std::variant<Hello, Challenge, Probe, Filler, Fragment> body;
+  std::variant<Hello, Challenge, Probe, Filler, Fragments> body;
 };
 
 /// The most that a packet adds to the bytes of a fragment.
 inline constexpr std::size_t kFragmentOverheadBytes = 96;
+/// The most that each further fragment adds to its bytes.
+inline constexpr std::size_t kFragmentHeaderBytes = 24;
 
 /// Reads the header, whatever the version. Empty if the packet is too short to be one.
 std::optional<ControlHeader> read_control_header(Bytes packet);

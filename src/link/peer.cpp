@@ -75,6 +75,20 @@ bool Peer::is_sound(MonoTime now) const {
          std::ranges::all_of(paths, [&](Path path) { return runs[0].ways[path].watch.is_sound(now); });
 }
 
+PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
+  const Haste haste = std::ranges::min_element(messages, {}, &Outgoing::haste)->haste;
+  if (haste == Haste::kUrgent || paths.size() == 1 || !is_sound(now)) return PathSet().set();
+  if (haste == Haste::kPrompt) {
+    std::vector<Path> quickest = paths;
+    std::ranges::sort(quickest, {}, [&](Path path) { return runs[0].ways[path].watch.health(now).way(); });
+    return PathSet().set(quickest[0]).set(quickest[1]);
+  }
+  // The rarest topic has its turn, or it might always fall on the same path of a commoner one.
+  std::size_t turn = std::numeric_limits<std::size_t>::max();
+  for (const Outgoing& message : messages) turn = std::min(turn, routine_messages[message.topic]++);
+  return PathSet().set(paths[turn % paths.size()]);
+}
+
 LinkHealth Peer::measure(MonoTime now) const {
   LinkHealth link{.delay = usual_delay};
   const PeerRun* run = main_run(now);

@@ -1,6 +1,7 @@
 // All that a node knows of one other.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <system_error>
 
@@ -33,13 +34,17 @@ struct PeerRun {
   bool hearing(MonoTime now) const;
 };
 
-/// A message that is too long to send at once.
+/// Indexed by Path.
+using PathSet = std::bitset<kMaxPaths + 1>;
+
+/// A message that has yet to leave.
 struct Outgoing {
   Topic topic{};
   std::uint64_t number = 0;
   Buffer body;
+  Haste haste{};
   std::size_t sent_bytes = 0;
-  std::optional<Path> only_path;  ///< Set if it is routine.
+  PathSet paths;  ///< Of a long one, whose fragments all go the same way.
 };
 
 /// How long a sign of trouble stands after it was last seen.
@@ -84,7 +89,8 @@ struct Peer {
   std::map<Topic, std::size_t> routine_messages;  ///< Counted apart, so that each topic takes every path.
   MonoTime hello_at = MonoTime::min();
   std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
-  std::deque<Outgoing> backlog;
+  std::vector<Outgoing> outbox;                   ///< The short messages of this turn.
+  std::deque<Outgoing> backlog;                   ///< Those that are too long to send at once.
   MonoTime backlog_at;
 
   // Signs of a node that is set up wrongly. Anyone could fake them, so they only raise alarms.
@@ -114,6 +120,8 @@ struct Peer {
 
   /// It has one run, which hears and is heard on every path, with no probe overdue.
   bool is_sound(MonoTime now) const;
+  /// The paths for messages that travel together, which are those of the most pressing.
+  PathSet choose_paths(MonoTime now, std::span<const Outgoing> messages);
   LinkHealth measure(MonoTime now) const;
 };
 

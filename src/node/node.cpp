@@ -96,7 +96,9 @@ MonoTime Node::poll(MonoTime now) {
   parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
   for (const auto& job : parts_->jobs.take()) job(now);
   const MonoTime role_at = on_poll(now);
-  return std::min({role_at, parts_->poll_removal(now), parts_->clock_at, parts_->mesh.poll_at()});
+  const MonoTime removal_at = parts_->poll_removal(now);
+  parts_->mesh.flush(now);
+  return std::min({role_at, removal_at, parts_->clock_at, parts_->mesh.poll_at()});
 }
 
 void Node::post(std::function<void(MonoTime now)> job) {
@@ -152,8 +154,8 @@ void Node::keep(MonoTime now, Id peer, Attention attention) { parts_->mesh.keep(
 
 const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health(now, peer); }
 
-void Node::send_bytes(MonoTime now, Id to, Topic topic, Bytes body, Haste haste) {
-  parts_->mesh.send(now, to, topic, body, haste);
+void Node::send_bytes(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
+  parts_->mesh.send(now, to, topic, std::move(body), haste);
 }
 
 }  // namespace framelock

@@ -70,8 +70,8 @@ class Node : public Actor {
   /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);
   const LinkHealth& link(MonoTime now, Id peer);
-  /// Sends at once. It is lost if the peer has not been heard from lately.
-  void send_bytes(MonoTime now, Id to, Topic topic, Bytes body, Haste haste = Haste::kUrgent);
+  /// It leaves at the end of this turn. It is lost if the peer has not been heard from lately.
+  void send_bytes(MonoTime now, Id to, Topic topic, Buffer body, Haste haste = Haste::kUrgent);
   template <class T>
   void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
     send_bytes(now, to, topic, encode(body), haste);

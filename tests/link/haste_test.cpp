@@ -49,6 +49,50 @@ TEST_F(Routine, AMessageTakesEveryPathOnceOneIsInDoubt) {
   EXPECT_EQ(node("v1").inbox.size(), 10);
 }
 
+TEST_F(Routine, APromptMessageTakesTheTwoQuickestPathsUntilOneIsInDoubt) {
+  send(kRouter, "v1", Topic::kSubscriptions, Buffer(kBodyBytes), Haste::kPrompt);
+  world.run_for(100ms);
+  EXPECT_THAT(std::exchange(paths, {}), testing::ElementsAre(1, 2));
+  world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("v1"), .paths = {1, 2}});
+  world.run_for(kSteadyPace * 3 / 2 + 80ms);
+  send(kRouter, "v1", Topic::kSubscriptions, Buffer(kBodyBytes), Haste::kPrompt);
+  world.run_for(100ms);
+  EXPECT_EQ(paths.size(), 4);
+  EXPECT_EQ(node("v1").inbox.size(), 2);
+}
+
+TEST_F(Routine, MessagesOfOneTurnShareAPacketAndThePathsOfTheMostPressing) {
+  send(kRouter, "v1", Topic::kSubscriptions, Buffer(kBodyBytes / 2), Haste::kRoutine);
+  send(kRouter, "v1", Topic::kNack, Buffer(kBodyBytes / 2), Haste::kUrgent);
+  world.run_for(100ms);
+  EXPECT_THAT(paths, testing::ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(node("v1").inbox.size(), 2);
+}
+
+TEST_F(Routine, ARareTopicTakesEachPathThoughItAlwaysTravelsWithACommonOne) {
+  for (int time = 0; time < 16; ++time) {
+    send(kRouter, "v1", Topic::kReceiverReport, {}, Haste::kRoutine);
+    if (time % 4 == 0) send(kRouter, "v1", Topic::kSubscriptions, Buffer(kBodyBytes), Haste::kRoutine);
+    world.run_for(100ms);
+  }
+  EXPECT_THAT(paths, testing::UnorderedElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(Routine, AFloodOfMessagesOfEverySizeComesInOrderInPacketsThatFitAnyPath) {
+  std::size_t largest = 0;
+  world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    if (batch.packet_bytes != show->packet_bytes())
+      largest = std::max(largest, batch.packet_bytes);  // No filler.
+    return true;
+  };
+  std::vector<Buffer> bodies(200);
+  for (std::size_t bytes = 1; bytes < 3000; bytes += 97) bodies.emplace_back(bytes, bytes % 256);
+  for (const Buffer& body : bodies) send(kRouter, "v1", Topic::kNack, body);
+  world.run_for(100ms);
+  EXPECT_TRUE(std::ranges::equal(node("v1").inbox, bodies, {}, &Message::body));
+  EXPECT_LE(largest, 1200);
+}
+
 TEST_F(Routine, ASteadyLinkIsCheapAndShowsADeadPathWithinTwoSeconds) {
   world.run_for(10s);
   EXPECT_LT(packets, 4 * 25);

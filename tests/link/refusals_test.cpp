@@ -248,7 +248,7 @@ TEST(Packet, AFillerIsExactlyFullSizeAndAFragmentNeverLarger) {
     EXPECT_THAT(encrypt_packet(cipher, {}, filler), SizeIs(bytes));
     const Fragment fragment{Topic::kView, ~0ULL, kMaxMessageBytes, kMaxMessageBytes,
                             Buffer(bytes - kFragmentOverheadBytes)};
-    EXPECT_LE(encrypt_packet(cipher, {}, {late.time, late, fragment}).size(), bytes);
+    EXPECT_LE(encrypt_packet(cipher, {}, {late.time, late, Fragments{fragment}}).size(), bytes);
   }
 }
 
