@@ -36,6 +36,9 @@ class NackTimer {
     if (const auto sign = frames_.lower_bound(frame); sign != frames_.end()) {
       const auto& [number, known] = *sign;
       time = (number == frame ? known.last_packet + spacing : known.first_packet) + kQuiet + way;
+      // Frames become whole out of order, so a replica that has not answered may be waiting for this one.
+      if (number != frame && asked != asked_.end())
+        time = std::max(time, asked->second + (timeline.overdue() - asked->second) / 4);
     } else if (!frames_.empty() && way < kQuiet) {
       // If the LAN has stopped, no later frame may come in time, and the little that is left once this one is
       // overdue is too easily missed. The replica may only be waiting for its camera, so it is asked seldom.

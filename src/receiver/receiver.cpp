@@ -97,7 +97,8 @@ MonoTime Receiver::on_poll(MonoTime now) {
   for (const auto& [replica, nack] : shared_.nacks.take()) send(now, replica, Topic::kNack, nack);
   std::map<Id, std::vector<Receipt>> receipts;
   for (const auto& [standby, receipt] : shared_.receipts.take()) receipts[standby].push_back(receipt);
-  for (const auto& [standby, list] : receipts) send(now, standby, Topic::kReceipts, list);
+  // A lost receipt costs only a second copy.
+  for (const auto& [standby, list] : receipts) send(now, standby, Topic::kReceipts, list, Haste::kPrompt);
   for (const auto& [replica, allowances] : shared_.allowances.take())
     send(now, replica, Topic::kAllowances, allowances);
   count_handed(now);

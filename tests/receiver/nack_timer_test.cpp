@@ -29,6 +29,14 @@ TEST_F(Nacks, ALaterFrameIsTheSignOfOneThatWasLostWhole) {
   EXPECT_EQ(when(117ms), at(110ms + NackTimer::kQuiet));
 }
 
+TEST_F(Nacks, AFrameThatWasOnlyPassedIsAskedForAgainSoonerAsItsTimeRunsOut) {
+  timer.on_packet(at(105ms), 1);
+  timer.on_asked(at(110ms), Id{1}, 0);
+  EXPECT_EQ(when(110ms), at(130ms));
+  timer.on_asked(at(182ms), Id{1}, 0);
+  EXPECT_EQ(when(182ms), at(182ms + NackTimer::kQuiet));
+}
+
 TEST_F(Nacks, WhenFramesStopComingOverALanTheNextIsAskedForTwiceAPeriod) {
   timer.on_packet(at(95ms), -1);
   EXPECT_EQ(when(100ms), at(135ms));
