@@ -284,8 +284,10 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
     if (sent == captured.copies.end()) {
       std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
       captured.copies.push_back(own);
+      // A resend takes every path, and so does the smallest frame.
+      const double packets = std::max<double>(shape.symbols, route.paths());
       resend_credit_packets_ =
-          std::min(resend_credit_packets_ + kResendShare * shape.symbols, kMostResendCreditPackets);
+          std::min(resend_credit_packets_ + kResendShare * packets, kMostResendCreditPackets);
     } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows) {
       std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn),
                         std::back_inserter(shares));
