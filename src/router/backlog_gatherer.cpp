@@ -1,33 +1,53 @@
 #include "router/backlog_gatherer.h"
 
+#include "link/beat.h"
+
 namespace framelock {
 namespace {
 
 constexpr Duration kLookEvery = 2ms;
+/// A look wakes all the hub's routers, which costs more than a small frame does.
+constexpr Duration kLookForSmallEvery = kQuickBeat;
 /// Frames that are on their way together, by paths of different lengths.
 constexpr int kMostOpen = 6;
 
 }  // namespace
 
-void BacklogGatherer::follow(std::vector<Subscription> backlogs) {
+void BacklogGatherer::follow(const Show& show, std::vector<Subscription> backlogs) {
+  // Several takes may wait for one camera, and the earliest backlog covers the rest.
+  std::ranges::sort(backlogs, {},
+                    [](const Subscription& each) { return std::tuple(each.flow, each.delay, each.first); });
+  const auto are_alike = [](const Subscription& one, const Subscription& other) {
+    return one.flow == other.flow && one.delay == other.delay;
+  };
+  backlogs.erase(std::unique(backlogs.begin(), backlogs.end(), are_alike), backlogs.end());
   if (backlogs == backlogs_) return;
   backlogs_ = std::move(backlogs);
+  const bool are_small = std::ranges::all_of(backlogs_, [&](const Subscription& backlog) {
+    const Flow* flow = lookup(show.flows, backlog.flow);
+    return flow == nullptr || usual_shape(show, *flow).symbols <= kFewPackets;
+  });
+  look_every_ = are_small ? kLookForSmallEvery : kLookEvery;
   std::erase_if(told_, [&](const auto& told) {
     return std::ranges::count(backlogs_, told.first, &Subscription::flow) == 0;
   });
-  next_look_ = {};
+  if (!are_small) next_look_ = {};  // In a burst, they change more often than small ones are worth a look.
 }
 
 BacklogGatherer::Effects BacklogGatherer::poll(ShowTime now) {
   Effects effects;
   if (now < wake()) return effects;
-  next_look_ = now + kLookEvery;
+  next_look_ = now + look_every_;
   for (const Subscription& backlog : backlogs_) gather(now, backlog, effects);
   if (now >= next_blind_fetch_) next_blind_fetch_ = now + rate_.period();
   return effects;
 }
 
 void BacklogGatherer::gather(ShowTime now, const Subscription& backlog, Effects& effects) {
+  const auto has_begun = [&] {
+    const auto told = told_.lower_bound({backlog.flow, 0});
+    return told != told_.end() && told->first == backlog.flow;
+  };
   int open = 0;
   for (FrameNumber frame = std::max(backlog.first, rate_.frame_from(now - backlog.delay));
        frame <= rate_.frame_at(now) && open * workers_ < kMostOpen; ++frame) {
@@ -44,8 +64,10 @@ void BacklogGatherer::gather(ShowTime now, const Subscription& backlog, Effects&
       continue;
     }
     ++open;
-    // Its own share is the sign that the hub has more, unless the paths to this router are down.
-    if (has_share || now >= next_blind_fetch_) effects.fetches.push_back(merger_.nack(backlog.flow, frame));
+    // Its own share is the sign that the hub has more, unless the paths to this router are down. Then one
+    // frame is enough to find out whether the backlog has begun to come.
+    if (has_share || (now >= next_blind_fetch_ && (open == 1 || has_begun())))
+      effects.fetches.push_back(merger_.nack(backlog.flow, frame));
   }
 }
 

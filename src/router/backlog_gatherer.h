@@ -21,7 +21,7 @@ class BacklogGatherer {
   BacklogGatherer(Merger& merger, Rate rate, int worker, int workers)
       : merger_(merger), rate_(rate), worker_(worker), workers_(workers) {}
 
-  void follow(std::vector<Subscription> backlogs);
+  void follow(const Show& show, std::vector<Subscription> backlogs);
   Effects poll(ShowTime now);
   ShowTime wake() const { return backlogs_.empty() ? ShowTime::max() : next_look_; }
 
@@ -34,6 +34,7 @@ class BacklogGatherer {
   int workers_;
   std::vector<Subscription> backlogs_;
   std::set<std::pair<Id, FrameNumber>> told_;
+  Duration look_every_{};
   ShowTime next_look_;
   ShowTime next_blind_fetch_;
 };

@@ -66,7 +66,6 @@ Arrival arrival_of(const Need& need, const FrameSlot& slot, ShowTime capture, in
 /// Small frames that have slack to spare wait for each other, so that one turn serves several. Large ones
 /// would meet on the LAN.
 ShowTime first_look(const Need& need, const FrameTimeline& timeline, ShowTime start) {
-  constexpr int kFewPackets = 8;
   constexpr Duration kLongestWait = 10ms;
   if (need.usual_packets > kFewPackets) return start;
   return start + std::min((timeline.due() - start) / 8, kLongestWait);

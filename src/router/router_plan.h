@@ -29,6 +29,9 @@ struct Need {
   std::array<Duration, kMaxPaths + 1> ways{};  ///< Of each path that is up, on a day without trouble.
 };
 
+/// A frame of no more packets costs less than a turn to look for it.
+inline constexpr int kFewPackets = 8;
+
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
 inline constexpr Duration kLateWatch = 300ms;
 

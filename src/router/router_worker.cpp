@@ -66,7 +66,7 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
   }
   outputs_.assign(outputs);
   repair_.follow(plan_->needs);
-  gatherer_.follow(plan_->backlogs);
+  gatherer_.follow(*plan_->show, plan_->backlogs);
 }
 
 void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
