@@ -23,9 +23,11 @@ void Archive::need_snapshot() {
   log_bytes_ = 0;
 }
 
-std::optional<Save> Archive::take_save(const Roster& roster, const Ledger* ledger) {
-  const bool ledger_changed = ledger != nullptr && (needs_snapshot_ || !unsaved_.empty());
+std::optional<Save> Archive::take_save(MonoTime now, const Roster& roster, const Ledger* ledger) {
+  const bool has_ticks = !unsaved_.empty() && now >= next_ticks_at_;
+  const bool ledger_changed = ledger != nullptr && (needs_snapshot_ || has_ticks);
   if (writing_ || (roster == roster_on_disk_ && !ledger_changed)) return std::nullopt;
+  next_ticks_at_ = now + kBetweenSaves;
   writing_ = {roster, ledger != nullptr ? ledger->next : kNoTick};
   Save save{.roster = roster, .ticks = std::exchange(unsaved_, {})};
   if (ledger != nullptr && std::exchange(needs_snapshot_, false)) {

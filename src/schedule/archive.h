@@ -8,6 +8,10 @@ namespace framelock::schedule {
 /// them, which bounds the store, and keeps the bytes written to about twice the bytes of the ticks.
 inline constexpr std::size_t kLeastLogBytes = 64 << 10;
 
+/// A tick is saved at once after a quiet spell. In a burst, neighbouring ticks share a sync and the word of
+/// it.
+inline constexpr Duration kBetweenSaves = 30ms;
+
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
@@ -20,7 +24,7 @@ class Archive {
   void need_snapshot();
 
   /// `ledger` is null while the router is starting.
-  std::optional<Save> take_save(const Roster& roster, const Ledger* ledger);
+  std::optional<Save> take_save(MonoTime now, const Roster& roster, const Ledger* ledger);
   void finish_save();
   void mark(int member, FrameNumber saved) { marks_[member] = std::max(marks_[member], saved); }
 
@@ -42,6 +46,7 @@ class Archive {
   Roster roster_on_disk_;
   PerMember<FrameNumber> marks_{kNoTick, kNoTick, kNoTick};
   std::optional<Writing> writing_;
+  MonoTime next_ticks_at_ = MonoTime::min();
   bool needs_snapshot_ = true;
   std::vector<Buffer> unsaved_;
   std::size_t log_bytes_ = 0;

@@ -71,7 +71,7 @@ Effects Member::poll(MonoTime now, const Conditions& conditions) {
   if (joined() && archive_.saved_by_all()) effects.wake = vote(now, conditions);
   if (stopped_) return {};
   in_dispute_ = finds_dispute(now, conditions);
-  effects.save = archive_.take_save(membership_.roster(), joined() ? &ledger_ : nullptr);
+  effects.save = archive_.take_save(now, membership_.roster(), joined() ? &ledger_ : nullptr);
   for (const int peer : peers_of(self_)) {
     if (auto report = report_to(peer, now, conditions)) effects.reports.push_back(*std::move(report));
     effects.wake = std::min(effects.wake, peers_[peer].report_due);
