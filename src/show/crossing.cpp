@@ -8,7 +8,10 @@ namespace {
 /// As probes measure it on a route whose delay varies by 5 ms: they see the jitter of both directions.
 constexpr Duration kUsualJitter = 7ms;
 
-/// A lone path is both.
+Duration time_for(Duration pacing, Duration way) { return pacing + way + FrameTimeline::kRouterHandling; }
+
+}  // namespace
+
 std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
   invariant(!ways.empty(), "a crossing needs a path");
   Duration quickest = Duration::max();
@@ -19,10 +22,6 @@ std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
   }
   return {quickest, ways.size() > 1 ? second : quickest};
 }
-
-Duration time_for(Duration pacing, Duration way) { return pacing + way + FrameTimeline::kRouterHandling; }
-
-}  // namespace
 
 Crossing plan_crossing(Supply supply, std::span<const Duration> ways, Duration time_left) {
   const Rate rate = supply.rate();

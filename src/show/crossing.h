@@ -52,4 +52,7 @@ Duration easy_crossing_time(Rate rate, std::span<const Duration> ways);
 /// What the show file says of the paths between two sites, with the jitter of an ordinary route.
 std::vector<Duration> usual_ways(const Show& show, Id from_site, Id to_site);
 
+/// The quickest of the ways, and the next. A lone path is both.
+std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways);
+
 }  // namespace framelock

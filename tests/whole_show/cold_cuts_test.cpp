@@ -76,6 +76,23 @@ TEST(ColdCuts, MostlyGainWithRoutersInThreeHubs) {
   EXPECT_LT(outcome.verdict.cut.p50, 450ms);
 }
 
+/// The request takes 30 ms to the other replica's hub, and 30 from there, even if its best path is lost.
+TEST(ColdCuts, DoNotWaitForTheSlowestPathOfAnotherHub) {
+  spdlog::set_level(spdlog::level::off);
+  const Outcome outcome = play(drill::parse_drill(R"(
+      duration_s = 8
+      video = { mbps = 0.5 }
+      venue = [{ name = "v1", cameras = 24 }]
+      hub = [{ name = "a" }, { name = "b" }, { name = "c" }]
+      production = [{ name = "home", outputs = 4, survive = "hub" }]
+      network = { delay_ms = 30 }
+      link = [{ between = ["v1", "*"], paths = [4], delay_ms = 100 }]
+      operators = { count = 1, per_minute = 360, remote_share = 0 }
+      event = [{ at_s = 4, do = "cut", site = "v1", paths = [1] }]
+      expect = { max_cut_ms = 305 })"));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
 TEST(ColdCuts, CostNoFrameInBurstsOfJitter) {
   EXPECT_TRUE(passes({.events = R"({ at_s = 1, for_s = 1, do = "jitter", site = "v1", extra_ms = 150 },
                                    { at_s = 3, for_s = 1, do = "jitter", site = "v1", extra_ms = 150 },

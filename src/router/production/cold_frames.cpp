@@ -23,16 +23,18 @@ std::set<Id> venues_of(const Show& show, const Production& production, const Cha
   return venues;
 }
 
-Duration quickest_usual_delay(const Show& show, Id hub, Id venue) {
-  const std::vector<Duration>& delays = show.usual_delays.at({hub, venue});
-  return *std::min_element(delays.begin() + 1, delays.end());  // The first is kLan.
+/// The show file's delays from a hub to another site, on its two quickest paths. A lone path is both.
+std::pair<Duration, Duration> quickest_usual_delays(const Show& show, Id hub, Id site) {
+  return two_quickest(std::span(show.usual_delays.at({hub, site})).subspan(1));  // The first is kLan.
 }
 
 }  // namespace
 
 const Flow* usable_source(const Show& show, const Production& production, Id id) {
-  const Flow* flow = show.cameras.contains(id) || show.sounds.contains(id) ? &show.flows.at(id) : nullptr;
-  return flow != nullptr && std::ranges::count(production.venues, flow->site) > 0 ? flow : nullptr;
+  const Flow* flow = lookup(show.flows, id);
+  const bool is_source =
+      flow != nullptr && (flow->essence == Essence::kPicture || flow->essence == Essence::kSound);
+  return is_source && std::ranges::count(production.venues, flow->site) > 0 ? flow : nullptr;
 }
 
 FrameNumber first_cold_frame(Node& node, MonoTime now, const Production& production, const Changes& changes,
@@ -45,15 +47,16 @@ FrameNumber first_cold_frame(Node& node, MonoTime now, const Production& product
     if (!is_replica(show, production, production.routers.at(member))) continue;
     const Id hub = show.nodes.at(production.routers.at(member)).site;
     for (const Id venue : venues) {
-      Duration out = show.usual_delay(hub, venue) + kUsualJitter;
+      const auto [quickest, second] = quickest_usual_delays(show, hub, venue);
+      // A request goes on every path. As in a link's measure, the best is taken to be lost.
+      Duration out = second + kUsualJitter;
       if (hub == node.self().site) {
         const Duration measured = link_to_venue(node, now, venue).delay;
         out = asked.hub_was_slow ? std::min(out, measured) : measured;
       }
       const ShowTime as_expected = asked.expected + std::min(out, production.longest_delay());
       // The one fault that has to be ridden out is then elsewhere, so the request has its quickest path.
-      const ShowTime at_latest =
-          asked.latest.at(member) + quickest_usual_delay(show, hub, venue) + kUsualJitter;
+      const ShowTime at_latest = asked.latest.at(member) + quickest + kUsualJitter;
       // A request that comes late finds the frame at the venue, which then sends it by its quickest paths.
       const Duration back = least_crossing_time(Supply::whole(show.rate), usual_ways(show, venue, hub));
       cold = std::max(cold,
@@ -70,8 +73,8 @@ FrameNumber soonest_cold_frame(Node& node, MonoTime now, const Production& produ
   const Show& show = node.show();
   FrameNumber soonest = 0;
   for (const Id venue : venues_of(show, production, changes)) {
-    const Duration out =
-        std::min(link_to_venue(node, now, venue).delay, show.usual_delay(node.self().site, venue));
+    const Duration out = std::min(link_to_venue(node, now, venue).delay,
+                                  quickest_usual_delays(show, node.self().site, venue).second);
     soonest = std::max(soonest, show.rate.frame_at(node.timebase().show(now) + out));
   }
   return soonest;
@@ -90,7 +93,7 @@ Duration time_to_fetch(Node& node, MonoTime now, const Production& production, c
         if (hub == here && path.up) ways.push_back(path.way());
       }
       if (ways.empty()) ways = usual_ways(show, venue, hub);
-      const Duration word = hub == here ? 0ns : quickest_usual_delay(show, hub, here);
+      const Duration word = hub == here ? 0ns : quickest_usual_delays(show, hub, here).first;
       longest = std::max(longest,
                          std::ranges::min(ways) + least_crossing_time(Supply::whole(show.rate), ways) + word);
     }
