@@ -65,6 +65,8 @@ class CameraOutlook {
   /// Only backlogs are counted.
   virtual Run run_in_hand(Id flow, FrameNumber first) const = 0;
   virtual std::shared_ptr<const Stills> stills() const = 0;
+  /// Its threads are waiting for cores, so frames that a quick cut withdraws might not be made again in time.
+  virtual bool is_strained(MonoTime now) const = 0;
 };
 
 }  // namespace framelock

@@ -9,7 +9,7 @@
 namespace framelock {
 namespace {
 
-/// The plan is made again when the cuts change, and at least this often.
+/// The links are surveyed at least this often. The plan is made again then, and when the cuts change.
 constexpr Duration kPlanInterval = 50ms;
 /// Venues hear of a booked cut this long before its frame is captured.
 constexpr Duration kAskAhead = 1s;
@@ -69,7 +69,7 @@ void Router::on_show(MonoTime now) {
       for (const Id gateway : show().sites.at(venue).gateways) keep(now, gateway, Attention::kIdle);
     }
   }
-  next_plan_ = next_asking_ = now;
+  next_survey_ = next_asking_ = now;
 }
 
 void Router::on_message(MonoTime now, const Message& message) {
@@ -102,12 +102,15 @@ void Router::on_message(MonoTime now, const Message& message) {
 }
 
 MonoTime Router::on_poll(MonoTime now) {
+  if (now >= next_poll_) strain_.note_timer(now, now - next_poll_);
   if (now - next_poll_ > kActivePace) links_current_at_ = now + kActivePace;
   for (const WholeFrame& whole : shared_.gathered.take()) in_hand_.add(whole);
   const MonoTime schedule_wake = productions_.on_poll(now);
   const bool has_changed = productions_.take_changed();
-  if (has_changed) follow_schedule(now);
-  if (now >= next_plan_) make_plan(now);
+  const bool has_new_cuts = has_changed && follow_schedule(now);
+  const bool is_due = now >= next_survey_;
+  if (is_due) survey(now);
+  if (is_due || has_new_cuts) make_plan(now);
   if (has_changed && !shared_.plan.get()->routes.empty()) workers_.wake();
   for (const Nack& nack : shared_.resends.take()) {
     const Flow* flow = lookup(show().flows, nack.flow);
@@ -115,7 +118,7 @@ MonoTime Router::on_poll(MonoTime now) {
     for (const Id gateway : show().sites.at(flow->site).gateways) send(now, gateway, Topic::kNack, nack);
   }
   return next_poll_ = std::min(
-             {schedule_wake, next_plan_, subscriber_.poll(now), reporter_.poll(now), tokens_.poll(now)});
+             {schedule_wake, next_survey_, subscriber_.poll(now), reporter_.poll(now), tokens_.poll(now)});
 }
 
 void Router::take_reports(MonoTime now) {
@@ -151,26 +154,43 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
   return routers;
 }
 
-/// Most ticks change nothing but how far the schedule is committed.
-void Router::follow_schedule(MonoTime now) {
+/// Most ticks change nothing but how far the schedule is committed. Returns whether a new plan is needed.
+bool Router::follow_schedule(MonoTime now) {
+  if (out_of_reach(now) != subscriber_.out_of_reach()) next_survey_ = now;
   const auto last = shared_.plan.get();
   const auto cuts = [](const auto& entry) { return entry.second.outputs.get(); };
-  if (!std::ranges::equal(last->cut_lists, productions_.cut_lists(), {}, cuts, cuts) ||
-      out_of_reach(now) != subscriber_.out_of_reach()) {
-    next_plan_ = next_asking_ = now;
-  } else if (now < next_plan_) {
+  if (!std::ranges::equal(last->cut_lists, productions_.cut_lists(), {}, cuts, cuts)) {
+    next_asking_ = now;
+    return true;
+  }
+  if (now < next_survey_) {
     shared_.plan.publish({last->show, last->hold, productions_.cut_lists(), last->routes, last->needs,
                           last->workers, last->backlogs});
+  }
+  return false;
+}
+
+/// What rests on the health of links is worked out here, and serves all the plans of a burst until the next
+/// time.
+void Router::survey(MonoTime now) {
+  next_survey_ = beat_after(now + kPlanInterval - kBeat);
+  take_reports(now);
+  timed_needs_.clear();
+  routes_.clear();
+  if (!timebase().locked) return;
+  for (const auto& entry : productions_.cut_lists()) {
+    for (const Id id : show().productions.at(entry.first).outputs) {
+      if (const Output& output = show().outputs.at(id); makes(output, self().id))
+        routes_[id] = lay_routes(now, output);
+    }
   }
 }
 
 void Router::make_plan(MonoTime now) {
-  next_plan_ = beat_after(now + kPlanInterval - kBeat);
-  take_reports(now);
   if (!timebase().locked) return;
 
   std::erase_if(merges_until_, [&](const auto& entry) { return entry.second < now; });
-  RouterPlan plan{shared_show(), hold_, productions_.cut_lists()};
+  RouterPlan plan{shared_show(), hold_, productions_.cut_lists(), routes_};
   plan.workers = output_workers_.at(self().id);
   for (const auto& [id, cut_list] : plan.cut_lists) {
     const Production& production = show().productions.at(id);
@@ -219,9 +239,8 @@ void Router::ask_venues(MonoTime now, const std::vector<Id>& out_of_reach) {
   subscriber_.ask(now, std::move(subscriptions), out_of_reach);
 }
 
-void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_list, RouterPlan& plan) {
-  if (!makes(output, self().id)) return;
-  auto& routes = plan.routes[output.id];
+std::vector<Route> Router::lay_routes(MonoTime now, const Output& output) {
+  std::vector<Route> routes;
   for (const Delivery& delivery : output.deliveries) {
     keep(now, delivery.receiver, Attention::kActive);
     const NodeConfig& receiver = show().nodes.at(delivery.receiver);
@@ -235,9 +254,12 @@ void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_
         Supply::whole(show().rate), time_left);
     routes.back().narrow(Supply::whole(show().rate), time_left);
   }
+  return routes;
+}
 
+void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_list, RouterPlan& plan) {
   const OutputCuts* cuts = lookup(*cut_list.outputs, output.id);
-  if (cuts == nullptr) return;
+  if (cuts == nullptr || !routes_.contains(output.id)) return;
   const Production& production = show().productions.at(output.production);
   const ShowTime time = timebase().show(now);
   const Duration delay = production.delay_at(show().rate, production.first_due_from(show().rate, time));
@@ -301,8 +323,18 @@ void Router::plan_backlogs(const Production& production, const CutList& cut_list
 }
 
 void Router::add_need(MonoTime now, const Subscription& subscription, Id output, RouterPlan& plan) {
-  if (const Flow* flow = lookup(show().flows, subscription.flow))
-    plan.needs.push_back(time_need(show(), subscription, output, link_to_venue(*this, now, flow->site)));
+  const std::pair key(subscription.flow, subscription.delay);
+  auto timed = timed_needs_.find(key);
+  if (timed == timed_needs_.end()) {
+    const Flow* flow = lookup(show().flows, subscription.flow);
+    if (flow == nullptr) return;
+    timed = timed_needs_
+                .emplace(key, time_need(show(), subscription, output, link_to_venue(*this, now, flow->site)))
+                .first;
+  }
+  Need& need = plan.needs.emplace_back(timed->second);
+  need.frames = subscription;
+  need.output = output;
 }
 
 bool Router::is_shed(const Production& production, const Flow& flow) const {

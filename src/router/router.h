@@ -10,6 +10,7 @@
 #include "router/productions.h"
 #include "router/replica_counts.h"
 #include "router/router_worker.h"
+#include "router/strain.h"
 #include "router/twin_fence.h"
 
 namespace framelock {
@@ -36,8 +37,11 @@ class Router final : public Node, private CameraOutlook {
   void warn_of(MonoTime now, const Production& production, const Flow& flow,
                Warnings& warnings) const override;
   Run run_in_hand(Id flow, FrameNumber first) const override { return in_hand_.run_from(flow, first); }
+  bool is_strained(MonoTime now) const override { return strain_.is_high(now); }
 
-  void follow_schedule(MonoTime now);
+  bool follow_schedule(MonoTime now);
+  void survey(MonoTime now);
+  std::vector<Route> lay_routes(MonoTime now, const Output& output);
   void make_plan(MonoTime now);
   void ask_venues(MonoTime now, const std::vector<Id>& out_of_reach);
   void plan_output(MonoTime now, const Output& output, const CutList& cut_list, RouterPlan& plan);
@@ -63,8 +67,13 @@ class Router final : public Node, private CameraOutlook {
   Productions productions_;
   TokenSync tokens_{*this};
   std::map<std::pair<Id, Id>, TwinFence> fences_;  ///< By output and first twin.
+  Strain strain_;
   Duration hold_{};
-  MonoTime next_plan_;
+  // As of the last survey.
+  std::map<Id, std::vector<Route>> routes_;
+  std::map<std::pair<Id, Duration>, Need>
+      timed_needs_;  ///< By flow and delay, which are all that their times rest on.
+  MonoTime next_survey_;
   MonoTime next_asking_;
   MonoTime next_poll_;
   MonoTime links_current_at_;

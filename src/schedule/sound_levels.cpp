@@ -50,6 +50,7 @@ Followers::Followers(const Show& show, const Production& production) : show_(sho
 
 std::vector<Id> Followers::of(Id source) const {
   std::vector<Id> flows;
+  if (mixes_.empty() && !follows_cameras_ && !has_data_) return flows;
   const Camera* camera = lookup(show_.cameras, source);
   if (camera == nullptr) return flows;
   if (const auto* mixes = lookup(mixes_, camera->venue)) flows.assign(mixes->begin(), mixes->end());

@@ -102,6 +102,40 @@ TEST(Leases, AReceiverThatCannotAnswerPlaysOutItsLeaseBeforeTheCut) {
   EXPECT_TRUE(std::ranges::any_of(router.node()->status(router.now()).alarms, is_slow));
 }
 
+/// Its routers get their turns only now and then.
+struct StrainedStudio : WarmStudio {
+  void strain_for(Duration span, Duration wait = 12ms) {
+    for (; span > 0ns; span -= wait) {
+      for (const Id router : show->productions.at(kHome).routers) world.machine(router).pause();
+      world.run_for(wait);
+      for (const Id router : show->productions.at(kHome).routers) world.machine(router).resume();
+      world.run_for(1ms);
+    }
+  }
+};
+
+TEST(Leases, RoutersThatKeepWaitingForCoresMakeSlowCutsUntilThatEnds) {
+  StrainedStudio studio;
+  studio.strain_for(300ms);
+  EXPECT_GT(studio.frames_to_cut(), kLeaseFrames);
+  studio.world.run_for(500ms);
+  EXPECT_LE(studio.frames_to_cut(), 2);
+}
+
+TEST(Leases, StrainedRoutersStillMakeAQuickCutForATakeThatAcceptsNoOther) {
+  StrainedStudio studio;
+  studio.strain_for(300ms);
+  const FrameNumber frame = studio.leaving_in(40ms);
+  EXPECT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
+}
+
+TEST(Leases, OneStallOfTheRoutersSlowsNoCut) {
+  StrainedStudio studio;
+  studio.strain_for(35ms, 35ms);
+  studio.world.run_for(100ms);
+  EXPECT_LE(studio.frames_to_cut(), 2);
+}
+
 TEST(Leases, CutsAreQuickAgainWhileAReceiverIsDeadAndOnceItIsBack) {
   WarmStudio studio(R"({ at_s = 2, for_s = 2, do = "kill", node = "a/receiver" })");
   for (const Duration at : {3s, 6s}) {

@@ -134,8 +134,9 @@ void PendingCommands::want_holds(MonoTime now, const Production& production, Fra
   for (const auto& [key, pending] : pending_) {
     const Changes& changes = changes_of(pending.command);
     if (is_waiting(key, pending) && !lessor_.wants_hold(tick, changes) &&
-        !waits_for_frames(now, production, tick, pending) &&
-        needs_hold(member_.state(), tick, judge(now, production, tick, pending)))
+        !does_without_hold(now, tick, pending.command) &&
+        needs_hold(member_.state(), tick, judge(now, production, tick, pending)) &&
+        !waits_for_frames(now, production, tick, pending))
       lessor_.want_hold(tick, changes);
   }
 }
@@ -147,13 +148,22 @@ bool PendingCommands::waits_for_frames(MonoTime now, const Production& productio
                                  cold_frame(now, now + node_.show().rate.period(), production, pending));
 }
 
+bool PendingCommands::does_without_hold(MonoTime now, FrameNumber tick, const Command& command) const {
+  const ScheduleState& state = member_.state();
+  const auto* take = std::get_if<Take>(&command.action);
+  // The frames in hand are for its slot to be given up, and for other takes in the same tick.
+  return take != nullptr && outlook_.is_strained(now) &&
+         first_free_frame(state, command, tick + 2 * lease_frames(state.rate)) <= take->not_after;
+}
+
 bool PendingCommands::waits_for_hold(MonoTime now, const Production& production, FrameNumber tick,
                                      Pending& pending) {
   const ScheduleState& state = member_.state();
   if (is_held_by_all(state.leases, tick, lessor_.held(changes_of(pending.command))) ||
       !needs_hold(state, tick, judge(now, production, tick, pending)))
     return false;
-  if (++pending.ticks_waited <= kMostTicksForHold) return true;
+  if (!does_without_hold(now, tick, pending.command) && ++pending.ticks_waited <= kMostTicksForHold)
+    return true;
   leasing_.note_slow_cut(now);
   return false;
 }

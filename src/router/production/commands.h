@@ -59,6 +59,8 @@ class PendingCommands {
   void consider_backlog(MonoTime now, const Production& production, const Pending& pending);
   bool waits_for_frames(MonoTime now, const Production& production, FrameNumber tick,
                         const Pending& pending) const;
+  /// A strained router makes a slow cut, if the take accepts one.
+  bool does_without_hold(MonoTime now, FrameNumber tick, const Command& command) const;
   bool waits_for_hold(MonoTime now, const Production& production, FrameNumber tick, Pending& pending);
   /// By estimate alone, for a batch that is sent at `sent`.
   FrameNumber cold_frame(MonoTime now, MonoTime sent, const Production& production,

@@ -69,9 +69,9 @@ void Leasing::note_slow_cut(MonoTime now) {
 
 void Leasing::add_status(MonoTime now, Status& status, const Labels& labels) const {
   if (now < alarm_until_) {
-    status.alarm(
-        "cuts_slow", production_->name,
-        "A receiver did not answer this router in time, so a take had to wait for its lease to run out.");
+    status.alarm("cuts_slow", production_->name,
+                 "A take had to wait for a lease to run out: a receiver did not answer this router in time, "
+                 "or this machine is short of cores.");
   }
   status.add("schedule_slow_cuts_total", labels, static_cast<double>(slow_cuts_));
   status.add("schedule_lease_holders", labels, static_cast<double>(member_.state().leases.holders.size()));
