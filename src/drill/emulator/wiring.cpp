@@ -17,7 +17,8 @@ Wiring::Wiring(const EmulatorPlan& plan) : plan_(plan), network_(plan.network) {
     }
   }
   for (const LinkSettings& settings : plan.network.links) {
-    SharedLink& link = links_[settings.name];
+    SharedLink& link = links_.emplace_back();
+    by_name_[settings.name] = &link;
     link.model = network_.link(settings.name);
     link.counters.name = settings.name;
   }
@@ -29,8 +30,8 @@ const Front* Wiring::sender(std::uint64_t source, const Front& to) const {
 }
 
 SharedLink* Wiring::link(const Front& from, const Front& to) {
-  const auto found = links_.find({from.node().site, to.node().site, to.path()});
-  return found == links_.end() ? nullptr : &found->second;
+  const auto found = by_name_.find({from.node().site, to.node().site, to.path()});
+  return found == by_name_.end() ? nullptr : found->second;
 }
 
 void Wiring::count(EmulatorReport& report) {
@@ -38,7 +39,8 @@ void Wiring::count(EmulatorReport& report) {
   for (const EmulatedNode& node : plan_.nodes) {
     if (node.at_hub) hubs.insert(node.site);
   }
-  for (auto& [name, link] : links_) {
+  for (SharedLink& link : links_) {
+    const LinkName& name = link.counters.name;
     const std::lock_guard turn(link.turn);
     if (link.counters.bytes == 0) continue;
     report.links.push_back(link.counters);

@@ -1,9 +1,9 @@
 // What all the emulator's threads share: the fronts, and the links between them.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <mutex>
-#include <unordered_map>
 
 #include "drill/emulator/front.h"
 #include "impairment/network_model.h"
@@ -45,8 +45,9 @@ class Wiring {
   const EmulatorPlan& plan_;
   NetworkModel network_;
   std::deque<Front> fronts_;
-  std::unordered_map<std::uint64_t, const Front*> by_real_address_;
-  std::unordered_map<LinkName, SharedLink, LinkHash> links_;
+  boost::unordered_flat_map<std::uint64_t, const Front*> by_real_address_;
+  std::deque<SharedLink> links_;
+  boost::unordered_flat_map<LinkName, SharedLink*, LinkHash> by_name_;
 };
 
 }  // namespace framelock
