@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <net/if.h>
 
+#include "io/cores.h"
+
 namespace framelock {
 namespace {
 
@@ -54,7 +56,10 @@ void SocketPort::start(Node& node, std::function<void(std::exception_ptr)> on_fa
   }
   loop_.start(thread_index_ == kControlThread ? "control" : fmt::format("worker {}", thread_index_),
               [this, first = true](MonoTime now) mutable {
-                if (std::exchange(first, false)) set_urgency(urgency_);
+                if (std::exchange(first, false)) {
+                  set_urgency(urgency_);
+                  keep_off_disk_core();
+                }
                 return poll(now);
               });
 }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "io/cores.h"
 #include "io/priority.h"
 
 namespace framelock {
@@ -41,6 +42,7 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
   as_run_.emplace(as_run_folder, platform_);
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   set_urgency(Urgency::kRouting, writer_.native_handle());
+  keep_to_disk_core(writer_.native_handle());
 }
 
 void SqliteStore::set_aside(const CorruptStore& error) {

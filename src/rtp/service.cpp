@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "io/cores.h"
 #include "io/priority.h"
 
 namespace framelock::rtp {
@@ -13,6 +14,7 @@ constexpr int kBackgroundNiceness = 5;
 void take_priority(Priority priority) {
   if (priority == Priority::kMedia) {
     set_urgency(Urgency::kPlayout);
+    keep_off_disk_core();
   } else {
     setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceness);
   }

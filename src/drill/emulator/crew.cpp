@@ -5,6 +5,8 @@
 #include <future>
 #include <numbers>
 
+#include "io/cores.h"
+
 namespace framelock {
 namespace {
 
@@ -46,6 +48,7 @@ ForwarderCrew::ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t see
       rank == 0 ? lead(stop) : help(stop, rank);
     });
     real_time_ &= set_urgency(duty.urgency, thread.native_handle());
+    keep_off_disk_core(thread.native_handle());
   }
 }
 

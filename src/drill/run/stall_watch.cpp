@@ -1,13 +1,12 @@
 #include "drill/run/stall_watch.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "drill/faults/fault_layer.h"
-#include "io/descriptor.h"
+#include "io/cores.h"
 #include "io/priority.h"
 
 namespace framelock::drill {
@@ -19,17 +18,11 @@ constexpr Duration kStall = 5ms;
 }  // namespace
 
 StallWatch::StallWatch() {
-  cpu_set_t allowed;
-  checked(sched_getaffinity(0, sizeof allowed, &allowed), "finding this machine's cores");
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (!CPU_ISSET(core, &allowed)) continue;
+  for (const int core : usable_cores()) {
     const pthread_t thread =
         threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); }).native_handle();
     real_time_ &= set_urgency(Urgency::kStallWatch, thread);
-    cpu_set_t one;
-    CPU_ZERO(&one);
-    CPU_SET(core, &one);
-    pthread_setaffinity_np(thread, sizeof one, &one);
+    keep_to_cores({core}, thread);
   }
 }
 

@@ -1,0 +1,63 @@
+#include "io/cores.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+#include "io/descriptor.h"
+
+namespace framelock {
+namespace {
+
+/// It is chosen once, so that all the process's threads agree.
+std::optional<int> disk_core() {
+  static const std::optional<int> core = [] {
+    std::ifstream softirqs("/proc/softirqs");
+    return choose_disk_core(usable_cores(), softirqs);
+  }();
+  return core;
+}
+
+}  // namespace
+
+std::vector<int> usable_cores() {
+  cpu_set_t allowed;
+  checked(sched_getaffinity(getpid(), sizeof allowed, &allowed), "finding this machine's cores");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void keep_to_cores(const std::vector<int>& cores, pthread_t thread) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  pthread_setaffinity_np(thread, sizeof set, &set);
+}
+
+std::optional<int> choose_disk_core(const std::vector<int>& cores, std::istream& softirqs) {
+  if (cores.size() < kLeastCoresForDiskCore) return std::nullopt;
+  for (std::string word; softirqs >> word && word != "BLOCK:";) {
+  }
+  std::vector<std::uint64_t> finished{std::istream_iterator<std::uint64_t>(softirqs), {}};
+  finished.resize(static_cast<std::size_t>(cores.back()) + 1);
+  return std::ranges::max(cores, {}, [&](int core) { return std::pair(finished[core], core); });
+}
+
+void keep_off_disk_core(pthread_t thread) {
+  if (!disk_core()) return;
+  std::vector<int> cores = usable_cores();
+  std::erase(cores, disk_core());
+  keep_to_cores(cores, thread);
+}
+
+void keep_to_disk_core(pthread_t thread) {
+  if (const auto core = disk_core()) keep_to_cores({*core}, thread);
+}
+
+}  // namespace framelock
