@@ -24,6 +24,9 @@ struct Need {
   int usual_packets = 0;     ///< Of a frame's data.
 };
 
+/// A frame of no more packets costs less than a turn to look for it.
+inline constexpr int kFewPackets = 8;
+
 /// A frame that misses its time is followed for this much longer, to learn what delay it would have needed.
 inline constexpr Duration kLateWatch = 400ms;
 

@@ -8,7 +8,13 @@ namespace {
 /// As probes measure it on a route whose delay varies by 5 ms: they see the jitter of both directions.
 constexpr Duration kUsualJitter = 7ms;
 
-/// A lone path is both.
+/// Slices have left before the frame is whole, and a router seldom waits for much of their parity.
+Duration time_to_reach_hub(Supply supply, Duration way) {
+  return way + (supply.is_scanned() ? 0ns : supply.least_pacing());
+}
+
+}  // namespace
+
 std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
   invariant(!ways.empty(), "a crossing needs a path");
   Duration quickest = Duration::max();
@@ -19,13 +25,6 @@ std::pair<Duration, Duration> two_quickest(std::span<const Duration> ways) {
   }
   return {quickest, ways.size() > 1 ? second : quickest};
 }
-
-/// Slices have left before the frame is whole, and a router seldom waits for much of their parity.
-Duration time_to_reach_hub(Supply supply, Duration way) {
-  return way + (supply.is_scanned() ? 0ns : supply.least_pacing());
-}
-
-}  // namespace
 
 bool can_cross(Supply supply, Duration way, Duration time_left) {
   return time_to_reach_hub(supply, way) <= time_left;
