@@ -23,10 +23,12 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kCommand:
     case Topic::kAsRun:
     case Topic::kTokens:
+    case Topic::kPages:
       return role == Role::kDesk || role == Role::kRouter;
     case Topic::kStatusRequest:
     case Topic::kAirRequest:
     case Topic::kHistoryRequest:
+    case Topic::kSoundRequest:
     case Topic::kWatch:
       return role == Role::kDesk;
     case Topic::kSchedule:
@@ -38,6 +40,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kTwinNews:
       return role == Role::kRouter;
     case Topic::kAir:
+    case Topic::kSound:
     case Topic::kHolder:
     case Topic::kReceipts:
     case Topic::kSilentLeg:

@@ -12,6 +12,8 @@ using enum Air::State;
 /// Of the last 32 frames. A stray repeat is a matter for an alarm, and not for a director's monitor.
 constexpr int kMissesOfAFailure = 5;
 constexpr Duration kStoppedAfter = 400ms;
+/// Longer than the gap at a cut or between two words, and short enough to be told within a second.
+constexpr Duration kSilentAfter = 500ms;
 
 const char* cause_of(PlayoutResult miss) {
   switch (miss) {
@@ -56,6 +58,7 @@ void AirRecord::note(MonoTime now, const PlayoutOutcome& handed) {
   for (std::uint32_t frame = 0; frame < std::min(handed.frames, 32U); ++frame)
     recent.missed = recent.missed << 1U | (is_missed ? 1U : 0U);
   recent.handed_at = now;
+  if (!handed.is_silence) recent.heard_at = now;
   if (is_missed) {
     recent.last_miss = handed.how;
   } else {
@@ -81,6 +84,13 @@ Air AirRecord::judge(MonoTime now, const Show& show, const Output& output, const
         sound->is_failing() ? cause_of(sound->last_miss) : judge_outlet(outlet, show.name_of(id)).cause;
     if (!cause.empty()) return {kSilent, fmt::format("sound {}: {}", flow.level + 1, cause)};
   }
+  // One level alone may well fall silent, as a commentator's does.
+  const auto is_silent = [&](const SoundLevel& level) {
+    const Recent* sound = lookup(flows_, level.flow);
+    return sound != nullptr && sound->handed_at - sound->heard_at >= kSilentAfter;
+  };
+  if (!output.sound.empty() && std::ranges::all_of(output.sound, is_silent))
+    return {kSilent, "every sound level carries only silence"};
   return {};
 }
 

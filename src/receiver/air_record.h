@@ -18,6 +18,7 @@ class AirRecord {
     PlayoutResult last_miss{};
     FrameNumber last_played = 0;
     MonoTime handed_at;
+    MonoTime heard_at;  ///< When it last was anything but silence.
 
     bool is_failing() const;
   };

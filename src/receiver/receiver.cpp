@@ -86,6 +86,8 @@ void Receiver::on_show(MonoTime now) {
 
 void Receiver::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kAirRequest) return report_air(now, message);
+  if (message.topic == Topic::kSoundRequest)
+    return taps_.on_request(now, message.from, decode<SoundRequest>(message.body).value_or(SoundRequest{}));
   auto body = message.topic == Topic::kLease ? decode<LeaseMessage>(message.body) : std::nullopt;
   const Production* production = body ? lookup(show().productions, body->production) : nullptr;
   if (production == nullptr || std::ranges::count(production->routers, message.from) == 0) return;
@@ -101,6 +103,8 @@ MonoTime Receiver::on_poll(MonoTime now) {
   for (const auto& [replica, allowances] : shared_.allowances.take())
     send(now, replica, Topic::kAllowances, allowances);
   count_handed(now);
+  for (const auto& [desk, report] : taps_.poll(now)) send(now, desk, Topic::kSound, report, Haste::kRoutine);
+  shared_.is_sound_wanted = taps_.is_wanted();
   return std::min({reporter_.poll(now), tell_placement(now), beat_after(now)});
 }
 
@@ -110,6 +114,7 @@ void Receiver::count_handed(MonoTime now) {
     if (counts == nullptr) continue;
     counts->frames.at(static_cast<std::size_t>(handed.how)) += handed.frames;
     air_.note(now, handed);
+    if (const auto sound = read_sound(handed.sound)) taps_.note(handed.output, handed.frame, *sound);
     watch_leg(now, handed, *counts);
     if (!handed.unfit.empty()) {
       ++counts->unfit_frames;

@@ -4,6 +4,7 @@
 #include "media/receiver_report.h"
 #include "receiver/air_record.h"
 #include "receiver/receiver_worker.h"
+#include "receiver/sound_taps.h"
 
 namespace framelock {
 
@@ -44,6 +45,7 @@ class Receiver final : public Node {
   ReceiverReporter reporter_{*this, workers_.arrived};
   std::map<Id, Counts> counts_;  ///< By each output's flows.
   AirRecord air_;
+  SoundTaps taps_;
   MonoTime misses_twin_until_;
   MonoTime next_telling_;
 };

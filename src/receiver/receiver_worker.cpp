@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "link/beat.h"
+#include "receiver/sound_taps.h"
 #include "show/placement.h"
 
 namespace framelock {
@@ -218,31 +219,28 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   }
   if (!picture && feed.flow.essence == Essence::kPicture && merger_.has_any(output, feed.next))
     load_.on_broken_frame();
-  std::string unfit;
+  PlayoutOutcome outcome{.output = output, .frame = feed.next};
   bool is_known = false;
   if (verdict != kUnknown) {
     Playout playout{feed.output->id, feed.next, verdict == kRepeat, feed.last_layers,
                     kit_.timebase.mono(hand_on_time(feed))};
     playout.essence = feed.flow.essence;
     playout.level = feed.flow.level;
-    is_known = playout.essence == Essence::kSound  ? finish_sound(feed, playout, unfit)
+    is_known = playout.essence == Essence::kSound  ? finish_sound(feed, playout, outcome)
                : playout.essence == Essence::kData ? finish_data(playout)
                                                    : finish_picture(feed, playout);
     feed.last_played = feed.next;
     if (is_known && shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
     if (is_known) kit_.observer->on_playout(playout);
   }
-  const bool is_left = feed.twin && !is_known;
-  shared_.handed.post({.output = output,
-                       .how = is_left                              ? PlayoutResult::kLeftToTwin
-                              : verdict == kPicture                ? PlayoutResult::kPicture
-                              : merger_.has_any(output, feed.next) ? PlayoutResult::kIncomplete
-                              : feed.markers_of_next() > 0         ? PlayoutResult::kMarked
-                                                                   : PlayoutResult::kSilent,
-                       .misses_twin = feed.twin && feed.twin->misses_twin(),
-                       .lacks_room = load_.lacks_room(),
-                       .unfit = is_left ? "" : std::move(unfit),
-                       .frame = feed.next});
+  outcome.how = feed.twin && !is_known               ? PlayoutResult::kLeftToTwin
+                : verdict == kPicture                ? PlayoutResult::kPicture
+                : merger_.has_any(output, feed.next) ? PlayoutResult::kIncomplete
+                : feed.markers_of_next() > 0         ? PlayoutResult::kMarked
+                                                     : PlayoutResult::kSilent;
+  outcome.misses_twin = feed.twin && feed.twin->misses_twin();
+  outcome.lacks_room = load_.lacks_room();
+  shared_.handed.post(std::move(outcome));
   if (feed.receipts->withholds(feed.next)) kit_.observer->on_receipt_withheld(feed.id, feed.next);
   ++feed.next;
   feed.markers.erase(feed.markers.begin(), feed.markers.lower_bound({feed.next, Id{}}));
@@ -256,7 +254,7 @@ bool ReceiverWorker::finish_picture(Feed& feed, Playout& playout) const {
   return playout.sequences.has_value();
 }
 
-bool ReceiverWorker::finish_sound(Feed& feed, Playout& playout, std::string& unfit) {
+bool ReceiverWorker::finish_sound(Feed& feed, Playout& playout, PlayoutOutcome& outcome) {
   const std::optional<bool> follows_on =
       feed.twin ? feed.twin->follow(feed.next) : feed.last_played + 1 == feed.next;
   if (follows_on != true) feed.fader = {};
@@ -270,10 +268,16 @@ bool ReceiverWorker::finish_sound(Feed& feed, Playout& playout, std::string& unf
   playout.repeat = played.is_lacking;
   playout.layers = {played.grain.empty() ? playout.layers.front()
                                          : make_grain(kit_.pool, 0, {{played.grain}})};
-  if (played.unfit != Id{})
-    unfit = fmt::format("{} is {}, but this level is {}", show_->name_of(played.unfit), played.found,
-                        format.to_string());
-  return playout.layers.front() && follows_on.has_value();
+  const bool is_known = playout.layers.front() && follows_on.has_value();
+  if (played.unfit != Id{} && (is_known || !feed.twin))
+    outcome.unfit = fmt::format("{} is {}, but this level is {}", show_->name_of(played.unfit), played.found,
+                                format.to_string());
+  if (is_known && format.is_pcm()) {
+    const Buffer& grain = played.grain.empty() ? parts[0] : played.grain;
+    outcome.is_silence = is_silence(*read_sound(grain));
+    if (shared_.is_sound_wanted) outcome.sound = grain;
+  }
+  return is_known;
 }
 
 bool ReceiverWorker::finish_data(Playout& playout) const {

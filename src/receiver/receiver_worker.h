@@ -30,6 +30,8 @@ struct PlayoutOutcome {
   bool lacks_room = false;  ///< The budget is too small for every picture.
   std::string unfit;        ///< What was wrong with sound that came, and could not be played.
   FrameNumber frame = 0;
+  bool is_silence = false;
+  Buffer sound;  ///< The grain of PCM that was handed on, while a desk wants it.
 };
 
 struct ReceiverPlan {
@@ -41,6 +43,7 @@ struct ReceiverShared {
   Latest<ReceiverPlan> plan;
   Outlet* outlet = nullptr;
   HeldLeases leases;
+  std::atomic<bool> is_sound_wanted = false;
   Mailbox<PlayoutOutcome> handed;
   Mailbox<std::pair<Id, Nack>> nacks;  ///< For the control thread to send, each to one replica.
   Mailbox<std::pair<Id, Receipt>> receipts;
@@ -89,7 +92,7 @@ class ReceiverWorker final : public MediaWorker {
   void hand_on(ShowTime now, Feed& feed);
   /// These turn what came, or did not, into what is played. They return false if that is not known here.
   bool finish_picture(Feed& feed, Playout& playout) const;
-  bool finish_sound(Feed& feed, Playout& playout, std::string& unfit);
+  bool finish_sound(Feed& feed, Playout& playout, PlayoutOutcome& outcome);
   bool finish_data(Playout& playout) const;
   void give_receipts(ShowTime now, Feed& feed);
   /// Returns when to look again.

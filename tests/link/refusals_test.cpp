@@ -107,7 +107,7 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   EXPECT_THAT(heard, testing::UnorderedElementsAre(Topic::kStatus, Topic::kReceiverReport, Topic::kNack,
                                                    Topic::kHolder, Topic::kReceipts, Topic::kSilentLeg,
                                                    Topic::kPlacement, Topic::kAllowances, Topic::kAir,
-                                                   Topic::kFacts, Topic::kHistory));
+                                                   Topic::kFacts, Topic::kHistory, Topic::kSound));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {
