@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "access/page_keeper.h"
 #include "access/token_keeper.h"
 #include "cli/commands.h"
 #include "cli/signals.h"
@@ -176,6 +177,8 @@ void run_router(NodeProcess& process) {
   };
   process.before_reload(*process.setup().show);
   const TokenKeeper tokens(*router, router->tokens());
+  PageKeeper pages(*router);
+  router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);
   Historian historian(*router, process.follows_crash());
   process.run(*router, historian);
 }

@@ -96,6 +96,8 @@ void Router::on_message(MonoTime now, const Message& message) {
     }
   } else if (message.topic == Topic::kTokens) {
     tokens_.on_message(now, message);
+  } else if (message.topic == Topic::kPages) {
+    on_pages(message);
   } else {
     productions_.on_message(now, message);
   }

@@ -20,6 +20,8 @@ class Router final : public Node, private CameraOutlook {
 
   Actor& worker(int index) override { return *workers_.workers.at(index); }
   TokenSync& tokens() { return tokens_; }
+  /// Is given what desks ask about operators' pages. Set it before the node runs.
+  std::function<void(const Message&)> on_pages = [](const Message& /*message*/) {};
 
   // Any thread may call these.
 
