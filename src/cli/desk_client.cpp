@@ -7,6 +7,7 @@
 #include "show/address_kind.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "time/timecode.h"
 
 namespace framelock {
 namespace {
@@ -58,6 +59,13 @@ std::string query_of(std::span<CLI::Option* const> options) {
     if (!bytes.empty()) query += fmt::format("{}=%{:02x}&", option->get_single_name(), fmt::join(bytes, "%"));
   }
   return query;
+}
+
+std::string describe_time(const nlohmann::json& moment) {
+  const std::string today =
+      Timecode{std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now())}.date();
+  const std::string date = moment.value("date", today);
+  return fmt::format("{}{} UTC", date == today ? "" : date + " ", moment.value("timecode", ""));
 }
 
 void add_show_option(CLI::App& command, std::string& show_file) {

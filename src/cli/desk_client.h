@@ -38,6 +38,8 @@ class DeskClient {
 
 /// The options that were given, as the parameters of a request.
 std::string query_of(std::span<CLI::Option* const> options);
+/// The `timecode` of an answer or a cut, with its zone, and its date if that is not today's.
+std::string describe_time(const nlohmann::json& moment);
 
 /// Adds --show, which the environment or the working folder may stand in for.
 void add_show_option(CLI::App& command, std::string& show_file);

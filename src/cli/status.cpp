@@ -86,9 +86,8 @@ void print_outputs(const json& status) {
     outputs.push_back({text(output["name"]), state_of(output), text(output["program"]),
                        text(output["preview"]), text(output["locked_by"])});
     for (const json& booking : output["bookings"]) {
-      Row& row = bookings.emplace_back(Row{text(output["name"])});
-      for (const char* key : {"cameras", "frame", "timecode", "sender", "sequence"})
-        row.push_back(text(booking[key]));
+      bookings.push_back({text(output["name"]), text(booking["cameras"]), text(booking["frame"]),
+                          describe_time(booking), text(booking["sender"]), text(booking["sequence"])});
     }
   }
   print_table(outputs);
@@ -137,7 +136,7 @@ void print_status(const json& status, bool all_paths) {
   if (status["frame"].is_null()) {
     fmt::print("The desk's clock has not locked.\n");
   } else {
-    fmt::print("frame {} at {}\n", text(status["frame"]), text(status["timecode"]));
+    fmt::print("frame {} at {}\n", text(status["frame"]), describe_time(status));
   }
   print_troubles(status);
   print_outputs(status);

@@ -57,9 +57,19 @@ struct Request {
         ->type_size(2)
         ->allow_extra_args(false)
         ->type_name("OUTPUT SOUND");
+    add_field<std::string>("--salvo", "/salvo", "A salvo from the show file, such as \"world/Half time\"");
     command.parse_complete_callback([this] {
-      if (!body.contains("changes") && !body.contains("sound")) throw CLI::RequiredError("changes");
+      const auto is_given = [&](const char* key) { return body.contains(key); };
+      if (std::ranges::none_of(std::array{"changes", "sound", "salvo", "preview"}, is_given))
+        throw CLI::RequiredError("changes");
     });
+  }
+
+  void add_moment(const std::string& frame_description) {
+    add_field<std::int64_t>("--frame", "/frame", frame_description);
+    add_field<std::string>("--at", "/timecode", "The same by timecode in UTC, such as 19:30:00:12");
+    add_field<std::string>("--date", "/date",
+                           "The timecode's day, such as 2030-06-13 (when it next comes round)");
   }
 
   void send(const std::string& target, const std::string& done) const {
@@ -72,8 +82,10 @@ struct Request {
     } else if (answer.value("frame", json()).is_null()) {
       fmt::print("{}\n", done);
     } else {
-      fmt::print("{} frame {} at {}\n", done, answer["frame"].dump(), answer.value("timecode", ""));
-      if (body.contains("frame") || body.contains("not_before")) {
+      // Scripts that were written before --at read the timecode as the line's last word.
+      fmt::print("{} frame {} at {}\n", done, answer["frame"].dump(),
+                 body.contains("timecode") ? describe_time(answer) : answer.value("timecode", ""));
+      if (body.contains("frame") || body.contains("timecode") || body.contains("not_before")) {
         fmt::print("booking {} {}\n", answer.value("sender", ""), answer["sequence"].dump());
       }
     }
@@ -97,6 +109,25 @@ Request& add_request(CLI::App& app, const std::string& name, const std::string& 
   return *request;
 }
 
+void add_cancel(CLI::App& app) {
+  Request& cancel = add_request(app, "cancel", "Cancel a booking", "/v1/cancels", "cancelled");
+  const auto note_place = [&cancel](const std::string& name) {
+    cancel.body[name.find('/') == std::string::npos ? "production" : "output"] = name;
+  };
+  cancel.command
+      .add_option_function<std::string>("production", note_place,
+                                        "Such as world; with --at or --frame, it may be one output")
+      ->required();
+  CLI::Option* sender =
+      cancel.add_field<std::string>("sender", "/booking/sender", "As `take` and `status` print it");
+  sender->needs(
+      cancel.add_field<std::int64_t>("sequence", "/booking/sequence", "The number after the sender"));
+  cancel.add_moment("Whatever is booked on this frame");
+  cancel.command.parse_complete_callback([&cancel] {
+    if (cancel.body.size() == 1) throw CLI::RequiredError("--at, --frame, or a sender and sequence");
+  });
+}
+
 void add_lock(CLI::App& app, const std::string& name, const std::string& description) {
   Request& lock = add_request(app, name, description, "/v1/locks", name + "ed");
   lock.body["locked"] = name == "lock";
@@ -114,7 +145,10 @@ void add_take(CLI::App& app) {
   take.add_changes(
       "An output and its camera (CAMERA+CAMERA for layers, keep+CAMERA to leave one); more pairs make a "
       "salvo");
-  take.add_field<std::int64_t>("--frame", "/frame", "This frame and no other; far ahead, it is a booking");
+  take.add_field<std::vector<std::string>>("--preview", "/preview",
+                                           "Cut these outputs to what is on their preview")
+      ->type_name("OUTPUT");
+  take.add_moment("This frame and no other; far ahead, it is a booking");
   take.add_field<std::int64_t>("--not-before", "/not_before", "The first frame that will do");
   take.add_field<std::int64_t>("--not-after", "/not_after", "The last frame that will do");
   take.add_field<std::int64_t>("--patience-ms", "/patience_ms",
@@ -123,11 +157,7 @@ void add_take(CLI::App& app) {
   add_request(app, "preview", "Keep cameras warm, ready for a take", "/v1/previews", "on preview")
       .add_changes("An output and its camera, or `none` to clear its preview");
 
-  Request& cancel = add_request(app, "cancel", "Cancel a booking", "/v1/cancels", "cancelled");
-  cancel.add_field<std::string>("production", "/production", "Such as world")->required();
-  cancel.add_field<std::string>("sender", "/booking/sender", "As `take --frame` and `status` print it")
-      ->required();
-  cancel.add_field<std::int64_t>("sequence", "/booking/sequence", "The number after the sender")->required();
+  add_cancel(app);
 
   add_lock(app, "lock", "Keep other operators off an output");
   add_lock(app, "unlock", "Open an output to other operators again");

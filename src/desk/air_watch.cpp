@@ -60,6 +60,15 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
   return output.deliveries.empty() ? Air{Air::State::kAbsent, "no receiver takes it"} : worst;
 }
 
+Id AirWatch::best_receiver(MonoTime now, const Output& output) const {
+  const auto rank = [&](const Delivery& delivery) {
+    const auto air = air_at(now, delivery.receiver, output.id);
+    return std::pair(air && air->state == Air::State::kAbsent,
+                     node_.show().nodes.at(delivery.receiver).site != node_.self().site);
+  };
+  return std::ranges::min_element(output.deliveries, {}, rank)->receiver;
+}
+
 MonoTime AirWatch::poll(MonoTime now) {
   if (receivers_.empty() && waiting_.empty()) return kNever;
   if (now < next_look_) return next_look_;

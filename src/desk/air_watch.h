@@ -18,6 +18,9 @@ class AirWatch {
   bool on_report(MonoTime now, const Message& message);
   MonoTime poll(MonoTime now);
 
+  /// A receiver that hands the output on, if any does, and if possible one in this hub.
+  Id best_receiver(MonoTime now, const Output& output) const;
+
   /// For any thread. It lacks an output whose receivers are not followed, or have only just been asked.
   const Latest<Airs>& shared() const { return shared_; }
 

@@ -15,6 +15,8 @@ struct Desk::Parts {
         commands(node, tokens),
         views(node),
         air(node),
+        sound(node, air),
+        pages(node),
         statuses(node),
         as_run(node),
         proxies(node) {}
@@ -31,6 +33,10 @@ struct Desk::Parts {
       views.on_pulse(now, bulletin->production, std::move(bulletin->heartbeat));
     } else if (message.topic == Topic::kAir) {
       return air.on_report(now, message);
+    } else if (message.topic == Topic::kSound) {
+      return sound.on_message(message);
+    } else if (message.topic == Topic::kPages) {
+      return pages.on_message(now, message);
     } else if (message.topic == Topic::kAsRun) {
       return as_run.on_message(now, message);
     } else if (message.topic == Topic::kStatus) {
@@ -45,6 +51,8 @@ struct Desk::Parts {
   DeskCommands commands;
   DeskViews views;
   AirWatch air;
+  SoundWatch sound;
+  DeskPages pages;
   StatusRound statuses;
   AsRunFetches as_run;
   ProxyClient proxies;
@@ -58,6 +66,8 @@ Actor& Desk::worker(int index) { return parts_->proxies.worker(index); }
 ProxyClient& Desk::proxies() { return parts_->proxies; }
 TokenSync& Desk::tokens() { return parts_->tokens; }
 AirWatch& Desk::air() { return parts_->air; }
+SoundWatch& Desk::sound() { return parts_->sound; }
+DeskPages& Desk::pages() { return parts_->pages; }
 
 void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
   parts_->commands.submit(now, std::move(press), std::move(done));
@@ -100,8 +110,8 @@ void Desk::on_message(MonoTime now, const Message& message) {
 
 MonoTime Desk::on_poll(MonoTime now) {
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->air.poll(now),
-                   parts_->statuses.poll(now), parts_->as_run.poll(now), parts_->proxies.poll(now),
-                   parts_->tokens.poll(now)});
+                   parts_->sound.poll(now), parts_->pages.poll(now), parts_->statuses.poll(now),
+                   parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now)});
 }
 
 void Desk::on_status(MonoTime now, Status& status) {

@@ -6,6 +6,8 @@
 
 #include "access/token_sync.h"
 #include "desk/air_watch.h"
+#include "desk/pages.h"
+#include "desk/sound_watch.h"
 #include "media/proxy_client.h"
 #include "node/node.h"
 #include "schedule/as_run.h"
@@ -74,6 +76,8 @@ class Desk final : public Node {
   ProxyClient& proxies();
   TokenSync& tokens();
   AirWatch& air();
+  SoundWatch& sound();
+  DeskPages& pages();
 
   /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
   void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);

@@ -9,8 +9,9 @@
 namespace framelock {
 
 /// Covers the tables, the files of the as-run log, and the encoding of all that is in them.
-/// tests/store/fixtures has a store of each released one.
-inline constexpr int kStoreVersion = 2;
+/// tests/store/fixtures has a store of each released one. Version 3 only adds commands to version 2, which an
+/// older program would replay wrongly.
+inline constexpr int kStoreVersion = 3;
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
 inline constexpr int kStoreLogBytes = 1 << 20;

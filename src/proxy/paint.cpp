@@ -45,6 +45,7 @@ constexpr auto kGlyphs = std::to_array<std::pair<char, std::string_view>>({
     {'8', "13020110304142331304051636454433"},
     {'9', "163645413010010213 1343"},
     {':', "02 05"},
+    {';', "02 0506"},
     {'.', "06"},
     {'-', "1333"},
     {'_', "0646"},
@@ -139,7 +140,9 @@ Lettering::Lettering(int height) : unit_(static_cast<float>(height) / kGlyphRows
 
 int Lettering::advance(char character) const {
   if (continues_utf8(character)) return 0;
-  const float units = character == ':' || character == '.' ? 2.0F : character == ' ' ? 3.0F : 5.6F;
+  const float units = character == ':' || character == ';' || character == '.' ? 2.0F
+                      : character == ' '                                       ? 3.0F
+                                                                               : 5.6F;
   return static_cast<int>(std::lround(unit_ * units));
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "time/timecode.h"
 #include "wire/id.h"
 
 namespace framelock::proxy {
@@ -98,7 +99,7 @@ const Tile& TestCard::draw(FrameNumber frame) {
   paint(tile_, Stencil::box(static_cast<int>(kWidth * phase(time, 1s)) + 1, 2), 0, kFooterTop, kYellow);
 
   const std::string number = std::to_string(frame);
-  large_.write(tile_, rate_.timecode(frame), kMargin, kFooterTop + 9, kWhite);
+  large_.write(tile_, timecode_of(rate_, frame).label(), kMargin, kFooterTop + 9, kWhite);
   small_.write(tile_, number, kWidth - kMargin - small_.width_of(number), kFooterTop + 11, kGrey);
   return tile_;
 }

@@ -1,6 +1,7 @@
 #include "schedule/actions.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "schedule/fallback.h"
@@ -31,7 +32,11 @@ struct Step {
   FrameNumber frame = tick;
 
   Reason operator()(const Take& take) {
-    for (const auto& [id, sources] : take.changes) {
+    const Changes changes = changes_in(state, command);
+    for (const auto& [id, sources] : changes) {
+      if (take.changes.at(id).empty()) {
+        if (const Reason reason = check_preview(id); reason != Reason::kNone) return reason;
+      }
       if (const Reason reason = check(id, sources); reason != Reason::kNone) return reason;
       const LastTake* last = lookup(state.outputs.at(id).last_takes, command.id.sender);
       if (!command.is_booking() && last != nullptr && last->sequence > command.id.sequence)
@@ -50,7 +55,7 @@ struct Step {
     if (is_superseded(state, command, landing)) return Reason::kSuperseded;
 
     frame = landing;
-    for (const auto& [id, sources] : take.changes) add_cut(state.outputs.at(id), sources, take.exact);
+    for (const auto& [id, sources] : changes) add_cut(state.outputs.at(id), sources, take.exact);
     return Reason::kNone;
   }
 
@@ -80,10 +85,26 @@ struct Step {
   }
 
   Reason operator()(const Cancel& cancel) {
+    return call_off([&](const auto& cut) { return cut.second.id == cancel.booking; });
+  }
+
+  Reason operator()(const CancelAt& cancel) {
+    std::set<CommandId> bookings;
+    for (const auto& [id, output] : state.outputs) {
+      const Switch* cut = lookup(output.cuts, cancel.frame);
+      if (cut != nullptr && cancel.output.value_or(id) == id) bookings.insert(cut->id);
+    }
+    return call_off(
+        [&](const auto& cut) { return cut.first == cancel.frame && bookings.contains(cut.second.id); });
+  }
+
+  /// If one of those bookings cannot go, none does.
+  template <class IsMeant>
+  Reason call_off(const IsMeant& is_meant) {
     std::map<Id, FrameNumber> booked;
     for (const auto& [id, output] : state.outputs) {
       for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
-        if (!cut->second.is_booking() || cut->second.id != cancel.booking) continue;
+        if (!cut->second.is_booking() || !is_meant(*cut)) continue;
         if (const Reason reason = check(id); reason != Reason::kNone) return reason;
         // The sources that it replaces would stay on, but nobody has asked for their frames from the booking
         // on.
@@ -126,6 +147,17 @@ struct Step {
     const OutputState& output = state.outputs.at(id);
     if (sources.size() < output.layers() || sources.size() > output.levels()) return Reason::kWrongLayers;
     return judged.unknown_camera ? Reason::kUnknownCamera : Reason::kNone;
+  }
+
+  /// A preview that the sender made after this take is not the one that it meant.
+  Reason check_preview(Id id) const {
+    if (const Reason reason = check(id); reason != Reason::kNone) return reason;
+    const OutputState& output = state.outputs.at(id);
+    const auto is_later = [&](const Previewed& preview) {
+      return is_own(preview) && preview.id.sequence > command.id.sequence;
+    };
+    if (std::ranges::any_of(output.previews, is_later)) return Reason::kOvertaken;
+    return output.preview().empty() ? Reason::kNothingOnPreview : Reason::kNone;
   }
 
   /// Bookings and live takes have a limit each, so that neither can crowd out the other.

@@ -47,12 +47,22 @@ bool is_well_formed(const Command& command) {
   return true;
 }
 
+bool takes_preview(const Command& command) {
+  const auto* take = std::get_if<Take>(&command.action);
+  return take != nullptr &&
+         std::ranges::any_of(take->changes, [](const auto& change) { return change.second.empty(); });
+}
+
 bool keep_their_order(const Command& one, const Command& other) {
-  const auto* first = std::get_if<Take>(&one.action);
-  const auto* second = std::get_if<Take>(&other.action);
-  return first != nullptr && second != nullptr && !one.is_booking() && !other.is_booking() &&
-         std::ranges::any_of(first->changes,
-                             [&](const auto& change) { return second->changes.contains(change.first); });
+  const auto is_live_take = [](const Command& command) {
+    return std::holds_alternative<Take>(command.action) && !command.is_booking();
+  };
+  const auto lines_up = [](const Command& preview, const Command& take) {
+    return std::holds_alternative<Preview>(preview.action) && takes_preview(take);
+  };
+  return ((is_live_take(one) && is_live_take(other)) || lines_up(one, other) || lines_up(other, one)) &&
+         std::ranges::any_of(changes_of(one),
+                             [&](const auto& change) { return changes_of(other).contains(change.first); });
 }
 
 std::string_view to_string(Result result) {
@@ -115,6 +125,8 @@ std::string explain(Reason reason) {
       return "the desk has too many commands waiting for answers";
     case Reason::kSuperseded:
       return "another cut has landed since the one that the fallback would replace";
+    case Reason::kNothingOnPreview:
+      return "an output has nothing on preview";
   }
   return "for a reason that this version does not know";
 }

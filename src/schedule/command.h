@@ -10,18 +10,14 @@
 #include <vector>
 
 #include "schedule/leases.h"
-#include "schedule/levels.h"
+#include "show/levels.h"
 #include "time/rate.h"
 
 namespace framelock {
 
 inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, and of an operator's.
-inline constexpr std::size_t kMaxSalvoOutputs = 64;
 
 constexpr bool is_frame(FrameNumber number) { return number >= 0 && number <= kForever; }
-
-/// By output.
-using Changes = std::map<Id, Sources>;
 
 /// Fixed before the first try, so that every copy and retry gets the one first answer.
 struct CommandId {
@@ -32,7 +28,8 @@ struct CommandId {
   std::strong_ordering operator<=>(const CommandId&) const = default;
 };
 
-/// Cuts all its outputs on one frame, or none.
+/// Cuts all its outputs on one frame, or none. An empty list stands for what is on that output's preview when
+/// the take is decided.
 struct Take {
   Changes changes;
   FrameNumber not_before = 0;
@@ -56,7 +53,14 @@ struct Lock {
   bool force = false;  ///< Even if another operator holds the lock.
 };
 
-using Action = std::variant<Take, Preview, Cancel, Lock>;
+/// Cancels whichever bookings have that frame.
+struct CancelAt {
+  FrameNumber frame = 0;
+  std::optional<Id> output;  ///< Without it, on any.
+};
+
+/// Stores hold these by their place, so a new one goes last.
+using Action = std::variant<Take, Preview, Cancel, Lock, CancelAt>;
 
 struct Command {
   CommandId id;
@@ -88,7 +92,9 @@ CommandKey key_of(const Command& command);
 bool is_well_formed(const Command& command);
 /// Empty unless it is a take or a preview.
 const Changes& changes_of(const Command& command);
-/// Whether two commands of one sender are takes, neither a booking, that have an output in common.
+bool takes_preview(const Command& command);
+/// Whether two commands of one sender have an output in common, and are takes of which neither is a booking,
+/// or a preview and a take of what is on preview.
 bool keep_their_order(const Command& one, const Command& other);
 
 /// How many of a sender's earlier commands `with_earlier_takes` looks through, when this many are held. After
@@ -99,9 +105,9 @@ constexpr std::size_t earlier_commands_seen(std::size_t held) {
 
 /// A take is refused if its sender's next on one of its outputs gets there first, so it travels again with
 /// that one. Given an entry of a map by CommandKey, whose values have a `command`, this lists the values of
-/// the takes that it could overtake, in order, and then its own.
+/// the commands that it could overtake, in order, and then its own.
 template <class Held>
-auto with_earlier_takes(Held& held, typename Held::iterator entry) {
+auto with_earlier_takes(Held& held, std::ranges::iterator_t<Held> entry) {
   std::vector train{&entry->second};
   const std::string& sender = entry->first.id.sender;
   for (auto left = earlier_commands_seen(held.size()); left > 0 && entry != held.begin(); --left) {
@@ -178,6 +184,8 @@ enum class Reason : std::uint8_t {
   kDeskBusy,
   // Of a fallback's refusal.
   kSuperseded,
+  // Of a refusal again, since stores hold these by their number.
+  kNothingOnPreview,
 };
 
 struct Answer {

@@ -113,6 +113,26 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
 
 }  // namespace
 
+Sources OutputState::preview() const {
+  Sources sources;
+  for (const Previewed& previewed : previews) {
+    if (previewed.until != kForever) continue;
+    sources.resize(levels(), kNotNamed);
+    sources[previewed.level] = previewed.source;
+  }
+  return sources;
+}
+
+Changes changes_in(const ScheduleState& state, const Command& command) {
+  Changes changes = changes_of(command);
+  if (!takes_preview(command)) return changes;
+  for (auto& [id, sources] : changes) {
+    const OutputState* output = lookup(state.outputs, id);
+    if (sources.empty() && output != nullptr) sources = output->preview();
+  }
+  return changes;
+}
+
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
          is_frame(state.leases.unlisted_at.value_or(0)) &&

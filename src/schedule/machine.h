@@ -79,6 +79,8 @@ struct OutputState {
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
+  /// What stands on preview. Empty if no level has anything.
+  Sources preview() const;
 };
 
 /// What the state keeps of an answer.
@@ -117,6 +119,9 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
 
 /// Whether declaring these outputs from this member would change the state.
 bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs);
+
+/// A command's changes, with what now stands on preview where a take asks for that.
+Changes changes_in(const ScheduleState& state, const Command& command);
 
 /// The first frame from `from` on that this take's outputs all have free, and that keeps its sender's order.
 FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from);

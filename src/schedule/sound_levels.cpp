@@ -10,15 +10,6 @@ Sources initial_sources(const Output& output) {
   return sources;
 }
 
-std::span<const Id> cameras_in(const Output& output, const Sources& sources) {
-  return std::span(sources).first(std::min(output.initial.size(), sources.size()));
-}
-
-Id sound_entry(const Output& output, const Sources& sources, std::size_t level, Id otherwise) {
-  const std::size_t place = output.initial.size() + level;
-  return place < sources.size() ? sources[place] : otherwise;
-}
-
 Id sound_on(const Show& show, const Output& output, const Sources& sources, std::size_t level) {
   if (const Id own = sound_entry(output, sources, level, kFollow); own != kFollow) return own;
   const SoundLevel& config = output.sound.at(level);

@@ -3,17 +3,12 @@
 
 #include <set>
 
-#include "schedule/levels.h"
-#include "show/show.h"
+#include "show/sources.h"
 
 namespace framelock {
 
 /// What its levels hold until the first switch.
 Sources initial_sources(const Output& output);
-/// The part that is for its picture layers.
-std::span<const Id> cameras_in(const Output& output, const Sources& sources);
-/// The entry for one of its sound levels, or `otherwise` if the list stops short of it.
-Id sound_entry(const Output& output, const Sources& sources, std::size_t level, Id otherwise);
 
 /// The Sound on one of its sound levels. None means silence: there is no such sound to follow.
 Id sound_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);

@@ -12,10 +12,9 @@ View view_of(const ScheduleState& state, FrameNumber committed) {
     OutputView& shown = view.outputs[id];
     shown.cuts.insert(cut_in_force(output.cuts, committed - state.rate.frames_in(kHistory)),
                       output.cuts.end());
+    shown.preview = output.preview();
     for (const Previewed& preview : output.previews) {
       if (preview.until != kForever) continue;
-      shown.preview.resize(output.levels(), kNotNamed);
-      shown.preview[preview.level] = preview.source;
       shown.previewed_by = preview.id.sender.substr(0, preview.id.sender.find('/'));
     }
     shown.locked_by = output.locked_by;

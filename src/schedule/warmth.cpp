@@ -57,7 +57,7 @@ FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& ju
 
 FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& take) {
   FrameNumber warm = 0;
-  for (auto [id, sources] : changes_of(take.command)) {
+  for (auto& [id, sources] : changes_in(state, take.command)) {
     const OutputState* output = lookup(state.outputs, id);
     // The sounds that a fallback names are on air already.
     if (take.command.replaces && output != nullptr) sources.resize(output->layers());

@@ -34,6 +34,7 @@ std::uint64_t digest_of(const Show& show) {
   for (const auto& [id, production] : show.productions) {
     add(production.name, production.routers, production.venues, production.carried, production.delay.count());
     add(production.slack.count(), production.leases);
+    for (const Salvo& salvo : production.salvos) add(salvo.name, salvo.changes);
     if (const auto& change = production.delay_change) add(change->frame, change->delay.count());
   }
   return XXH3_64bits(text.data(), text.size());

@@ -77,6 +77,8 @@ void read_productions(Draft& draft, const Setting& file);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output);
+/// Part of reading a production, once it has its outputs.
+std::vector<Salvo> read_salvos(const Show& show, const Production& production, const Setting& tables);
 void read_apis(Draft& draft);
 /// Comes late, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);

@@ -220,6 +220,7 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
   if (production.outputs.empty()) table["outputs"].fail(fmt::format("{} needs at least one output", name));
   if (std::ssize(show.outputs) > kMaxOutputs)
     table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));
+  production.salvos = read_salvos(show, production, table["salvo"]);
   show.production_order.push_back(production.id);
   show.productions.emplace(show.production_order.back(), std::move(production));
 }

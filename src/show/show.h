@@ -13,6 +13,7 @@
 
 #include "show/api_config.h"
 #include "show/fallback.h"
+#include "show/levels.h"
 #include "show/rtp.h"
 #include "show/sound.h"
 #include "show/timeline.h"
@@ -166,6 +167,12 @@ struct DelayChange {
   Duration delay{};
 };
 
+/// Cuts that the show file has named, to be taken together.
+struct Salvo {
+  std::string name;  ///< "world/Half time".
+  Changes changes;
+};
+
 struct Production {
   Id id{};
   std::string name;
@@ -179,6 +186,7 @@ struct Production {
   Duration slack{};  ///< Cuts are decided this much earlier, so that frames can leave early.
   bool leases =
       false;  ///< If its routers share a hub, receivers there may play frames that are not committed.
+  std::vector<Salvo> salvos;
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
   Duration delay_at(Rate rate, FrameNumber frame) const;

@@ -73,14 +73,6 @@ FrameNumber Rate::frame_at(ShowTime time) const {
                       __int128_t{seconds} * kNsPerSecond);
 }
 
-std::string Rate::timecode(FrameNumber frame) const {
-  const auto second = std::chrono::floor<std::chrono::seconds>(capture(frame));
-  const auto utc = second.time_since_epoch() - tai_ahead_of_utc();
-  const std::chrono::hh_mm_ss day(utc - std::chrono::floor<std::chrono::days>(utc));
-  return fmt::format("{:02}:{:02}:{:02}:{:02}", day.hours().count(), day.minutes().count(),
-                     day.seconds().count(), frame - frame_from(second));
-}
-
 std::chrono::seconds tai_ahead_of_utc() {
   constexpr std::chrono::seconds kSince2017{37};
   Duration utc;

@@ -38,9 +38,6 @@ struct Rate {
   Duration period() const { return capture(1).time_since_epoch(); }
   double per_second() const { return static_cast<double>(frames) / static_cast<double>(seconds); }
 
-  /// HH:MM:SS:FF: the UTC time of day of the capture, and the frame's place in that second.
-  std::string timecode(FrameNumber frame) const;
-
   bool operator==(const Rate&) const = default;
 };
 

@@ -46,6 +46,16 @@ TEST_F(Requests, AnExactTakeAcceptsOneFrame) {
 TEST_F(Requests, EachMistakeNamesItsPlaceAndCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "400 body: parse error at line 1"},
+      {take(R"("timecode": "19:30:00:00", "frame": 5)"), "frame: a command has a frame or a timecode"},
+      {take(R"("timecode": "19:30:00:00")"), "date: it is needed while the desk has not locked"},
+      {take(R"("timecode": "19:30:00:00", "date": "tomorrow")"), "date: a date is needed"},
+      {take(R"("timecode": "19:30", "date": "2030-06-13")"), "timecode: a time of day in UTC is needed"},
+      {take(R"("date": "2030-06-13")"), "timecode: a JSON string is needed"},
+      {take(R"("preview": ["world/out2"])"), "preview: it cannot go with changes"},
+      {take(R"("salvo": "world/Goal")"), "salvo: it cannot go with changes"},
+      {R"({"preview": []})", "preview: 1 to 64 outputs are needed"},
+      {R"({"preview": ["world/out1", "news/out1"]})", "must be of one production"},
+      {R"({"changes": {"world/out1": []}})", "it needs 1 camera(s)"},
       {"[]", "body: a JSON object is needed"},
       {"{}", "changes: a JSON object is needed"},
       {std::string(100'000, '['), "body: it is nested too deeply"},

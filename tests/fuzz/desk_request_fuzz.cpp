@@ -40,9 +40,12 @@ void read_all_ways(const std::string& text) {
   attempt([&] {
     const Json body = parse_object(text);
     for (const char* type : {"take", "preview", "cancel", "lock"}) {
-      attempt([&] { check(read_press(*show, grant, type, body)); });
+      attempt([&] { check(read_press(*show, grant, type, body, 90'000'000'000)); });
     }
     attempt([&] { read_start(*show, grant, body); });
+    attempt([&] { read_meters(*show, grant, body); });
+    attempt([&] { read_listen(*show, grant, body); });
+    attempt([&] { read_pages(*show, grant, body); });
     read_watch(*show, grant, body);
   });
   attempt([&] {

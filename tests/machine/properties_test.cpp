@@ -5,6 +5,7 @@
 #include <set>
 
 #include "machine/fixture.h"
+#include "schedule/view.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -26,12 +27,16 @@ struct History : Machine {
   std::vector<JudgedCommand> pressed;
   std::map<CommandKey, Answer> first_answers;
   std::set<CommandId> cancelled;
+  std::map<CommandKey, Changes> stood;  ///< The previews that stood when each command first came.
   std::map<std::pair<Id, FrameNumber>, Id> aired;
   std::set<std::pair<Id, FrameNumber>> sent;  ///< By a venue that sends only what is wanted at capture.
 
   Action any_action() {
     const int kind = draw(0, 9);
     const FrameNumber frame = tick + draw(-2, 40);
+    if (draw(0, 7) == 0) return Take{{{any_output(), {}}}, 0, frame + draw(0, 30)};
+    if (draw(0, 19) == 0)
+      return CancelAt{frame, draw(0, 1) == 0 ? std::optional(any_output()) : std::nullopt};
     if (kind < 4) return Take{any_changes(), draw(0, 3) == 0 ? frame : 0, frame + draw(0, 30)};
     if (kind < 6) return Take{any_changes(), frame, frame, true};
     if (kind < 8) return Preview{draw(0, 2) == 0 ? Changes{{any_output(), {}}} : any_changes()};
@@ -42,10 +47,19 @@ struct History : Machine {
 
   void deliver(JudgedCommand command) {
     command.cold = tick + kColdFrames;
+    const bool is_first = !first_answers.contains(key_of(command.command));
+    for (const auto& [id, output] : view_of(state, tick).outputs)
+      stood[key_of(command.command)].try_emplace(id, output.preview);
     const Answer answer = apply(command);
     RC_ASSERT(first_answers.try_emplace(answer.key, answer).first->second == answer);
     const auto* cancel = std::get_if<Cancel>(&command.command.action);
     if (cancel != nullptr && answer.result == Result::kAck) cancelled.insert(cancel->booking);
+    const auto* at = std::get_if<CancelAt>(&command.command.action);
+    if (at == nullptr || answer.result != Result::kAck || !is_first) return;
+    for (const auto& [id, take, frame] : cuts()) {
+      if (take.exact && frame == at->frame && (!at->output || take.changes.contains(*at->output)))
+        cancelled.insert(id);
+    }
   }
 
   void commit() {
@@ -82,6 +96,9 @@ struct History : Machine {
       if (take != nullptr && answer != first_answers.end() && answer->second.result == Result::kAck &&
           !cancelled.contains(command.command.id)) {
         found.emplace_back(command.command.id, *take, answer->second.frame);
+        for (auto& [output, cameras] : std::get<Take>(found.back()).changes) {
+          if (cameras.empty()) cameras = stood.at(answer->first).at(output);
+        }
       }
     }
     return found;

@@ -47,8 +47,18 @@ const show = new CheckedShow();
 const sockets = [];
 const frameNow = async () => Number((await show.call("/v1/outputs")).body.frame);
 
+/** @param {number} cameras */
+function writeShow(cameras) {
+  const sound = `sound = { format = "L24/48000/2" }`;
+  return show.write({
+    venues: { v1: `camera = { name = "cam{1}", count = ${cameras}, ${sound} }` },
+    productions: `[[production]]\nname = "world"\noutputs = 3\n[[production]]\nname = "news"\noutputs = 1\n${sound}
+      salvo = { name = "Open", cuts = { output = "out1", camera = "v1/cam4", sound = "follow" } }`,
+  });
+}
+
 describe("the desk's API", () => {
-  before(() => show.write().up());
+  before(() => writeShow(4).up());
   after(() => show.down());
 
   test("its description is valid OpenAPI, and the desk serves it", async () => {
@@ -86,6 +96,89 @@ describe("the desk's API", () => {
       return body.includes(frame) && body;
     });
     assert.ok(csv.includes(`,"news/out1","v1/cam2","'=SUM(1,""é"")","'=SUM(`), csv);
+  });
+
+  test("a booking is made and cancelled by timecode, and its answer gives the date", async () => {
+    const [date, time] = new Date(Date.now() + 7_200_000).toISOString().split(/[T.]/);
+    const timecode = `${time}:49`;
+    for (const place of [{ output: "world/out3" }, { production: "world", date }]) {
+      const booked = await show.take("world/out3", ["v1/cam1"], { timecode });
+      assert.deepEqual([booked.result, booked.date, booked.timecode], ["ack", date, timecode]);
+      await eventually(async () => (await show.output("world/out3")).bookings[0]?.date === date);
+      assert.equal((await show.call("/v1/cancels", { ...place, timecode })).body.result, "ack");
+    }
+    assert.match(
+      (await show.take("world/out3", ["v1/cam1"], { timecode: `${time}:50` })).error,
+      /no \S+:50 at 50 fps/,
+    );
+  });
+
+  test("a take of the preview airs the one before it, however many are in flight, and once under retries", async () => {
+    const { send, events } = await show.open("/v1/commands");
+    await show.call("/v1/previews", { changes: { "world/out3": ["v1/cam4"] } });
+    const cameras = Array.from({ length: 12 }, (_, at) => `v1/cam${1 + (at % 4)}`);
+    const take = {
+      preview: ["world/out3"],
+      sender: "panel",
+      patience_ms: 20_000,
+      pressed_frame: await frameNow(),
+    };
+    cameras.forEach((camera, at) => {
+      send({ type: "preview", sender: "panel", sequence: 2 * at, changes: { "world/out3": [camera] } });
+      send({ type: "take", id: at, sequence: 2 * at + 1, ...take });
+    });
+    await eventually(() => events.length === 1 + 2 * cameras.length);
+    const frames = cameras.map((_, at) => events.find(({ id }) => id === at).frame);
+    assert.ok(frames[0] >= take.pressed_frame, "the first is cold, though the preview before it was warm");
+    await show.call("/v1/previews", { changes: { "world/out3": ["v1/cam1"] } });
+    assert.equal((await show.call("/v1/takes", { ...take, sequence: 23 })).body.frame, frames[11]);
+    const aired = await eventually(async () => {
+      const { cuts } = (await show.call(`/v1/as-run?output=world/out3&from=${frames[0]}`)).body;
+      return cuts.length >= cameras.length && cuts;
+    });
+    assert.deepEqual(
+      aired.map((/** @type {any} */ cut) => [cut.frame, ...cut.cameras]),
+      cameras.map((camera, at) => [frames[at], camera]),
+    );
+    await show.call("/v1/previews", { changes: { "world/out3": [] } });
+  });
+
+  test("a named salvo is described, previewed and taken", async () => {
+    const [{ salvos }] = (await show.call("/v1/show")).body.productions.slice(-1);
+    assert.deepEqual(salvos, [
+      { name: "news/Open", changes: { "news/out1": ["v1/cam4"] }, sound: { "news/out1": ["follow"] } },
+    ]);
+    assert.equal((await show.call("/v1/previews", { salvo: "news/Open" })).body.result, "ack");
+    assert.equal(
+      (await show.call("/v1/takes", { salvo: "news/Open", patience_ms: 20_000 })).body.result,
+      "ack",
+    );
+    await eventually(async () => (await show.output("news/out1")).program[0] === "v1/cam4");
+  });
+
+  test("an operator's pages are saved and read", async () => {
+    const pages = { "Goals é": ["v1/cam2", "v1/cam1"] };
+    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body, { pages });
+    assert.deepEqual((await show.call("/v1/pages")).body, { pages });
+  });
+
+  test("a socket gets meters and sound, but not of a production that its token does not see", async () => {
+    const stranger = await show.open("/v1/commands", await show.admit("stranger", "--production", "world"));
+    const listener = await show.open("/v1/commands");
+    for (const { send } of [stranger, listener]) {
+      send({ type: "meters", outputs: ["news/out1"] });
+      send({ type: "listen", output: "news/out1" });
+    }
+    await eventually(() =>
+      listener.events.some(({ outputs }) => String(outputs?.["news/out1"]) === "-18,-18"),
+    );
+    const { samples } = await eventually(() => listener.events.find(({ type }) => type === "sound"));
+    assert.equal(Buffer.from(samples, "base64").length, 960 * 4);
+    assert.deepEqual(
+      stranger.events.slice(1).map(({ status }) => status),
+      [403, 403],
+    );
+    listener.socket.close();
   });
 
   test("a booking stands until it is cancelled, and a frame that has passed is refused", async () => {
@@ -159,7 +252,7 @@ describe("the desk's API", () => {
 
   test("a reload reaches the API and open sockets", async () => {
     const { events } = await show.open("/v1/events");
-    show.write({ venues: { v1: "cameras = 5" } });
+    writeShow(5);
     for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
     await eventually(() => events.findLast(({ type }) => type === "show")?.cameras.length === 5);
     await eventually(async () => (await show.take("world/out3", ["v1/cam5"])).result === "ack");

@@ -15,7 +15,8 @@ function assertFails(words, status, message) {
 
 describe("the command line", () => {
   before(() => {
-    const productions = `[[production]]\nname = "São Paulo"\noutputs = 2\nlayers = 2`;
+    const productions = `[[production]]\nname = "São Paulo"\noutputs = 2\nlayers = 2
+      salvo = { name = "Half time", cuts = { output = ["out1", "out2"], camera = ["v1/cam3", "keep"] } }`;
     return show.write({ productions }).up();
   });
   after(() => show.down());
@@ -54,6 +55,24 @@ describe("the command line", () => {
   test("shows a preview of one layer", async () => {
     show.succeed("preview", "São Paulo/out2", "keep+v1/cam4");
     await eventually(() => /out2 +live +\S+ +-\+v1\/cam4/.test(show.succeed("status")));
+  });
+
+  test("takes what is on preview, and says so if nothing is", async () => {
+    show.succeed("take", "--preview", "São Paulo/out2", ...PATIENT);
+    await eventually(() => /out2 +live +v1\/cam2\+v1\/cam4/.test(show.succeed("status")));
+    assertFails(["take", "--preview", "São Paulo/out1", "São Paulo/out2"], 1, /nothing on preview/);
+    assertFails(["take", "São Paulo/out2", "none"], 2, /needs 2 camera/);
+  });
+
+  test("books a named salvo by timecode, and cancels it by that", async () => {
+    const [date, time] = new Date(Date.now() + 86_400_000).toISOString().split(/[T.]/);
+    const moment = ["--at", `${time}:07`, "--date", date];
+    const said = show.succeed("take", "--salvo", "São Paulo/Half time", ...moment);
+    assert.match(said, new RegExp(`^cut on frame \\d+ at ${date} ${time}:07 UTC\nbooking `));
+    assert.equal(show.succeed("cancel", "São Paulo/out2", ...moment), "cancelled");
+    assertFails(["cancel", "São Paulo", ...moment], 1, /no such booking/);
+    assertFails(["cancel", "São Paulo"], 2, /--at/);
+    assertFails(["take", "--salvo", "Half time"], 2, /no salvo "Half time"/);
   });
 
   test("reads a token file as Windows writes it, and names one that holds something else", () => {

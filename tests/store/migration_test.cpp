@@ -44,7 +44,7 @@ TEST(Migration, KeepsTheSchedulesAndNamesTheLog) {
   const Scratch store;
   std::filesystem::copy(kFixture / "schedule.db", store.path());
   expect_whole(store, *load_show(kFixture / "show.toml"));
-  EXPECT_EQ(Database(store.path() / "schedule.db").number("PRAGMA user_version"), 2);
+  EXPECT_EQ(Database(store.path() / "schedule.db").number("PRAGMA user_version"), kStoreVersion);
   expect_whole(store, Show());  // The names no longer come from a show file.
 }
 

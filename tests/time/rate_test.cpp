@@ -9,6 +9,7 @@
 
 #include "io/platform.h"
 #include "time/timebase.h"
+#include "time/timecode.h"
 
 namespace {
 std::atomic<int> kernel_tai_offset = 0;
@@ -72,7 +73,7 @@ TEST(Rate, ClocksAndTimecodesFollowTheKernelThroughALeapSecond) {
   const auto utc_day = 20'000 * 24h;
   for (const auto& [kernel, ahead] : {std::pair{38, 38s}, {37, 37s}, {1, 38s}, {0, 37s}}) {
     kernel_tai_offset = kernel;
-    EXPECT_EQ(Rate{}.timecode(Rate{}.frame_at(ShowTime(utc_day + ahead))), "00:00:00:00") << kernel;
+    EXPECT_EQ(timecode_of({}, Rate{}.frame_at(ShowTime(utc_day + ahead))).label(), "00:00:00:00") << kernel;
     const Duration before = std::chrono::system_clock::now().time_since_epoch();
     const Duration utc = real_platform().wall().time_since_epoch() - ahead;
     EXPECT_GE(utc, before);
@@ -83,8 +84,8 @@ TEST(Rate, ClocksAndTimecodesFollowTheKernelThroughALeapSecond) {
 TEST(Rate, TimecodeIsUtcTimeOfDay) {
   const Rate rate;
   const FrameNumber midnight = rate.frame_at(ShowTime(20'000 * 24h + tai_ahead_of_utc()));
-  EXPECT_EQ(rate.timecode(midnight + 3), "00:00:00:03");
-  EXPECT_EQ(rate.timecode(midnight - 1), "23:59:59:49");
+  EXPECT_EQ(timecode_of(rate, midnight + 3).label(), "00:00:00:03");
+  EXPECT_EQ(timecode_of(rate, midnight - 1).label(), "23:59:59:49");
 }
 
 TEST(Timebase, WakeUpIsNeverEarly) {

@@ -47,6 +47,8 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
       {"POST", "/v1/cancels", 1, &Api::post_command},
       {"POST", "/v1/locks", 1, &Api::post_command},
       {"POST", "/v1/starts", 10, &Api::post_start},
+      {"POST", "/v1/page-edits", 50, &Api::serve_pages},
+      {"GET", "/v1/pages", 10, &Api::serve_pages},
       {"GET", "/v1/clock", 1, &Api::get_clock},
       {"GET", "/v1/show", 10, &Api::get_show},
       {"GET", "/v1/outputs", 10, &Api::get_outputs},
@@ -91,6 +93,27 @@ void Api::post_start(const Call& call) {
   const Id production = read_start(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
   context_.desk_handle.order_start(production);
   call.reply(http::json_response(202, {{"production", context_.desk_handle.show()->name_of(production)}}));
+}
+
+void Api::serve_pages(const Call& call) {
+  Pages edits;
+  if (call.request.method == "POST")
+    edits = read_pages(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
+  context_.desk_handle.edit_pages(
+      call.grant.name, std::move(edits),
+      [this, grant = call.grant, reply = call.reply](DeskPages::Failure failure, const Pages& pages) {
+        const Show& show = *context_.desk_handle.show();
+        switch (failure) {
+          case DeskPages::Failure::kNone:
+            return reply(http::json_response(200, report_pages(show, TokenScope(show, grant), pages)));
+          case DeskPages::Failure::kTooManyPages:
+            return reply(http::error_response(400, fmt::format("pages: an operator may have {}", kMaxPages)));
+          case DeskPages::Failure::kBusy:
+            return reply(http::error_response(429, "pages: too many edits are waiting"));
+          case DeskPages::Failure::kNoRouters:
+            return reply(http::error_response(503, "pages: two routers must answer, and they do not"));
+        }
+      });
 }
 
 void Api::get_clock(const Call& call) {

@@ -36,6 +36,7 @@ class Api final : public http::Handler {
   void route(const http::Request& request, const http::Reply& reply);
   void post_command(const Call& call);
   void post_start(const Call& call);
+  void serve_pages(const Call& call);
   void get_clock(const Call& call);
   void get_show(const Call& call);
   void get_outputs(const Call& call);

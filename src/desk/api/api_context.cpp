@@ -36,7 +36,7 @@ ApiContext::ApiContext(Desk& desk, const Platform& clock)
 
 void ApiContext::command(const std::string& token_hash, const Grant& grant, std::string_view type,
                          const Json& body, ArrivedAt arrived, std::function<void(Json)> done) {
-  Press press = read_press(*desk_handle.show(), grant, type, body);
+  Press press = read_press(*desk_handle.show(), grant, type, body, desk_handle.snapshot().frame());
   press.token_hash = token_hash;
   desk_handle.submit(std::move(press), arrived,
                      [this, is_take = type == "take", done = std::move(done)](const Answer& answer) {

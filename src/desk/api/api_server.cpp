@@ -31,6 +31,7 @@ struct ApiServer::Parts {
       : context(desk, clock),
         tokens(desk.tokens()),
         viewers(context, desk),
+        listeners(context, desk),
         api(context, streams, historian) {
     follow_admissions();
     const ApiConfig& config = desk.self().api;
@@ -55,7 +56,8 @@ struct ApiServer::Parts {
   const TokenSync& tokens;
   MonoTime started = context.desk_handle.now();
   Viewers viewers;
-  Streams streams{context, viewers};
+  Listeners listeners;
+  Streams streams{context, viewers, listeners};
   Api api;
   Panels panels{context};
   Tally tally{context};

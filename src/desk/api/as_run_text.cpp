@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "desk/api/json_text.h"
+#include "time/timecode.h"
 
 namespace framelock {
 namespace {
@@ -75,8 +76,9 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
                        R"({{"output":{},"production":{},"frame":{},"time":"{:%FT%T}.{:03}Z","timecode":"{}",)"
                        R"("cameras":[{}]{},{},"exact":{},"fallback":{}}})",
                        json_string(cut.output.text()), json_string(cut.production.name), cut.frame(),
-                       fmt::gmtime(utc / 1s), utc / 1ms % 1000, cut.production.rate.timecode(cut.frame()),
-                       json_items(cut.cameras()), sound, json_origin(cut), is_exact(cut), is_fallback(cut)));
+                       fmt::gmtime(utc / 1s), utc / 1ms % 1000,
+                       timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()),
+                       sound, json_origin(cut), is_exact(cut), is_fallback(cut)));
   }
   text += R"(],"missing":[)";
   for (const std::string& production : missing) add_item(text, json_string(production));
@@ -89,8 +91,8 @@ std::string as_run_csv_rows(const std::vector<AsRun>& cuts) {
   text.reserve(kRoomForCutBytes * cuts.size());
   for (const AsRun& cut : cuts) {
     const std::string sequence = std::to_string(cut.id.sequence);
-    text += fmt::format("{},{:%F},{},{},{},{},{},{},{:d},{},{}\r\n", cut.frame(),
-                        fmt::gmtime(since_1970_utc(cut) / 1s), cut.production.rate.timecode(cut.frame()),
+    const Timecode time = timecode_of(cut.production.rate, cut.frame());
+    text += fmt::format("{},{},{},{},{},{},{},{},{:d},{},{}\r\n", cut.frame(), time.date(), time.label(),
                         csv_cell(cut.output.text()), csv_list(cut.cameras()), csv_cell(cut.operator_name),
                         csv_cell(cut.is_notice() ? cause_of(cut) : cut.id.sender),
                         cut.id.sequence < kLeastRoundedNumber ? sequence : csv_cell(sequence), is_exact(cut),

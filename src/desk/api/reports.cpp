@@ -6,11 +6,18 @@
 #include "plan/budget.h"
 #include "schedule/fallback.h"
 #include "schedule/sound_levels.h"
+#include "time/timecode.h"
 
 namespace framelock {
 namespace {
 
 std::string text_or_null(const std::string& text) { return text.empty() ? "null" : json_string(text); }
+
+std::string moment_fields(Rate rate, std::optional<FrameNumber> frame) {
+  if (!frame) return R"("frame":null,"timecode":null,"date":null)";
+  const Timecode time = timecode_of(rate, *frame);
+  return fmt::format(R"("frame":{},"timecode":"{}","date":"{}")", *frame, time.label(), time.date());
+}
 
 std::string report_sources(const Show& show, std::span<const Id> sources) {
   std::string names = "[";
@@ -50,9 +57,9 @@ std::string report_preview(const Show& show, const Output& output, const Sources
 
 std::string cut_fields(const Show& show, const Output& output, FrameNumber frame, const Switch& cut) {
   return fmt::format(
-      R"("frame":{},"timecode":"{}","cameras":{},"operator":{},"sender":{},"sequence":{},"exact":{},)"
+      R"({},"cameras":{},"operator":{},"sender":{},"sequence":{},"exact":{},)"
       R"("fallback":{})",
-      frame, show.rate.timecode(frame),
+      moment_fields(show.rate, frame),
       report_sources(show, cameras_in(output, cut.cameras)) + sound_fields(show, output, cut.cameras),
       text_or_null(cut.operator_name), text_or_null(cut.id.sender), cut.id.sequence, cut.exact, cut.fallback);
 }
@@ -94,9 +101,24 @@ Json describe_output(const Show& show, const Output& output) {
           {"playout_ms", playout_ms}};
 }
 
+/// In the words of a take, which would do the same.
+Json describe_salvo(const Show& show, const Salvo& salvo) {
+  Json described{{"name", salvo.name}, {"changes", Json::object()}};
+  for (const auto& [id, sources] : salvo.changes) {
+    const Output& output = show.outputs.at(id);
+    const auto cameras = cameras_in(output, sources);
+    described["changes"][output.name] = Json::parse(report_sources(show, cameras));
+    if (const auto sounds = std::span(sources).subspan(cameras.size()); !sounds.empty())
+      described["sound"][output.name] = Json::parse(report_sources(show, sounds));
+  }
+  return described;
+}
+
 Json describe_production(const Show& show, const Production& production) {
   Json outputs = Json::array();
   for (const Id id : production.outputs) outputs.push_back(describe_output(show, show.outputs.at(id)));
+  Json salvos = Json::array();
+  for (const Salvo& salvo : production.salvos) salvos.push_back(describe_salvo(show, salvo));
   Json on_sight_ms = Json::object();
   for (const Id hub : show.hub_order) {
     if (show.sites.at(hub).desks.empty()) continue;
@@ -109,6 +131,7 @@ Json describe_production(const Show& show, const Production& production) {
           {"delay_ms", to_ms(production.final_delay())},
           {"routers", names_of(show, production.routers)},
           {"venues", names_of(show, production.venues)},
+          {"salvos", std::move(salvos)},
           {"outputs", std::move(outputs)}};
 }
 
@@ -123,15 +146,23 @@ std::vector<std::string> names_of(const Show& show, std::span<const Id> ids) {
 
 Json report_answer(const Show& show, bool is_take, const Answer& answer) {
   const bool has_frame = is_take && answer.result == Result::kAck;
-  Json report;
+  Json report = Json::parse(
+      '{' + moment_fields(show.rate, has_frame ? std::optional(answer.frame) : std::nullopt) + '}');
   report["result"] = to_string(answer.result);
   report["sender"] = answer.key.id.sender;
   report["sequence"] = answer.key.id.sequence;
-  report["frame"] = has_frame ? Json(answer.frame) : Json();
-  report["timecode"] = has_frame ? Json(show.rate.timecode(answer.frame)) : Json();
   if (answer.reason != Reason::kNone) report["reason"] = explain(answer.reason);
   report["warnings"] = explain(answer.warnings);
   return report;
+}
+
+Json report_pages(const Show& show, const TokenScope& scope, const Pages& pages) {
+  Json report = Json::object();
+  for (const auto& [name, cameras] : pages) {
+    for (const Id id : cameras)
+      report[name].push_back(show.cameras.contains(id) && scope.sees(id) ? Json(show.name_of(id)) : Json());
+  }
+  return {{"pages", std::move(report)}};
 }
 
 Json report_grant(const Grant& grant) {
@@ -172,9 +203,7 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
 }
 
 std::string clock_fields(const Snapshot& snapshot) {
-  const auto frame = snapshot.frame();
-  if (!frame) return R"("frame":null,"timecode":null)";
-  return fmt::format(R"("frame":{},"timecode":"{}")", *frame, snapshot.show->rate.timecode(*frame));
+  return moment_fields(snapshot.show->rate, snapshot.frame());
 }
 
 std::string report_production(const Snapshot& snapshot, const Production& production) {

@@ -6,6 +6,9 @@
 #include <charconv>
 #include <set>
 
+#include "show/sources.h"
+#include "time/timecode.h"
+
 namespace framelock {
 namespace {
 
@@ -66,6 +69,29 @@ std::optional<FrameNumber> read_frame(const Show& show, Fields& fields, const st
   return fields.integer(key, show.rate.frame_at(ShowTime(std::chrono::years(230))));
 }
 
+/// From `frame`, or from `timecode` and perhaps `date`.
+std::optional<FrameNumber> read_exact_frame(const Show& show, Fields& fields,
+                                            std::optional<FrameNumber> now) {
+  const auto frame = read_frame(show, fields, "frame");
+  const bool has_date = fields.find("date") != nullptr;
+  if (fields.find("timecode") == nullptr && !has_date) return frame;
+  if (frame) fields.fail("frame", "a command has a frame or a timecode, not both");
+  const std::string label = fields.text("timecode");
+  const auto parsed = [&](const std::string& key, const auto& parse) {
+    try {
+      return parse();
+    } catch (const std::invalid_argument& error) {
+      fields.fail(key, error.what());
+    }
+  };
+  if (!has_date) {
+    if (!now) fields.fail("date", "it is needed while the desk has not locked to show time");
+    return parsed("timecode", [&] { return frame_labelled_next(show.rate, label, *now); });
+  }
+  const auto day = parsed("date", [&] { return parse_date(fields.text("date")); });
+  return parsed("timecode", [&] { return frame_labelled(show.rate, label, day); });
+}
+
 /// A full name is the operator's, a slash, and the client's own word.
 std::string full_sender(const Grant& grant, Fields& fields) {
   const std::string sender = fields.find("sender") == nullptr ? "api" : fields.text("sender");
@@ -77,13 +103,46 @@ std::string full_sender(const Grant& grant, Fields& fields) {
   return is_full ? sender : grant.name + "/" + sender;
 }
 
-std::vector<Id> read_cameras(const Show& show, const Json& names, const std::string& place) {
+template <class Thing>
+std::vector<Id> read_names(const std::map<Id, Thing>& things, std::string_view kind, const Json& names,
+                           const std::string& place) {
   if (!names.is_array() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
-    reject(place, "a list of cameras' names is needed");
+    reject(place, fmt::format("a list of {}s' names is needed", kind));
   }
-  std::vector<Id> cameras;
-  for (const Json& name : names) cameras.push_back(find_named(show.cameras, "camera", name, place).id);
-  return cameras;
+  std::vector<Id> ids;
+  for (const Json& name : names) ids.push_back(find_named(things, kind, name, place).id);
+  return ids;
+}
+
+void require_sight(const Show& show, const Grant& grant, std::string_view kind, const std::vector<Id>& ids) {
+  const TokenScope scope(show, grant);
+  for (const Id id : ids) {
+    if (!scope.sees(id)) refuse_sight(grant, kind, show.name_of(id));
+  }
+}
+
+/// A body whose one key lists things of that kind, all of which the token must see.
+template <class Thing>
+std::vector<Id> read_seen(const Show& show, const Grant& grant, const std::map<Id, Thing>& things,
+                          const std::string& kind, const Json& body) {
+  Fields fields(body, "");
+  const std::string key = kind + "s";
+  const Json& names = fields.required(key, Json::value_t::array);
+  fields.reject_unknown_keys();
+  std::vector<Id> ids = read_names(things, kind, names, key);
+  require_sight(show, grant, kind, ids);
+  return ids;
+}
+
+void require_salvo_size(const Fields& fields, const std::string& key, std::size_t outputs) {
+  if (outputs == 0 || outputs > kMaxSalvoOutputs)
+    fields.fail(key, fmt::format("1 to {} outputs are needed", kMaxSalvoOutputs));
+}
+
+void join_salvo(const Output& output, const std::string& key, Id& production) {
+  if (production != Id{} && output.production != production)
+    reject(key + "." + output.name, "the outputs of a salvo must be of one production");
+  production = output.production;
 }
 
 /// A null leaves its level as it is.
@@ -101,16 +160,11 @@ Sources read_sources(const Json& names, const std::string& place, std::string_vi
 std::vector<std::pair<const Output*, const Json*>> read_outputs(const Show& show, Fields& fields,
                                                                 const std::string& key, Id& production) {
   const Json& given = fields.required(key, Json::value_t::object);
-  if (given.empty() || given.size() > kMaxSalvoOutputs) {
-    fields.fail(key, fmt::format("1 to {} outputs are needed", kMaxSalvoOutputs));
-  }
+  require_salvo_size(fields, key, given.size());
   std::vector<std::pair<const Output*, const Json*>> entries;
   for (const auto& item : given.items()) {
     const Output& output = find_named(show.outputs, "output", item.key(), key);
-    if (production != Id{} && output.production != production) {
-      reject(key + "." + output.name, "the outputs of a salvo must be of one production");
-    }
-    production = output.production;
+    join_salvo(output, key, production);
     entries.emplace_back(&output, &item.value());
   }
   return entries;
@@ -121,12 +175,12 @@ void read_sound_changes(const Show& show, Fields& fields, Id& production, Change
     const std::string place = "sound." + output->name;
     const Sources sounds = read_sources(
         *names, place, R"(a sound's name, "follow" or null for each level)", [&](const std::string& name) {
-          const Sound* sound = find_sound(show, name);
-          if (sound == nullptr && name != "follow")
+          const auto sound = sound_named(show, name);
+          if (!sound)
             reject(place,
                    fmt::format(R"(the show has no sound "{:.200}", nor a camera of that name with sound)",
                                name));
-          return sound != nullptr ? sound->id : kFollow;
+          return *sound;
         });
     if (sounds.empty() || sounds.size() > output->sound.size())
       reject(place, fmt::format("it has {} sound level(s), and the list has {}", output->sound.size(),
@@ -138,7 +192,41 @@ void read_sound_changes(const Show& show, Fields& fields, Id& production, Change
   }
 }
 
+/// `salvo` and `preview` each say all that a command cuts.
+void require_alone(Fields& fields, const std::string& key) {
+  for (const char* other : {"changes", "sound", "salvo"}) {
+    if (other != key && fields.find(other) != nullptr)
+      fields.fail(key, fmt::format("it cannot go with {}", other));
+  }
+}
+
+Changes read_salvo(const Show& show, Fields& fields, Id& production) {
+  require_alone(fields, "salvo");
+  const std::string name = fields.text("salvo");
+  for (const auto& [id, owner] : show.productions) {
+    const auto salvo = std::ranges::find(owner.salvos, name, &Salvo::name);
+    if (salvo == owner.salvos.end()) continue;
+    production = id;
+    return salvo->changes;
+  }
+  fields.fail("salvo",
+              fmt::format(R"(the show has no salvo "{:.200}"; a name has the form PRODUCTION/SALVO)", name));
+}
+
+Changes read_previewed(const Show& show, Fields& fields, Id& production) {
+  require_alone(fields, "preview");
+  const std::vector<Id> outputs = read_names(show.outputs, "output", *fields.find("preview"), "preview");
+  require_salvo_size(fields, "preview", outputs.size());
+  Changes changes;
+  for (const Id id : outputs) {
+    join_salvo(show.outputs.at(id), "preview", production);
+    changes[id] = {};
+  }
+  return changes;
+}
+
 Changes read_changes(const Show& show, Fields& fields, Id& production) {
+  if (fields.find("salvo") != nullptr) return read_salvo(show, fields, production);
   Changes changes;
   const bool has_sound = fields.find("sound") != nullptr;
   if (fields.find("changes") != nullptr || !has_sound) {
@@ -146,8 +234,9 @@ Changes read_changes(const Show& show, Fields& fields, Id& production) {
       const std::string place = "changes." + output->name;
       changes[output->id] =
           read_sources(*names, place, "a camera's name or null for each layer", [&](const std::string& name) {
-            const Still* still = lookup_named(show.stills, name);
-            return still != nullptr ? still->id : find_named(show.cameras, "camera", name, place).id;
+            const auto picture = picture_named(show, name);
+            if (!picture) reject(place, fmt::format(R"(the show has no camera "{:.200}")", name));
+            return *picture;
           });
     }
   }
@@ -155,9 +244,16 @@ Changes read_changes(const Show& show, Fields& fields, Id& production) {
   return changes;
 }
 
-Take read_take(const Show& show, Fields& fields, Press& press) {
-  Changes changes = read_changes(show, fields, press.production);
-  const auto exact = read_frame(show, fields, "frame");
+Take read_take(const Show& show, Fields& fields, std::optional<FrameNumber> now, Press& press) {
+  const bool is_of_preview = fields.find("preview") != nullptr;
+  Changes changes = (is_of_preview ? read_previewed : read_changes)(show, fields, press.production);
+  for (const auto& [id, sources] : changes) {
+    // To the schedule an empty list means the preview, and a slip must not air that.
+    if (sources.empty() && !is_of_preview)
+      reject("take",
+             *check_sources(show, show.productions.at(press.production), show.outputs.at(id), sources));
+  }
+  const auto exact = read_exact_frame(show, fields, now);
   const auto first = read_frame(show, fields, "not_before");
   const auto last = read_frame(show, fields, "not_after");
   const auto patience_ms = fields.integer("patience_ms", kMaxPatienceMs);
@@ -172,13 +268,25 @@ Id read_production(const Show& show, Fields& fields) {
   return find_named(show.productions, "production", fields.text("production"), "production").id;
 }
 
-Cancel read_cancel(const Grant& grant, Fields& fields) {
+Action read_cancel(const Show& show, const Grant& grant, Fields& fields, std::optional<FrameNumber> now,
+                   Id& production) {
+  const auto frame = read_exact_frame(show, fields, now);
+  if (frame && fields.find("booking") != nullptr)
+    fields.fail("booking", "it cannot go with a frame or timecode");
+  if (frame && fields.find("output") != nullptr) {
+    if (fields.find("production") != nullptr) fields.fail("output", "it cannot go with production");
+    const Output& output = find_named(show.outputs, "output", fields.text("output"), "output");
+    production = output.production;
+    return CancelAt{*frame, output.id};
+  }
+  production = read_production(show, fields);
+  if (frame) return CancelAt{*frame};
   Fields booking(fields.required("booking", Json::value_t::object), "booking.");
   std::string sender = full_sender(grant, booking);
   const auto sequence = booking.integer("sequence", kMaxJsonInteger);
   if (!sequence) booking.fail("sequence", "a number is needed");
   booking.reject_unknown_keys();
-  return {{std::move(sender), static_cast<std::uint64_t>(*sequence)}};
+  return Cancel{{std::move(sender), static_cast<std::uint64_t>(*sequence)}};
 }
 
 void require_supervisor(const Grant& grant, std::string_view deed) {
@@ -193,14 +301,11 @@ void require_production(const Show& show, const Grant& grant, Id production) {
 }
 
 Action read_action(const Show& show, const Grant& grant, std::string_view type, Fields& fields,
-                   Press& press) {
-  if (type == "take") return read_take(show, fields, press);
+                   std::optional<FrameNumber> now, Press& press) {
+  if (type == "take") return read_take(show, fields, now, press);
   if (type == "preview") return Preview{read_changes(show, fields, press.production)};
-  if (type == "cancel") {
-    press.production = read_production(show, fields);
-    return read_cancel(grant, fields);
-  }
-  if (type != "lock") fields.fail("type", "it must be take, preview, cancel, lock or watch");
+  if (type == "cancel") return read_cancel(show, grant, fields, now, press.production);
+  if (type != "lock") fields.fail("type", "it must be take, preview, cancel, lock, watch, meters or listen");
   const Output& output = find_named(show.outputs, "output", fields.text("output"), "output");
   press.production = output.production;
   const bool force = fields.find("force") != nullptr && fields.flag("force");
@@ -260,7 +365,8 @@ Json parse_object(std::string_view text) {
   }
 }
 
-Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body) {
+Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,
+                 std::optional<FrameNumber> now) {
   Fields fields(body, "");
   Press press{.operator_name = grant.name, .sender = full_sender(grant, fields)};
   if (!press.sender.starts_with(grant.name + "/")) {
@@ -268,7 +374,9 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
   }
   press.sequence = fields.integer("sequence", kMaxJsonInteger);
   press.pressed_frame = read_frame(show, fields, "pressed_frame");
-  press.action = read_action(show, grant, type, fields, press);
+  // A retry repeats its press, and so means the same day by a timecode.
+  press.action =
+      read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
   fields.reject_unknown_keys();
   require_production(show, grant, press.production);
   if (const auto mistake = find_mistake(show, press.production, press.action)) reject(type, *mistake);
@@ -276,15 +384,50 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
 }
 
 std::vector<Id> read_watch(const Show& show, const Grant& grant, const Json& body) {
+  return read_seen(show, grant, show.cameras, "camera", body);
+}
+
+std::vector<Id> read_meters(const Show& show, const Grant& grant, const Json& body) {
+  return read_seen(show, grant, show.outputs, "output", body);
+}
+
+std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json& body) {
   Fields fields(body, "");
-  const Json& names = fields.required("cameras", Json::value_t::array);
+  const bool has_output = fields.find("output") != nullptr;
+  const auto level = fields.integer("level", kMaxSoundLevels).value_or(1);
+  const auto channel = fields.integer("channel", kMaxChannels).value_or(1);
   fields.reject_unknown_keys();
-  std::vector<Id> cameras = read_cameras(show, names, "cameras");
-  const TokenScope scope(show, grant);
-  for (const Id camera : cameras) {
-    if (!scope.sees(camera)) refuse_sight(grant, "camera", show.name_of(camera));
+  if (!has_output) return std::nullopt;
+  const Output& output = find_named(show.outputs, "output", fields.text("output"), "output");
+  require_sight(show, grant, "output", {output.id});
+  if (level < 1 || level > std::ssize(output.sound))
+    fields.fail("level", fmt::format("{} has {} sound level(s)", output.name, output.sound.size()));
+  const SoundLevel& sound = output.sound[level - 1];
+  if (!sound.format.is_pcm())
+    fields.fail("level", "AM824 may hold coded data, which would be heard as noise");
+  if (channel < 1 || channel > sound.format.channels)
+    fields.fail("channel", fmt::format("that level has {} channel(s)", sound.format.channels));
+  return Tap{sound.flow, static_cast<std::uint8_t>(channel - 1)};
+}
+
+Pages read_pages(const Show& show, const Grant& grant, const Json& body) {
+  Fields fields(body, "");
+  const Json& given = fields.required("pages", Json::value_t::object);
+  fields.reject_unknown_keys();
+  Pages pages;
+  std::vector<Id> all;
+  for (const auto& page : given.items()) {
+    if (page.key().empty() || page.key().size() > kMaxPageNameBytes || has_control_character(page.key()))
+      fields.fail("pages",
+                  fmt::format("a name needs 1 to {} bytes, with no control character", kMaxPageNameBytes));
+    const std::string place = "pages." + page.key();
+    const auto& cameras = pages[page.key()] = read_names(show.cameras, "camera", page.value(), place);
+    if (cameras.size() > kMaxPageCameras || std::set(cameras.begin(), cameras.end()).size() < cameras.size())
+      reject(place, fmt::format("a page has at most {} cameras, each once", kMaxPageCameras));
+    all.insert(all.end(), cameras.begin(), cameras.end());
   }
-  return cameras;
+  require_sight(show, grant, "camera", all);
+  return pages;
 }
 
 Id read_start(const Show& show, const Grant& grant, const Json& body) {

@@ -27,9 +27,16 @@ class ApiError : public std::runtime_error {
 
 Json parse_object(std::string_view text);
 
-/// `type` is "take", "preview", "cancel" or "lock".
-Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body);
+/// `type` is "take", "preview", "cancel" or "lock". `now` gives a timecode its day, if the body does not.
+Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,
+                 std::optional<FrameNumber> now = {});
 std::vector<Id> read_watch(const Show& show, const Grant& grant, const Json& body);
+/// The outputs whose meters a socket wants.
+std::vector<Id> read_meters(const Show& show, const Grant& grant, const Json& body);
+/// Nothing, for an end to listening.
+std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json& body);
+/// Pages to save. One with no cameras is to be deleted.
+Pages read_pages(const Show& show, const Grant& grant, const Json& body);
 /// The production that a supervisor orders to start.
 Id read_start(const Show& show, const Grant& grant, const Json& body);
 

@@ -23,8 +23,8 @@ http::Socket::Message event_of_fields(const char* type, std::string_view fields)
 
 }  // namespace
 
-Streams::Streams(ApiContext& context, Viewers& viewers)
-    : context_(context), viewers_(viewers), show_(context.desk_handle.show()) {
+Streams::Streams(ApiContext& context, Viewers& viewers, Listeners& listeners)
+    : context_(context), viewers_(viewers), listeners_(listeners), show_(context.desk_handle.show()) {
   context_.thread.every(kAnnouncePeriod, [this] { announce(); });
 }
 
@@ -43,6 +43,7 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
             return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
                                       [this, client](const std::string& /*reason*/) {
                                         viewers_.watch(client->socket, {});
+                                        listeners_.forget(client->socket);
                                         clients_.erase(client);
                                       }};
           }};
@@ -59,6 +60,7 @@ void Streams::close_withdrawn() {
 void Streams::dismiss(Client& client) {
   client.following = {};
   watch(client, {});
+  listeners_.forget(client.socket);
   client.socket->close(context_.authorizer.has_expired(client.token_hash) ? "the token has expired"
                                                                           : "the token has been withdrawn");
 }
@@ -105,7 +107,10 @@ void Streams::on_message(Client& client, const std::string& text) {
     body.erase("id");
     body.erase("type");
     const Grant& grant = context_.authorizer.admit(context_.desk_handle.now(), client.token_hash, 1);
-    if (type == "watch") return watch(client, read_watch(*context_.desk_handle.show(), grant, body));
+    const Show& show = *context_.desk_handle.show();
+    if (type == "watch") return watch(client, read_watch(show, grant, body));
+    if (type == "meters") return listeners_.meter(client.socket, read_meters(show, grant, body));
+    if (type == "listen") return listeners_.listen(client.socket, read_listen(show, grant, body));
     context_.command(client.token_hash, grant, type, body, client.socket->arrived,
                      [id, weak = std::weak_ptr(client.socket)](Json answer) {
                        answer["id"] = id;
@@ -129,6 +134,7 @@ void Streams::follow_show() {
   show_events_.clear();
   told_.clear();
   context_.desk_handle.follow_afresh();
+  listeners_.ask_receivers();
   for (Client& client : clients_) {
     if (client.following.events) client.socket->send(show_event(client.grant));
     if (client.cameras.empty()) continue;

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "desk/api/listeners.h"
 #include "desk/api/pictures/viewers.h"
 #include "desk/api/view_events.h"
 
@@ -25,7 +26,7 @@ struct Following {
 /// The desk's WebSockets: commands in, and answers and changes out.
 class Streams {
  public:
-  Streams(ApiContext& context, Viewers& viewers);
+  Streams(ApiContext& context, Viewers& viewers, Listeners& listeners);
 
   http::Upgrade upgrade(const http::Request& request, std::string token_hash, Following following);
   void close_withdrawn();
@@ -64,6 +65,7 @@ class Streams {
 
   ApiContext& context_;
   Viewers& viewers_;
+  Listeners& listeners_;
   std::list<Client> clients_;
   ShowPtr show_;
   /// By Grant::sights. Each is made when it is first needed.

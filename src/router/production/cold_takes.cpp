@@ -26,8 +26,9 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
                          const JudgedCommand& judged, Duration spread) {
   const Command& command = judged.command;
   const auto* take = std::get_if<Take>(&command.action);
-  // Only one router has a fallback, and it may make no output.
-  if (take == nullptr || command.replaces || judged.unknown_camera || judged.warnings != Warnings{})
+  // Only one router has a fallback, and it may make no output. None knows yet what a take of a preview needs.
+  if (take == nullptr || command.replaces || takes_preview(command) || judged.unknown_camera ||
+      judged.warnings != Warnings{})
     return false;
   const Show& show = node_.show();
   const ShowTime time = node_.timebase().show(now);

@@ -18,7 +18,7 @@ constexpr int kMostTicksForHold = 2;
 
 bool has(const std::vector<Id>& ids, Id id) { return std::ranges::find(ids, id) != ids.end(); }
 
-/// A camera from each venue, standing for whichever a cancelled booking would leave on air.
+/// A camera from each venue, standing for whichever the schedule finds when it decides a command.
 Changes any_cameras(const Show& show, const Production& production) {
   Changes cameras;
   for (const Id venue : production.venues) {
@@ -28,10 +28,16 @@ Changes any_cameras(const Show& show, const Production& production) {
   return cameras;
 }
 
+/// A cancel leaves earlier cameras on air, and a preview may change before its take is decided.
+bool needs_unnamed_cameras(const Command& command) {
+  return std::holds_alternative<Cancel>(command.action) || std::holds_alternative<CancelAt>(command.action) ||
+         takes_preview(command);
+}
+
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
 /// takes, even if an earlier one cuts the camera away.
 void keep_warm(const ScheduleState& before_tick, JudgedCommand& judged) {
-  if (std::holds_alternative<Take>(judged.command.action))
+  if (std::holds_alternative<Take>(judged.command.action) && !takes_preview(judged.command))
     judged.cold = first_warm_frame(before_tick, judged);
 }
 
@@ -170,20 +176,37 @@ FrameNumber PendingCommands::cold_frame(MonoTime now, MonoTime sent, const Produ
   return first_cold_frame(node_, now, production, changes_of(pending.command), asked);
 }
 
+/// A take of a preview may come hard on the heels of that preview, which is then not in the state yet.
+Changes PendingCommands::expected_changes(const Pending& pending) const {
+  Changes changes = changes_in(member_.state(), pending.command);
+  if (!takes_preview(pending.command)) return changes;
+  for (const Pending* earlier : with_earlier_takes(pending_, pending_.find(pending.key))) {
+    if (earlier->decided || !std::holds_alternative<Preview>(earlier->command.action)) continue;
+    for (const auto& [id, previewed] : changes_of(earlier->command)) {
+      Sources* sources = lookup(changes, id);
+      if (sources == nullptr) continue;
+      sources->resize(std::max(sources->size(), previewed.size()), kNotNamed);
+      for (std::size_t level = 0; level < previewed.size(); ++level) {
+        if (is_named(previewed, level)) (*sources)[level] = previewed[level];
+      }
+    }
+  }
+  return changes;
+}
+
 JudgedCommand PendingCommands::judge(MonoTime now, const Production& production, FrameNumber tick,
                                      const Pending& pending) const {
   const Show& show = node_.show();
-  const Changes& changes = changes_of(pending.command);
   JudgedCommand judged{pending.command};
-  if (std::holds_alternative<Cancel>(pending.command.action)) {
+  if (needs_unnamed_cameras(pending.command)) {
     // Nothing is asked for until the tick is committed.
     judged.cold = first_cold_frame(node_, now, production, any_cameras(show, production),
                                    {node_.timebase().show(now + member_.wanted_lead())});
-    return judged;
+  } else {
+    judged.cold = cold_frame(now, now, production, pending);
+    cold_takes_.promise(production, pending.key, tick, judged);
   }
-  judged.cold = cold_frame(now, now, production, pending);
-  cold_takes_.promise(production, pending.key, tick, judged);
-  for (const auto& change : changes) {
+  for (const auto& change : expected_changes(pending)) {
     for (const Id id : named_sources(change.second)) {
       if (show.stills.contains(id)) {
         judged.carried.push_back(id);

@@ -63,6 +63,7 @@ class PendingCommands {
   /// By estimate alone, for a batch that is sent at `sent`.
   FrameNumber cold_frame(MonoTime now, MonoTime sent, const Production& production,
                          const Pending& pending) const;
+  Changes expected_changes(const Pending& pending) const;
   JudgedCommand judge(MonoTime now, const Production& production, FrameNumber tick,
                       const Pending& pending) const;
   std::optional<Answer> answer_for(const CommandKey& key, const Pending& pending) const;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "time/timecode.h"
+
 namespace framelock {
 namespace {
 
@@ -69,7 +71,7 @@ void Viewers::send_ready() {
 std::string Viewers::instant(ShowTime now, const std::vector<Id>& cameras, FrameNumber frame) const {
   const Show& show = *context_.desk_handle.show();
   Json header{{"frame", frame},
-              {"timecode", show.rate.timecode(frame)},
+              {"timecode", timecode_of(show.rate, frame).label()},
               {"age_ms", to_ms(now - show.rate.capture(frame))},
               {"tiles", Json::array()}};
   for (const Id camera : cameras) {

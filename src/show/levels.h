@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "wire/id.h"
@@ -14,6 +15,11 @@ using Level = std::uint8_t;
 
 /// A source for each of an output's levels, in their order. A command's may stop short of the sound levels.
 using Sources = std::vector<Id>;
+
+/// By output.
+using Changes = std::map<Id, Sources>;
+
+inline constexpr std::size_t kMaxSalvoOutputs = 64;
 
 /// Stands in Sources for a level that is not named.
 inline constexpr Id kNotNamed{};

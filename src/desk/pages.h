@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "access/pages.h"
+#include "node/node.h"
+
+namespace framelock {
+
+/// Reads and edits operators' pages, which the routers keep. It reads from all of them, and writes the newest
+/// back to those that lack it, so a router that was away or lost its disk catches up at the next look.
+class DeskPages {
+ public:
+  enum class Failure : std::uint8_t { kNone, kTooManyPages, kBusy, kNoRouters };
+  /// The pages are those that two disks now hold, unless it failed.
+  using Done = std::function<void(Failure, const Pages&)>;
+
+  explicit DeskPages(Node& node) : node_(node) {}
+
+  /// Each of `edits` replaces the page of its name, or deletes it if it has no cameras. With none, it reads.
+  void edit(MonoTime now, const std::string& operator_name, Pages edits, Done done);
+  /// False if it makes no sense.
+  bool on_message(MonoTime now, const Message& message);
+  MonoTime poll(MonoTime now);
+
+ private:
+  struct Job {
+    Pages edits;
+    std::vector<Done> callers;
+  };
+  /// One book, offered to every router.
+  struct Round {
+    std::uint64_t number = 0;
+    PageBook offered;
+    bool is_writing = false;
+    std::map<Id, PageBook> answers;
+    MonoTime began;
+    MonoTime next_ask;
+  };
+  /// An operator's jobs take turns, so that no edit undoes another. The round is for the first.
+  struct Queue {
+    std::deque<Job> jobs;
+    Round round;
+  };
+
+  void begin_round(MonoTime now, Queue& queue, PageBook offered, bool is_writing);
+  void advance(MonoTime now, const std::string& operator_name, Queue& queue);
+  void finish(MonoTime now, Queue& queue, Failure failure, const Pages& pages = {});
+
+  Node& node_;
+  std::map<std::string, Queue> queues_;  ///< By operator.
+  MonoTime next_look_;
+};
+
+}  // namespace framelock

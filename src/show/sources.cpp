@@ -1,0 +1,82 @@
+#include "show/sources.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace framelock {
+namespace {
+
+using Mistake = std::optional<std::string>;
+
+Mistake check_sounds(const Show& show, const Production& production, const Output& output,
+                     const Sources& sources) {
+  for (std::size_t level = 0; level < output.sound.size(); ++level) {
+    const Id id = sound_entry(output, sources, level, kNotNamed);
+    if (id == kNotNamed || id == kFollow) continue;
+    const Sound* sound = lookup(show.sounds, id);
+    if (sound == nullptr) return fmt::format("{}: there is no sound {}", output.name, show.name_of(id));
+    if (std::ranges::count(production.venues, sound->venue) == 0)
+      return fmt::format("{}: {} is at a venue that {} does not use", output.name, sound->name,
+                         production.name);
+    if (const SoundFormat format = output.sound[level].format; format != sound->format) {
+      return fmt::format("{}: its sound level {} is {}, but {} is {}", output.name, level + 1,
+                         format.to_string(), sound->name, sound->format.to_string());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::span<const Id> cameras_in(const Output& output, const Sources& sources) {
+  return std::span(sources).first(std::min(output.initial.size(), sources.size()));
+}
+
+Id sound_entry(const Output& output, const Sources& sources, std::size_t level, Id otherwise) {
+  const std::size_t place = output.initial.size() + level;
+  return place < sources.size() ? sources[place] : otherwise;
+}
+
+std::optional<Id> picture_named(const Show& show, std::string_view name) {
+  if (const Still* still = lookup_named(show.stills, name)) return still->id;
+  if (const Camera* camera = lookup_named(show.cameras, name)) return camera->id;
+  return std::nullopt;
+}
+
+std::optional<Id> sound_named(const Show& show, std::string_view name) {
+  if (const Sound* sound = find_sound(show, name)) return sound->id;
+  if (name == "follow") return kFollow;
+  return std::nullopt;
+}
+
+Mistake check_sources(const Show& show, const Production& production, const Output& output,
+                      const Sources& sources) {
+  const std::span<const Id> cameras = cameras_in(output, sources);
+  const auto sounds = std::span(sources).subspan(cameras.size());
+  if (cameras.size() < output.initial.size() || sounds.size() > output.sound.size() ||
+      std::ranges::any_of(sounds, [&](Id id) { return show.cameras.contains(id); })) {
+    return fmt::format("{}: it needs {} camera(s), one for each layer, not {}", output.name,
+                       output.initial.size(), sources.size());
+  }
+  if (std::ranges::count(sources, kNotNamed) == std::ssize(sources))
+    return fmt::format("{}: it names a camera for no layer{}", output.name,
+                       sounds.empty() ? "" : ", and no sound");
+  for (const Id id : cameras) {
+    if (id == kNotNamed) continue;
+    if (show.stills.contains(id)) {
+      if (std::ranges::count(output.fallback.sources, id) > 0) continue;
+      return fmt::format("{}: {} is not one of its fallbacks", output.name, show.name_of(id));
+    }
+    const Camera* camera = lookup(show.cameras, id);
+    if (camera == nullptr) return fmt::format("{}: there is no camera {}", output.name, show.name_of(id));
+    if (std::ranges::find(production.venues, camera->venue) == production.venues.end()) {
+      return fmt::format("{}: {} is at a venue that {} does not use", output.name, camera->name,
+                         production.name);
+    }
+    if (auto conflict = format_conflict(output, *camera)) return conflict;
+  }
+  return check_sounds(show, production, output, sources);
+}
+
+}  // namespace framelock
