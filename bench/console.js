@@ -3,6 +3,7 @@
 //   node bench/console.js sight DELAY_MS [router|hub] [TAKES]   how many takes land on the frame that was seen
 //   node bench/console.js watch OPERATORS                       the frame rate of 24 tiles, while others watch
 //   node bench/console.js engineer OPERATORS                    repeats, while all have the engineer's page open and a router dies
+//   node bench/console.js listen OPERATORS                      the same, and each has every meter and listens
 //
 // Venues are 80 ms from every hub, and the hubs 80 ms from each other.
 import { execFileSync, spawn } from "node:child_process";
@@ -22,11 +23,11 @@ const folder = fs.mkdtempSync(`${os.tmpdir()}/framelock-`);
 /**
  * Starts a drill. The console's hub is the last: the home of a production that survives a router, and
  * another hub for one that survives a hub.
- * @param {{survive: string, delayMs: number, seconds: number, perMinute: number, events?: string}} plan
+ * @param {{survive: string, delayMs: number, seconds: number, perMinute: number, events?: string, channels?: number}} plan
  */
-async function startDrill({ survive, delayMs, seconds, perMinute, events = "" }) {
+async function startDrill({ survive, delayMs, seconds, perMinute, events = "", channels = 0 }) {
   const hubs = survive === "hub" ? ["london", "madrid", "oslo"] : ["london"];
-  const text = `name = "console"\nduration_s = ${seconds}\n[video]\nmbps = 10\n[network]\ndelay_ms = 80
+  const text = `name = "console"\nduration_s = ${seconds}\n[video]\nmbps = 10\nsound_channels = ${channels}\n[network]\ndelay_ms = 80
     [[venue]]\nname = "wembley"\ncameras = 24\n[[venue]]\nname = "anfield"\ncameras = 24
     ${hubs.map((hub) => `[[hub]]\nname = "${hub}"`).join("\n")}
     [[production]]\nname = "world"\nhub = "london"\noutputs = 10\ndelay_ms = ${delayMs}\nsurvive = "${survive}"
@@ -112,13 +113,14 @@ async function measureSight(delayMs, survive, takes) {
   await desk.ended;
 }
 
-/** All of them are at one desk, and all but Chromium only read. @param {number} operators */
-async function measureWatching(operators) {
+/** All of them are at one desk, and all but Chromium only read. @param {number} operators @param {boolean} listens */
+async function measureWatching(operators, listens) {
   const desk = await startDrill({
     survive: "router",
     delayMs: 200,
     seconds: WATCH_SECONDS + 10,
     perMinute: 400,
+    channels: listens ? 2 : 0,
   });
   const headers = { authorization: `Bearer ${desk.token}` };
   const counts = Array(operators - 1).fill(0);
@@ -127,6 +129,13 @@ async function measureWatching(operators) {
     const socket = new WebSocket(`ws://${desk.address}/v1/commands`, { headers });
     socket.on("open", () => socket.send(JSON.stringify({ type: "watch", cameras })));
     socket.on("message", () => ++counts[at]);
+    if (!listens) return;
+    const outputs = [...Array(10).keys()].map((place) => `world/out${place + 1}`);
+    const sound = new WebSocket(`ws://${desk.address}/v1/commands`, { headers });
+    sound.on("open", () => {
+      sound.send(JSON.stringify({ type: "meters", outputs }));
+      sound.send(JSON.stringify({ type: "listen", output: outputs[at % outputs.length] }));
+    });
   });
   const report = await observeDrawing(await openConsole(desk));
   counts.fill(0);
@@ -203,11 +212,13 @@ function reportDrill() {
 }
 
 const [what, number, survive = "router", takes = "200"] = process.argv.slice(2);
-if (!["sight", "watch", "engineer"].includes(what) || !Number(number))
+if (!["sight", "watch", "listen", "engineer"].includes(what) || !Number(number))
   throw new Error("see the top of bench/console.js");
 const browser = await launchBrowser();
 await (what === "sight"
   ? measureSight(Number(number), survive, Number(takes))
-  : (what === "watch" ? measureWatching : measureEngineers)(Number(number)));
+  : what === "engineer"
+    ? measureEngineers(Number(number))
+    : measureWatching(Number(number), what === "listen"));
 await browser.close();
 fs.rmSync(folder, { recursive: true });

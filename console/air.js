@@ -11,6 +11,18 @@ const WORDS = { absent: "OFF AIR", frozen: "FROZEN", silent: "SILENT" };
 /** What viewers lack, in a word. Empty if they lack nothing, or nothing is known. @param {Output} output */
 export const troubleOf = ({ air }) => (air && air.state !== "on_air" ? WORDS[air.state] : "");
 
+/** Whether viewers get no moving picture. @param {Output} output */
+export const isStopped = ({ air }) => air?.state === "frozen" || air?.state === "absent";
+
+/** Fills the cover of an output's monitor with its trouble and the cause. @param {HTMLElement} cover @param {Output} [output] */
+export function showAir(cover, output) {
+  const [trouble, cause] = [output ? troubleOf(output) : "", output?.air?.cause ?? ""];
+  refill(cover, [trouble, cause], () => {
+    cover.dataset.state = output?.air?.state ?? "";
+    return trouble ? [make("b", {}, trouble), cause] : [];
+  });
+}
+
 /** Such as "2 of 30 outputs FROZEN, 1 SILENT". @param {Output[]} outputs */
 export function countTroubles(outputs) {
   return Object.values(WORDS)

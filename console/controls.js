@@ -30,7 +30,13 @@ export class RowOrder {
 
 /** The second half of a double click on a dialog's button lands on whatever was under it. */
 let dialogClosedAt = -Infinity;
-addEventListener("submit", ({ timeStamp }) => (dialogClosedAt = timeStamp));
+addEventListener(
+  "click",
+  ({ target, timeStamp }) => {
+    if (target instanceof Element && target.closest("dialog")) dialogClosedAt = timeStamp;
+  },
+  { capture: true },
+);
 
 /** @type {(what: string, reason: string) => void} */
 let tellDropped = () => {};
@@ -63,7 +69,7 @@ export function onPress(element, action) {
  * A press on it is not also one on its row. A double click counts once, since by the second click another
  * button may have moved into its place.
  * @param {string} text
- * @param {() => unknown} action
+ * @param {(event: MouseEvent) => unknown} action
  * @param {Partial<HTMLButtonElement>} properties
  */
 export function button(text, action, properties = {}) {
@@ -71,7 +77,7 @@ export function button(text, action, properties = {}) {
   element.onpointerdown = (event) => event.stopPropagation();
   element.onclick = (event) => {
     event.stopPropagation();
-    if (event.detail < 2) action();
+    if (event.detail < 2) action(event);
   };
   return element;
 }

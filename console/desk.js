@@ -90,9 +90,19 @@ export class Desk {
   }
 
   /** @param {string} path */
-  async get(path, signal = AbortSignal.timeout(ANSWER_TIMEOUT_MS)) {
-    const headers = { authorization: `Bearer ${this.token}` };
-    const response = await fetch(path, { headers, signal });
+  get(path, signal = AbortSignal.timeout(ANSWER_TIMEOUT_MS)) {
+    return this.#fetch(path, { signal });
+  }
+
+  /** @param {string} path @param {object} body */
+  post(path, body) {
+    const signal = AbortSignal.timeout(ANSWER_TIMEOUT_MS);
+    return this.#fetch(path, { method: "POST", body: JSON.stringify(body), signal });
+  }
+
+  /** @param {string} path @param {RequestInit} request */
+  async #fetch(path, request) {
+    const response = await fetch(path, { ...request, headers: { authorization: `Bearer ${this.token}` } });
     if (response.ok) return response;
     const { error } = await response.json();
     if (response.status === 401) {

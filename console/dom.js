@@ -55,3 +55,16 @@ export function setOptions(select, names, chosen) {
 
 /** @param {HTMLCanvasElement} canvas */
 export const contextOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+
+/** However often the result is called, `action` runs once, before the screen's next refresh. @param {() => void} action */
+export function oncePerRefresh(action) {
+  let isDue = false;
+  return () => {
+    if (isDue) return;
+    isDue = true;
+    requestAnimationFrame(() => {
+      isDue = false;
+      action();
+    });
+  };
+}

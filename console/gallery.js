@@ -1,17 +1,19 @@
 // The director's page: it joins the desk, the pictures and the operator's keys.
 
 /** @import {Desk} from "./desk.js" */
-import { frozenOn, troubleOf, Troubles } from "./air.js";
+/** @import {Sound} from "./sound.js" */
+import { frozenOn, isStopped, showAir, Troubles } from "./air.js";
+import { BookingDialog } from "./booking.js";
 import { ask, button, onDroppedPress, onPress, onSwitcherKey } from "./controls.js";
 import { CutList } from "./cuts.js";
-import { byId, make, refill, setOptions, setText, styled } from "./dom.js";
-import { listLevels } from "./levels.js";
+import { byId, make, oncePerRefresh, refill, setOptions, setText, styled } from "./dom.js";
+import { Levels } from "./levels.js";
 import { Multiviewer } from "./multiviewer.js";
 import { describeShot, splitName } from "./names.js";
 import { listOutputs } from "./outputs.js";
 import { Pages } from "./pages.js";
 import { Pictures } from "./pictures.js";
-import { STALE_AFTER_MS } from "./socket.js";
+import { Salvos } from "./salvos.js";
 import { programAt, Switcher } from "./switcher.js";
 
 export class Gallery {
@@ -20,20 +22,26 @@ export class Gallery {
   #pages;
   #cuts;
   #troubles;
+  #levels;
+  #booking;
+  #salvos;
   #multiviewer = new Multiviewer((camera, direct, pressedAt) => this.#press(camera, direct, pressedAt));
   /** The frame that is on screen. @type {number | undefined} */
   #seen;
-  #isDrawDue = false;
+  drawSoon = oncePerRefresh(() => this.#draw());
 
-  /** @param {Desk} desk */
-  constructor(desk) {
+  /** @param {Desk} desk @param {Sound} sound */
+  constructor(desk, sound) {
     this.#desk = desk;
-    this.#pictures = new Pictures(desk.token, () => this.#drawSoon());
+    this.#pictures = new Pictures(desk.token, this.drawSoon);
     this.switcher = new Switcher(desk);
     this.switcher.confirm = ask;
-    this.#pages = new Pages(this.switcher);
+    this.#pages = new Pages(desk, this.switcher);
     this.#cuts = new CutList(desk, this.switcher);
     this.#troubles = new Troubles(desk);
+    this.#levels = new Levels(desk, this.switcher, sound);
+    this.#booking = new BookingDialog(desk, this.switcher);
+    this.#salvos = new Salvos(this.switcher, this.#booking);
 
     const select = byId("production", HTMLSelectElement);
     select.onchange = () => this.switcher.chooseProduction(select.value);
@@ -44,14 +52,16 @@ export class Gallery {
 
   update() {
     this.switcher.followShow();
-    this.#pages.update(this.#desk.grant?.operator);
+    this.#pages.update();
     this.#cuts.update();
     const { production, output, cameras: offered } = this.switcher;
     const { cameras } = this.#pages;
     const names = this.#desk.show?.productions.map(({ name }) => name) ?? [];
     setOptions(byId("production", HTMLSelectElement), names, production?.name ?? "");
     listOutputs(this.switcher);
-    listLevels(this.#desk, this.switcher);
+    this.#levels.update();
+    this.#booking.update();
+    this.#salvos.update();
     this.#troubles.update(this.switcher.chosen.production, this.switcher.outputs);
     this.#describeOutput();
     this.#describeTake();
@@ -68,28 +78,19 @@ export class Gallery {
       offered.includes(camera),
     );
     this.#pictures.watch(byId("gallery").hidden || document.hidden ? [] : wanted);
-    this.#drawSoon();
+    this.drawSoon();
   }
 
   /** @param {string} camera @param {boolean} direct @param {number} pressedAt */
   #press(camera, direct, pressedAt) {
-    if (direct && this.#pages.hasShifted) this.switcher.refuse(camera, "the tiles have just moved");
+    if (!this.switcher.cameras.includes(camera))
+      this.switcher.refuse("that tile", "its camera is not in this production");
+    else if (direct && this.#pages.hasShifted) this.switcher.refuse(camera, "the tiles have just moved");
     else this.switcher.press(camera, this.#seen, direct, pressedAt);
   }
 
-  #drawSoon() {
-    if (this.#isDrawDue) return;
-    this.#isDrawDue = true;
-    requestAnimationFrame(() => {
-      this.#isDrawDue = false;
-      this.#draw();
-    });
-  }
-
   #draw() {
-    const newest = this.#pictures.next();
-    const ageMs = (this.#desk.frame - (newest?.frame ?? NaN)) * this.#desk.periodMs;
-    const instant = Math.abs(ageMs) < STALE_AFTER_MS ? newest : undefined;
+    const instant = this.#pictures.next(this.#desk);
     const { output, outputs } = this.switcher;
     this.#seen = instant?.frame;
     const tally = {
@@ -97,18 +98,14 @@ export class Gallery {
       preview: output ? this.switcher.previewOf(output, this.#seen) : [],
       elsewhere: outputs.flatMap((other) => programAt(other, this.#seen)),
     };
-    const isStopped = output && ["frozen", "absent"].includes(output.air?.state ?? "");
-    this.#multiviewer.draw(instant, tally, isStopped ? frozenOn(output) : undefined);
+    this.#multiviewer.draw(instant, tally, output && isStopped(output) ? frozenOn(output) : undefined);
+    this.#levels.draw();
   }
 
   #describeOutput() {
     const { layer, output, mayCut } = this.switcher;
     setText("holder", output?.locked_by ? `Locked by ${output.locked_by}` : "");
-    const trouble = output ? troubleOf(output) : "";
-    byId("air").dataset.state = output?.air?.state ?? "";
-    refill(byId("air"), [trouble, output?.air?.cause], () =>
-      trouble ? [make("b", {}, trouble), output?.air?.cause ?? ""] : [],
-    );
+    showAir(byId("air"), output);
     const other = output ? this.switcher.otherPreviewOf(output) : [];
     refill(byId("other-preview"), [output?.name, output?.previewed_by, other, mayCut], () =>
       output && other.length > 0
@@ -179,6 +176,8 @@ export class Gallery {
       "/": () => byId("search", HTMLInputElement).focus(),
       backspace: () => this.#cuts.dismiss(),
       s: () => output && switcher.toggleSalvo(output),
+      b: () => this.#booking.openForPreview(),
+      n: () => this.#salvos.open(),
       escape: () => switcher.salvo.clear(),
       l: () => output && switcher.toggleLock(output),
       y: () => output && switcher.chooseLayer((switcher.layer + 1) % output.program.length),

@@ -1,34 +1,55 @@
-// The chosen output's sound levels: what each carries, and the dialog that cuts one.
+// The chosen output's sound levels: what each carries, its meter, and the dialog that cuts one.
 
 /** @import {Desk} from "./desk.js" */
+/** @import {Sound} from "./sound.js" */
 /** @import {Switcher} from "./switcher.js" */
 import { button } from "./controls.js";
 import { byId, make, refill, setText } from "./dom.js";
+import { Meter } from "./meter.js";
 import { oneLine } from "./names.js";
 
-/** @param {Desk} desk @param {Switcher} switcher */
-export function listLevels(desk, switcher) {
-  const { output, mayCut } = switcher;
-  const { name = "", sound = [], heard = [] } = output ?? {};
-  const list = byId("levels");
-  // The buttons outlast what they say, which changes with every cut, so that they keep a click.
-  refill(list, [name, heard.length, mayCut], () =>
-    heard.map((_, level) =>
-      button("", () => chooseSound(desk, switcher, name, level), {
-        disabled: !mayCut,
-        ariaLabel: `Sound ${level + 1}`,
-      }),
-    ),
-  );
-  heard.forEach((source, level) => {
-    const item = /** @type {HTMLElement} */ (list.children[level]);
-    const isAway = sound[level] !== "follow";
-    item.classList.toggle("breakaway", isAway);
-    refill(item, [source, isAway], () => [
-      make("b", {}, `Sound ${level + 1} ${isAway ? "BREAKAWAY" : "follows"}`),
-      oneLine(source ?? "silence"),
-    ]);
-  });
+export class Levels {
+  /** @type {{cut: HTMLElement, meter: Meter}[]} */
+  #items = [];
+  #desk;
+  #switcher;
+  #sound;
+
+  /** @param {Desk} desk @param {Switcher} switcher @param {Sound} sound */
+  constructor(desk, switcher, sound) {
+    this.#desk = desk;
+    this.#switcher = switcher;
+    this.#sound = sound;
+  }
+
+  update() {
+    const { output, mayCut } = this.#switcher;
+    const { name = "", sound = [], heard = [] } = output ?? {};
+    // The buttons outlast what they say, which changes with every cut, so that they keep a click.
+    refill(byId("levels"), [name, heard.length, mayCut], () => {
+      this.#items = heard.map((_, level) => ({
+        cut: button("", () => chooseSound(this.#desk, this.#switcher, name, level), {
+          className: "level",
+          disabled: !mayCut,
+          ariaLabel: `Sound ${level + 1}`,
+        }),
+        meter: new Meter(this.#sound, name, level + 1),
+      }));
+      return this.#items.flatMap(({ cut, meter }) => [meter.element, cut]);
+    });
+    this.#items.forEach(({ cut }, level) => {
+      const isAway = sound[level] !== "follow";
+      cut.classList.toggle("breakaway", isAway);
+      refill(cut, [heard[level], isAway], () => [
+        make("b", {}, `Sound ${level + 1} ${isAway ? "BREAKAWAY" : "follows"}`),
+        oneLine(heard[level] ?? "silence"),
+      ]);
+    });
+  }
+
+  draw() {
+    for (const { meter } of this.#items) meter.draw();
+  }
 }
 
 /** @param {Desk} desk @param {Switcher} switcher @param {string} output @param {number} level */

@@ -1,12 +1,16 @@
 import { fromAddress, putInAddress } from "./address.js";
 import { countTroubles } from "./air.js";
 import { Desk } from "./desk.js";
-import { byId, setText } from "./dom.js";
+import { byId, oncePerRefresh, setText } from "./dom.js";
 import { Engineer } from "./engineer.js";
 import { Gallery } from "./gallery.js";
+import { Sound } from "./sound.js";
+import { Wall } from "./wall.js";
 
 /** Staleness has no event of its own, so the page looks for it this often. */
 const UPDATE_PERIOD_MS = 100;
+/** The address names one of these, or else it is the gallery's. */
+const OTHER_PAGES = ["wall", "engineer"];
 
 /** Whoever signs in does not inherit the shots that another lined up. @param {string} token */
 function useToken(token) {
@@ -52,7 +56,7 @@ function signIn(cause) {
 }
 
 function showChosenPage() {
-  const chosen = fromAddress("engineer") === null ? "gallery" : "engineer";
+  const chosen = OTHER_PAGES.find((page) => fromAddress(page) !== null) ?? "gallery";
   for (const page of document.querySelectorAll("main")) page.hidden = page.id !== chosen;
   for (const link of document.querySelectorAll("a")) link.ariaCurrent = String(link.hash === `#${chosen}`);
 }
@@ -60,11 +64,16 @@ function showChosenPage() {
 /** @param {string} token */
 function run(token) {
   const desk = new Desk(token);
-  const gallery = new Gallery(desk);
+  const sound = new Sound(desk);
+  const gallery = new Gallery(desk, sound);
+  const wall = new Wall(desk, sound);
   const engineer = new Engineer(desk);
   const update = () => {
     showChosenPage();
     gallery.update();
+    wall.update();
+    const isAtGallery = !byId("gallery").hidden && !document.hidden;
+    sound.update(isAtGallery ? [gallery.switcher.chosen.output] : wall.inSight.map(({ name }) => name));
     engineer.update();
     const { isLive, mayCut, production } = gallery.switcher;
     const cause = production ? "no router confirms this" : "choose a production";
@@ -80,15 +89,8 @@ function run(token) {
     setText("operator", desk.grant ? `${desk.grant.operator}${mayCut ? "" : " (view only)"}` : "");
   };
   // A burst of events makes one update.
-  let isUpdateDue = false;
-  const updateSoon = () => {
-    if (isUpdateDue) return;
-    isUpdateDue = true;
-    requestAnimationFrame(() => {
-      isUpdateDue = false;
-      update();
-    });
-  };
+  const updateSoon = oncePerRefresh(update);
+  sound.onMeters = () => (byId("wall").hidden ? gallery : wall).drawSoon();
   desk.onChange = updateSoon;
   desk.onDenied = signIn;
   for (const type of ["keydown", "pointerdown", "click", "change", "input"])
@@ -102,10 +104,9 @@ byId("sign-out").onclick = () => {
   location.reload();
 };
 for (const link of document.querySelectorAll("a")) {
-  // Following the link would take the personal pages out of the address.
   link.onclick = (event) => {
     event.preventDefault();
-    putInAddress("engineer", link.hash === "#engineer" ? "" : null);
+    for (const page of OTHER_PAGES) putInAddress(page, link.hash === `#${page}` ? "" : null);
   };
 }
 addEventListener("hashchange", () => fromAddress("token") && location.reload());

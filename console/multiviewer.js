@@ -1,7 +1,8 @@
 /** @import {Instant} from "./pictures.js" */
 import { onPress } from "./controls.js";
 import { byId, contextOf, make, refill, setText } from "./dom.js";
-import { oneLine, splitName } from "./names.js";
+import { nameCamera, splitName } from "./names.js";
+import { isGone } from "./personal.js";
 
 const MISSING = "ImageDecoder" in window ? "MISSING" : "BROWSER TOO OLD";
 
@@ -71,9 +72,14 @@ export class Multiviewer {
     const key = make("kbd", {}, place < 10 ? String((place + 1) % 10) : "");
     const button = make(
       "button",
-      { className: "tile", ariaLabel: camera, tabIndex: -1, disabled },
+      { className: isGone(camera) ? "tile gone" : "tile", ariaLabel: camera, tabIndex: -1, disabled },
       canvas,
-      make("div", { className: "caption" }, make("span", {}, ...caption(camera)), key),
+      make(
+        "div",
+        { className: "caption" },
+        make("span", {}, ...(isGone(camera) ? [] : caption(camera))),
+        key,
+      ),
     );
     onPress(button, (event) => this.#onPress(camera, event.shiftKey, event.timeStamp));
     return { button, canvas };
@@ -90,18 +96,16 @@ function caption(camera) {
 const soleCaption = (camera) => make("span", {}, ...caption(camera));
 
 /** It keeps to two lines, or long names would leave the picture no room. @param {string} camera */
-function layerCaption(camera) {
-  const [venue, own = ""] = splitName(camera);
-  return make("span", { className: "layer" }, oneLine(own), " ", make("small", { title: venue }, venue));
-}
+const layerCaption = (camera) => make("span", { className: "layer" }, ...nameCamera(camera));
 
 /**
  * Layers stand side by side. An old picture is never left in the place of a missing one.
  * @param {HTMLCanvasElement} canvas
  * @param {Instant | undefined} instant
  * @param {string[]} cameras
+ * @param {string} missing What to say of a camera that the instant lacks.
  */
-function paint(canvas, instant, cameras) {
+export function paint(canvas, instant, cameras, missing = MISSING) {
   const contents = [instant?.frame, ...cameras].join();
   if (painted.get(canvas) === contents) return;
   painted.set(canvas, contents);
@@ -122,7 +126,7 @@ function paint(canvas, instant, cameras) {
     context.fillRect(x, y, width, height);
     context.fillStyle = "#ffb02e";
     // The routers make a still, and no venue has a proxy of it.
-    const excuse = camera.startsWith("still/") ? "STILL" : instant ? MISSING : "NO PICTURE";
+    const excuse = camera.startsWith("still/") ? "STILL" : instant ? missing : "NO PICTURE";
     context.fillText(excuse, x + width / 2, y + height * 0.55);
   });
 }

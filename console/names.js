@@ -1,6 +1,6 @@
 // Names and times, as the operator reads them.
 
-/** @import {Changes, Cut, Moment, Shot} from "./types.js" */
+/** @import {Changes, Cut, Cuts, Moment, Shot} from "./types.js" */
 import { make } from "./dom.js";
 
 const DAY_MS = 86_400_000;
@@ -24,6 +24,17 @@ export function oneLine(text) {
   return make("span", { className: "one-line", title: text }, make("span", {}, letters.join("")), ending);
 }
 
+/** A camera on one line, with its venue after it. @param {string} camera */
+export function nameCamera(camera) {
+  const [venue, own = ""] = splitName(camera);
+  return [oneLine(own), make("small", { title: venue }, venue)];
+}
+
+/** @param {{format: string}} level */
+export const channelsOf = ({ format }) => Number(format.split("/")[2]);
+/** AM824 may hold Dolby E, which is no signal to meter or hear. @param {{format: string}} level */
+export const isCoded = ({ format }) => format.startsWith("AM824");
+
 /** @param {Shot} shot */
 export const describeShot = (shot) => shot.map((camera) => camera ?? "as it is").join(" + ");
 
@@ -39,6 +50,14 @@ export function describeSound(sounds) {
   return sounds
     .flatMap((sound, level) => (sound ? `sound ${level + 1} ${sound === "follow" ? "follows" : sound}` : []))
     .join(", ");
+}
+
+/** One line for each output. @param {Cuts} cuts */
+export function describeEach({ changes, sound = {} }) {
+  return Object.entries(changes).map(([output, shot]) => {
+    const parts = [shot.some(Boolean) ? describeShot(shot) : "", describeSound(sound[output] ?? [])];
+    return `${output} → ${parts.filter(Boolean).join(", ")}`;
+  });
 }
 
 /**

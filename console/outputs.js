@@ -5,7 +5,7 @@
 import { troubleOf } from "./air.js";
 import { button, onPress, RowOrder } from "./controls.js";
 import { byId, make, refill, styled } from "./dom.js";
-import { oneLine, splitName } from "./names.js";
+import { nameCamera, oneLine, splitName } from "./names.js";
 
 /** The operator's own change of production moves no row unawares. */
 let listed = { production: "", order: new RowOrder() };
@@ -76,10 +76,4 @@ export function listOutputs(switcher) {
 function markFallback(lost) {
   const title = `Lost: ${lost.filter(Boolean).join(", ")}`;
   return lost.length > 0 ? [make("mark", { title }, "FALLBACK")] : [];
-}
-
-/** @param {string} camera */
-function nameCamera(camera) {
-  const [venue, own = ""] = splitName(camera);
-  return [oneLine(own), make("small", { title: venue }, venue)];
 }

@@ -1,10 +1,11 @@
 // Which cameras are on the tiles: a venue's, one of the operator's own pages, or what a search has found.
 
+/** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
 import { button, REACTION_MS } from "./controls.js";
 import { byId, make, refill, setText, styled } from "./dom.js";
 import { search, splitName } from "./names.js";
-import { PersonalPages } from "./personal.js";
+import { isGone, PersonalPages } from "./personal.js";
 
 const TILES_PER_PAGE = 24;
 /** No venue's name has one, so it keeps a personal page's title apart from theirs. */
@@ -13,24 +14,31 @@ const PERSONAL = "* ";
 /** @typedef {{title: string, cameras: string[]}} Page */
 
 export class Pages {
-  /** @type {PersonalPages | undefined} */
   #personal;
   /** @type {{from?: string[], pages: Page[]}} */
   #venues = { pages: [] };
+  /** Taken over only in `update`, which notices if the tiles move. @type {PersonalPages["all"]} */
+  #own = [];
   #query = byId("search", HTMLInputElement);
   #shiftedAt = -Infinity;
   #switcher;
 
-  /** @param {Switcher} switcher */
-  constructor(switcher) {
+  /** @param {Desk} desk @param {Switcher} switcher */
+  constructor(desk, switcher) {
+    this.#personal = new PersonalPages(desk);
     this.#switcher = switcher;
     this.#query.onkeydown = ({ key }) => {
       if (key === "Escape") this.#query.value = "";
       if (key === "Escape" || key === "Enter") this.#query.blur();
     };
-    addEventListener("hashchange", () => this.#personal?.sync());
     byId("new-page").onclick = () => this.#edit("", []);
-    byId("edit-page").onclick = () => this.#page && this.#edit(nameOf(this.#page), this.#page.cameras);
+    byId("edit-page").onclick = () =>
+      this.#page &&
+      this.#edit(
+        nameOf(this.#page),
+        this.#page.cameras.filter((camera) => !isGone(camera)),
+      );
+    byId("leave-page").onclick = () => byId("page-editor", HTMLDialogElement).close();
   }
 
   /** In the order of their keys. */
@@ -38,7 +46,7 @@ export class Pages {
     return (this.#found ?? this.#page?.cameras ?? []).slice(0, TILES_PER_PAGE);
   }
 
-  /** Whether a change of the show has only just put other cameras under the operator's fingers. */
+  /** Whether a change of the show, or an edit in another tab, has only just put other cameras under the operator's fingers. */
   get hasShifted() {
     return performance.now() - this.#shiftedAt < REACTION_MS;
   }
@@ -50,13 +58,13 @@ export class Pages {
     if (next) this.#choose(next.title);
   }
 
-  /** @param {string | undefined} operator */
-  update(operator) {
-    if (operator) this.#personal ??= new PersonalPages(operator);
+  update() {
+    this.#personal.update();
     const { cameras, chosen } = this.#switcher;
-    if (cameras !== this.#venues.from) {
+    if (cameras !== this.#venues.from || this.#personal.all !== this.#own) {
       const before = this.cameras;
       this.#venues = { from: cameras, pages: paginate(cameras) };
+      this.#own = this.#personal.all;
       if (before.some((camera, place) => camera !== this.cameras[place])) this.#shiftedAt = performance.now();
     }
     if (!chosen.page && cameras.length > 0) this.#switcher.choosePage(this.#venues.pages[0].title);
@@ -75,12 +83,13 @@ export class Pages {
       );
     });
     byId("edit-page", HTMLButtonElement).disabled = !shown?.startsWith(PERSONAL);
+    byId("pages").dataset.lack = this.#personal.areMissing ? "Your own pages cannot be read just now." : "";
     setText("found", found ? `${this.cameras.length} of ${found.length}` : "");
     byId("tiles").dataset.empty = found ? "No camera has all of those words." : "Choose a page of cameras.";
   }
 
   get #all() {
-    const own = this.#personal?.all.map(({ name, cameras }) => ({ title: PERSONAL + name, cameras })) ?? [];
+    const own = this.#own.map(({ name, cameras }) => ({ title: PERSONAL + name, cameras }));
     return [...own, ...this.#venues.pages];
   }
 
@@ -110,9 +119,7 @@ export class Pages {
         box.disabled = !picked.has(camera) && picked.size >= TILES_PER_PAGE;
         place.textContent = String(order.indexOf(camera) + 1 || "");
       }
-      const isTaken = this.#personal?.all.some(
-        (page) => page.name !== oldName && page.name === name.value.trim(),
-      );
+      const isTaken = this.#own.some((page) => page.name !== oldName && page.name === name.value.trim());
       name.setCustomValidity(isTaken ? "You have a page of that name already." : "");
       setText("page-count", `${picked.size} of at most ${TILES_PER_PAGE}, in the order that you tick them`);
       byId("save-page", HTMLButtonElement).disabled = picked.size === 0;
@@ -135,12 +142,22 @@ export class Pages {
 
     const dialog = byId("page-editor", HTMLDialogElement);
     dialog.oninput = update;
-    dialog.onsubmit = ({ submitter }) => {
-      const kept = submitter?.id === "save-page" ? name.value.trim() : "";
-      if (submitter?.id === "leave-page") return;
-      if (oldName && oldName !== kept) this.#personal?.save(oldName, []);
-      if (kept) this.#personal?.save(kept, [...picked]);
-      this.#choose(kept && PERSONAL + kept);
+    setText("page-refusal", "");
+    dialog.onsubmit = async (event) => {
+      // It stays open until the page is safe, so that a failure loses none of the work.
+      event.preventDefault();
+      const kept = event.submitter?.id === "save-page" ? name.value.trim() : "";
+      try {
+        await this.#personal.save({
+          ...(oldName && { [oldName]: [] }),
+          ...(kept && { [kept]: [...picked] }),
+        });
+        this.#own = this.#personal.all;
+        this.#choose(kept && PERSONAL + kept);
+        dialog.close();
+      } catch (error) {
+        setText("page-refusal", `It may not be saved: ${/** @type {Error} */ (error).message}`);
+      }
     };
     update();
     dialog.showModal();

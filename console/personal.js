@@ -1,46 +1,88 @@
+/** @import {Desk} from "./desk.js" */
+/** @import {Show} from "./types.js" */
 import { fromAddress, putInAddress } from "./address.js";
 
-/** A deleted page has no cameras, so that an old bookmark does not bring it back. @typedef {[name: string, savedAt: number, ...cameras: string[]]} Saved */
+const RETRY_MS = 3000;
+/** An edit in another tab shows within this time, or as soon as this tab gets the focus. */
+const REREAD_MS = 60_000;
+/** Stands for a camera that has left the show, so that the others keep their keys. No camera's name has a star. */
+const GONE = "*";
 
-/**
- * An operator's own pages of cameras. The browser stores them for this desk alone, so they are also kept in
- * the address, which carries them to any other desk or browser. Of two with one name, the newer counts.
- */
+/** @typedef {Record<string, (string | null)[]>} Cameras By the page's name. */
+
+/** An operator's own pages of cameras. The routers keep them, so they are the same at every desk and browser. */
 export class PersonalPages {
-  /** @type {Map<string, Saved>} */
-  #saved = new Map();
-  #key;
+  /** @type {{name: string, cameras: string[]}[]} */
+  all = [];
+  /** Whether they could not be read, and never have been. */
+  areMissing = false;
+  #readAt = 0;
+  #requests = 0;
+  /** @type {Show | null} */
+  #readFor = null;
+  #desk;
 
-  /** @param {string} operator */
-  constructor(operator) {
-    this.#key = `pages/${operator}`;
-    this.sync();
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.#desk = desk;
+    addEventListener("focus", () => (this.#readAt = 0));
   }
 
-  get all() {
-    const pages = [...this.#saved.values()].map(([name, , ...cameras]) => ({ name, cameras }));
-    return pages.filter(({ cameras }) => cameras.length > 0);
+  /** A new show may have renamed a camera. */
+  update() {
+    const { show, connected } = this.#desk;
+    if (!show || !connected || (show === this.#readFor && performance.now() < this.#readAt)) return;
+    [this.#readFor, this.#readAt] = [show, performance.now() + REREAD_MS];
+    this.#adopt(this.#desk.get("/v1/pages"))
+      .then(() => this.#moveOldPages(show))
+      .catch(() => {
+        this.areMissing = this.all.length === 0;
+        this.#readAt = performance.now() + RETRY_MS;
+      });
   }
 
-  /** @param {string} name @param {string[]} cameras */
-  save(name, cameras) {
-    this.#saved.set(name, [name, Math.max(Date.now(), (this.#saved.get(name)?.[1] ?? 0) + 1), ...cameras]);
-    this.sync();
+  /** A page with no cameras is deleted. It throws the cause if they are not saved. @param {Cameras} pages */
+  save(pages) {
+    return this.#adopt(this.#desk.post("/v1/page-edits", { pages }));
   }
 
-  sync() {
-    for (const page of [localStorage.getItem(this.#key), fromAddress("pages")].flatMap(parse)) {
-      if (page[1] > (this.#saved.get(page[0])?.[1] ?? 0)) this.#saved.set(page[0], page);
-    }
-    if (this.#saved.size === 0) return;
-    const text = JSON.stringify([...this.#saved.values()]);
-    localStorage.setItem(this.#key, text);
-    putInAddress("pages", text);
+  /** @param {Promise<Response>} request */
+  async #adopt(request) {
+    const number = ++this.#requests;
+    /** @type {{pages: Cameras}} */
+    const { pages } = await (await request).json();
+    if (number !== this.#requests) return;
+    this.areMissing = false;
+    this.all = Object.entries(pages).map(([name, cameras]) => ({
+      name,
+      cameras: cameras.map((camera, place) => camera ?? `${GONE}${place}/`),
+    }));
+  }
+
+  /**
+   * Earlier releases kept pages in the browser's storage and in the address. A bookmark keeps its pages for
+   * ever, so it counts only for an operator who has none, or it would bring deleted ones back.
+   * @param {Show} show
+   */
+  async #moveOldPages(show) {
+    const key = `pages/${this.#desk.grant?.operator}`;
+    const known = new Set(show.cameras.map(({ name }) => name));
+    const old = [localStorage.getItem(key), this.all.length === 0 ? fromAddress("pages") : null]
+      .flatMap(parseOld)
+      .filter(([name]) => !this.all.some((page) => page.name === name))
+      .sort((one, other) => one[1] - other[1])
+      .map(([name, , ...cameras]) => [name, cameras.filter((camera) => known.has(camera))]);
+    if (old.length > 0) await this.save(Object.fromEntries(old));
+    localStorage.removeItem(key);
+    putInAddress("pages", null);
   }
 }
 
-/** A link that was cut short or mistyped adds no page, and costs none. @param {string | null} text @returns {Saved[]} */
-function parse(text) {
+/** @param {string} camera */
+export const isGone = (camera) => camera.startsWith(GONE);
+
+/** A link that was cut short adds no page. @param {string | null} text @returns {[name: string, savedAt: number, ...cameras: string[]][]} */
+function parseOld(text) {
   try {
     return JSON.parse(text ?? "[]").filter(
       (/** @type {unknown[]} */ page) =>

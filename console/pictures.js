@@ -1,5 +1,5 @@
 /** @import {InstantHeader} from "./types.js" */
-import { Socket } from "./socket.js";
+import { Socket, STALE_AFTER_MS } from "./socket.js";
 
 /** @typedef {{frame: number, timecode: string, tiles: Map<string, VideoFrame>}} Instant */
 
@@ -56,14 +56,18 @@ export class Pictures {
     });
   }
 
-  /** The instant to draw at this refresh of the screen. It lasts until the next call. */
-  next() {
+  /**
+   * The instant to draw at this refresh of the screen. It lasts until the next call. An old one is not given.
+   * @param {{frame: number, periodMs: number}} clock
+   */
+  next({ frame, periodMs }) {
     if (this.#ready.length > 0) {
       release(this.#shown);
       this.#shown = this.#ready.shift();
     }
     if (this.#ready.length > 0) this.#onReady();
-    return this.#shown;
+    const ageMs = (frame - (this.#shown?.frame ?? NaN)) * periodMs;
+    return Math.abs(ageMs) < STALE_AFTER_MS ? this.#shown : undefined;
   }
 
   async #decodeWaiting() {

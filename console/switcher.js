@@ -1,5 +1,5 @@
 /** @import {Desk} from "./desk.js" */
-/** @import {Answer, Changes, Cut, Output, Production, Shot, Show} from "./types.js" */
+/** @import {Answer, Changes, Cut, Cuts, Output, Production, Salvo, Shot, Show} from "./types.js" */
 import { describe, describeSound } from "./names.js";
 import { Previews } from "./previews.js";
 
@@ -151,14 +151,10 @@ export class Switcher {
     else this.#preview({ [output.name]: this.#previews.choose(output.name, shot) });
   }
 
-  /**
-   * Cuts the chosen output, with the rest of its salvo. As on a vision mixer, program then goes to preview.
-   * @param {number | undefined} seen
-   * @param {number} pressedAt
-   */
-  async take(seen, pressedAt) {
+  /** The previews of the chosen output and the rest of its salvo. If any is lacking, it says so. @param {string} deed */
+  linedUp(deed) {
     const chosen = this.output?.name;
-    if (!chosen) return this.refuse("take", "no output is chosen");
+    if (!chosen) return this.refuse(deed, "no output is chosen");
     const names = this.salvo.size > 0 ? [...this.salvo] : [chosen];
     // The monitors would show one output while others were cut.
     if (!names.includes(chosen)) return this.refuse(chosen, "it is not in the salvo; add it, or empty that");
@@ -169,6 +165,18 @@ export class Switcher {
       if (!shot) return this.refuse(name, "you have nothing on its preview");
       changes[name] = shot;
     }
+    return changes;
+  }
+
+  /**
+   * Cuts the chosen output, with the rest of its salvo. As on a vision mixer, program then goes to preview.
+   * @param {number | undefined} seen
+   * @param {number} pressedAt
+   */
+  async take(seen, pressedAt) {
+    const changes = this.linedUp("take");
+    if (!changes) return;
+    const names = Object.keys(changes);
     const objection = this.#previews.objection(names, pressedAt);
     if (objection) return this.refuse("take", objection);
     for (const name of names) this.#previews.hold(name, changes[name]);
@@ -193,6 +201,18 @@ export class Switcher {
     const changes = { [output]: sounds };
     const answer = await this.#desk.command("take", { sound: changes }, pressedAt);
     this.onAnswer(`${output} → ${describeSound(sounds)}`, this.#withHolders(answer, changes), { changes });
+  }
+
+  /** It sends the cuts that the operator saw, and not the name, which a reload may give to others. @param {Salvo} salvo @param {number} pressedAt */
+  async fire({ name, ...cuts }, pressedAt) {
+    const answer = await this.#desk.command("take", cuts, pressedAt);
+    this.onAnswer(`salvo ${name}`, this.#withHolders(answer, cuts.changes), cuts);
+  }
+
+  /** The answer is for the caller to tell, since nothing has aired. @param {Cuts} cuts @param {{timecode: string, date?: string}} moment */
+  async book(cuts, moment) {
+    const answer = await this.#desk.command("take", { ...cuts, ...moment });
+    return this.#withHolders(answer, cuts.changes);
   }
 
   /** @param {Output} output */
@@ -220,7 +240,7 @@ export class Switcher {
     this.onAnswer(`cancel ${what} at ${this.#desk.timeOf(booking)}`, this.#withHolders(answer, changes));
   }
 
-  /** @param {string} what @param {string} reason */
+  /** @param {string} what @param {string} reason @returns {undefined} */
   refuse(what, reason) {
     this.onAnswer(what, { result: "refused", reason });
   }

@@ -22,6 +22,7 @@ export interface Production {
   on_sight_delay_ms: Record<string, number>;
   usual_lead_ms: number;
   venues: string[];
+  salvos: Salvo[];
   outputs: { name: string; layers: number; sound: { format: string }[]; playout_ms: Record<string, number> }[];
 }
 
@@ -66,6 +67,29 @@ export interface Output {
 export type Shot = (string | null)[];
 
 export type Changes = Record<string, Shot>;
+
+/** What a take cuts. Each output of `sound` is also in `changes`. */
+export interface Cuts {
+  changes: Changes;
+  sound?: Changes;
+}
+
+export interface Salvo extends Cuts {
+  name: string;
+}
+
+/** A pair of channels to listen to. Both numbers count from 1. */
+export interface Tap {
+  output: string;
+  level: number;
+  channel: number;
+}
+
+export type SoundEvent =
+  | { type: "hello" }
+  | { type: "meters"; outputs: Record<string, (number[] | null)[]> }
+  | ({ type: "sound"; frame: number; samples: string } & Tap)
+  | { type: "error"; id: number | null; error: string };
 
 export interface Answer {
   result: "ack" | "refused" | "unknown";

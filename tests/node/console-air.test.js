@@ -83,7 +83,7 @@ test("each of a run of presses cuts, or says why not", async () => {
 test("a sound level is seen, broken away and listed as a cut of the sound", async () => {
   await choose("world/main");
   await tab.says("#levels", /Sound 1 follows.*v1\/cam1\/sound/);
-  await tab.page.click("#levels button");
+  await tab.page.click("#levels .level");
   await tab.page.click("#sounds [value='v2/mix']");
   await tab.says("#levels", /Sound 1 BREAKAWAY.*v2\/mix/);
   await tab.says("#outputs [aria-current=true]", "BREAKAWAY");
@@ -100,7 +100,7 @@ test("a dead venue shows as frozen, silent and a fallback, also where the row is
   await tab.says("#troubles", /FROZEN: far.*SILENT: main.*FALLBACK for v2\/cam1: last/);
   await eventually(() => /world\/main +SILENT.*world\/far +FROZEN/s.test(show.succeed("status")));
 
-  await tab.page.click("#levels button");
+  await tab.page.click("#levels .level");
   await tab.page.click("#sounds [value=follow]");
   await tab.says("#levels", /Sound 1 follows.*v1\/cam1\/sound/);
   await tab.says("#state", /^1 of 12 outputs FROZEN$/);

@@ -6,41 +6,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, Tab } from "./browser.js";
 import { launchFirefox } from "./firefox.js";
 import { eventually, Show } from "./show.js";
+import { camera, CAMERAS, OUTPUTS, VENUES } from "./tournament.js";
 
 /** @import {Browser, BrowserContextOptions, Page} from "playwright-core" */
 
-const VENUES = [
-  "Santiago Bernabéu Madrid",
-  "Estádio da Luz Lisboa",
-  "Parc des Princes Paris",
-  "Olympiastadion Berlin",
-  "Stadio Giuseppe Meazza Milano",
-  "Johan Cruijff ArenA Amsterdam",
-  "Atatürk Olimpiyat Stadı",
-  "Principality Stadium Cardiff",
-];
-const CAMERAS = [
-  "Main gantry wide",
-  "Main gantry tight",
-  "Steadicam touchline",
-  "High behind goal",
-  "Low behind goal super slow motion",
-  "Eighteen yard line offside",
-].flatMap((place) =>
-  ["north left", "north right", "south left", "south right"].map((side) => `${place} ${side}`),
-);
-const OUTPUTS = [
-  "International clean feed",
-  "International dirty feed",
-  "Tactical wide",
-  "Stadium big screen",
-  "Highlights ingest A",
-  "Highlights ingest B",
-  "Team A bench",
-  "Team B bench",
-  "Mobile vertical",
-  "Host studio return",
-];
 const [CLEAN, DIRTY, TACTICAL, SCREEN] = OUTPUTS.map((name) => `World feed/${name}`);
 /** Few, so that 24 tiles leave a small machine time for the rest. */
 const FPS = 10;
@@ -53,8 +22,6 @@ let browser;
 /** @type {Tab[]} */
 const tabs = [];
 
-/** @param {number} venue @param {number} place */
-const camera = (venue, place) => `${VENUES[venue]}/${CAMERAS[place]}`;
 /** @param {BrowserContextOptions} options */
 async function newTab(options = {}) {
   const tab = new Tab(await browser.newPage({ viewport: { width: 1366, height: 768 }, ...options }));
@@ -145,7 +112,7 @@ describe("the director's page", () => {
     await anna.says("#found", "24 of 64");
   });
 
-  test("a personal page outlasts a reload, a new tab and a change of desk", async () => {
+  test("a personal page follows its operator to another desk and browser, and is no other's", async () => {
     const anna = await openTab();
     const { page } = anna;
     const picked = [camera(6, 13), camera(0, 2), camera(3, 20)];
@@ -158,11 +125,10 @@ describe("the director's page", () => {
     await page.click("text=Gallery");
     await anna.reload();
     await showsTiles(page, picked);
-    const bookmark = page.url();
-    assert.ok(!bookmark.includes(tokens.anna));
+    assert.deepEqual((await show.call("/v1/pages", undefined, tokens.ben)).body.pages, {});
 
     const elsewhere = await newTab();
-    await elsewhere.page.goto(bookmark.replace(show.url, otherDesk));
+    await elsewhere.page.goto(otherDesk);
     await elsewhere.page.fill("#token", tokens.anna);
     await elsewhere.press("Enter");
     await elsewhere.page.click("text=Goals & <replays>");
@@ -171,20 +137,31 @@ describe("the director's page", () => {
     await elsewhere.page.click("text=Goals & <replays>");
     await elsewhere.page.waitForSelector(".tile:disabled + .tile:enabled:not(.missing) + .tile:disabled");
 
-    // Neither a link that was cut short nor an old bookmark undoes an edit.
     await page.click("#edit-page");
     await page.getByRole("checkbox", { name: picked[0] }).uncheck();
     await page.click("#save-page");
-    for (const url of [bookmark.slice(0, -9), bookmark, show.url]) {
-      await page.goto("about:blank");
-      await anna.open(url);
-      await showsTiles(page, picked.slice(1));
-    }
+    await showsTiles(page, picked.slice(1));
+    await elsewhere.reload();
+    await showsTiles(elsewhere.page, picked.slice(1));
     await page.click("#edit-page");
     await page.click("#delete-page");
-    await page.goto("about:blank");
-    await anna.open(bookmark);
-    assert.equal(await page.locator("#pages button").count(), VENUES.length);
+    await page.waitForSelector("text=Goals & <replays>", { state: "detached" });
+    assert.deepEqual((await show.call("/v1/pages", undefined, tokens.anna)).body.pages, {});
+  });
+
+  test("pages that an earlier release left in the browser or a bookmark are taken over, once", async () => {
+    const anna = await openTab();
+    const old = (/** @type {string} */ name) => JSON.stringify([[name, 5, camera(2, 2), "no/such"]]);
+    const bookmark = `${show.url}/#${new URLSearchParams({ pages: old("Bookmarked") })}`;
+    await anna.page.evaluate((text) => localStorage.setItem("pages/anna", text), old("Stored"));
+    const names = async () => (await show.call("/v1/pages", undefined, tokens.anna)).body.pages;
+    for (const kept of [["Bookmarked", "Stored"], ["Stored"]]) {
+      await anna.page.goto("about:blank");
+      await anna.open(bookmark);
+      await anna.page.waitForURL(`${show.url}/`);
+      assert.deepEqual(await names(), Object.fromEntries(kept.map((name) => [name, [camera(2, 2)]])));
+      await show.call("/v1/page-edits", { pages: { [kept[0]]: [] } }, tokens.anna);
+    }
   });
 
   test("it says who set a preview, which can be made one's own and is then back after a reload", async () => {
@@ -308,20 +285,36 @@ describe("the director's page", () => {
         url: `${show.url}/#token=${tokens.anna}`,
         wait: "complete",
       });
-      const tile = await firefox.find(`[data-state=live] .tile[aria-label="${camera(0, 3)}"]:not(.missing)`);
-      const click = [
-        { type: "pointerMove", x: 0, y: 0, origin: { type: "element", element: tile } },
-        ...["pointerDown", "pointerUp"].map((type) => ({ type, button: 0 })),
-      ];
-      await firefox.call("input.performActions", {
-        actions: [{ type: "pointer", id: "mouse", actions: click }],
-      });
-      const space = ["keyDown", "keyUp"].map((type) => ({ type, value: " " }));
-      await firefox.call("input.performActions", { actions: [{ type: "key", id: "keys", actions: space }] });
+      await firefox.click(`[data-state=live] .tile[aria-label="${camera(0, 3)}"]:not(.missing)`);
+      await firefox.type(" ");
       await firefox.find(`.tile.program[aria-label="${camera(0, 3)}"]`);
       await airs(CLEAN, camera(0, 3));
     } finally {
       await firefox.close();
     }
+  });
+
+  test("a page follows a renamed camera, keeps a removed one's place, and outlasts a router and its disk", async () => {
+    const picked = [camera(6, 5), camera(6, 6), camera(1, 7)];
+    await show.call("/v1/page-edits", { pages: { Favourites: picked } }, tokens.anna);
+    const anna = await openTab();
+    await anna.page.click("text=Favourites");
+    await showsTiles(anna.page, picked);
+
+    const cameras = JSON.stringify(CAMERAS.filter((_, place) => place !== 5 && place !== 6));
+    const renamed = `cameras = ${cameras}\ncamera = [{ name = "Spider", id = "${CAMERAS[5]}" }]`;
+    const text = fs.readFileSync(show.file, "utf8");
+    fs.writeFileSync(
+      show.file,
+      text.replace(new RegExp(`(name = "${VENUES[6]}".*?)cameras = [^\\n]*`, "s"), `$1${renamed}`),
+    );
+    for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+    const tiles = `.tile[aria-label="${VENUES[6]}/Spider"]:not(.missing) + .gone + .tile[aria-label="${picked[2]}"]`;
+    await anna.page.waitForSelector(tiles);
+
+    await show.stop("london/r1");
+    fs.rmSync(`${show.folder}/stores/london/r1`, { recursive: true });
+    await anna.reload();
+    await anna.page.waitForSelector(tiles);
   });
 });

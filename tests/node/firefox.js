@@ -33,18 +33,37 @@ export async function launchFirefox(profile) {
   };
   await call("session.new", { capabilities: {} });
   const { context } = await call("browsingContext.create", { type: "tab" });
+  /** @param {string} selector */
+  const find = (selector) =>
+    eventually(async () => {
+      const locator = { type: "css", value: selector };
+      return (await call("browsingContext.locateNodes", { context, locator })).nodes[0];
+    });
+  /** @param {string} type @param {object[]} actions */
+  const perform = (type, actions) =>
+    call("input.performActions", { context, actions: [{ type, id: type, actions }] });
   return {
     /** @param {string} method @param {object} params */
     call: (method, params) => call(method, { context, ...params }),
+    find,
     /** @param {string} selector */
-    find: (selector) =>
-      eventually(async () => {
-        const { nodes } = await call("browsingContext.locateNodes", {
-          context,
-          locator: { type: "css", value: selector },
-        });
-        return nodes[0];
-      }),
+    click: async (selector) =>
+      perform("pointer", [
+        { type: "pointerMove", x: 0, y: 0, origin: { type: "element", element: await find(selector) } },
+        ...["pointerDown", "pointerUp"].map((type) => ({ type, button: 0 })),
+      ]),
+    /** @param {string} text */
+    type: (text) =>
+      perform(
+        "key",
+        [...text].flatMap((value) => ["keyDown", "keyUp"].map((type) => ({ type, value }))),
+      ),
+    /** For looking at the page by eye. @param {string} name */
+    async photograph(name) {
+      if (!process.env.SCREENSHOTS) return;
+      const { data } = await call("browsingContext.captureScreenshot", { context });
+      fs.writeFileSync(`${process.env.SCREENSHOTS}/${name}.png`, data, "base64");
+    },
     close: () => Promise.all([once(firefox, "exit"), call("browser.close", {})]),
   };
 }

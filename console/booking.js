@@ -1,0 +1,66 @@
+// The dialog that books cuts for a timecode. Only the desk turns a timecode into a frame.
+
+/** @import {Desk} from "./desk.js" */
+/** @import {Switcher} from "./switcher.js" */
+/** @import {Cuts} from "./types.js" */
+import { byId, make, setText } from "./dom.js";
+import { describeEach } from "./names.js";
+
+export class BookingDialog {
+  #dialog = byId("booking", HTMLDialogElement);
+  #desk;
+  #switcher;
+
+  /** @param {Desk} desk @param {Switcher} switcher */
+  constructor(desk, switcher) {
+    this.#desk = desk;
+    this.#switcher = switcher;
+    byId("book").onclick = () => this.openForPreview();
+    byId("leave-booking").onclick = () => this.#dialog.close();
+  }
+
+  update() {
+    const { mayCut, output } = this.#switcher;
+    byId("book", HTMLButtonElement).disabled = !mayCut || !output;
+    const { now, today } = this.#desk;
+    if (this.#dialog.open && now)
+      setText("booking-now", `It is ${now.timecode.slice(0, 8)} UTC on ${today}.`);
+  }
+
+  /** For what a take would cut now. */
+  openForPreview() {
+    const changes = this.#switcher.linedUp("book");
+    if (changes) this.open({ changes });
+  }
+
+  /** @param {Cuts} cuts */
+  open(cuts) {
+    const [timecode, date] = ["booking-timecode", "booking-date"].map((id) => byId(id, HTMLInputElement));
+    const confirm = byId("confirm-booking", HTMLButtonElement);
+    byId("booking-cuts").replaceChildren(...describeEach(cuts).map((line) => make("li", {}, line)));
+    [timecode.value, date.value, confirm.disabled] = ["", "", false];
+    timecode.placeholder = `HH:MM:SS${this.#desk.now?.timecode[8] ?? ":"}FF`;
+    setText("booking-refusal", "");
+    const book = async (/** @type {Event} */ event) => {
+      // It stays open until the answer, so that a slip can be put right.
+      event.preventDefault();
+      confirm.disabled = true;
+      const moment = { timecode: withColons(timecode.value.trim()), date: date.value || undefined };
+      const answer = await this.#switcher.book(cuts, moment);
+      const { result, reason } = answer;
+      const isAway = !this.#dialog.open || this.#dialog.onsubmit !== book;
+      if (result === "unknown" || (result === "refused" && isAway))
+        this.#switcher.onAnswer(`book ${describeEach(cuts).join(", ")}`, answer);
+      if (isAway) return;
+      // After an unknown outcome, a second try could book it twice.
+      confirm.disabled = result !== "refused";
+      if (result === "ack") this.#dialog.close();
+      else setText("booking-refusal", `${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`);
+    };
+    this.#dialog.onsubmit = book;
+    this.#dialog.showModal();
+  }
+}
+
+/** A tablet's keypad has no colon, so eight bare digits will do. @param {string} typed */
+const withColons = (typed) => typed.replace(/^(\d\d)(\d\d)(\d\d)(\d{2,3})$/, "$1:$2:$3:$4");
