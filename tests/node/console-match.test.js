@@ -133,6 +133,11 @@ describe("a match", () => {
     await tab.says("#bookings li", `${date} ${timecode} UTC by engineer`);
     assert.ok(show.succeed("status").includes(`${date} ${timecode} UTC`));
     await photograph(tab.page, "tablet-gallery");
+    await tab.page.setViewportSize({ width: 1024, height: 768 });
+    await tab.row(DIRTY).locator("b").tap();
+    await tab.page.getByRole("button", { name: `Listen to level 2 of ${DIRTY}` }).tap();
+    await tab.says("#listened", "Listening");
+    await photograph(tab.page, "tablet-on-its-side");
     await tab.page.tap("#bookings button");
     await eventually(async () => (await show.output(DIRTY)).bookings.length === 0);
   });

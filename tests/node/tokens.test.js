@@ -25,6 +25,8 @@ describe("a token for one production", () => {
     for (const output of ["world/out1", "news/out1"]) {
       await show.take(output, [output === "news/out1" ? "v1/cam2" : "wembley/cam2"]);
     }
+    await show.call("/v1/page-edits", { pages: { Mine: ["wembley/cam1"] } });
+    await show.call("/v1/page-edits", { pages: { "For news/out1": ["v1/cam1"] } }, nina);
     await eventually(async () => /world\/out1/.test((await show.call("/v1/as-run.csv")).body));
     await eventually(async () => /news\/out1/.test((await show.call("/v1/as-run.csv")).body));
     await show.stop("london/receiver");
@@ -54,6 +56,10 @@ describe("a token for one production", () => {
       assert.equal((await show.call(`/v1/${route}?production=world`, undefined, nina)).status, 403);
     }
     assert.equal((await show.call("/v1/history?node=london/r1&peer=wembley", undefined, nina)).status, 403);
+    assert.equal(
+      (await show.call("/v1/page-edits", { pages: { Mine: ["wembley/cam1"] } }, nina)).status,
+      403,
+    );
     // What it does not see gets the very answer of what does not exist.
     for (const search of [
       "output=world/out1",
