@@ -301,7 +301,6 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
     load.groups = interleave(shares, shape, captured.grain->symbol_bytes);
     for (const SymbolGroup& group : load.groups)
       resend_credit_packets_ += kResendShare * static_cast<double>(group.indexes.size() * group.lanes.size());
-    resend_credit_packets_ = std::min(resend_credit_packets_, kMostResendCreditPackets);
     load.run_ahead = (sent_by - now) / 3;
     sender_.add(std::move(load));
   }
