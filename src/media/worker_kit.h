@@ -29,7 +29,7 @@ struct WorkerKit {
         workers(node.self().workers),
         rate(node.show().rate),
         pool(commons.pool),
-        encryptor(node.keyring(), self, host.random()),
+        encryptor(node.keyring(), self, media_session(host.random(), quickest_mode())),
         decryptor(node.keyring()),
         sent(commons.sent),
         arrived(commons.arrived),

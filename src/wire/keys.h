@@ -1,11 +1,10 @@
-// Secrets, the keys derived from them, and AES-128-GCM.
+// Secrets, and the keys derived from them.
 #pragma once
 
 #include <array>
-#include <memory>
 #include <optional>
 
-#include "wire/bytes.h"
+#include "wire/cipher.h"
 #include "wire/id.h"
 
 namespace framelock {
@@ -25,23 +24,10 @@ constexpr KeyId edge_key(Id node) { return KeyId{static_cast<std::uint32_t>(node
 /// Drawn at random by each sender at each start, so that no key is used by two of them.
 using Session = std::uint64_t;
 
-inline constexpr std::size_t kTagBytes = 16;
-
-/// One key. It may be used from any thread.
-class Cipher {
- public:
-  explicit Cipher(const std::array<std::uint8_t, 16>& key);
-
-  /// Writes `plain.size() + kTagBytes` bytes to `encrypted`. `header` is authenticated but not hidden.
-  /// A counter must not be used twice.
-  void encrypt(std::uint64_t counter, Bytes header, Bytes plain, std::uint8_t* encrypted) const;
-  /// Writes `encrypted.size() - kTagBytes` bytes to `plain`. They are junk unless it returns true.
-  [[nodiscard]] bool decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::uint8_t* plain) const;
-
- private:
-  struct Expanded;
-  std::shared_ptr<const Expanded> expanded_;
-};
+/// A session for media. Its lowest bit names the mode, so each sender uses the one that suits its processor.
+constexpr Session media_session(std::uint64_t random, Cipher::Mode mode) {
+  return random << 1 | static_cast<Session>(mode);
+}
 
 /// The key that one node holds.
 struct Bundle {
@@ -57,8 +43,5 @@ struct Bundle {
   /// all who hold the key.
   std::optional<Cipher> cipher(KeyId under, Id sender, Id recipient, Session session) const;
 };
-
-/// Throws if this processor cannot encrypt packets.
-void require_cipher();
 
 }  // namespace framelock

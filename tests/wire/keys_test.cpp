@@ -1,8 +1,10 @@
 #include "wire/keys.h"
 
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 #include <rapidcheck/gtest.h>
 
+#include <cstring>
 #include <set>
 
 namespace framelock {
@@ -25,8 +27,27 @@ TEST(Cipher, IsAes128Gcm) {
                     0x13, 0xbd, 0xf5, 0x3a, 0x67, 0xb2, 0x12, 0x57, 0xbd, 0xdf}));
 }
 
+/// OpenSSL is a second implementation of RFC 7253.
+RC_GTEST_PROP(Cipher, IsAes128Ocb, (const Cipher::Key& key, std::uint64_t counter, const Buffer& header)) {
+  const auto plain = *rc::gen::container<Buffer>(*rc::gen::resize(100, rc::gen::inRange(0, 1500)),
+                                                 rc::gen::arbitrary<std::uint8_t>());
+  std::array<std::uint8_t, 12> nonce{};
+  std::memcpy(nonce.data(), &counter, sizeof counter);
+  Buffer expected(plain.size() + kTagBytes);
+  int size = 0;
+  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+  EVP_EncryptInit_ex(context, EVP_aes_128_ocb(), nullptr, key.data(), nonce.data());
+  EVP_EncryptUpdate(context, nullptr, &size, header.data(), static_cast<int>(header.size()));
+  EVP_EncryptUpdate(context, expected.data(), &size, plain.data(), static_cast<int>(plain.size()));
+  EVP_EncryptFinal_ex(context, expected.data() + size, &size);
+  EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, expected.data() + plain.size());
+  EVP_CIPHER_CTX_free(context);
+  RC_ASSERT(commit(Cipher(key, Cipher::Mode::kOcb), counter, header, plain) == expected);
+}
+
 RC_GTEST_PROP(Cipher, OpensOnlyWhatWasSealed, (std::uint64_t counter, Buffer header, const Buffer& plain)) {
-  const Cipher cipher(*rc::gen::arbitrary<std::array<std::uint8_t, 16>>());
+  const Cipher cipher(*rc::gen::arbitrary<Cipher::Key>(),
+                      *rc::gen::element(Cipher::Mode::kGcm, Cipher::Mode::kOcb));
   Buffer committed = commit(cipher, counter, header, plain);
   Buffer opened(committed.size());
   for (Buffer* part : {&header, &committed}) {
@@ -51,6 +72,22 @@ TEST(Bundle, AnEdgeNodeSharesItsOwnKeyWithTheHubsAndHasNoOthers) {
   for (const KeyId key : {kRootKey, kRetiredKey, edge_key(kOther)}) {
     EXPECT_FALSE(venue.cipher(key, kVenue, Id{}, 1));
     EXPECT_NE(hubs.derive(key)->secret, venue.secret);
+  }
+}
+
+TEST(Bundle, AMediaSessionNamesItsMode) {
+  // Two messages under one nonce differ as their plain texts do in GCM, which is a stream cipher. In OCB they
+  // do not.
+  const auto is_gcm = [](const Cipher& cipher) {
+    const Buffer zeros = commit(cipher, 0, {}, Buffer(16, 0));
+    const Buffer ones = commit(cipher, 0, {}, Buffer(16, 1));
+    return std::equal(zeros.begin(), zeros.begin() + 16, ones.begin(),
+                      [](int a, int b) { return (a ^ b) == 1; });
+  };
+  for (const std::uint64_t random : {6, 7}) {
+    EXPECT_TRUE(is_gcm(*Bundle{}.cipher(kRootKey, kVenue, Id{}, media_session(random, Cipher::Mode::kGcm))));
+    EXPECT_FALSE(is_gcm(*Bundle{}.cipher(kRootKey, kVenue, Id{}, media_session(random, Cipher::Mode::kOcb))));
+    EXPECT_TRUE(is_gcm(*Bundle{}.cipher(kRootKey, kVenue, kOther, random)));
   }
 }
 
