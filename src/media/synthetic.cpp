@@ -1,31 +1,16 @@
 #include "media/synthetic.h"
 
-#include <isa-l/crc64.h>
-
 #include <cmath>
 #include <cstring>
-#include <random>
 #include <utility>
 
 namespace framelock {
 namespace {
 
 struct Head {
-  std::uint64_t checksum;  ///< Of all that follows it.
+  std::uint64_t checksum;  ///< Of the label, from which all the other bytes follow.
   SyntheticLabel label;
 };
-
-/// Small enough to stay in cache while frames are cut from it.
-constexpr std::size_t kNoiseBytes = 128 << 10;
-
-const Buffer& noise() {
-  static const Buffer bytes = [] {
-    Buffer made(kNoiseBytes);
-    std::ranges::generate(made, std::independent_bits_engine<std::mt19937, 8, unsigned>{});
-    return made;
-  }();
-  return bytes;
-}
 
 std::uint64_t draw(Id camera, FrameNumber frame, std::uint64_t seed) {
   const std::array<std::uint64_t, 2> key{static_cast<std::uint64_t>(camera),
@@ -33,9 +18,49 @@ std::uint64_t draw(Id camera, FrameNumber frame, std::uint64_t seed) {
   return XXH64(key.data(), sizeof key, seed);
 }
 
-std::uint64_t extend(std::uint64_t checksum, Bytes bytes) {
-  return crc64_ecma_refl(checksum, bytes.data(), bytes.size());
-}
+std::uint64_t checksum_of(const SyntheticLabel& label) { return XXH64(&label, sizeof label, 0); }
+
+/// The bytes of one frame. All frames are cut from one loop of noise, which stays in cache, each from a place of its own.
+class Noise {
+ public:
+  /// A piece of any length up to this lies together in memory.
+  static constexpr std::size_t kLongestPiece = 64 << 10;
+
+  explicit Noise(const SyntheticLabel& label) : start_(checksum_of(label) % kStarts * kStep) {}
+
+  Bytes piece(std::size_t offset, std::size_t bytes) const {
+    return loop_.subspan((start_ + offset) % kLoopBytes, bytes);
+  }
+
+  bool has(std::size_t offset, Bytes bytes) const {
+    for (std::size_t at = 0; at < bytes.size(); at += kLongestPiece) {
+      const Bytes own = piece(offset + at, std::min(bytes.size() - at, kLongestPiece));
+      if (std::memcmp(own.data(), &bytes[at], own.size()) != 0) return false;
+    }
+    return true;
+  }
+
+ private:
+  /// A prime, so that no two symbols of a frame are alike.
+  static constexpr std::size_t kStarts = 65'521;
+  static constexpr std::size_t kStep = sizeof(std::uint32_t);
+  static constexpr std::size_t kLoopBytes = kStarts * kStep;
+
+  static Bytes loop() {
+    static const auto words = [] {
+      std::vector<std::uint32_t> made(kStarts + kLongestPiece / kStep);
+      for (std::size_t at = 0; at < made.size(); ++at) {
+        const std::size_t place = at % kStarts;
+        made[at] = XXH32(&place, sizeof place, 0);
+      }
+      return made;
+    }();
+    return {reinterpret_cast<const std::uint8_t*>(words.data()), kLoopBytes + kLongestPiece};
+  }
+
+  Bytes loop_ = loop();
+  std::size_t start_;
+};
 
 }  // namespace
 
@@ -46,31 +71,43 @@ std::size_t synthetic_bytes(const Camera& camera, const SyntheticSource& source,
   return std::clamp<std::size_t>(std::llround(bytes), sizeof(Head), kMaxFrameBytes);
 }
 
+/// Only the first symbol, which has the label, and the last, which is padded, are copied.
 GrainPtr make_synthetic(const std::shared_ptr<SymbolPool>& pool, std::uint32_t version,
                         const SyntheticLabel& label) {
-  Head head{0, label};
-  std::vector<Bytes> pieces{{reinterpret_cast<const std::uint8_t*>(&head), sizeof head}};
-  head.checksum = extend(0, pieces[0].subspan(sizeof head.checksum));
-  for (std::size_t left = label.bytes - sizeof head; left > 0; left -= pieces.back().size()) {
-    const Bytes from = Bytes(noise()).subspan(draw(label.camera, label.frame, left) % (kNoiseBytes / 2));
-    pieces.push_back(from.first(std::min(left, from.size())));
-    head.checksum = extend(head.checksum, pieces.back());
-  }
-  return make_grain(pool, version, pieces);
+  const Head head{checksum_of(label), label};
+  const Noise noise(label);
+  const std::size_t symbol = pool->symbol_bytes();
+  const std::size_t first_ends = std::min<std::size_t>(symbol, label.bytes);
+  const std::size_t last_begins = std::max(first_ends, label.bytes - label.bytes % symbol);
+  const GrainPtr ends = make_grain(pool, version,
+                                   {{{reinterpret_cast<const std::uint8_t*>(&head), sizeof head},
+                                     noise.piece(sizeof head, first_ends - sizeof head),
+                                     noise.piece(last_begins, label.bytes - last_begins)}});
+  if (!ends) return nullptr;
+  Grain grain{label.bytes, symbol, version, {ends->symbols.front()}, ends->owners};
+  grain.symbols.reserve(label.bytes / symbol + 1);
+  for (std::size_t at = first_ends; at < last_begins; at += symbol)
+    grain.symbols.push_back(noise.piece(at, symbol).data());
+  if (last_begins < label.bytes) grain.symbols.push_back(ends->symbols.back());
+  return std::make_shared<const Grain>(std::move(grain));
 }
 
 SyntheticReading read_synthetic(const Grain& grain) {
   if (grain.bytes < sizeof(Head)) return {};
   Head head{};
   std::memcpy(&head, grain.symbols.front(), sizeof head);
-  std::uint64_t checksum = 0;
-  std::size_t skip = sizeof head.checksum;
+  const Noise noise(head.label);
+  bool intact = head.checksum == checksum_of(head.label) && grain.bytes == head.label.bytes;
+  std::size_t at = sizeof head;
+  std::size_t skip = sizeof head;
   std::size_t ahead = 2;
   grain.for_each_piece([&](Bytes piece) {
     if (ahead < grain.symbols.size()) prefetch({grain.symbols[ahead++], grain.symbol_bytes});
-    checksum = extend(checksum, piece.subspan(std::exchange(skip, 0)));
+    piece = piece.subspan(std::exchange(skip, 0));
+    intact = intact && noise.has(at, piece);
+    at += piece.size();
   });
-  return {head.label, checksum == head.checksum && grain.bytes == head.label.bytes};
+  return {head.label, intact};
 }
 
 }  // namespace framelock

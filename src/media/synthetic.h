@@ -19,7 +19,7 @@ struct SyntheticLabel {
 std::size_t synthetic_bytes(const Camera& camera, const SyntheticSource& source, Rate rate,
                             FrameNumber frame);
 
-/// The label, noise that differs from frame to frame, and a checksum of both. Null at the pool's limit.
+/// The label, its checksum, and noise that follows from that. Null at the pool's limit.
 GrainPtr make_synthetic(const std::shared_ptr<SymbolPool>& pool, std::uint32_t version,
                         const SyntheticLabel& label);
 
@@ -28,7 +28,7 @@ struct SyntheticReading {
   bool intact = false;
 };
 
-/// Checks every byte.
+/// Compares every byte with what the label says it must be.
 SyntheticReading read_synthetic(const Grain& grain);
 
 }  // namespace framelock
