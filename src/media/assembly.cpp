@@ -27,6 +27,11 @@ void Assembly::put(std::uint32_t index, const std::uint8_t* symbol) {
   if (index < shape_.symbols && --data_missing_ == 0) grain_ = grain_of(shape_.symbols);
 }
 
+void Assembly::put_from(const Assembly& other, std::uint32_t index) {
+  if (owners_.back() != other.store_) share(other.store_);
+  put(index, other.symbols_[index]);
+}
+
 bool Assembly::has_enough() const {
   return std::ranges::all_of(held_, [&](Rows rows) { return count_rows(rows) >= shape_.data_rows; });
 }

@@ -23,6 +23,8 @@ class Assembly {
   void put(std::uint32_t index, const std::uint8_t* symbol);
   /// Lets `put` take symbols from another store too.
   void share(std::shared_ptr<const Symbols> store) { owners_.push_back(std::move(store)); }
+  /// As `put`, with the symbol that `other` has decrypted into its own store.
+  void put_from(const Assembly& other, std::uint32_t index);
 
   /// Decodes the missing data, if enough has arrived. Leave it as late as may be, when little is missing.
   void rebuild();

@@ -8,11 +8,16 @@
 
 namespace framelock {
 
+class Assembly;
+
 /// A packet whose header has been read, and is not yet to be believed.
 struct Packet {
   PacketHeader header;
   Bytes bytes;
   Path path = kLan;  ///< By which it came.
+  /// A frame that has just taken this packet. Another merger shares that symbol, and does not decrypt it
+  /// again.
+  const Assembly* taken_by = nullptr;
 
   static std::optional<Packet> parse(Bytes bytes, Path path = kLan) {
     if (bytes.size() < kPacketOverhead || bytes[0] != kWireVersion) return std::nullopt;

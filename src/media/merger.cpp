@@ -120,15 +120,19 @@ FrameSlot* Merger::merge(MonoTime now, const Packet& packet, FrameWindow window,
   }
 
   auto fresh = slot == nullptr ? std::make_shared<Symbols>(pool_, account, header.frame_bytes) : nullptr;
-  const std::uint8_t* symbol = decrypt_into(fresh ? *fresh : slot->assembly->store(), packet);
-  if (symbol == nullptr) return nullptr;
+  const std::uint8_t* symbol = nullptr;
+  if (packet.taken_by == nullptr) {
+    symbol = decrypt_into(fresh ? *fresh : slot->assembly->store(), packet);
+    if (symbol == nullptr) return nullptr;
+  }
 
   if (fresh) {
     slot = &claim(header.flow, header.frame(), window);
     slot->version = header.version;
     slot->assembly.emplace(std::move(fresh), header.frame_bytes, header.version);
   }
-  slot->assembly->put(header.index, symbol);
+  symbol != nullptr ? slot->assembly->put(header.index, symbol)
+                    : slot->assembly->put_from(*packet.taken_by, header.index);
   slot->last_arrival = now;
   counters_.add(Count::kPacketsMerged);
   if (slot->assembly->grain()) counters_.add(Count::kFramesMerged);

@@ -88,9 +88,11 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   if (header.kind == PacketKind::kOutput) {
     if (feed->flow.essence == Essence::kPicture)
       load_.on_packet(kit_.timebase.show(now), packet, feed->replicas());
+    Packet seen = packet;
     if (header.frame() < feed->next) {
       kit_.counters.add(Count::kUntimely);
-    } else if (merger_.take(now, packet, window_) != nullptr) {
+    } else if (const FrameSlot* slot = merger_.take(now, packet, window_)) {
+      if (header.scan == 0) seen.taken_by = &*slot->assembly;
       const ShowTime time = kit_.timebase.show(now);
       feed->nacks.on_packet(time, header.frame());
       next_asking_ = std::min(next_asking_, feed->next_asking = time);
@@ -98,7 +100,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
     }
     if (header.frame() >= feed->next && window_.contains(header.frame()))
       feed->receipts->on_packet(header.frame(), header.sender == feed->standby);
-    kit_.observer->on_picture_packet(now, packet, window_);
+    kit_.observer->on_picture_packet(now, seen, window_);
   } else if (header.kind != PacketKind::kRepeat || packet.payload_bytes() != 0) {
     kit_.counters.add(Count::kMalformed);
   } else if (std::uint8_t nothing = 0; !kit_.decryptor.decrypt(packet, &nothing)) {

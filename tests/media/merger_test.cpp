@@ -86,6 +86,22 @@ RC_GTEST_FIXTURE_PROP(Merging, SlicesJoinTheirOwnPictureAndNoOtherInAnyOrder,
   RC_ASSERT(merged(100) == original);
 }
 
+TEST_F(Merging, ASecondMergerSharesWhatTheFirstHasDecryptedAndOutlivesIt) {
+  Merger second{pool, decryptor, counters};
+  for (const Buffer& bytes : packets) {
+    Packet packet = *Packet::parse(bytes);
+    // The first misses one, which the second decrypts for itself.
+    if (packet.header.index != 2) packet.taken_by = &*merger.take({}, packet, window)->assembly;
+    second.take({}, packet, window);
+  }
+  const GrainPtr shared = second.find(kCamera, 100)->grain();
+  ASSERT_NE(shared, nullptr);
+  EXPECT_EQ(shared->symbols[0], merger.find(kCamera, 100)->assembly->snapshot()->symbols[0]);
+  sweep(true);
+  take(packets_of(101, noise(5000, 2)));
+  EXPECT_EQ(bytes_of(shared), original);
+}
+
 TEST_F(Merging, SlicesThatNoAuthenticPacketNamesFillNoHoleAndAreLetGo) {
   std::vector<Buffer> scan = scan_of(original, 1, 1, 1);
   scan.pop_back();
