@@ -161,6 +161,21 @@ std::vector<FrameNumber> take_together(Studio& studio,
   return frames;
 }
 
+TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
+  Studio studio;
+  // These are warm, so none of them waits.
+  for (int take = 0; take < 12; ++take) {
+    studio.desk().post([&](MonoTime now) {
+      studio.desk().submit(now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
+                           [](const Answer&) {});
+    });
+    studio.world.run_for(20ms);
+  }
+  EXPECT_GT(time_to_cut(studio, 2), 200ms);
+  studio.world.run_for(1s);
+  EXPECT_LT(time_to_cut(studio, 3), 180ms);
+}
+
 TEST(ColdCuts, HoldBackTheirSendersNextTake) {
   Studio studio;
   const FrameNumber latest = studio.leaving_in(200ms);

@@ -2,6 +2,8 @@
 // can land on frames that are in hand. docs/switching.md tells the story.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "node/node.h"
 #include "router/cut_list.h"
 #include "schedule/member.h"
@@ -25,14 +27,18 @@ struct InHandMessage {
 
 class ColdTakes {
  public:
-  /// More than this at once is a burst. Its takes will queue, and would fetch frames for nothing.
+  /// More than this at once, or within kBurstSpan, is a burst. Its takes will queue, and their backlogs would
+  /// load paths and routers just when those are fullest.
   static constexpr std::size_t kMostWaiting = 8;
+  static constexpr Duration kBurstSpan = 250ms;
 
   ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member, int place)
       : node_(node), outlook_(outlook), member_(member), place_(place) {}
 
-  bool has_room_for(const CommandKey& key) const {
-    return waits_.size() < kMostWaiting && !waits_.contains(key);
+  void note_command(MonoTime now) { arrivals_.push_back(now); }
+  bool has_room_for(MonoTime now, const CommandKey& key) const {
+    const bool is_burst = arrivals_.full() && now - arrivals_.front() < kBurstSpan;
+    return !is_burst && waits_.size() < kMostWaiting && !waits_.contains(key);
   }
   /// Starts a wait if a backlog would bring this take forward, and returns whether it has.
   bool consider(MonoTime now, const Production& production, const CommandKey& key,
@@ -77,6 +83,7 @@ class ColdTakes {
   const schedule::Member& member_;
   int place_;
   std::map<CommandKey, Wait> waits_;
+  boost::circular_buffer<MonoTime> arrivals_{kMostWaiting + 1};  ///< Of the last commands.
   schedule::PerMember<std::map<CommandKey, InHand>> told_;
   bool has_heard_ = false;
 };

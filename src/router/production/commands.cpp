@@ -53,6 +53,7 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
+      cold_takes_.note_command(now);
       consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
@@ -77,7 +78,7 @@ void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
 
 void PendingCommands::consider_backlog(MonoTime now, const Production& production, const Pending& pending) {
   if (!member_.joined() || pending.decided || pending.offered != schedule::kNoTick ||
-      !cold_takes_.has_room_for(pending.key))
+      !cold_takes_.has_room_for(now, pending.key))
     return;
   arrivals_ |= cold_takes_.consider(now, production, pending.key,
                                     judge(now, production, member_.committed() + 1, pending), pending.spread);
