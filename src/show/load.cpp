@@ -57,6 +57,15 @@ int with_spares(Role role, int fewest) {
   return role == Role::kReceiver ? 2 * fewest : fewest + (fewest + 3) / 4;
 }
 
+/// A router shares the cameras of its hub's other routers, and takes over from one that fails. So in a hub
+/// that is busy enough for any to have several workers, none is left with one.
+int with_neighbours(const Show& show, const NodeConfig& node, const std::map<Id, int>& fewest) {
+  const auto has_several = [&](Id router) { return fewest.at(router) > 1; };
+  const bool is_in_busy_hub =
+      node.role == Role::kRouter && std::ranges::any_of(show.sites.at(node.site).routers, has_several);
+  return std::max(fewest.at(node.id), is_in_busy_hub ? 2 : 1);
+}
+
 /// A gateway's worker is half full sooner with cameras that it sends than with those that it only takes in.
 constexpr double kSentMbps = 3000;
 
@@ -142,15 +151,17 @@ std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
     for (const Id replica : output.replicas) mbps[replica] += expansion(show) * streams * copy_mbps;
     for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += copy_mbps;
   }
-  std::map<Id, int> workers;
+  std::map<Id, int> fewest;
   for (const auto& [id, node] : show.nodes) {
     double needed = mbps[id] / worker_mbps(node.role);
     if (node.role == Role::kVenue && sizing == Sizing::kHalfFull)
       needed = std::max(needed, sent_mbps(show, show.sites.at(node.site), fastest) / kSentMbps);
-    const int fewest = static_cast<int>(std::clamp<double>(std::ceil(needed), 1, kMaxWorkers));
-    workers[id] =
-        sizing == Sizing::kHalfFull ? std::min(with_spares(node.role, fewest), kMaxWorkers) : fewest;
+    fewest[id] = static_cast<int>(std::clamp<double>(std::ceil(needed), 1, kMaxWorkers));
   }
+  if (sizing == Sizing::kFewestPorts) return fewest;
+  std::map<Id, int> workers;
+  for (const auto& [id, node] : show.nodes)
+    workers[id] = std::min(with_spares(node.role, with_neighbours(show, node, fewest)), kMaxWorkers);
   return workers;
 }
 

@@ -105,6 +105,15 @@ TEST(ShowFile, WorkersFollowEachNodesLoad) {
   EXPECT_EQ(node(show, "london/desk").workers, 1);
 }
 
+TEST(ShowFile, NoRouterOfABusyHubIsLeftWithOneWorker) {
+  // With seven outputs, two routers make five each, which is too much for one worker. The third makes four.
+  for (const auto& [outputs, workers] : {std::pair{"outputs = 6", 1}, {"outputs = 7", 3}}) {
+    const ShowPtr show = parse_show(replaced(small_show(), "outputs = 3", outputs));
+    for (const char* router : {"london/r1", "london/r2", "london/r3"})
+      EXPECT_EQ(node(show, router).workers, workers) << router << ", " << outputs;
+  }
+}
+
 TEST(ShowFile, AVenueHasWorkersForWhatItSends) {
   const std::string text = replaced(small_show(), "cameras = 4", "cameras = 12");
   EXPECT_EQ(node(parse_show(text), "v1").workers, 1);
