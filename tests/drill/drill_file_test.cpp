@@ -89,6 +89,14 @@ TEST(DrillFile, PassesSpikesAndOutagesOnToTheEmulator) {
   EXPECT_EQ(shared_share, 0.5);
 }
 
+TEST(DrillFile, TellsTheEmulatorWhichRoutersHoldAProductionsCameras) {
+  std::map<Id, double> mbps;
+  const EmulatorPlan plan = Staging(kestrel()).emulator_plan();
+  for (const EmulatedNode& node : plan.nodes) mbps[node.id] = node.inbound_mbps;
+  // All three share the cameras of four outputs, and the first alone has those of eight more.
+  EXPECT_DOUBLE_EQ(mbps.at(id_of("london/r1")), 7 * mbps.at(id_of("london/r2")));
+}
+
 TEST(DrillFile, SendsALanThroughTheEmulatorOnlyForAFaultOfOneOfItsMachines) {
   const auto emulates_lan = [](const std::string& place) {
     const Drill drill = parse_drill(kSmallDrill + "[[event]]\nat_s = 1\ndo = 'cut'\n" + place);
