@@ -12,7 +12,9 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "access/token_file.h"
 #include "drill/faults/fault_layer.h"
+#include "drill/operators/websocket_client.h"
 #include "io/child.h"
 #include "io/http_client.h"
 #include "io/loop.h"
@@ -20,6 +22,7 @@
 #include "node/channel.h"
 #include "rig.h"
 #include "rtp/input.h"
+#include "rtp/level_output.h"
 #include "rtp/streams.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -33,6 +36,8 @@ struct Options {
   double mbps = 300;
   double seconds = 30;
   bool no_gro = false;
+  bool sound = false;
+  bool proxies = false;
   std::optional<double> delay_ms;
   std::optional<double> window_ms;
 };
@@ -40,8 +45,14 @@ struct Options {
 constexpr Rate kRate;
 constexpr int kVenueMachine = 0;
 constexpr int kReceiverMachine = 4;
+constexpr int kDeskMachine = 5;
 constexpr int kCamerasPerThread = 3;
 constexpr Duration kWarmUp = 5s;
+constexpr SoundFormat kSound{SoundEncoding::kL24, 8};
+constexpr int kSamplesInPacket = 48;
+constexpr std::uint8_t kSoundByte = 1;
+/// A gateway passes on a JPEG stream that is this small without decoding it.
+const VideoFormat kProxy{Encoding::kJpeg, 320, 176};
 constexpr std::array kPathDelaysMs{50, 60, 70, 80};
 constexpr auto kPaths = static_cast<Path>(kPathDelaysMs.size());
 
@@ -49,8 +60,12 @@ Address address(int machine, int port) {
   return emulated_node(machine, {}, false, 1, 0).paths[kLan].real.plus(port);
 }
 Address camera_address(int camera) { return address(kVenueMachine, 1000 + camera); }
-Address output_address(int output) { return address(9, output); }
+Address sound_address(int camera) { return address(kVenueMachine, 1200 + camera); }
+Address proxy_address(int camera) { return address(kVenueMachine, 1400 + camera); }
+Address sound_output_address(int output) { return address(9, 200 + 2 * output); }
+Address output_address(int output) { return address(9, 2 * output); }
 Address metrics_address(int machine) { return address(machine, 999); }
+Address api_address() { return address(kDeskMachine, 998); }
 
 std::string show_text(const Options& options) {
   const auto node = [&](const char* table, int machine) {
@@ -67,17 +82,26 @@ std::string show_text(const Options& options) {
   std::string text = fmt::format(
       "name = \"rtp\"\nvideo.mbps = {}\n{}name = \"v\"\nformat = \"{}\"\nmetrics = \"{}\"\n", options.mbps,
       node("venue", kVenueMachine), rtp::kXs.to_string(), metrics_address(kVenueMachine).to_string());
-  for (int i = 0; i < options.cameras; ++i)
+  for (int i = 0; i < options.cameras; ++i) {
     text += fmt::format("[[venue.camera]]\nname = \"c{}\"\nrtp = \"{}\"\n", i, camera_address(i).to_string());
+    if (options.sound)
+      text += fmt::format("sound = {{ rtp = \"{}\", format = \"{}\" }}\n", sound_address(i).to_string(), kSound.to_string());
+    if (options.proxies)
+      text += fmt::format("proxy = {{ rtp = \"{}\", format = \"{}\" }}\n", proxy_address(i).to_string(), kProxy.to_string());
+  }
   text += "[[hub]]\nname = \"hub\"\n" + node("hub.router", 1) + node("hub.router", 2) +
           node("hub.router", 3) + node("hub.receiver", kReceiverMachine);
   text += fmt::format("metrics = \"{}\"\n", metrics_address(kReceiverMachine).to_string());
+  if (options.proxies)
+    text += node("hub.desk", kDeskMachine) + fmt::format("listen = \"{}\"\n", api_address().to_string());
   text += fmt::format("[[production]]\nname = \"p\"\nformat = \"{}\"\n", rtp::kXs.to_string());
   if (options.delay_ms) text += fmt::format("delay_ms = {}\n", *options.delay_ms);
   if (options.window_ms) text += fmt::format("window_ms = {}\n", *options.window_ms);
   for (int i = 0; i < options.outputs; ++i) {
     text += fmt::format("[[production.output]]\nname = \"o{0}\"\ninitial = \"v/c{0}\"\nrtp.to = \"{1}\"\n", i,
                         output_address(i).to_string());
+    if (options.sound)
+      text += fmt::format("sound = {{ format = \"{}\", rtp.to = \"{}\" }}\n", kSound.to_string(), sound_output_address(i).to_string());
   }
   if (!options.delay_ms) return text;
   return text + fmt::format("[network]\npaths = {}\n[[link]]\nbetween = [\"v\", \"hub\"]\ndelay_ms = [{}]\n",
@@ -86,7 +110,7 @@ std::string show_text(const Options& options) {
 
 EmulatorPlan wide_area(const Options& options, const Show& show) {
   EmulatorPlan plan;
-  for (int machine = kVenueMachine; machine <= kReceiverMachine; ++machine) {
+  for (int machine = kVenueMachine; machine <= kDeskMachine; ++machine) {
     for (const auto& [id, node] : show.nodes) {
       if (node.paths.at(1).address.ip != address(machine, 0).ip) continue;
       plan.nodes.push_back(emulated_node(machine, node.site, machine != kVenueMachine, node.workers, kPaths));
@@ -131,6 +155,8 @@ class Encoders {
       cameras_.emplace_back(Pictures(options, i),
                             rtp::Output(std::to_string(i), rtp::kXs, {camera_address(i)}, kRate,
                                         rtp::kMaxPacketBytes, lay_out));
+      if (options.sound) sounds_.emplace_back(std::to_string(i), sound_address(i), kRate, lay_out, kSound, kSamplesInPacket);
+      if (options.proxies) proxies_.emplace_back(std::to_string(i), kProxy, std::vector{proxy_address(i)}, kRate, rtp::kMaxPacketBytes, lay_out);
     }
     loop_.start("encoders", [this](MonoTime now) { return poll(now); });
   }
@@ -156,11 +182,14 @@ class Encoders {
 
   /// Ahead of time, so that a thread that is held up catches up, where a live output would drop the frame.
   void lay_out(FrameNumber frame) {
-    for (auto& [pictures, output] : cameras_) {
+    const auto play = [&](auto& output, const auto&... content) {
       laid_out_to_ = MonoTime(kRate.capture(frame).time_since_epoch());
-      output.play(laid_out_to_, frame, false, std::array{pictures.of(frame)});
+      output.play(laid_out_to_, frame, content...);
       while (laid_out_to_ != kNever) laid_out_to_ = std::max(laid_out_to_, output.poll(laid_out_to_));
-    }
+    };
+    for (auto& [pictures, output] : cameras_) play(output, false, std::array{pictures.of(frame)});
+    for (rtp::SoundOutput& sound : sounds_) play(sound, samples_);
+    for (rtp::Output& proxy : proxies_) play(proxy, false, std::array{Bytes(tile_)});
   }
 
   void send(const Burst& burst) {
@@ -175,6 +204,10 @@ class Encoders {
   bool no_gro_;
   UdpSocket socket_{Address{.ip = address(8, 0).ip}};
   std::vector<std::pair<Pictures, rtp::Output>> cameras_;
+  std::list<rtp::SoundOutput> sounds_;
+  std::list<rtp::Output> proxies_;
+  const Buffer samples_ = Buffer(samples_in(kRate, 0) * kSound.sample_bytes(), kSoundByte);
+  const Buffer tile_ = rtp::noise_picture(kProxy, 0);
   std::multimap<MonoTime, Burst> bursts_;  ///< By when they leave, in true time.
   MonoTime laid_out_to_;
   FrameNumber next_ = kRate.frame_from(true_time());
@@ -217,6 +250,52 @@ class Monitor {
   Loop loop_;
 };
 
+/// Counts the outputs' packets of sound that are not silent.
+class Listener {
+ public:
+  explicit Listener(const Options& options) {
+    for (int i = 0; i < options.outputs; ++i) {
+      const UdpSocket& socket = sockets_.emplace_back(sound_output_address(i));
+      loop_.watch(socket.fd(), [&] {
+        socket.receive(space_, [&](const Batch& batch, Duration /*age*/) {
+          batch.for_each_packet([&](Bytes packet) { packets += packet.back() == kSoundByte ? 1 : 0; });
+        });
+      });
+    }
+    loop_.start("listener", [](MonoTime) { return kNever; });
+  }
+
+  std::atomic<std::int64_t> packets = 0;
+
+ private:
+  std::list<UdpSocket> sockets_;
+  ReceiveSpace space_;
+  Loop loop_;
+};
+
+/// Watches every camera's proxy at the desk, and counts the tiles that come.
+class Multiviewer {
+ public:
+  Multiviewer(const Show& show, const std::string& token) {
+    const auto count = [this](const std::string& message) {
+      const auto header = nlohmann::json::parse(message.substr(0, message.find('\n')));
+      for (const auto& tile : header.value("tiles", nlohmann::json::array())) tiles += tile["bytes"] > 0 ? 1 : 0;
+    };
+    socket_ = client_.open({api_address().ip_string(), api_address().port},
+                           {.target = "/v1/commands", .headers = {{"authorization", "Bearer " + token}}},
+                           {count, [](const std::string& /*reason*/) {}});
+    nlohmann::json watch{{"type", "watch"}};
+    for (const auto& [id, camera] : show.cameras) watch["cameras"].push_back(camera.name);
+    socket_->send(watch.dump());
+  }
+
+  std::atomic<std::int64_t> tiles = 0;
+
+ private:
+  http::Client client_;
+  std::shared_ptr<http::Socket> socket_;
+};
+
 /// The sum of the series of that name, at the venue or the receiver.
 double total(const std::string& name) {
   const Address node = metrics_address(name.starts_with("rtp_in") ? kVenueMachine : kReceiverMachine);
@@ -232,6 +311,7 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
   std::ofstream(file) << show_text(options);
   const ShowPtr show = load_show(file);
   write_missing_bundles(*show);
+  const std::string token = issue_tokens(*show, {{"viewer", {"*"}}}).front();
   const auto emulator = options.delay_ms ? run_emulator(wide_area(options, *show)) : nullptr;
   std::map<std::string, Child> nodes;
   for (const auto& [id, node] : show->nodes) {
@@ -247,8 +327,15 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
   std::list<Monitor> monitors;
   for (int i = 0; i < options.cameras; i += kCamerasPerThread) encoders.emplace_back(options, i);
   for (int i = 0; i < options.outputs; ++i) monitors.emplace_back(options, i, first, end);
+  std::optional<Listener> listener;
+  if (options.sound) listener.emplace(options);
+  std::this_thread::sleep_for(kWarmUp / 2);
+  std::optional<Multiviewer> multiviewer;
+  if (options.proxies) multiviewer.emplace(*show, token);
 
   std::this_thread::sleep_for(kRate.capture(first) - true_time());
+  if (listener) listener->packets = 0;
+  if (multiviewer) multiviewer->tiles = 0;
   std::map<std::string, double> counts;
   for (const char* name : {"rtp_in_dropped_frames_total", "rtp_in_kernel_drops_total",
                            "rtp_out_repeats_total", "rtp_out_skipped_frames_total"})
@@ -260,6 +347,8 @@ nlohmann::json run(const Options& options, const std::filesystem::path& file) {
 
   nlohmann::json report{{"frames_in", (end - first) * options.cameras},
                         {"frames_out", (end - first) * options.outputs}};
+  if (listener) report["sound_packets_out"] = listener->packets.load();
+  if (multiviewer) report["tiles"] = multiviewer->tiles.load();
   if (emulator) {
     const EmulatorReport links = emulator->report();
     report["delay_ms"] = *options.delay_ms;
@@ -293,6 +382,8 @@ int main(int argc, char** argv) try {
   app.add_option("--outputs", options.outputs);
   app.add_option("--mbps", options.mbps);
   app.add_option("--seconds", options.seconds);
+  app.add_flag("--sound", options.sound, "Each camera and output has eight channels, in packets of 1 ms");
+  app.add_flag("--proxies", options.proxies, "Each camera sends a small JPEG stream too, and a desk shows them all");
   app.add_flag("--no-gro", options.no_gro,
                "Cameras send a packet a call, so the venue gains nothing from GRO");
   app.add_option("--delay-ms", options.delay_ms, "The production's, with the venue 50 to 80 ms away");
