@@ -29,7 +29,7 @@ bool rouse_helper(std::atomic<int>& at_work) {
 }  // namespace
 
 ForwarderCrew::ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t seed)
-    : long_round_(duty.long_round), posts_(duty.shares.size()), at_work_(posts_.size()) {
+    : long_round_(duty.long_round), posts_(duty.shares.size()), at_work_(std::min(posts_.size(), duty.most_threads)) {
   // Touching memory is slow, so all do it at once.
   std::vector<std::future<std::unique_ptr<Forwarder>>> making;
   for (const Share& share : duty.shares) {
@@ -42,7 +42,7 @@ ForwarderCrew::ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t see
     if (duty.shares[post].shortest_delay < 2 * kLongestNap)
       watched_.push_back({posts_[post].forwarder->arrivals_fd(), POLLIN});
   }
-  for (std::size_t rank = 0; rank < posts_.size(); ++rank) {
+  for (std::size_t rank = 0; rank < at_work_.size(); ++rank) {
     std::jthread& thread = threads_.emplace_back([this, rank](const std::stop_token& stop) {
       prctl(PR_SET_TIMERSLACK, 1);
       rank == 0 ? lead(stop) : help(stop, rank);

@@ -8,8 +8,8 @@
 namespace framelock {
 namespace {
 
-/// A share is less than a thread can do at worst, with every packet sent singly (journal/emulator.md).
-constexpr double kShareMbps = 3'000;
+/// A share is a third of what a thread of a slow, full machine can do, since a burst may triple it.
+constexpr double kShareMbps = 1'500;
 constexpr double kShareFronts = 25;
 /// Media this light holds up nothing, and a crew of its own would mostly add wake-ups.
 constexpr double kLightMediaMbps = 800;
@@ -52,8 +52,6 @@ struct Load {
   Duration shortest_delay = Duration::max();
   Duration longest_hold{};
 
-  double shares() const { return mbps / kShareMbps + static_cast<double>(fronts.size()) / kShareFronts; }
-
   void add(const Load& other) {
     fronts.insert(fronts.end(), other.fronts.begin(), other.fronts.end());
     mbps += other.mbps;
@@ -78,16 +76,21 @@ Load sum_of(const std::vector<Load>& loads) {
   return sum;
 }
 
-/// Lays the loads end to end and cuts them into equal shares. The paths of a node's thread thus mostly stay
-/// together: waking a thread costs as much as copying a batch, and it is then woken once a tick.
-std::vector<Share> deal(const std::vector<Load>& loads, int most_shares) {
-  const double needed = sum_of(loads).shares();
-  std::vector<Load> dealt(static_cast<std::size_t>(std::min<double>(std::ceil(needed), most_shares)));
-  double before = 0;
+/// Deals the nodes' threads out in turn. No guess says which site a burst or a failure will load, and this way
+/// its traffic is spread over many shares. The paths of one thread stay together: waking it costs as much as
+/// copying a batch, and it is then woken once a tick.
+std::vector<Share> deal(const std::vector<Load>& loads, int most_threads) {
+  const Load all = sum_of(loads);
+  const double for_fronts = std::min<double>(static_cast<double>(all.fronts.size()) / kShareFronts, most_threads);
+  const double needed = std::min(std::ceil(all.mbps / kShareMbps + for_fronts), 2.0 * most_threads);
+  std::vector<Load> dealt(static_cast<std::size_t>(needed));
+  const Front* last = all.fronts.front();
+  std::size_t turn = 0;
   for (const Load& load : loads) {
-    const double middle = (before + load.shares() / 2) / needed;
-    dealt.at(static_cast<std::size_t>(middle * static_cast<double>(dealt.size()))).add(load);
-    before += load.shares();
+    const Front* front = load.fronts.front();
+    if (&front->node() != &last->node() || front->lane() != last->lane()) ++turn;
+    dealt[turn % dealt.size()].add(load);
+    last = front;
   }
   std::vector<Share> shares;
   for (const Load& load : dealt) {
@@ -120,7 +123,8 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   for (const std::vector<Load>* loads : {&control, &wan_media, &lan_media}) {
     if (loads->empty()) continue;
     const bool is_control = loads == &control;
-    duties.push_back({deal(*loads, std::max(cores / 2, 1)), is_control ? Urgency::kDrill : Urgency::kRouting,
+    const int most_threads = std::max(cores / 2, 1);
+    duties.push_back({deal(*loads, most_threads), static_cast<std::size_t>(most_threads), is_control ? Urgency::kDrill : Urgency::kRouting,
                       std::max(is_control ? kLongControlRound : kLongMediaRound,
                                kRoundForEachFront * std::ssize(*loads))});
   }

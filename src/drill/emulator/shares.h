@@ -16,6 +16,7 @@ struct Share {
 /// The work of one crew. A network does not slow down when its hosts are busy, so it has an urgency.
 struct Duty {
   std::vector<Share> shares;
+  std::size_t most_threads = 1;
   Urgency urgency = Urgency::kOrdinary;
   Duration long_round{};  ///< A thread whose round of the shares has taken this long calls a helper.
 };
