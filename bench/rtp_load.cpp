@@ -85,9 +85,11 @@ std::string show_text(const Options& options) {
   for (int i = 0; i < options.cameras; ++i) {
     text += fmt::format("[[venue.camera]]\nname = \"c{}\"\nrtp = \"{}\"\n", i, camera_address(i).to_string());
     if (options.sound)
-      text += fmt::format("sound = {{ rtp = \"{}\", format = \"{}\" }}\n", sound_address(i).to_string(), kSound.to_string());
+      text += fmt::format("sound = {{ rtp = \"{}\", format = \"{}\" }}\n", sound_address(i).to_string(),
+                          kSound.to_string());
     if (options.proxies)
-      text += fmt::format("proxy = {{ rtp = \"{}\", format = \"{}\" }}\n", proxy_address(i).to_string(), kProxy.to_string());
+      text += fmt::format("proxy = {{ rtp = \"{}\", format = \"{}\" }}\n", proxy_address(i).to_string(),
+                          kProxy.to_string());
   }
   text += "[[hub]]\nname = \"hub\"\n" + node("hub.router", 1) + node("hub.router", 2) +
           node("hub.router", 3) + node("hub.receiver", kReceiverMachine);
@@ -101,7 +103,8 @@ std::string show_text(const Options& options) {
     text += fmt::format("[[production.output]]\nname = \"o{0}\"\ninitial = \"v/c{0}\"\nrtp.to = \"{1}\"\n", i,
                         output_address(i).to_string());
     if (options.sound)
-      text += fmt::format("sound = {{ format = \"{}\", rtp.to = \"{}\" }}\n", kSound.to_string(), sound_output_address(i).to_string());
+      text += fmt::format("sound = {{ format = \"{}\", rtp.to = \"{}\" }}\n", kSound.to_string(),
+                          sound_output_address(i).to_string());
   }
   if (!options.delay_ms) return text;
   return text + fmt::format("[network]\npaths = {}\n[[link]]\nbetween = [\"v\", \"hub\"]\ndelay_ms = [{}]\n",
@@ -155,8 +158,11 @@ class Encoders {
       cameras_.emplace_back(Pictures(options, i),
                             rtp::Output(std::to_string(i), rtp::kXs, {camera_address(i)}, kRate,
                                         rtp::kMaxPacketBytes, lay_out));
-      if (options.sound) sounds_.emplace_back(std::to_string(i), sound_address(i), kRate, lay_out, kSound, kSamplesInPacket);
-      if (options.proxies) proxies_.emplace_back(std::to_string(i), kProxy, std::vector{proxy_address(i)}, kRate, rtp::kMaxPacketBytes, lay_out);
+      if (options.sound)
+        sounds_.emplace_back(std::to_string(i), sound_address(i), kRate, lay_out, kSound, kSamplesInPacket);
+      if (options.proxies)
+        proxies_.emplace_back(std::to_string(i), kProxy, std::vector{proxy_address(i)}, kRate,
+                              rtp::kMaxPacketBytes, lay_out);
     }
     loop_.start("encoders", [this](MonoTime now) { return poll(now); });
   }
@@ -279,7 +285,8 @@ class Multiviewer {
   Multiviewer(const Show& show, const std::string& token) {
     const auto count = [this](const std::string& message) {
       const auto header = nlohmann::json::parse(message.substr(0, message.find('\n')));
-      for (const auto& tile : header.value("tiles", nlohmann::json::array())) tiles += tile["bytes"] > 0 ? 1 : 0;
+      for (const auto& tile : header.value("tiles", nlohmann::json::array()))
+        tiles += tile["bytes"] > 0 ? 1 : 0;
     };
     socket_ = client_.open({api_address().ip_string(), api_address().port},
                            {.target = "/v1/commands", .headers = {{"authorization", "Bearer " + token}}},
@@ -383,7 +390,8 @@ int main(int argc, char** argv) try {
   app.add_option("--mbps", options.mbps);
   app.add_option("--seconds", options.seconds);
   app.add_flag("--sound", options.sound, "Each camera and output has eight channels, in packets of 1 ms");
-  app.add_flag("--proxies", options.proxies, "Each camera sends a small JPEG stream too, and a desk shows them all");
+  app.add_flag("--proxies", options.proxies,
+               "Each camera sends a small JPEG stream too, and a desk shows them all");
   app.add_flag("--no-gro", options.no_gro,
                "Cameras send a packet a call, so the venue gains nothing from GRO");
   app.add_option("--delay-ms", options.delay_ms, "The production's, with the venue 50 to 80 ms away");

@@ -35,7 +35,7 @@ built: it is the last thing that a project should write for itself.
 ### Backlogs
 Eight takes could wait for a [backlog](cold-cuts.md) at once, but each gave its place to the next. So backlogs ran all through the burst, and three routers fetched each.
 In the simulator at 150 Mbit/s, packets between a hub's routers rose from 24,000 in 100 ms to between 46,000 and 96,000. Now they are 22,000 to 36,000 after the first 200 ms.
-**The price is slower cuts in a burst.** The median went from 110 to 170 ms, or from 275 to 310 with the wait in the queue. The 99th percentile did not rise.
+**The price is slower cuts in a burst.** The median went from 110 to 170 ms, or from 275 to 310 with the wait in the queue. The 99th percentile went from 379 to 357, or from 797 to 820.
 
 ### One worker
 `london/r2` and `r3` had one worker each, for under three outputs. With `r1` dead they made all of `uk`, with no standby, while five cores stood idle.

@@ -20,7 +20,8 @@ std::uint64_t draw(Id camera, FrameNumber frame, std::uint64_t seed) {
 
 std::uint64_t checksum_of(const SyntheticLabel& label) { return XXH64(&label, sizeof label, 0); }
 
-/// The bytes of one frame. All frames are cut from one loop of noise, which stays in cache, each from a place of its own.
+/// The bytes of one frame. All frames are cut from one loop of noise, which stays in cache, each from a place
+/// of its own.
 class Noise {
  public:
   /// A piece of any length up to this lies together in memory.

@@ -13,7 +13,8 @@ TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
     // The last is expected to get next to nothing, which a failure may prove wrong.
     EmulatedNode node{Id{number}, Id{1}, true, 3, {{}}, number < 4 ? 3000.0 : 1.0};
     for (const int port : {23'000, 23'010}) {
-      const Address front = *Address::parse(fmt::format("127.{}.{}.{}:{}", 128 + (getpid() >> 8 & 63), getpid() & 255, number, port));
+      const Address front = *Address::parse(
+          fmt::format("127.{}.{}.{}:{}", 128 + (getpid() >> 8 & 63), getpid() & 255, number, port));
       node.paths.push_back({front, front.plus(100)});
     }
     plan.nodes.push_back(node);

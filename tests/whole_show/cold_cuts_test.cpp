@@ -166,8 +166,9 @@ TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
   // These are warm, so none of them waits.
   for (int take = 0; take < 12; ++take) {
     studio.desk().post([&](MonoTime now) {
-      studio.desk().submit(now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
-                           [](const Answer&) {});
+      studio.desk().submit(
+          now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
+          [](const Answer&) {});
     });
     studio.world.run_for(20ms);
   }

@@ -29,7 +29,9 @@ bool rouse_helper(std::atomic<int>& at_work) {
 }  // namespace
 
 ForwarderCrew::ForwarderCrew(Wiring& wiring, const Duty& duty, std::uint64_t seed)
-    : long_round_(duty.long_round), posts_(duty.shares.size()), at_work_(std::min(posts_.size(), duty.most_threads)) {
+    : long_round_(duty.long_round),
+      posts_(duty.shares.size()),
+      at_work_(std::min(posts_.size(), duty.most_threads)) {
   // Touching memory is slow, so all do it at once.
   std::vector<std::future<std::unique_ptr<Forwarder>>> making;
   for (const Share& share : duty.shares) {

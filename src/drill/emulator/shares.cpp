@@ -76,12 +76,13 @@ Load sum_of(const std::vector<Load>& loads) {
   return sum;
 }
 
-/// Deals the nodes' threads out in turn. No guess says which site a burst or a failure will load, and this way
-/// its traffic is spread over many shares. The paths of one thread stay together: waking it costs as much as
-/// copying a batch, and it is then woken once a tick.
+/// Deals the nodes' threads out in turn. No guess says which site a burst or a failure will load, and this
+/// way its traffic is spread over many shares. The paths of one thread stay together: waking it costs as much
+/// as copying a batch, and it is then woken once a tick.
 std::vector<Share> deal(const std::vector<Load>& loads, int most_threads) {
   const Load all = sum_of(loads);
-  const double for_fronts = std::min<double>(static_cast<double>(all.fronts.size()) / kShareFronts, most_threads);
+  const double for_fronts =
+      std::min<double>(static_cast<double>(all.fronts.size()) / kShareFronts, most_threads);
   const double needed = std::min(std::ceil(all.mbps / kShareMbps + for_fronts), 2.0 * most_threads);
   std::vector<Load> dealt(static_cast<std::size_t>(needed));
   const Front* last = all.fronts.front();
@@ -124,7 +125,8 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
     if (loads->empty()) continue;
     const bool is_control = loads == &control;
     const int most_threads = std::max(cores / 2, 1);
-    duties.push_back({deal(*loads, most_threads), static_cast<std::size_t>(most_threads), is_control ? Urgency::kDrill : Urgency::kRouting,
+    duties.push_back({deal(*loads, most_threads), static_cast<std::size_t>(most_threads),
+                      is_control ? Urgency::kDrill : Urgency::kRouting,
                       std::max(is_control ? kLongControlRound : kLongMediaRound,
                                kRoundForEachFront * std::ssize(*loads))});
   }

@@ -71,8 +71,8 @@ double inbound_streams(const Show& show, const NodeConfig& node) {
     }
     if (node.role != Role::kRouter || layers_made_here == 0) continue;
     // The production's routers in this hub share each camera, and all the hub's share one that is carried.
-    const std::vector<Id> holders =
-        production.carried.empty() ? routers_at(show, production, node.site) : show.sites.at(node.site).routers;
+    const std::vector<Id> holders = production.carried.empty() ? routers_at(show, production, node.site)
+                                                               : show.sites.at(node.site).routers;
     if (std::ranges::count(holders, node.id) == 0) continue;
     // Previews and cuts under way add to those on air.
     streams += std::max(1.3 * layers_made_here, static_cast<double>(production.carried.size())) /
