@@ -21,11 +21,14 @@ void ReceiptBook::hear(ShowTime now, const Show& show, Id self, Id receiver,
         !window.contains(receipt.frame))
       continue;
 
-    auto& [salts, trusted_until] = heard_[{receipt.flow, receiver}];
+    auto& [salts, trusted_until, waits_until] = heard_[{receipt.flow, receiver}];
     std::erase_if(salts, [&](const auto& entry) { return !window.contains(entry.first); });
     salts[receipt.frame] = receipt.salt;
     if (now < production.timeline(show.rate, receipt.frame).standby_sends(is_far))
       trusted_until = receipt.frame + show.rate.frames_in(kTrust);
+    if (is_far)
+      waits_until =
+          production.timeline(show.rate, salts.rbegin()->first + kMostMissedFromAfar).standby_sends(is_far);
   }
 }
 
@@ -51,7 +54,8 @@ ShowTime ReceiptBook::when(const Copy& copy, ShowTime after_waiting) const {
   if (const auto* salt = lookup(heard->salts, copy.frame);
       salt != nullptr && salt->value_or(copy.salt) == copy.salt)
     return ShowTime::max();
-  return is_hub_whole_ && copy.frame <= heard->trusted_until ? after_waiting : ShowTime::min();
+  if (!is_hub_whole_ || copy.frame > heard->trusted_until) return ShowTime::min();
+  return std::min(after_waiting, heard->waits_until);
 }
 
 }  // namespace framelock

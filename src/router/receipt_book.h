@@ -16,6 +16,9 @@ class ReceiptBook {
   /// A standby waits for a receipt only if one has come in time for a frame this near. Otherwise waiting
   /// would only waste its slack: the other replica is down, or the delay is too short.
   static constexpr Duration kTrust = 300ms;
+  /// A standby in another hub waits until it has almost no slack, so it stops sooner: once this many frames
+  /// in a row have had no receipt. One alone may have been withheld.
+  static constexpr FrameNumber kMostMissedFromAfar = 2;
 
   /// One frame of an output's flow, for one receiver.
   struct Copy {
@@ -40,6 +43,7 @@ class ReceiptBook {
   struct Heard {
     std::map<FrameNumber, std::optional<std::uint32_t>> salts;
     FrameNumber trusted_until = 0;
+    ShowTime waits_until = ShowTime::max();  ///< For any frame, unless another receipt comes.
   };
 
   mutable std::mutex mutex_;
