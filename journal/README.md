@@ -10,15 +10,19 @@ The last column names what a later entry has replaced.
 | [merge](merge.md) | Rings of pointers, so that nothing queues and no picture is copied. | |
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. | Its 12 rows, by [tall-blocks](tall-blocks.md); using every path, by [deadline](deadline.md); both replicas fetching, by [standby](standby.md). |
 | [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | |
+| [every-byte](every-byte.md) | Where a venue's bytes go, what was saved, and why twins stay above 2.6. | |
 | [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. | Its special cases, by [one-media-plane](one-media-plane.md) and [one-way-to-wake](one-way-to-wake.md). |
 | [one-media-plane](one-media-plane.md) | Five special cases for small frames, and the general rule behind each. | Which frames go as whole copies, by [tall-blocks](tall-blocks.md). |
 | [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. | |
 | [deadline](deadline.md) | Dealing a frame over the paths that can make its deadline, and hurrying it. | |
-| [slices](slices.md) | Sending a camera's data as it comes, and coding the whole frame as before. | |
-| [real-routes](real-routes.md) | Spikes and shared outages, the comparison with RIST, and advice that was not clean. | |
+| [less-waiting](less-waiting.md) | The waits that were taken out of the least delay, paths that fail together, and the adviser. | |
+| [slices](slices.md) | Sending a camera's data as it comes, and coding the whole frame as before. | Its twins, by [twins-keep-apart](twins-keep-apart.md), and its 94 ms, by [last-packet-out](last-packet-out.md). |
+| [last-packet-out](last-packet-out.md) | 3 ms lost in the gateway, the window, and why slices cannot pass straight through. | |
+| [real-routes](real-routes.md) | Spikes and shared outages, the comparison with RIST, and advice that was not clean. | Its adviser, by [less-waiting](less-waiting.md). |
 | [standby](standby.md) | The second replica sends only what the receiver lacks: when it waits, and what that saves. | |
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. | One of its signs, by [congestion-machine](congestion-machine.md). |
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
+| [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
 
@@ -26,6 +30,7 @@ The last column names what a later entry has replaced.
 | --- | --- | --- |
 | [twin-gateways](twin-gateways.md) | Two senders of one code, and how they number a free camera alike with no link between them. | Who decides, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [twin-gateways-lead](twin-gateways-lead.md) | One gateway leads each stream, and times it by the quicker arrival. | |
+| [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
 | [twin-receivers-proof](twin-receivers-proof.md) | A twin sends a frame only on proof that the other leg carries the same. | |
 
@@ -39,6 +44,7 @@ The last column names what a later entry has replaced.
 | [cold-cuts](cold-cuts.md) | Landing a cut on frames in hand, and how fast to fetch them. | |
 | [answers](answers.md) | One answer for each command, in bounded memory. | A log that a new disk cannot copy, by [as-run](as-run.md). |
 | [dating-a-press](dating-a-press.md) | How long a take waited for the desk, and why the kernel's stamps cannot say. | |
+| [timecode-and-the-preview](timecode-and-the-preview.md) | Which timecode and which day, and why the schedule finds the preview and the booking. | |
 | [levels](levels.md) | Takes that leave other layers alone, and why old stores keep their own rules. | |
 | [fallback](fallback.md) | A cut that routers make for a dead source, and stills in every format. | What becomes of the sound, by [fallback-sound](fallback-sound.md). |
 | [fallback-sound](fallback-sound.md) | How a fallback leaves a healthy sound on air. | |
@@ -51,8 +57,10 @@ The last column names what a later entry has replaced.
 | --- | --- | --- |
 | [door](door.md) | The desk's threads, identity, and limits that were wrong at first. | |
 | [console](console.md) | Getting a picture to the director in time to cut on it. | |
-| [directors-page](directors-page.md) | Whose preview a take airs, and where personal pages live when desks keep nothing. | |
+| [directors-page](directors-page.md) | Whose preview a take airs, and where personal pages live when desks keep nothing. | Where pages live, by [meters-and-pages](meters-and-pages.md). |
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
+| [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
+| [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
@@ -88,6 +96,8 @@ The last column names what a later entry has replaced.
 | [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. | |
 | [one-way-to-wake](one-way-to-wake.md) | One rule of interrupt moderation in place of three special cases, and what that costs. | |
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
+| [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
+| [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |
@@ -101,10 +111,11 @@ The last column names what a later entry has replaced.
 | [schedule-simulator](schedule-simulator.md) | 23 mutants, and a million storms. | |
 | [show-simulator](show-simulator.md) | The whole show from a seed, and the faults that it found. | |
 | [one-in-a-million](one-in-a-million.md) | The rarest failures, each traced and made common, and a flood of takes. | |
-| [wider-sweeps](wider-sweeps.md) | Every large sweep of the wider random families, and what still fails. | |
+| [wider-sweeps](wider-sweeps.md) | Every large sweep of the wider random families. | |
 | [sick-sweeps](sick-sweeps.md) | Sweeps with sick machines, and what each failure was. | |
-| [joint-sweeps](joint-sweeps.md) | The standby, budgets, backlogs and twins swept together: what was mended, and what is left. | |
-| [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | |
+| [joint-sweeps](joint-sweeps.md) | The standby, budgets, backlogs and twins swept together, and what was mended. | |
+| [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | What was left, by [failing-seeds](failing-seeds.md) and [start-of-a-squeeze](start-of-a-squeeze.md). |
+| [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
