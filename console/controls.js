@@ -28,15 +28,25 @@ export class RowOrder {
   }
 }
 
-/** The second half of a double click on a dialog's button lands on whatever was under it. */
-let dialogClosedAt = -Infinity;
+/** @type {MouseEvent | undefined} */
+let dialogClick;
 addEventListener(
   "click",
-  ({ target, timeStamp }) => {
-    if (target instanceof Element && target.closest("dialog")) dialogClosedAt = timeStamp;
+  (event) => {
+    if (event.target instanceof Element && event.target.closest("dialog")) dialogClick = event;
   },
   { capture: true },
 );
+
+/** The second half of a double click on a dialog's button lands on whatever was under it. @param {MouseEvent} event */
+function doublesDialogClick({ timeStamp, clientX, clientY }) {
+  const FINGER_PX = 48;
+  return (
+    dialogClick !== undefined &&
+    timeStamp - dialogClick.timeStamp <= DOUBLE_CLICK_MS &&
+    Math.hypot(clientX - dialogClick.clientX, clientY - dialogClick.clientY) <= FINGER_PX
+  );
+}
 
 /** @type {(what: string, reason: string) => void} */
 let tellDropped = () => {};
@@ -53,9 +63,9 @@ export function onDroppedPress(tell) {
  */
 export function onPress(element, action) {
   const press = (/** @type {MouseEvent} */ event) =>
-    event.timeStamp - dialogClosedAt > DOUBLE_CLICK_MS
-      ? action(event)
-      : tellDropped(element.ariaLabel ?? element.id, "it came as a dialog closed, like a double click");
+    doublesDialogClick(event)
+      ? tellDropped(element.ariaLabel ?? element.id, "it came as a dialog closed, like a double click")
+      : action(event);
   let isMouse = false;
   element.onpointerdown = (event) => {
     isMouse = event.pointerType === "mouse";
