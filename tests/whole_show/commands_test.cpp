@@ -226,7 +226,9 @@ TEST(Desk, NamesAMistakeAndSendsNothing) {
   Studio studio;
   const auto mistake = [&](const Action& action) { return find_mistake(*studio.show, kHome, action); };
   EXPECT_THAT(mistake(Take{to(9)}), Optional(HasSubstr("home/out1: there is no camera")));
-  EXPECT_THAT(mistake(Take{{{kOutput, {}}}}), Optional(HasSubstr("one for each layer")));
+  EXPECT_THAT(mistake(Take{{{kOutput, {id_of("v1/cam1"), id_of("v1/cam2")}}}}),
+              Optional(HasSubstr("one for each layer")));
+  EXPECT_EQ(mistake(Take{{{kOutput, {}}}}), std::nullopt) << "it takes the preview";
   EXPECT_THAT(mistake(Take{to(2), 9, 8}), Optional(HasSubstr("before not_before")));
   EXPECT_THAT(mistake(Lock{kHome}), Optional(HasSubstr("no such output")));
   EXPECT_EQ(mistake(Preview{{{kOutput, {}}}}), std::nullopt);
