@@ -28,12 +28,22 @@ bool VideoFeed::is_second_field(Bytes payload) const {
   return format_.interlaced && payload_format(format_.encoding).is_second_field(payload);
 }
 
+bool VideoFeed::pairs_with_first_field(std::uint32_t timestamp) const {
+  if (!first_field_) return false;
+  const Duration apart = span_of(ticks_between(first_field_->timestamp, timestamp));
+  return apart >= 0s && apart < rate_.period();
+}
+
 bool VideoFeed::on_payload(std::uint32_t timestamp, bool is_first, Bytes payload) {
   const auto extend = payload_format(format_.encoding).extend;
   if (extend == nullptr) return false;
   if (is_first && is_second_field(payload)) {
-    if (!first_field_) slices_ = {};
+    // Slices leave before the fields are paired, and cannot be called back.
+    const bool follows_on = pairs_with_first_field(timestamp) &&
+                            first_field_->timestamp == sliced_timestamp_ && so_far_.size() == picture_.size();
+    if (!follows_on) slices_ = {};
   } else if (is_first) {
+    sliced_timestamp_ = timestamp;
     slices_ = owner_.begin_slices(sender_, timestamp);
     so_far_.clear();
   }
@@ -56,11 +66,10 @@ void VideoFeed::on_frame(const Frame& frame) {
 /// Two fields are of one frame only if no packet lies between them, and no pause.
 void VideoFeed::on_second_field(const Frame& second) {
   diagnosis_.examine_second_field(owner_.now(), second);
+  const bool is_timely = pairs_with_first_field(second.timestamp);
   std::optional<Frame> frame = std::exchange(first_field_, std::nullopt);
   if (!frame) return;
-  const Duration apart = span_of(ticks_between(frame->timestamp, second.timestamp));
-  if (frame->packets.end != second.packets.first || apart < 0s || apart >= rate_.period())
-    return drop("incomplete");
+  if (!is_timely || frame->packets.end != second.packets.first) return drop("incomplete");
   if (!unpack(second, second_field_)) return;
   // Twin receivers count a frame's packets from its first field's boxes.
   if (format_.encoding == Encoding::kJpegXs &&

@@ -15,6 +15,8 @@ class VideoFeed final : public Feed {
 
  private:
   bool is_second_field(Bytes payload) const;
+  /// Whether a second field with this timestamp can be that of `first_field_`.
+  bool pairs_with_first_field(std::uint32_t timestamp) const;
   void on_frame(const Frame& frame);
   void on_second_field(const Frame& second);
   /// False if the frame is dropped.
@@ -30,6 +32,7 @@ class VideoFeed final : public Feed {
   std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
   Buffer second_field_;
   Buffer so_far_;  ///< Of the frame that is leaving in slices.
+  std::uint32_t sliced_timestamp_ = 0;
   SliceSink slices_;
 };
 

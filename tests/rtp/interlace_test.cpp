@@ -76,6 +76,11 @@ RC_GTEST_PROP(Interlace, FieldsOfTwoFramesNeverMeet, (bool is_raw, bool is_ntsc,
   const Rate rate = is_ntsc ? k2997 : k25;
   Venue venue(format, Timing::kSt2110, rate);
   Recorder camera(format, rate);
+  // Slices have left by the time that their frame is dropped, so even those must be of that frame.
+  std::map<FrameNumber, Buffer> sliced;
+  venue.input.offer_slices_to([&](FrameNumber frame, auto&&...) -> SliceSink {
+    return [&, frame](Bytes so_far) { sliced[frame].assign(so_far.begin(), so_far.end()); };
+  });
   std::map<FrameNumber, Buffer> whole;
   for (FrameNumber frame = today(rate); frame < today(rate) + 12; ++frame) {
     Datagrams datagrams = camera.play(frame, {two_fields(format, frame)});
@@ -83,15 +88,18 @@ RC_GTEST_PROP(Interlace, FieldsOfTwoFramesNeverMeet, (bool is_raw, bool is_ntsc,
     for (Buffer& datagram : datagrams) {
       if (has_one_stamp) store<4>(datagram, 4, timestamp_of(rate, frame));
     }
-    const int mishap = *rc::gen::inRange(0, 6);
+    const int mishap = *rc::gen::inRange(0, 7);
     if (mishap == 0) datagrams.erase(datagrams.begin(), second);
     if (mishap == 1) datagrams.erase(second, datagrams.end());
     if (mishap == 2) datagrams.erase(datagrams.begin() + *rc::gen::inRange<int>(0, std::ssize(datagrams)));
     if (mishap == 3) std::iter_swap(second - 1, second);
+    if (mishap == 4) std::rotate(second - 1, second + 1, second + 2);
     if (mishap > 2) whole[frame] = two_fields(format, frame);
     venue.receive(frame, datagrams);
   }
   RC_ASSERT(venue.pictures == whole);
+  for (const auto& [frame, start] : sliced)
+    RC_ASSERT(std::ranges::mismatch(start, two_fields(format, frame)).in1 == start.end());
 }
 
 TEST(Interlace, ACleanSourceRaisesNoAlarmAndALostFieldCountsOnce) {
