@@ -151,14 +151,24 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) {
   return bundle;
 }
 
-Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
+Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) try {
   const Bundle next = load_bundle(show, node);
+  const auto refuse = [&](std::string_view cause) {
+    throw InputError(fmt::format("{}: {}; restart {} if that is meant", find_bundle(show, node).string(),
+                                 cause, node.name));
+  };
   const auto is_known = [&](const Secret& secret) {
     return secret == in_use.secret || secret == in_use.spare;
   };
-  if (is_known(next.secret) || (next.spare && is_known(*next.spare))) return next;
-  throw InputError(fmt::format("{}: has no secret in common with the one in use; restart {} if that is meant",
-                               find_bundle(show, node).string(), node.name));
+  if (!is_known(next.secret) && !(next.spare && is_known(*next.spare)))
+    refuse("has no secret in common with the one in use");
+  // Peers may have forgotten the old secret by now, and would not hear this node.
+  if ((step_of(next) == 1 && next.spare == in_use.secret) ||
+      (step_of(in_use) == 2 && next.secret == in_use.spare))
+    refuse("is from an earlier step than the one in use");
+  return next;
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("{}: {}", error.path1().string(), error.code().message()));
 }
 
 std::vector<fs::path> write_missing_bundles(const Show& show) {

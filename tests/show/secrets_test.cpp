@@ -89,6 +89,29 @@ TEST_F(Secrets, AStepOutOfTurnIsRefusedAndOneThatWasCutShortIsFinished) {
               refused("no secret in common"));
 }
 
+TEST_F(Secrets, AReloadNeverGoesBackToSendingUnderTheOldOne) {
+  std::vector<std::string> texts{read_private_file(file("v1"))};
+  std::vector<Bundle> bundles{bundle("v1")};
+  for (const int step : {1, 2, 3}) {
+    replace_secrets(*show, step);
+    texts.push_back(read_private_file(file("v1")));
+    bundles.push_back(bundle("v1"));
+  }
+  for (const auto& [in_use, stale] : {std::pair(2, 0), {2, 1}, {3, 0}, {3, 1}}) {
+    write_private_file(file("v1"), texts[stale]);
+    EXPECT_THROW(load_next_bundle(*show, show->nodes.at(id_of("v1")), bundles[in_use]), InputError)
+        << "from step " << in_use << " to " << stale;
+  }
+}
+
+TEST_F(Secrets, AFolderThatCannotBeReadIsARefusalAndNoCrash) {
+  const Bundle in_use = bundle("v1");
+  std::filesystem::remove_all(show->secrets);
+  std::filesystem::create_symlink(show->secrets, show->secrets);  // Permissions would not stop root.
+  for (const char* name : {"v1", "london/r1"})
+    EXPECT_THROW(load_next_bundle(*show, show->nodes.at(id_of(name)), in_use), InputError) << name;
+}
+
 TEST_F(Secrets, EachReceiverHasItsOwn) {
   show = parse_show(three_hub_show(), scratch / "show.toml");
   write_missing_bundles(*show);
