@@ -1,12 +1,20 @@
 #include "wire/keyring.h"
 
+#include <utility>
+
 namespace framelock {
 
 Keyring::Keyring(const Bundle& bundle) : key_(bundle.key) { replace(bundle); }
 
+Bundle Keyring::bundle() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->bundle;
+}
+
 void Keyring::replace(const Bundle& bundle) {
-  shared_->bundle = std::make_shared<const Bundle>(bundle);
-  ++shared_->version;
+  const std::scoped_lock lock(shared_->mutex);
+  // Most reloads bring the same bundle, and a new version has every media thread derive its keys again.
+  if (std::exchange(shared_->bundle, bundle) != bundle) ++shared_->version;
 }
 
 std::optional<SessionCipher> Keyring::cipher(KeyId under, Id sender, Id recipient, Session session) const {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "wire/keys.h"
 
@@ -16,7 +17,7 @@ class Keyring {
   Keyring(const Bundle& bundle);  // NOLINT(google-explicit-constructor): most holders never replace it.
 
   KeyId key() const { return key_; }
-  Bundle bundle() const { return *shared_->bundle.load(); }
+  Bundle bundle() const;
   /// It must be for the same key. Sessions and counters go on, so no peer sees a restart.
   void replace(const Bundle& bundle);
   /// As Bundle::cipher.
@@ -25,7 +26,9 @@ class Keyring {
  private:
   friend SessionCipher;
   struct Shared {
-    std::atomic<std::shared_ptr<const Bundle>> bundle;
+    /// Not an atomic shared_ptr: that spins, so a media thread could starve the thread that it waits for.
+    std::mutex mutex;
+    Bundle bundle;
     std::atomic<std::uint32_t> version;  ///< Cheaper to read than the bundle.
   };
 

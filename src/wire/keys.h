@@ -37,6 +37,8 @@ struct Bundle {
   std::optional<Secret> spare;
   bool spare_is_next = false;  ///< Or else it is the previous one.
 
+  bool operator==(const Bundle&) const = default;
+
   /// Empty unless this is that key, or the root.
   std::optional<Bundle> derive(KeyId other) const;
   /// What `sender` encrypts with under that key. `recipient` is Id{} for media, which is encrypted once for
