@@ -29,6 +29,8 @@ void add(const TokenOptions& options) {
     }
   }
   if (options.view_only) grant.watches = {kEveryProduction};
+  // NaN is within any CLI::Range.
+  if (options.days && std::isnan(*options.days)) throw InputError("--days: must be a number");
   if (options.days) grant.expires = std::time(nullptr) + std::llround(*options.days * 86'400);
   fmt::print("{}\n", issue_tokens(*show, {grant}).front());
   fmt::print(stderr, "It is shown only once. A desk or router on this machine passes it on to every desk.\n");

@@ -17,14 +17,12 @@ Duration time_to_earn(double requests) { return from_seconds(requests / kRequest
 
 bool Authorizer::follow(const Admissions& admissions, std::time_t now) {
   const bool is_same = std::exchange(admissions_, admissions).grants == admissions.grants;
-  // A clock that had leapt ahead and is put right brings its tokens back.
-  const auto has_expired = [&](const auto& entry) { return entry.second.has_expired(now); };
-  if (is_same && (std::exchange(judged_at_, now) == now ||
-                  std::ssize(grants_) + std::ranges::count_if(*admissions.grants, has_expired) ==
-                      std::ssize(*admissions.grants)))
-    return false;
+  if (std::exchange(judged_at_, now) == now && is_same) return false;
+  // They are judged afresh, so a clock that had leapt ahead and is put right brings its tokens back.
+  const auto is_current = [&](const auto& entry) { return !entry.second.has_expired(now); };
+  if (is_same && std::ranges::count_if(*admissions.grants, is_current) == std::ssize(grants_)) return false;
   grants_ = *admissions.grants;
-  std::erase_if(grants_, has_expired);
+  std::erase_if(grants_, std::not_fn(is_current));
   std::erase_if(paid_until_, [&](const auto& entry) { return grant(entry.first) == nullptr; });
   return true;
 }
