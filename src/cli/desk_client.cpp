@@ -25,8 +25,11 @@ const NodeConfig& choose_desk(const Show& show, const std::string& name) {
 
 http::Remote remote_of(const ApiConfig& api) {
   std::error_code unreadable;
-  return {is_wildcard(api.listen) ? "localhost" : api.listen.ip_string(), api.listen.port,
-          !api.certificate.empty(),
+  const bool by_name = !api.host_name.empty() && !api.certificate.empty();
+  return {by_name                   ? api.host_name
+          : is_wildcard(api.listen) ? "localhost"
+                                    : api.listen.ip_string(),
+          api.listen.port, !api.certificate.empty(),
           std::filesystem::exists(api.certificate, unreadable) ? api.certificate : ""};
 }
 

@@ -3,12 +3,20 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "show/address_kind.h"
 #include "show/draft.h"
+#include "show/hosts.h"
 
 namespace framelock {
 namespace {
+
+/// In a list, it stands for all that the list does not name.
+bool is_the_rest(const Setting& item) { return item.text() == "*"; }
+
+/// Whether a list gives every place itself, so that only an edit of the list can move one.
+bool names_each(const Setting& list) { return list && std::ranges::none_of(list.list(), is_the_rest); }
 
 /// Those that the setting names, or `all` if it is left out.
 template <class Thing>
@@ -16,17 +24,35 @@ std::vector<Id> read_some(const Setting& setting, const std::map<Id, Thing>& thi
                           std::vector<Id> all, const std::map<Id, Sound>& sounds_too = {}) {
   if (!setting) return all;
   std::vector<Id> ids;
+  std::optional<std::ptrdiff_t> rest_at;
   for (const Setting& item : setting.list()) {
+    if (is_the_rest(item)) {
+      if (std::exchange(rest_at, std::ssize(ids))) item.fail("\"*\" is listed twice");
+      continue;
+    }
     const Sound* sound = lookup_named(sounds_too, item.text());
     const Id id = sound != nullptr && sound->camera == Id{} ? sound->id : named(things, item, kind).id;
     if (std::ranges::find(ids, id) != ids.end()) item.fail("\"" + item.text() + "\" is listed twice");
     ids.push_back(id);
+    std::erase(all, id);
   }
+  if (rest_at) ids.insert(ids.begin() + *rest_at, all.begin(), all.end());
   return ids;
 }
 
 std::vector<Id> read_scope(const Show& show, const Setting& table) {
   return read_some(table["productions"], show.productions, "production", show.production_order);
+}
+
+void read_panel_salvo(const Show& show, const Setting& table, PanelConfig& panels) {
+  constexpr int kLastGroup = 127;
+  const std::string name = table["name"].text();
+  if (std::ranges::none_of(panels.productions, [&](Id id) {
+        return std::ranges::count(show.productions.at(id).salvos, name, &Salvo::name) > 0;
+      }))
+    table["name"].fail("no production that panels may cut has the salvo \"" + name + "\"");
+  if (!panels.salvos.emplace(table["group"].count(0, kLastGroup), name).second)
+    table["group"].fail("another salvo has that number");
 }
 
 PanelConfig read_panels(const Show& show, const Setting& table) {
@@ -38,6 +64,7 @@ PanelConfig read_panels(const Show& show, const Setting& table) {
   }
   if (panels.accept.empty())
     table["accept"].fail("SW-P-08 has no login, so list the addresses of the panels");
+  for (const Setting& salvo : table["salvos"].list()) read_panel_salvo(show, salvo, panels);
   return panels;
 }
 
@@ -49,12 +76,15 @@ void read_numbering(const Show& show, const Setting& table, ApiConfig& api) {
   api.cameras = read_some(table["cameras"], show.cameras, "camera", show.camera_order, show.sounds);
   api.outputs = read_some(table["outputs"], show.outputs, "output", std::move(outputs));
   const bool may_move = table["may_move"].flag(false);
-  api.cameras_may_move = may_move || table["cameras"];
-  api.outputs_may_move = may_move || table["outputs"];
+  api.cameras_may_move = may_move || names_each(table["cameras"]);
+  api.outputs_may_move = may_move || names_each(table["outputs"]);
 }
 
 ApiConfig read_api(const Show& show, const Setting& desk, const Address& usual_listen) {
   ApiConfig api{.listen = desk["listen"].address(usual_listen)};
+  const std::string written = desk["listen"].text("");
+  if (const std::string host = written.substr(0, written.rfind(':')); is_host_name(host))
+    api.host_name = host;
   if (desk["certificate"] || desk["private_key"]) {
     api.certificate = desk["certificate"].path();
     api.private_key = desk["private_key"].path();

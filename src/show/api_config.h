@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,9 @@ namespace framelock {
 /// SW-P-08 has no login, so it is served only to the addresses in `accept`.
 struct PanelConfig {
   Address listen;
-  std::vector<std::string> accept;  ///< IP addresses, as Address::ip_string() spells them.
-  std::vector<Id> productions;      ///< That panels may cut.
+  std::vector<std::string> accept;            ///< IP addresses, as Address::ip_string() spells them.
+  std::vector<Id> productions;                ///< That panels may cut.
+  std::map<std::size_t, std::string> salvos;  ///< The full names of those that panels may fire, by group.
 };
 
 /// A TSL UMD v5 listener.
@@ -25,6 +27,7 @@ struct TallyConfig {
 
 struct ApiConfig {
   Address listen;                     ///< HTTP. Beyond loopback it needs a certificate.
+  std::string host_name;              ///< If `listen` was written as one. The certificate is then for that.
   std::filesystem::path certificate;  ///< PEM, with its chain. Empty for plain HTTP.
   std::filesystem::path private_key;
   PanelConfig panels;

@@ -77,6 +77,19 @@ Id Draft::claim(const std::string& name, const std::string& first_name, const Se
   place.fail(fmt::format(R"("{}" and "{}" happen to hash to the same id; rename one)", first_name, other));
 }
 
+void Draft::add_label(const std::string& name, const Setting& table) {
+  constexpr std::size_t kLongest = 12;
+  std::vector<std::string> labels;
+  for (const Setting& item : table["label"].list()) {
+    const std::string& label = labels.emplace_back(item.text());
+    if (label.find_first_not_of(' ') == std::string::npos || label.size() > kLongest ||
+        !std::ranges::all_of(label, [](char letter) { return letter >= ' ' && letter <= '~'; }))
+      item.fail(fmt::format("must be 1 to {} ASCII characters, since panels show no others", kLongest));
+  }
+  std::ranges::stable_sort(labels, std::greater(), &std::string::size);
+  if (!labels.empty()) show.labels[name] = std::move(labels);
+}
+
 NodeConfig& Draft::add_node(Id id, const std::string& name, Role role, Id site, const Setting& table) {
   if (std::ssize(show.nodes) == kMaxNodes)
     table.fail(fmt::format("a show may have at most {} nodes", kMaxNodes));

@@ -49,6 +49,8 @@ struct Draft {
   Id claim(const std::string& name, const Setting& place) { return claim(name, name, place); }
   /// Likewise for something that may have been renamed, and keeps the id of its first name.
   Id claim(const std::string& name, const std::string& first_name, const Setting& place);
+  /// Reads the `label` of the thing with that full name.
+  void add_label(const std::string& name, const Setting& table);
   /// Reads the keys that every node has, but for its addresses and workers.
   NodeConfig& add_node(Id id, const std::string& name, Role role, Id site, const Setting& table);
 

@@ -194,6 +194,7 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
   }
   const Site& home = table["hub"] ? draft.hub(table["hub"]) : show.sites.at(show.hub_order.front());
   production.hub = home.id;
+  draft.add_label(name, table);
   production.delay = table["delay_ms"].milliseconds(kLeastDelay, kMaxDelay, 200ms);
   production.slack = table["slack_ms"].milliseconds(0ms, kMaxSlack, 0ms);
   production.leases = !table["slack_ms"];
@@ -213,6 +214,7 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
   for (const NamedEntry& entry :
        read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
     Output output = read_output(draft, entry, table, production, survive, receivers);
+    draft.add_label(entry.name, entry.table);
     read_fallback(draft, entry.table, table, production, output);
     production.outputs.push_back(output.id);
     show.outputs.emplace(production.outputs.back(), std::move(output));

@@ -42,10 +42,15 @@ void check_numbers(const Show& next, const NodeConfig& desk, std::string_view ke
   for (std::size_t number = 0; number < now.size(); ++number) {
     const std::size_t* old_number = lookup(old_numbers, now[number]);
     if (old_number == nullptr || *old_number == number) continue;
-    throw InputError(fmt::format(
-        "{} would go from number {} to {} for the panels and tally of {}; list the order that they need in "
-        "numbering.{}, or set numbering.may_move = true",
-        next.name_of(now[number]), *old_number, number, desk.name, key));
+    const auto added = std::ranges::find_if(now, [&](Id id) { return !old_numbers.contains(id); });
+    const std::string remedy =
+        added == now.end() ? fmt::format("list the order that they need in numbering.{}", key)
+                           : fmt::format(R"(put what is new at the end, as in numbering.{} = ["*", "{}"])",
+                                         key, next.name_of(*added));
+    throw InputError(
+        fmt::format("{} would go from number {} to {} for the panels and tally of {}; {}, or set "
+                    "numbering.may_move = true",
+                    next.name_of(now[number]), *old_number, number, desk.name, remedy));
   }
 }
 
@@ -180,8 +185,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     const NodeConfig* was = lookup(running.nodes, id);
     if (was == nullptr) continue;
     check_node(*was, node);
-    if (!node.api.cameras_may_move) check_numbers(next, node, "cameras", was->api.cameras, node.api.cameras);
-    if (!node.api.outputs_may_move) check_numbers(next, node, "outputs", was->api.outputs, node.api.outputs);
+    check_numbering(next, *was, node);
   }
   for (const auto& [id, production] : next.productions) {
     const Production* was = lookup(running.productions, id);
@@ -224,6 +228,11 @@ std::string removal_refusal(const Show& running, Id source, std::string_view how
   const Sound* sound = lookup(running.sounds, source);
   if (sound != nullptr && sound->camera != Id{}) return refusal;  // It is named after its camera.
   return fmt::format("{}; to rename it instead, give it {}", refusal, id_line(name, source));
+}
+
+void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& node) {
+  if (!node.api.cameras_may_move) check_numbers(next, node, "cameras", was.api.cameras, node.api.cameras);
+  if (!node.api.outputs_may_move) check_numbers(next, node, "outputs", was.api.outputs, node.api.outputs);
 }
 
 std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next) {

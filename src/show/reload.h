@@ -11,6 +11,10 @@ namespace framelock {
 /// a node that has not locked: it is not on air, so its delays may jump.
 void check_reload(const Show& running, const Show& next, const NodeConfig* self, std::optional<ShowTime> now);
 
+/// Throws an InputError if `next` would give a camera or output another number at this node's panels and
+/// tally, unless it says that they may move.
+void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& node);
+
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
 std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
 

@@ -51,7 +51,13 @@ RunningShow::RunningShow(fs::path file, std::string_view node, const std::string
     show_ = parse(text_);
     if (node_in(*show_) == nullptr && follows_crash())
       throw InputError(fmt::format("{} is no longer in the show, and must be stopped", node));
-    hold_dropped_cameras();
+    if (ShowPtr last = earlier_show()) {
+      // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.
+      const NodeConfig* was = node_in(*last);
+      const NodeConfig* self = node_in(*show_);
+      if (was != nullptr && self != nullptr) check_numbering(*show_, *was, *self);
+      hold_dropped_cameras(std::move(last));
+    }
   } catch (const InputError& error) {
     text_ = read(Note::kCopy);
     if (text_.empty()) throw;
@@ -79,14 +85,18 @@ const NodeConfig* RunningShow::node_in(const Show& show) const {
   return lookup(show.nodes, id_of(given_name_));  // Its first name.
 }
 
-void RunningShow::hold_dropped_cameras() try {
-  std::string last_text = read(Note::kCopy);
-  if (last_text.empty() || last_text == text_) return;
-  ShowPtr last = parse(last_text);
+ShowPtr RunningShow::earlier_show() try {
+  const std::string text = read(Note::kCopy);
+  return text.empty() || text == text_ ? nullptr : parse(text);
+} catch (const InputError&) {
+  return nullptr;
+}
+
+void RunningShow::hold_dropped_cameras(ShowPtr last) try {
   const NodeConfig* self = node_in(*last);
   if (self == nullptr || sources_dropped(*last, *show_, self).empty()) return;
   check_reload(*last, *show_, self, std::nullopt);
-  text_ = std::move(last_text);
+  text_ = read(Note::kCopy);
   show_ = std::move(last);
   is_undecided_ = true;
 } catch (const InputError&) {

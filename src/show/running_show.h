@@ -68,7 +68,9 @@ class RunningShow {
   std::string read(Note note) const;
   void save(Note note, std::string_view text) const;
   void forget(Note note) const;
-  void hold_dropped_cameras();
+  /// Null if there is none that can be read, or it is the file that is being started on.
+  ShowPtr earlier_show();
+  void hold_dropped_cameras(ShowPtr last);
   void refuse(std::string_view cause);
 
   std::filesystem::path file_;

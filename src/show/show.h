@@ -218,6 +218,9 @@ struct Show {
   std::map<Id, Output> outputs;
   std::map<Id, OutputFlow> output_flows;
   std::map<Id, Production> productions;
+  /// What panels call a venue, camera, sound, production or output, by its full name, where the file says.
+  /// Longest first.
+  std::map<std::string, std::vector<std::string>> labels;
   /// As the file lists them.
   std::vector<Id> venue_order, camera_order, hub_order, node_order, production_order;
   /// What the engineer expects, one way, for each path (indexed by Path) from the first site to the second.

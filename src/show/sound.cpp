@@ -117,6 +117,7 @@ void read_camera_sound(Draft& draft, const Setting& table, const Setting& venue,
 void read_venue_sounds(Draft& draft, const Setting& venue, const std::string& first_name, Site& site) {
   const Setting tables = venue["sound"];
   for (const NamedEntry& entry : read_entries(site.name, tables.left_out(), tables, "", kMaxVenueSounds)) {
+    draft.add_label(entry.name, entry.table);
     add_sound(draft, entry.table, venue,
               {draft.claim(entry.name, entry.first_name(first_name), entry.named_at), entry.name, site.id});
   }

@@ -77,12 +77,14 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
   const Id id = draft.claim(name, first_name_of(table), table["name"]);
   Site& site = show.sites[id] = {.id = id, .name = name};
   show.venue_order.push_back(id);
+  draft.add_label(name, table);
   read_gateways(draft, table, site);
 
   defaults.mbps = read_mbps(table["mbps"], show.rate, defaults);
   for (const NamedEntry& entry :
        read_entries(name, table["cameras"], table["camera"], "cam", kMaxVenueCameras)) {
     Camera camera = read_camera(draft, entry, table, id, defaults);
+    draft.add_label(entry.name, entry.table);
     add_flows(show, camera);
     read_camera_sound(draft, entry.table, table, entry.first_name(first_name_of(table)), camera);
     site.cameras.push_back(camera.id);

@@ -49,12 +49,40 @@ TEST(Swp08, ADumpSkipsWhatIsNotKnown) {
               testing::ElementsAre(Buffer{0x17, 0, 1, 0, 0, 0, 5}, Buffer{0x17, 0, 2, 0, 2, 1, 0, 0, 7}));
 }
 
-TEST(Swp08, LabelsKeepThePartThatTellsCamerasApart) {
-  EXPECT_EQ(label("v1/cam1", 8), "v1/cam1 ");
-  EXPECT_EQ(label("wembley/cam12", 8), "we/cam12");
-  EXPECT_EQ(label("wembley/cam12", 4), "am12");
-  EXPECT_EQ(label("wembley/cam1", 4), "cam1");
-  EXPECT_EQ(label("São/cam1", 12), "S?o/cam1    ");
+TEST(Swp08, SalvoAndProtectRequestsAreReadInBothForms) {
+  for (const Buffer& data : {Buffer{0x78, 1, 0x12, 3, 4, 127}, Buffer{0xf8, 0, 1, 0, 131, 1, 4, 127}}) {
+    const Request request = parse(data).value();
+    EXPECT_THAT(request.point, testing::FieldsAre(1, 131, 260));
+    Buffer echo = data;
+    echo[0] += 2;
+    EXPECT_EQ(stored(request), framed(echo));
+  }
+  for (const Buffer& data : {Buffer{0x0c, 1, 0x12, 3, 4}, Buffer{0x8e, 0, 1, 0, 131, 1, 4}}) {
+    EXPECT_THAT(parse(data).value().point, testing::FieldsAre(1, 131, 0));
+    EXPECT_EQ(parse(data).value().device, 260);
+  }
+  EXPECT_EQ(parse(Buffer{0xfc, 5, 1, 2}).value().index, 258);
+  EXPECT_EQ(parse(Buffer{0x13, 0, 1, 2}).value().point.destination, 258);
+  // A go must never be guessed at.
+  for (const Buffer& data : {Buffer{0x79, 0}, {0x79, 2, 0}, {0x79, 0, 128}, {0xf9, 0, 0}, {0x78, 0, 0, 0, 0}})
+    EXPECT_FALSE(parse(data));
+}
+
+TEST(Swp08, AProtectsDeviceGoesWhereThereIsRoomForIt) {
+  const Protect large{Protect::By::kPanel, 1024};
+  EXPECT_EQ(protect(Command::kProtected, {0, 2}, large, false), framed(Buffer{0x8d, 0, 0, 3, 0, 2, 4, 0}));
+  EXPECT_EQ(protect_dump({}, {std::nullopt, large, Protect{}}),
+            framed(Buffer{0x14, 0, 2, 0, 1, 0x33, 0xff, 0, 0}));
+}
+
+TEST(Swp08, EveryCommandThatIsServedIsListed) {
+  const Buffer list = Deframer().feed(command_list()).at(0).value();
+  Buffer served;
+  for (int command = 1; command < 256; ++command) {
+    const Buffer data{static_cast<std::uint8_t>(command), 0, 0, 0, 0, 0, 0, 0};
+    if (parse(data) && command != 0xe1) served.push_back(data[0]);
+  }
+  EXPECT_EQ(Buffer(list.begin() + 3 + list[1], list.end()), served);
 }
 
 TEST(Tsl, ANameWithAccentsGoesAsUtf16) {

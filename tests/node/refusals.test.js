@@ -11,6 +11,15 @@ import { eventually, Show } from "./show.js";
 const show = new Show();
 const TAKE = { changes: { "world/out1": ["v1/cam4"] } };
 
+/** Makes the desk's certificate. @param {string} subject */
+function certify(subject) {
+  const words = `req -x509 -newkey ed25519 -noenc -subj /CN=desk -addext subjectAltName=${subject}`;
+  execFileSync("openssl", `${words} -keyout desk.key -out desk.pem`.split(" "), {
+    cwd: show.folder,
+    stdio: "pipe",
+  });
+}
+
 /** All that the desk sends before it closes the connection. @param {(socket: net.Socket) => void} speak */
 async function exchange(speak) {
   const socket = net.connect(8080, show.ip);
@@ -108,6 +117,14 @@ describe("a desk", () => {
     assert.equal((await show.call("/v1/show", undefined, await show.admit("guest", "-p", "*"))).status, 200);
   });
 
+  test("is given no token whose days are not a number", () => {
+    assert.match(
+      show.run("token", "add", "nan", "-p", "*", "--days", "nan").stderr,
+      /--days: must be a number/,
+    );
+    assert.doesNotMatch(show.succeed("token", "list"), /nan/);
+  });
+
   test("keeps the old tokens, under an alarm, while their file is damaged", async () => {
     const file = `${show.folder}/secrets/tokens.json`;
     const whole = fs.readFileSync(file);
@@ -185,11 +202,7 @@ describe("a desk", () => {
   });
 
   test("serves TLS, to a command line that checks its certificate", async () => {
-    const words = `req -x509 -newkey ed25519 -noenc -subj /CN=desk -addext subjectAltName=IP:${show.ip}`;
-    execFileSync("openssl", `${words} -keyout desk.key -out desk.pem`.split(" "), {
-      cwd: show.folder,
-      stdio: "pipe",
-    });
+    certify(`IP:${show.ip}`);
     await show.stop("london/desk");
     show.write({ desk: 'certificate = "desk.pem"\nprivate_key = "desk.key"' }).start("london/desk");
     await eventually(() => show.run("status").status === 0);
@@ -205,5 +218,20 @@ describe("a desk", () => {
     });
     assert.equal(JSON.parse((await once(socket, "message"))[0]).operator, "engineer");
     socket.terminate();
+  });
+
+  test("that listens at a host name is reached with a certificate for that name alone", async () => {
+    certify("DNS:localhost");
+    const spare = net.createServer().listen(0, "127.0.0.1");
+    await once(spare, "listening");
+    const { port } = /** @type {net.AddressInfo} */ (spare.address());
+    await once(spare.close(), "close");
+    await show.stop("london/desk");
+    fs.writeFileSync(
+      show.file,
+      fs.readFileSync(show.file, "utf8").replace(`${show.ip}:8080`, `localhost:${port}`),
+    );
+    show.start("london/desk");
+    await eventually(() => show.run("status").status === 0);
   });
 });

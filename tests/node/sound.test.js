@@ -89,6 +89,13 @@ describe("sound levels", () => {
     await hears("v1/cam2/sound", "v1/mix");
     await eventually(() => [0, 1, 2].every((level) => told.includes(crosspoint(4, level, 1))));
     assert.deepEqual((await output()).sound, ["follow", "follow"]);
+
+    panel.write(Buffer.from(crosspoint(2, 1, 3), "hex"));
+    await hears("v1/mix", "v1/mix");
+    const soundFirst = [2, 1, 0].map((level) => framed(0x78, level, 0, 0, 0, 9));
+    panel.write(Buffer.from(soundFirst.join("") + framed(0x79, 0, 9), "hex"));
+    await hears("v1/cam1/sound", "v1/mix");
+    assert.deepEqual((await output()).sound, ["follow", "follow"], "after a salvo of all levels too");
     panel.destroy();
   });
 });

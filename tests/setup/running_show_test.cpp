@@ -52,6 +52,22 @@ TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
   expect_running(first, "");
 }
 
+TEST_F(LastGoodFile, StandsInAtADeskWhoseNumbersARestartWouldMove) {
+  const auto start_desk = [&](const std::string& text) {
+    scratch.write("show.toml", text);
+    running.emplace(file, "london/desk");
+    running->note_started();
+    running->note_stopped();
+  };
+  const std::string lit = replaced(small_show(), "desk = {", R"(desk = { tally = { to = "10.2.1.9:8900" },)");
+  start_desk(lit);
+  const std::string five = replaced(lit, "cameras = 4", "cameras = 5");
+  start_desk(five);
+  expect_running(lit, "v2/cam1 would go from number 4 to 5");
+  start_desk(replaced(five, "desk = {", R"(desk = { numbering.cameras = ["*", "v1/cam5"],)"));
+  expect_running(five, "");
+}
+
 TEST_F(LastGoodFile, KeepsItsHostsForARestartWhileTheNameServerIsDown) {
   scratch.write("show.toml", replaced(first, "10.1.1.1:7000", "wembley.example:7000"));
   running.emplace(file, "v1", "",

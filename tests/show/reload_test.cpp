@@ -43,6 +43,19 @@ TEST(Reload, DoesNotMoveTheNumbersOfPanelsAndTallyUnasked) {
   EXPECT_THAT(verdict(two, replaced(two, "outputs = 3", "outputs = 4")), HasSubstr("numbering.outputs"));
 }
 
+TEST(Reload, KeepsTheNumbersIfWhatIsNewIsListedAfterTheRest) {
+  const std::string lit = replaced(small_show(), "desk = {", R"(desk = { tally = { to = "10.2.1.9:8900" },)");
+  const std::string five = replaced(lit, "cameras = 4", "cameras = 5");
+  const std::string remedy = R"(numbering.cameras = ["*", "v1/cam5"])";
+  EXPECT_THAT(verdict(lit, five), HasSubstr(remedy));
+  const std::string listed = replaced(five, "desk = {", "desk = { " + remedy + ",");
+  EXPECT_EQ(verdict(lit, listed), kAccepted);
+  EXPECT_EQ(parse_show(listed)->nodes.at(id_of("london/desk")).api.cameras.back(), id_of("v1/cam5"));
+  const std::string six = replaced(listed, "cameras = 5", "cameras = 6");
+  EXPECT_THAT(verdict(listed, six), HasSubstr("v2/cam1 would go from number 4 to 5"));
+  EXPECT_EQ(verdict(listed, replaced(six, R"("v1/cam5")", R"("v1/cam5", "v1/cam6")")), kAccepted);
+}
+
 TEST(Reload, OnlyTheRouterThatMovesMustRestart) {
   const std::string moved = replaced(small_show(), "10.2.1.2:", "10.2.1.9:");
   EXPECT_EQ(verdict(small_show(), moved, "london/r1"), kAccepted);

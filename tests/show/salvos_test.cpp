@@ -44,5 +44,22 @@ TEST(Salvos, ThatDifferBetweenTwoDesksFilesChangeTheDigest) {
             parse_show(with_salvo(R"({ output = "out1", camera = "v1/cam3" })"))->digest);
 }
 
+TEST(Salvos, ThatPanelsMayFireExistAndHaveAGroupEach) {
+  const auto refusal_of = [](const std::string& keys) {
+    const std::string desk =
+        R"(desk = { swp08 = { listen = "10.2.1.9:2008", accept = "10.2.1.8", )" + keys + " },";
+    return refusal([&] {
+      parse_show(replaced(with_salvo(R"({ output = "out1", camera = "v1/cam2" })"), "desk = {", desk));
+    });
+  };
+  const std::string good = R"({ group = 1, name = "world/Half time" })";
+  for (const auto& [keys, cause] : std::vector<std::pair<std::string, std::string>>{
+           {R"(salvos = { group = 1, name = "Half time" })", "has the salvo \"Half time\""},
+           {"productions = [], salvos = " + good, "no production that panels may cut"},
+           {R"(salvos = { group = 128, name = "world/Half time" })", "from 0 to 127"},
+           {fmt::format("salvos = [{0}, {0}]", good), "another salvo has that number"}})
+    EXPECT_THAT(refusal_of(keys), testing::HasSubstr(cause));
+}
+
 }  // namespace
 }  // namespace framelock

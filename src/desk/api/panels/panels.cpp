@@ -1,5 +1,6 @@
 #include "desk/api/panels/panels.h"
 
+#include "desk/api/panels/labels.h"
 #include "desk/api/reports.h"
 #include "schedule/sound_levels.h"
 
@@ -37,6 +38,7 @@ Panels::Panels(ApiContext& context) : context_(context) {
 
 void Panels::follow_show() {
   const ShowPtr old_show = std::exchange(show_, context_.desk_handle.show());
+  labels_.clear();
   sources_.clear();
   for (const Id camera : config().cameras) sources_.emplace(camera, sources_.size());
   destination_numbers_.clear();
@@ -84,96 +86,177 @@ bool Panels::accept(ByteStream& stream) {
 }
 
 void Panels::serve(Panel& panel, const swp08::Request& request, ArrivedAt arrived) {
+  using enum swp08::Command;
   panel.extended |= request.extended;
-  if (request.command == swp08::Command::kKeepAlive) return;
-  if (request.command == swp08::Command::kStatus) return panel.stream->send(swp08::controller_status());
-  if (request.command == swp08::Command::kConnect) return connect(panel, request, arrived);
-  if (request.command == swp08::Command::kInterrogate) return send_tally(panel, request);
-  if (request.command == swp08::Command::kList) return panel.stream->send(swp08::command_list());
-  if (request.command == swp08::Command::kDump) {
-    const Snapshot snapshot = context_.desk_handle.snapshot();
-    std::vector<std::optional<std::size_t>> sources(config().outputs.size());
-    for (std::size_t at = 0; at < sources.size(); ++at)
-      sources[at] = source_at(snapshot, at, request.point.level);
-    return panel.stream->send(swp08::dump(request, sources));
+  switch (request.command) {
+    case kStatus:
+      return panel.stream->send(swp08::controller_status());
+    case kList:
+      return panel.stream->send(swp08::command_list());
+    case kSourceNames:
+    case kDestinationNames:
+      return panel.stream->send(swp08::names(request, labels_for(request)));
+    case kConnect:
+      return connect(panel, request, arrived);
+    case kInterrogate:
+      return send_tally(panel, request.point, request.extended);
+    case kDump:
+      return send_dump(panel, request);
+    case kStore:
+      return store(panel, request);
+    case kGo:
+      return go(panel, request, arrived);
+    case kInterrogateGroup:
+      return send_stored(panel, request);
+    case kProtect:
+    case kUnprotect:
+      return protect(panel, request, arrived);
+    case kInterrogateProtect:
+      return send_protect(panel, kProtectTally, request);
+    case kDumpProtects:
+      return send_protects(panel, request);
+    case kDeviceName:
+      return panel.stream->send(swp08::device_name(request.device));
+    default:
+      return;  // A keep-alive.
   }
-  const std::vector<Id>& named =
-      request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs;
-  panel.stream->send(swp08::names(request, visible_names(named)));
 }
 
-std::vector<std::string> Panels::visible_names(const std::vector<Id>& numbered) const {
+std::string Panels::operator_of(const Panel& panel) {
+  return std::string(kPanelOperator) + panel.stream->peer_ip;
+}
+
+const Output* Panels::output_at(std::size_t destination) const {
+  if (destination >= config().outputs.size()) return nullptr;
+  const Output& output = show_->outputs.at(config().outputs[destination]);
+  return productions_.contains(output.production) ? &output : nullptr;
+}
+
+const std::vector<std::string>& Panels::labels_for(const swp08::Request& request) {
+  std::vector<std::string>& labels = labels_[{request.command, request.name_length}];
+  if (!labels.empty()) return labels;
   const std::vector<std::string> given = names_of(*show_, config().panels.productions);
   const TokenScope scope(*show_, std::set(given.begin(), given.end()));
-  std::vector<std::string> names = names_of(*show_, numbered);
+  std::vector<std::string> names =
+      names_of(*show_, request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs);
   std::ranges::replace_if(
       names, [&](const std::string& name) { return scope.hides_name(name); }, "");
-  return names;
+  return labels = make_labels(names, show_->labels, request.name_length);
 }
 
 void Panels::connect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived) {
-  const auto [level, number, source] = request.point;
-  const auto refuse = [&] {
-    context_.count_refusal("panel_connect");
-    send_tally(panel, request);
+  const auto done = [this, request](const Panel& asker, bool is_acknowledged) {
+    if (!is_acknowledged) send_tally(asker, request.point, request.extended);
   };
-  if (number >= config().outputs.size() || source >= config().cameras.size()) return refuse();
-  const Output& output = show_->outputs.at(config().outputs[number]);
-  Destination& destination = destinations_[output.id];
-  const std::size_t layers = output.initial.size();
-  if (level >= layers + output.sound.size() || in_flight_ >= kMaxConnectsInFlight ||
-      !productions_.contains(output.production)) {
-    return refuse();
-  }
+  if (const auto takes = takes_of({&request.point, 1})) return cut(panel, *takes, arrived, done);
+  context_.count_refusal("panel_connect");
+  done(panel, false);
+}
 
-  const Id numbered = config().cameras[source];
-  const Id taken = level < layers ? numbered : sound_for(output, level - layers, numbered);
-  Take take{{{output.id, only(level, taken, std::max<std::size_t>(layers, level + 1))}}};
-  if (level < layers) destination.asked[level] = taken;
-  ++in_flight_;
-  const std::string name = std::string(kPanelOperator) + panel.stream->peer_ip;
-  Press press{.operator_name = name,
-              .sender = name + "/swp08",
-              .production = output.production,
-              .action = std::move(take)};
-  context_.desk_handle.submit(
-      std::move(press), arrived,
-      [=, this, &destination, asker = panel.number, id = output.id](const Answer& answer) {
-        --in_flight_;
-        if (const auto asked = destination.asked.find(request.point.level);
-            asked != destination.asked.end() && asked->second == taken)
-          destination.asked.erase(asked);
-        if (answer.result != Result::kAck) {
-          const auto still = std::ranges::find(panels_, asker, &Panel::number);
-          if (still != panels_.end()) send_tally(*still, request);
-        } else if (auto& newest = destination.acknowledged[request.point.level];
-                   answer.frame > newest.first) {
-          newest = {answer.frame, taken};
-          // Panels wait to hear of their connect, even if it changed nothing.
-          if (request.point.level < destination.told.size()) destination.told[request.point.level] = Id{};
-          announce(context_.desk_handle.snapshot(), id);
-        }
-      });
+std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
+  std::vector by_level(points.begin(), points.end());
+  std::ranges::sort(by_level, {}, &swp08::Crosspoint::level);  // Sound depends on where the picture goes.
+  Takes takes;
+  for (const auto& [level, destination, source] : by_level) {
+    const Output* output = output_at(destination);
+    if (output == nullptr) return std::nullopt;
+    if (level >= levels_of(*output)) continue;
+    if (source >= config().cameras.size()) return std::nullopt;
+    const std::size_t layers = output->initial.size();
+    const Id numbered = config().cameras[source];
+    Sources& sources = takes[output->production].changes[output->id];
+    sources.resize(std::max(layers, level + 1), kNotNamed);
+    sources[level] = level < layers ? numbered : sound_for(*output, sources, level - layers, numbered);
+  }
+  const auto is_mistaken = [&](const auto& take) {
+    return find_mistake(*show_, take.first, take.second).has_value();
+  };
+  if (takes.empty() || std::ranges::any_of(takes, is_mistaken)) return std::nullopt;
+  return takes;
 }
 
 /// A panel that takes all levels sends a connect for each. Sound that is sent where the picture is going
 /// follows it, so such a take ends a breakaway.
-Id Panels::sound_for(const Output& output, std::size_t level, Id source) {
+Id Panels::sound_for(const Output& output, const Sources& sources, std::size_t level, Id source) {
   const SoundLevel& config = output.sound.at(level);
   const std::vector<Id> on_air = routed(context_.desk_handle.snapshot(), output.id);
-  const Id* asked = lookup(destinations_[output.id].asked, config.layer);
-  const Id picture = asked != nullptr ? *asked : config.layer < on_air.size() ? on_air[config.layer] : Id{};
+  Id picture = config.layer < on_air.size() ? on_air[config.layer] : Id{};
+  if (const Id* asked = lookup(destinations_[output.id].asked, config.layer)) picture = *asked;
+  if (sources.at(config.layer) != kNotNamed) picture = sources[config.layer];
   if (config.follow != Follow::kNothing && source == picture) return kFollow;
   const Camera* camera = lookup(show_->cameras, source);
   return camera != nullptr && camera->sound != Id{} ? camera->sound : source;
 }
 
-void Panels::send_tally(const Panel& panel, const swp08::Request& request) {
-  const auto [level, destination, asked] = request.point;
-  if (const auto source = source_at(context_.desk_handle.snapshot(), destination, level)) {
-    panel.stream->send(
-        swp08::crosspoint(swp08::Command::kTally, {level, destination, *source}, request.extended));
+void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
+                 const std::function<void(const Panel&, bool)>& done) {
+  if (in_flight_ + takes.size() > kMaxPanelCommandsInFlight) {
+    context_.count_refusal("panel_connect");
+    return done(panel, false);
   }
+  const auto results = std::make_shared<std::vector<Result>>();
+  for (const auto& [production, take] : takes) {
+    for (const auto& [output, sources] : take.changes) {
+      for (std::size_t level = 0; level < sources.size(); ++level) {
+        if (sources[level] != kNotNamed) destinations_[output].asked[level] = sources[level];
+      }
+    }
+    submit(panel, production, take, arrived,
+           [this, done, results, changes = take.changes, all = std::ssize(takes)](const Panel* asker,
+                                                                                  const Answer& answer) {
+             note_answer(changes, answer);
+             results->push_back(answer.result);
+             if (asker != nullptr && std::ssize(*results) == all)
+               done(*asker, std::ranges::count(*results, Result::kAck) == all);
+           });
+  }
+}
+
+void Panels::note_answer(const Changes& changes, const Answer& answer) {
+  for (const auto& [output, sources] : changes) {
+    Destination& destination = destinations_[output];
+    for (std::size_t level = 0; level < sources.size(); ++level) {
+      if (sources[level] == kNotNamed) continue;
+      if (const Id* asked = lookup(destination.asked, level); asked != nullptr && *asked == sources[level])
+        destination.asked.erase(level);
+      if (answer.result != Result::kAck || answer.frame <= destination.acknowledged[level].first) continue;
+      destination.acknowledged[level] = {answer.frame, sources[level]};
+      // Panels wait to hear of their connect, even if it changed nothing.
+      if (level < destination.told.size()) destination.told[level] = Id{};
+    }
+    announce(context_.desk_handle.snapshot(), output);
+  }
+}
+
+void Panels::submit(const Panel& panel, Id production, Action action, ArrivedAt arrived,
+                    std::function<void(const Panel*, const Answer&)> done) {
+  ++in_flight_;
+  const std::string name = operator_of(panel);
+  Press press{.operator_name = name,
+              .sender = name + "/swp08",
+              .production = production,
+              .action = std::move(action)};
+  context_.desk_handle.submit(std::move(press), arrived,
+                              [this, asker = panel.number, done = std::move(done)](const Answer& answer) {
+                                --in_flight_;
+                                const auto still = std::ranges::find(panels_, asker, &Panel::number);
+                                done(still == panels_.end() ? nullptr : &*still, answer);
+                              });
+}
+
+void Panels::send_tally(const Panel& panel, const swp08::Crosspoint& point, bool extended) {
+  if (const auto source = source_at(context_.desk_handle.snapshot(), point.destination, point.level)) {
+    panel.stream->send(
+        swp08::crosspoint(swp08::Command::kTally, {point.level, point.destination, *source}, extended));
+  }
+}
+
+void Panels::send_dump(const Panel& panel, const swp08::Request& request) {
+  const Snapshot snapshot = context_.desk_handle.snapshot();
+  std::vector<std::optional<std::size_t>> sources(config().outputs.size());
+  for (std::size_t at = 0; at < sources.size(); ++at)
+    sources[at] = source_at(snapshot, at, request.point.level);
+  panel.stream->send(swp08::dump(request, sources));
 }
 
 std::vector<Id> Panels::routed(const Snapshot& snapshot, Id id) {
@@ -209,7 +292,10 @@ void Panels::announce() {
     context_.desk_handle.follow(id);
     const Production& production = show_->productions.at(id);
     if (!view_events_.has_news(snapshot, production)) continue;
-    for (const Id output : production.outputs) announce(snapshot, output);
+    for (const Id output : production.outputs) {
+      announce(snapshot, output);
+      announce_protect(snapshot, output);
+    }
   }
 }
 

@@ -34,6 +34,16 @@ enum class Command : std::uint8_t {
   kTally = 0x03,
   kConnected = 0x04,
   kStatus = 0x08,
+  kInterrogateProtect = 0x0a,
+  kProtectTally = 0x0b,
+  kProtect = 0x0c,
+  kProtected = 0x0d,
+  kUnprotect = 0x0e,
+  kUnprotected = 0x0f,
+  kDeviceName = 0x11,
+  kDeviceNamed = 0x12,
+  kDumpProtects = 0x13,
+  kProtectsDumped = 0x14,
   kDump = 0x15,
   kDumped = 0x17,
   kList = 0x61,
@@ -41,6 +51,12 @@ enum class Command : std::uint8_t {
   kDestinationNames = 0x66,
   kSourcesNamed = 0x6a,
   kDestinationsNamed = 0x6b,
+  kStore = 0x78,  ///< "Connect on go".
+  kGo = 0x79,
+  kStored = 0x7a,
+  kGone = 0x7b,
+  kInterrogateGroup = 0x7c,
+  kGroupTally = 0x7d,
 };
 
 struct Crosspoint {
@@ -54,7 +70,25 @@ struct Request {
   bool extended = false;
   Crosspoint point;  ///< As much of it as the command has.
   std::size_t name_length = 0;
+  std::size_t device = 0;  ///< The number by which a panel calls itself in a protect.
+  std::size_t group = 0;   ///< A salvo's number.
+  std::size_t index = 0;   ///< Of a crosspoint in its group.
+  bool clears = false;     ///< A go that empties its group, and cuts nothing.
 };
+
+struct Protect {
+  /// The specification's "Pro-Bel protected" and "OEM protected".
+  enum class By : std::uint8_t { kNobody = 0, kRouter = 1, kPanel = 3 };
+
+  By by = By::kNobody;
+  std::size_t device = 0;
+
+  bool operator==(const Protect&) const = default;
+};
+/// Stands for any holder of a lock that has given no device number.
+inline constexpr std::size_t kOperatorDevice = 1023;
+
+enum class GoResult : std::uint8_t { kSet, kCleared, kNothing };
 
 /// Empty if it is not a request that is served here, or is for another matrix.
 std::optional<Request> parse(Bytes data);
@@ -65,11 +99,20 @@ std::optional<Request> parse(Bytes data);
 Buffer crosspoint(Command command, const Crosspoint& point, bool extended);
 /// `sources` has an entry for each destination. Those that have none are left out.
 Buffer dump(const Request& request, const std::vector<std::optional<std::size_t>>& sources);
-Buffer names(const Request& request, const std::vector<std::string>& full_names);
+/// Each label is padded to the length that was asked for.
+Buffer names(const Request& request, const std::vector<std::string>& labels);
 Buffer command_list();
 Buffer controller_status();
 
-/// ASCII of exactly that length. It shortens "wembley/cam12" before the slash, where names differ least.
-std::string label(std::string_view full_name, std::size_t length);
+/// kProtectTally, kProtected or kUnprotected, for the point's level and destination.
+Buffer protect(Command command, const Crosspoint& point, const Protect& state, bool extended);
+/// As `dump`.
+Buffer protect_dump(const Request& request, const std::vector<std::optional<Protect>>& states);
+Buffer device_name(std::size_t device);
+
+Buffer stored(const Request& request);
+Buffer gone(std::size_t group, GoResult result);
+/// The one of a group's crosspoints that was asked for.
+Buffer group_tally(const Request& request, std::span<const Crosspoint> points);
 
 }  // namespace framelock::swp08

@@ -1,0 +1,17 @@
+// Short names for the few letters of a panel's display.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace framelock {
+
+/// ASCII of at most `length` letters, which is at least 4, for each full name. An empty name stays empty.
+/// `given` is Show::labels. Whatever has no label there gets one that nothing else has, even in upper case.
+/// Earlier names choose first, so they keep their labels when more are added.
+std::vector<std::string> make_labels(const std::vector<std::string>& names,
+                                     const std::map<std::string, std::vector<std::string>>& given,
+                                     std::size_t length);
+
+}  // namespace framelock
