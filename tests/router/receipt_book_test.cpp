@@ -34,7 +34,7 @@ class StandingBy : public testing::Test {
     return receipts.when({output, receiver, frame, salt}, kLater);
   }
 
-  const ShowPtr show = show_with(R"({ name = "p", hub = "a", outputs = 1, survive = "router" })");
+  ShowPtr show = show_with(R"({ name = "p", hub = "a", outputs = 1, survive = "router" })");
   const Id output = id_of("p/out1");
   Id receiver = id_of("a/receiver");
   Id self = standby_of(*show, show->outputs.at(output), id_of("a"));
@@ -49,6 +49,21 @@ TEST_F(StandingBy, WaitsOnlyWhileReceiptsComeInTime) {
   hear(kFrame + 1, 46ms);
   EXPECT_EQ(when(kFrame + 16), kLater);
   EXPECT_EQ(when(kFrame + 17), kAtOnce);
+}
+
+TEST_F(StandingBy, InAnotherHubStopsWaitingAfterTwoFramesWithNoReceipt) {
+  show = show_with(R"({ name = "p", hub = "a", outputs = 1, survive = "hub" })");
+  self = standby_of(*show, show->outputs.at(output), id_of("a"));
+  const auto last_moment = [&](FrameNumber frame) { return show->rate.capture(frame) + 180ms; };
+  const auto start_of = [&](FrameNumber frame) {
+    return receipts.when({output, receiver, frame, 0}, last_moment(frame));
+  };
+  hear(kFrame, 40ms);
+  EXPECT_EQ(start_of(kFrame + 1), last_moment(kFrame + 1));
+  EXPECT_EQ(start_of(kFrame + 6), last_moment(kFrame + 2));
+  hear(kFrame + 2, 40ms);
+  hear(kFrame - 1, 0ms);
+  EXPECT_EQ(start_of(kFrame + 6), last_moment(kFrame + 4)) << "one was withheld, and an old one came late";
 }
 
 TEST_F(StandingBy, DoesNotWaitWhileARouterOfItsHubIsDown) {
