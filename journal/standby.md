@@ -27,6 +27,20 @@ With one router dead, a standby that still waits has 45 ms of slack where it cou
 replica added something, and a standby that has had none in time for 300 ms stops waiting. The same rule covers a delay with no slack, and a
 standby too far away to hear in time. The 300 ms are longer than any hiccup, so that routers which have stopped together do not come back with two copies.
 
+## A far standby after a death
+Live, Kestrel repeated frames of `world` in London 300 to 450 ms after its replica there died. For those 300 ms the far standby still sent each frame only 20 ms
+before it was due, on a full machine. It now stops waiting once two frames in a row have had no receipt. A shorter trust would not do, since receipts trail
+the frames that a standby could send by several periods.
+
+| `kestrel` at full rate, on 32 cores without AVX-512 | repeats | GB between hubs |
+| --- | --- | --- |
+| it waits for 300 ms | 0, 21, 4 | 4.4, 4.1, 4.1 |
+| **it stops after two frames** | 0, 0, 8 | 5.2, 4.1, 4.1 |
+| and sends 30 ms before the frame is due, one run (not kept) | 1, in `uk` | 4.2 |
+
+The rows are from different machines, whose hosts were often busy, so three runs do not prove a gain. The 8 repeats were four frames that both London and Madrid lacked,
+so waiting was not their cause: the one replica left did not send them even to its own hub. Why is not known.
+
 ## Small frames
 The guess was that a receipt would cost more than a frame of a few packets. Kestrel at 1 Mbit/s for 10 s, live, in three alternating runs:
 
