@@ -55,3 +55,7 @@ That is safe today, since the other replica gives no word with a plain picture, 
 
 The search did not find one fault, since it cost a frame and no likeness. A replica that was 111 ms late brought the preferred version of a
 cut in sound after both twins had promised the other, and both fell silent. Random shows found it. A twin now keeps the copy that it promised.
+
+The independent check found another of that kind. Every first frame of a cut in sound was marked as one that may differ, and so waited for
+words that come at the last moment. When the LAN stopped for 60 ms across such a cut, both twins dropped two frames that they had held for 80 ms.
+But only a copy that lacks the outgoing sound is in doubt. The whole one is now always the preferred, and needs no word. The search has that case too.

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 
 #include "show/show.h"
@@ -78,7 +79,12 @@ bool is_leased_with(const Grain& joined, std::uint32_t salt) {
 }
 
 std::uint32_t content_of(const Grain& joined) {
-  return std::max(1U, XXH32(joined.symbols.front(), sizeof(LayerList), 0));
+  constexpr int kCountBits = std::bit_width(kMaxLayers);
+  LayerList list;
+  std::memcpy(list.data(), joined.symbols.front(), sizeof list);
+  const auto layers = std::ranges::count_if(list, [](const LayerEntry& layer) { return layer.bytes > 0; });
+  return static_cast<std::uint32_t>(layers) << (32 - kCountBits) |
+         XXH32(list.data(), sizeof list, 0) >> kCountBits | 1U;
 }
 
 GrainPtr preferred(GrainPtr one, GrainPtr other) {

@@ -49,9 +49,10 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
     return shared.stills.get()->frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
   };
   const Recipe recipe = recipe_of(show, config, cut.cameras, before.cameras);
-  // Each router reads stills from its own disk, and may or may not have the sound to fade from.
+  // Each router reads stills from its own disk, and may or may not have the sound to fade from. One that has
+  // it makes the preferred copy, which a twin may play without a word.
   Layers layers{.may_vary =
-                    recipe.outgoing != Id{} || (config.essence == Essence::kSound && !knows_before) ||
+                    (config.essence == Essence::kSound && !knows_before) ||
                     std::ranges::any_of(recipe.flows, [&](Id id) { return show.stills.contains(id); })};
   for (const Id source : recipe.flows) {
     if (!layers.grains.emplace_back(grain_of(source))) layers.missing = source;
@@ -59,6 +60,7 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
   if (recipe.outgoing == Id{} || layers.missing) return layers;
   GrainPtr outgoing = grain_of(recipe.outgoing);
   layers.lacks_outgoing = !outgoing;
+  layers.may_vary |= !outgoing;
   if (outgoing) layers.grains.push_back(std::move(outgoing));
   return layers;
 }

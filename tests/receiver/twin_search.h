@@ -34,6 +34,10 @@ struct Sent {
   }
 };
 
+/// The first frame of a cut in sound, with the sound that it fades from. It beats any other making, and only
+/// those may vary.
+inline constexpr std::uint32_t kWithFade = 3;
+
 /// What the replicas send one twin of one frame.
 struct Offer {
   std::set<std::uint32_t> contents{0};  ///< Of which the twin may get any. 0 is nothing.
@@ -111,9 +115,10 @@ class Search {
     auto& all = choices_[{frame, last_picture, played}];
     if (!all.empty()) return all;
     using Made = std::pair<std::array<std::uint32_t, 2>, bool>;
-    for (const auto& [contents, may_vary] : {Made{{0, 0}, false}, Made{{1, 0}, false}, Made{{0, 1}, false},
-                                             Made{{1, 1}, false}, Made{{1, 0}, true}, Made{{0, 1}, true},
-                                             Made{{1, 1}, true}, Made{{1, 2}, true}, Made{{2, 1}, true}}) {
+    for (const auto& [contents, may_vary] :
+         {Made{{0, 0}, false}, Made{{1, 0}, false}, Made{{0, 1}, false}, Made{{1, 1}, false},
+          Made{{1, 0}, true}, Made{{0, 1}, true}, Made{{1, 1}, true}, Made{{1, 2}, true}, Made{{2, 1}, true},
+          Made{{1, kWithFade}, true}, Made{{kWithFade, 1}, true}}) {
       if (may_vary && !limits_.pictures_vary) continue;
       for (int fences = 0; fences < (limits_.has_fences ? 9 : 1); ++fences) {
         const std::array fenced{fences % 3 - 1, fences / 3 - 1};
@@ -138,7 +143,8 @@ class Search {
     // The least that the fenced twin can have been sent, which lets the other do the most.
     if (fenced >= 0) witness.on_sent(Id{1}, played.at(fenced));
     if (last_picture != 0) witness.on_picture(last_picture, 1, false);
-    if (made.content != 0) witness.on_picture(frame, made.content, made.may_vary);
+    if (made.content != 0)
+      witness.on_picture(frame, made.content, made.may_vary && made.content != kWithFade);
     witness.forget_before(frame);
     for (const int side : {0, 1}) {
       if (side == fenced) continue;
@@ -238,12 +244,13 @@ class Search {
          ++early) {
       auto running = twin.start();
       mail.deliver(running, offer, true);
-      const std::optional<Note> promise = running.warn(frame, {*early, offer.may_vary});
+      const std::optional<Note> promise =
+          running.warn(frame, {*early, offer.may_vary && *early != kWithFade});
       mail.deliver(running, offer, false);
       running.hear_stale(frame);
       for (auto late = early; late != contents.end(); ++late) {
         auto playing = running;
-        const std::optional<Sent> sent = playing.play(frame, {*late, offer.may_vary});
+        const std::optional<Sent> sent = playing.play(frame, {*late, offer.may_vary && *late != kWithFade});
         const typename Plays::value_type play{promise, sent, playing.end()};
         if (std::ranges::find(plays, play) == plays.end()) plays.push_back(play);
       }

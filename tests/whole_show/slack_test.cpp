@@ -16,6 +16,26 @@ Outcome play_hiccups(std::uint64_t seed, std::optional<Duration> slack) {
   return play(drill);
 }
 
+TEST(Slack, CarriesTwinsThroughAStopOfTheLanAtACutInSound) {
+  spdlog::set_level(spdlog::level::off);
+  std::string stops;
+  for (int stop = 0; stop < 12; ++stop) {
+    stops += fmt::format(
+        R"({{ at_s = {}, for_s = 0.06, do = "isolate", node = ["hub/receiver", "hub/receiver2"] }},)",
+        1 + 0.503 * stop);
+  }
+  const Outcome outcome = play(drill::parse_drill(R"(
+    duration_s = 8
+    video = { mbps = 0.2, sound_channels = 2 }
+    venue = [{ name = "v1", cameras = 6 }]
+    hub = [{ name = "hub", receivers = 2 }]
+    production = [{ name = "world", outputs = 3, survive = "router", slack_ms = 80 }]
+    network = { delay_ms = 40 }
+    operators = { count = 6, per_minute = 1500, remote_share = 0 }
+    event = [)" + stops + "]"));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
 class Hiccups : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Hiccups, PassOnLeases) {
