@@ -17,9 +17,16 @@ constexpr Duration kGrowthAtPorts = 5ms;
 
 }  // namespace
 
+void CongestionDetector::expect_burst(MonoTime now, Duration backlog) {
+  burst_ends_ = std::max(burst_ends_, now + backlog);
+  backlog_ = std::max(backlog_, backlog);
+}
+
 Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration round_trip) {
-  // A burst does not excuse a queue that was there before it.
-  const bool is_own_burst = !was_congested_ && now < burst_ends_ + round_trip + kReportLag;
+  if (now >= burst_ends_ + round_trip + kReportLag) backlog_ = 0ms;
+  // A burst does not excuse a queue that was there before it. Nor can it queue for much longer than it took
+  // to build up, on a path that has room for the usual load.
+  const Duration own_queue = was_congested_ || backlog_ == 0ms ? 0ms : backlog_ + kFullQueue;
   Congestion found{.were_full_lately = now < wary_until_};
   // Paths that share a bottleneck fill together. Waiting for the second would let another frame into it.
   const bool is_any_full =
@@ -36,7 +43,7 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
     const PathLoad before = std::exchange(last_[path], load);
     const bool is_step = (before.queue < kFullQueue / 2 && load.queue - before.queue > kNearlyFull) ||
                          (load.is_at_ports && !before.is_at_ports && !was_congested_);
-    excused_[path] = is_step || is_own_burst ? load.queue : std::min(excused_[path], load.queue);
+    excused_[path] = is_step ? load.queue : std::min(std::max(excused_[path], own_queue), load.queue);
     const bool is_queueing =
         load.queue > (load.is_at_ports ? excused_[path] + kGrowthAtPorts
                                        : std::max(threshold, excused_[path] + kFullQueue / 2));

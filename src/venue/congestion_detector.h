@@ -22,12 +22,13 @@ class CongestionDetector {
   /// What the venue sends shows in `loads` a `round_trip` later.
   Congestion detect(MonoTime now, const Loads& loads, Duration round_trip);
   /// The venue has just sent, or is about to, a backlog of this length. The queue that it makes will drain.
-  void expect_burst(MonoTime now, Duration backlog) { burst_ends_ = std::max(burst_ends_, now + backlog); }
+  void expect_burst(MonoTime now, Duration backlog);
 
  private:
   Loads last_{};
   std::array<Duration, kMaxPaths + 1> excused_{};  ///< The part that is a longer route, or our own burst.
   MonoTime burst_ends_ = MonoTime::min();  ///< When the last of a backlog has left the queue, at worst.
+  Duration backlog_{};                     ///< The longest of those that may still show.
   bool was_congested_ = false;
   bool have_all_filled_ = false;  ///< Since there was last no queue.
   MonoTime wary_until_ = MonoTime::min();

@@ -67,6 +67,11 @@ TEST_F(Detecting, TheVenuesOwnBurstIsExcusedButNotWhatGrowsAfterIt) {
   EXPECT_EQ(see_delays({56, 62}).queue, 62ms);
 }
 
+TEST_F(Detecting, ABurstDoesNotExcuseAQueueFarLongerThanItself) {
+  detector.expect_burst(now, 30ms);
+  EXPECT_EQ(see_delays({14, 28, 42, 56, 70}).queue, 70ms);
+}
+
 TEST_F(Detecting, ABurstDoesNotExcuseAQueueThatWasThere) {
   see_delays({8, 16, 24});
   detector.expect_burst(now, 100ms);
