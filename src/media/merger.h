@@ -25,6 +25,7 @@ struct FrameSlot {
   bool was_sent_again = false;                       ///< Some left the venue long after that.
   bool has_relayed = false;                          ///< Some of its symbols came from another router.
   std::array<ShowTime, kMaxPaths + 1> reached_by{};  ///< When the last came straight from the venue, by Path.
+  std::array<Duration, kMaxPaths + 1> transit_by{};  ///< How long that one took.
 
   GrainPtr grain() const { return assembly ? assembly->grain() : nullptr; }
 };

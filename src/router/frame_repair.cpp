@@ -26,6 +26,7 @@ Arrival arrival_of(const Need& need, const FrameSlot& slot, ShowTime capture) {
   Arrival arrival{need.frames.flow, slot.frame, need.frames.delay, slot.reached_hub - capture};
   std::ranges::transform(slot.reached_by, arrival.by_path.begin(),
                          [&](ShowTime last) { return std::max(last, capture) - capture; });
+  arrival.transit_by = slot.transit_by;
   return arrival;
 }
 

@@ -41,6 +41,7 @@ void Hindsight::follow(MonoTime now, const LinkHealth& link) {
     if (!health.up && health.delay == 0ns) continue;
     const Duration change = way_of(health) - steady_ways_[path];
     steady_ways_[path] += change < 0ns || change > kNoise ? change : scaled(change, gain);
+    probed_troubles_[path] = health.way() - health.ordinary_way();
     known_ways_.push_back(steady_ways_[path]);
     if (health.was_just_up() || !is_any_up) paths_.push_back(path);
   }
@@ -107,10 +108,12 @@ Hindsight::Passage Hindsight::passage_of(const Show& show, const Flow& flow, con
   for (std::size_t at = 0; at < paths_.size(); ++at) {
     const Duration last = arrival.by_path[paths_[at]];
     const bool was_missed = at < passage.paths && has_share_on_every_path && ways_[at] < passage.enough;
-    // A path that was not tried may have shared the trouble.
-    passage.ways.push_back(last > 0ns   ? last - sent_by
-                           : was_missed ? Duration::max()
-                                        : ways_[at] + passage.trouble);
+    // A path's share may have left early in the frame's turn, and another frame's will leave at the end.
+    const Duration taken = std::max(last - sent_by, arrival.transit_by[paths_[at]]);
+    // A path that was not tried may have shared the trouble, unless its way already tells of that.
+    const Duration told = std::max(probed_troubles_[paths_[at]] - probed_troubles_[paths_.front()], 0ns);
+    const Duration untried = ways_[at] + std::max(passage.trouble - told, 0ns);
+    passage.ways.push_back(last > 0ns ? taken : was_missed ? Duration::max() : untried);
   }
   return passage;
 }

@@ -37,7 +37,8 @@ class Hindsight {
 
   std::optional<MonoTime> first_followed_;
   MonoTime last_followed_;
-  std::array<Duration, kMaxPaths + 1> steady_ways_{};  ///< By Path, without the noise of the probes.
+  std::array<Duration, kMaxPaths + 1> steady_ways_{};      ///< By Path, without the noise of the probes.
+  std::array<Duration, kMaxPaths + 1> probed_troubles_{};  ///< The part of each that is not ordinary.
   std::vector<Duration> known_ways_;  ///< A path that is down is the failure that the least delay allows for.
   std::vector<Path> paths_;           ///< Those that are up, the quickest first.
   std::vector<Duration> ways_;        ///< Of those.

@@ -49,6 +49,7 @@ struct Arrival {
   /// The same for the last packet that each path brought to this router. Zero if it brought none.
   std::array<Duration, kMaxPaths + 1> by_path{};
   Fate fate = Fate::kCame;
+  std::array<Duration, kMaxPaths + 1> transit_by{};  ///< How long each of those packets was on its way.
 };
 
 /// A frame of a backlog.

@@ -106,6 +106,7 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
   } else {
     if (packet.path != kLan) slot->transit = std::max(slot->transit, transit);
     slot->reached_by[packet.path] = reached_hub;
+    slot->transit_by[packet.path] = transit;
     slot->was_sent_again |=
         static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
   }

@@ -52,6 +52,16 @@ TEST_F(Looking, TroubleForAHurriedFrameMayStrikeThePathsThatALongerDelayAdds) {
   EXPECT_NEAR(advice_ms(85ms, {107, 117}), 15 + 77 + 40 + 4, kNear);
 }
 
+TEST_F(Looking, TroubleThatTheProbesHaveSeenIsNotCountedTwice) {
+  for (Path path = 2; path <= 4; ++path) link.paths[path] = {true, 50ms, 170ms};
+  EXPECT_LT(advice_ms(85ms, {}, {.after = 145ms}), 170);
+}
+
+TEST_F(Looking, TroubleOnAShareThatLeftEarlyCountsAsIfItHadLeftLast) {
+  EXPECT_NEAR(advice_ms(200ms, {80, 90, 80, 90}, {.transit_by = {0ms, 78ms, 88ms, 75ms, 85ms}}), 15 + 78 + 4,
+              kNear);
+}
+
 TEST_F(Looking, APathThatTheAdvisedDelayWouldLeaveOutAddsNothingToIt) {
   link.paths[4].delay = 400ms;
   EXPECT_NEAR(advice_ms(85ms, {107, 117}), 15 + 67 + 40 + 4, kNear);
