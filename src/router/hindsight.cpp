@@ -127,10 +127,10 @@ Duration Hindsight::time_too_short(Supply supply, const Passage& passage, std::s
 
   const Duration sending = FrameTimeline::venue_pacing(supply.rate()) + kHandling;
   if (paths == ways_.size()) return enough + sending;
-  // From then on, it takes one path more.
+  // From then on, it takes one path more. A gateway decides that by its own probes, with all their noise.
   const auto more = std::span(ways_).first(paths + 1);
   const Duration next =
-      paths == 1 ? least_crossing_time(supply, more) : easy_crossing_time(supply.rate(), more);
+      paths == 1 ? least_crossing_time(supply, more) : easy_crossing_time(supply.rate(), more) + kNoise / 2;
   return std::min(enough, next - sending) + sending;
 }
 

@@ -68,7 +68,7 @@ TEST_F(Looking, APathThatTheAdvisedDelayWouldLeaveOutAddsNothingToIt) {
 }
 
 TEST_F(Looking, AFrameThatOnlyTheSlowPathsBroughtNeedsTheDelayThatTakesThem) {
-  EXPECT_NEAR(advice_ms(200ms, {0, 0, 90, 100}), 110, kNear);
+  EXPECT_NEAR(advice_ms(200ms, {0, 0, 90, 100}), 110 + 2.5, kNear);
 }
 
 TEST_F(Looking, ALostFrameNeedsARoundTripOnThePathThatWasLeft) {
