@@ -23,7 +23,8 @@ struct SendOrder {
 struct Copy {
   Id hub{};
   std::vector<Id> holders;
-  int paths = 0;  ///< Counting one of a twin that keeps apart.
+  int paths = 0;        ///< Counting one of a twin that keeps apart.
+  Duration quickest{};  ///< As in its Route.
   MonoTime sent_by;
   MonoTime arrival;  ///< Of its last packet.
   Part part = Part::kAllRows;
@@ -32,9 +33,16 @@ struct Copy {
       : hub(to),
         holders(route.peers()),
         paths(route.paths() + (route.is_apart ? 1 : 0)),
+        quickest(route.quickest),
         sent_by(last_packet),
         arrival(sent_by + std::ranges::max(route.lanes, {}, &Lane::way).way),
         part(route.part) {}
+
+  /// When word that it was lost can first have come back. The paths that are up may have changed since it
+  /// left.
+  MonoTime soonest_nack(const Route& route) const {
+    return sent_by + quickest + std::min(quickest, route.quickest);
+  }
 
   /// It must be in time for the order, or no later than the order's `own` copy would be. It must also survive
   /// the failures that that one would, and lie mostly where the subscribers can get at it.

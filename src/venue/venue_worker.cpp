@@ -319,7 +319,7 @@ void VenueWorker::serve(MonoTime now, Resend request) {
   // it.
   const auto copy = std::ranges::find(captured->copies, order.hub, &Copy::hub);
   const bool is_too_soon = copy == captured->copies.end() ? next_turns_.contains(nack.flow)
-                                                          : now < copy->sent_by + 2 * order.route.quickest;
+                                                          : now < copy->soonest_nack(order.route);
   if (is_too_soon) return;
 
   const Crossing crossing = order.route.narrow(Supply::whole(kit_.rate), frame_due - now);
