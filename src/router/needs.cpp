@@ -17,6 +17,10 @@ std::vector<Duration> ways_of(const std::vector<PathHealth>& paths) {
   return ways;
 }
 
+void keep_if_any(std::vector<PathHealth>& paths, const auto& is_kept) {
+  if (std::ranges::any_of(paths, is_kept)) std::erase_if(paths, std::not_fn(is_kept));
+}
+
 }  // namespace
 
 bool makes(const Output& output, Id router) { return std::ranges::count(output.replicas, router) > 0; }
@@ -87,7 +91,10 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
   std::ranges::copy_if(venue.paths, std::back_inserter(paths),
                        [](const PathHealth& path) { return path.up || path.delay > 0ns; });
   if (paths.empty()) paths.push_back({.delay = venue.delay});
-  if (std::ranges::any_of(paths, &PathHealth::up)) std::erase_if(paths, std::not_fn(&PathHealth::up));
+  // A path that seems down may be back before a resend leaves, and the gateway knows best whether it is.
+  keep_if_any(paths, &PathHealth::was_just_up);
+  const Duration quickest = std::ranges::min(paths, {}, &PathHealth::delay).delay;
+  keep_if_any(paths, &PathHealth::up);
 
   const Crossing crossing = plan_crossing(supply, ways_of(paths), frames.delay - flow.intake);
   // A path that is in trouble is not waited for: parity stands in for it.
@@ -95,8 +102,7 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
   for (const PathHealth& path : paths)
     slowest = std::max(slowest, crossing.takes(path.way()) ? path.ordinary_way() : 0ns);
   return {frames, output, flow.intake + crossing.pacing + slowest + kMargin,
-          2 * std::ranges::min(paths, {}, &PathHealth::delay).delay + PathHealth::kOrdinaryJitter,
-          static_cast<int>(usual_shape(show, flow).symbols)};
+          2 * quickest + PathHealth::kOrdinaryJitter, static_cast<int>(usual_shape(show, flow).symbols)};
 }
 
 const Cut* cut_at(const OutputCuts& output, FrameNumber frame) {
