@@ -15,11 +15,14 @@ constexpr Duration kWariness = 5s;
 /// A router's port also carries the schedule, which can wait far less than a frame.
 constexpr Duration kGrowthAtPorts = 5ms;
 
+bool is_full(const PathLoad& load) { return load.queue > kFullQueue; }
+
 }  // namespace
 
 void CongestionDetector::expect_burst(MonoTime now, Duration backlog) {
   burst_ends_ = std::max(burst_ends_, now + backlog);
-  backlog_ = std::max(backlog_, backlog);
+  // A queue holds up probes too, so that what looks like the end of a stop may be its doing.
+  if (std::ranges::none_of(last_, is_full)) backlog_ = std::max(backlog_, backlog);
 }
 
 Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration round_trip) {
@@ -29,8 +32,7 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
   const Duration own_queue = was_congested_ || backlog_ == 0ms ? 0ms : backlog_ + kFullQueue;
   Congestion found{.were_full_lately = now < wary_until_};
   // Paths that share a bottleneck fill together. Waiting for the second would let another frame into it.
-  const bool is_any_full =
-      std::ranges::any_of(loads, [](const PathLoad& load) { return load.queue > kFullQueue; });
+  const bool is_any_full = std::ranges::any_of(loads, is_full);
   const Duration shared = found.were_full_lately ? kFillingQueue : kNearlyFull;
   const bool are_all_near =
       std::ranges::all_of(loads, [&](const PathLoad& load) { return !load.in_use || load.queue > shared; });

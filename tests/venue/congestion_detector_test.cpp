@@ -72,6 +72,13 @@ TEST_F(Detecting, ABurstDoesNotExcuseAQueueFarLongerThanItself) {
   EXPECT_EQ(see_delays({14, 28, 42, 56, 70}).queue, 70ms);
 }
 
+TEST_F(Detecting, ASecondBurstDoesNotExcuseMoreOfAQueueThatStands) {
+  detector.expect_burst(now, 30ms);
+  see_delays({14, 28, 42});
+  detector.expect_burst(now, 100ms);
+  EXPECT_EQ(see_delays({56, 70}).queue, 70ms);
+}
+
 TEST_F(Detecting, ABurstDoesNotExcuseAQueueThatWasThere) {
   see_delays({8, 16, 24});
   detector.expect_burst(now, 100ms);
