@@ -161,10 +161,9 @@ std::vector<FrameNumber> take_together(Studio& studio,
   return frames;
 }
 
-TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
-  Studio studio;
-  // These are warm, so none of them waits.
-  for (int take = 0; take < 12; ++take) {
+/// These are warm, so none of them waits.
+void take_fifty_a_second(Studio& studio, int takes) {
+  for (int take = 0; take < takes; ++take) {
     studio.desk().post([&](MonoTime now) {
       studio.desk().submit(
           now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
@@ -172,6 +171,17 @@ TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
     });
     studio.world.run_for(20ms);
   }
+}
+
+TEST(ColdCuts, AreQuickThoughOperatorsHappenToPressTogether) {
+  Studio studio;
+  take_fifty_a_second(studio, 10);
+  EXPECT_LT(time_to_cut(studio, 2), 180ms);
+}
+
+TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
+  Studio studio;
+  take_fifty_a_second(studio, 12);
   EXPECT_GT(time_to_cut(studio, 2), 200ms);
   studio.world.run_for(1s);
   EXPECT_LT(time_to_cut(studio, 3), 180ms);

@@ -27,10 +27,12 @@ struct InHandMessage {
 
 class ColdTakes {
  public:
-  /// More than this at once, or within kBurstSpan, is a burst. Its takes will queue, and their backlogs would
-  /// load paths and routers just when those are fullest.
+  /// More than this at once is a burst. Its takes will queue, and their backlogs would load paths and routers
+  /// just when those are fullest.
   static constexpr std::size_t kMostWaiting = 8;
-  static constexpr Duration kBurstSpan = 250ms;
+  /// So are more than this within kBurstSpan. Busy operators would reach a lower count by chance.
+  static constexpr std::size_t kMostCommands = 12;
+  static constexpr Duration kBurstSpan = 375ms;
 
   ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member, int place)
       : node_(node), outlook_(outlook), member_(member), place_(place) {}
@@ -83,7 +85,7 @@ class ColdTakes {
   const schedule::Member& member_;
   int place_;
   std::map<CommandKey, Wait> waits_;
-  boost::circular_buffer<MonoTime> arrivals_{kMostWaiting + 1};  ///< Of the last commands.
+  boost::circular_buffer<MonoTime> arrivals_{kMostCommands + 1};  ///< Of the last commands.
   schedule::PerMember<std::map<CommandKey, InHand>> told_;
   bool has_heard_ = false;
 };
