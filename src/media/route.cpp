@@ -25,6 +25,10 @@ Path quickest_of(const Ways& ways) {
   return static_cast<Path>(std::ranges::min_element(ways) - ways.begin());
 }
 
+Crossing crossing_by(Ways ways, Supply supply, Duration time_left) {
+  return plan_crossing(supply, {ways.begin(), std::ranges::remove(ways, Duration::max()).begin()}, time_left);
+}
+
 std::optional<Path> heard_last(const std::vector<PeerLink>& links, const auto& is_counted) {
   std::optional<std::pair<Duration, Path>> last;
   for (const PeerLink& each : links) {
@@ -89,10 +93,13 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duratio
   const Ways up = ways_where(links, is_up);
   const Duration best = std::ranges::min(up);
   if (best == Duration::max()) return lay(ways_where(links, is_known), is_known);
+  // A path that could be in time is of no help to a frame that has two quicker ones and so leaves it out.
+  const Crossing crossing = crossing_by(up, supply, time_left);
   int sound_paths = 0;
   for (Path path = 0; path <= kMaxPaths; ++path) {
     const auto reaches = [&](const PeerLink& peer) { return is_up(peer.link, path) || !peer.link.up; };
-    sound_paths += is_in_time(up.at(path)) && std::ranges::all_of(links, reaches) ? 1 : 0;
+    const bool is_taken = is_in_time(up.at(path)) && crossing.takes(up.at(path));
+    sound_paths += is_taken && std::ranges::all_of(links, reaches) ? 1 : 0;
   }
   if (sound_paths >= 2) return lay(up, is_up);
   // The one that is left may have died unnoticed, and one that seems down may only have lost its probes.
