@@ -14,8 +14,11 @@ None is a wrong frame, sound or row.
 | `dead-sources` 2001325 | After a queue of over 3 s, a gateway waits 2 s before it takes carried cameras back, and the drill excuses only 2 s. Shorter waits cost pictures on air: see below |
 | `slices` 3001078, and 9 of 64 seeds of its drill | `duplicate` on two paths loses a frame or two as a router dies or returns. In this seed it is one repeat, 0.24 s after the restart. A router answers probes before it has the time, and drops media until then, which is the likely cause |
 | 2 of 150 seeds of the drill of `dead-sources` 2004625 | In the one that was traced, the venue shed a fallback's camera between the choice and its tick. The cut was cold, and 2 frames later than the judge allows |
-| `hiccups` 2000136 at 2 Mbit/s | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut |
+| `hiccups` 2000136 at 2 Mbit/s, and 83 at 30, which looks alike | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut |
 | `quickest-paths` 56 | Four outputs repeat 3 frames each. [joint-sweeps](joint-sweeps.md) has what is known |
+| `cold-cuts` 37 at 20 Mbit/s | Two cuts take 227 and 238 ms, where 220 are allowed. The slower was pressed 0.6 s after a path was cut. Not traced |
+| `ASqueezeThatBeginsWhileTheVenueIsStoppedIsStillSeen`, seed 66 of 100 | Nothing is shed in the first half second. Not traced |
+| `TheAdviceAllowsForPathsThatFailTogether`, seeds 3, 6, 8 and 11 of 12 | Two or three paths are cut at once. In 6 and 8 the advice is 302 and 303 ms, where under 115 is expected. In 11 it is 112, and one frame repeats. In 3, a router asks too late for three frames of one camera |
 | `overload` 2000106, 2000583, 2001387, 2001395, 2001766; 2001513 | One repeat after the 200 ms allowed for recovery; in the last, 8. Not played again |
 | `overload` 2000824, 2000939, 5002090 | A receiver's slow thread hands frames on 8 to 10 ms late. The first two were not played again |
 | `overload` 2000480 | With one router's threads slow, a carried camera misses one frame. Not played again |
@@ -34,6 +37,12 @@ None is a wrong frame, sound or row.
 | `shared-cameras` 5000512, 5000866 | A route had become 300 ms slower. Frames for another production, still arriving, passed for a cold take's answer | What counts is when a frame left the venue. On three seeds of `cold-cuts`, the p99 grew by 0 to 1 ms |
 | `cold-takes` 5000436, 5000708, 5000747 | Pools scaled sound by the waste of tiny pictures. A sweep ran a machine of 32 GB out of memory | Each flow counts its own pages. These shows take 1.0 to 1.5 GB |
 | 5 of 12 seeds of `AreResentWhenEveryCopyOfAFrameIsLost` | Both replicas asked for one frame, and the two resends spent the credit that another camera needed | A second resend to a hub must leave credit in hand. 16 of 16 pass |
+| `quickest-paths` 155 at 30 Mbit/s | At 85 ms the third path counted as sound, though a frame leaves it out. So two lanes of the second, which had lost their probes, got nothing just as the first was cut | Only the paths that a frame takes count |
+| `cold-cuts` 18, 31, 39 | Nine presses fell within 250 ms by chance, and passed for a burst | A burst is 13 in 375 ms, which is the same rate |
+| `ASqueezeThatBeginsWhileTheVenueIsStoppedIsStillSeen` 1 and 29 | The squeeze filled the queue while the venue's own burst excused it. It also made lanes lapse and return, which renewed the excuse | A burst excuses its own length and 20 ms. A second adds nothing while a queue stands |
+| 6 of 12 seeds of `TheAdviceAllowsForTroubleOnTheQuickPathsThatTheSlowOnesHid` | The adviser took a path's last packet to have left at the end of the frame's turn. A small frame's may leave 15 ms sooner | It also goes by the packet's own time on the way. 40 of 40 pass |
+| `TheAdvisedDelayIsCleanAndNotMuchTooLong` 1 | A longer route was counted twice: in the probes' ways, and as the late frame's trouble | Once. 24 of 24 pass |
+| 5 more of 12 seeds of `TheAdviceAllowsForPathsThatFailTogether` | The advice was the very delay at which a gateway takes a fourth path, and the gateway's probes often put that a little higher | 2.5 ms more |
 
 ## Rows, not shares
 The plan had been to count the rows that came straight from the venue. But a resend, a twin or a slice can bring two routers the same row, and a sum counts
