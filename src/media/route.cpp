@@ -26,7 +26,8 @@ Path quickest_of(const Ways& ways) {
 }
 
 Crossing crossing_by(Ways ways, Supply supply, Duration time_left) {
-  return plan_crossing(supply, {ways.begin(), std::ranges::remove(ways, Duration::max()).begin()}, time_left);
+  std::ranges::sort(ways);
+  return plan_crossing(supply, {ways.begin(), std::ranges::find(ways, Duration::max())}, time_left);
 }
 
 std::optional<Path> heard_last(const std::vector<PeerLink>& links, const auto& is_counted) {
