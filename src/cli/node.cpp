@@ -14,6 +14,7 @@
 #include "io/metrics_server.h"
 #include "io/process_host.h"
 #include "io/store.h"
+#include "nmos/server.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
@@ -57,10 +58,12 @@ class NodeProcess {
         config_(find_node(*running_.show(), running_.node_name(), role)),
         keyring_(load_bundle(*running_.show(), config_)),
         instruments_(drill::instruments_for(options_.record_file, options_.faults_file)),
-        host_(config_, platform(), instruments_.make_observer) {}
+        host_(config_, platform(), instruments_.make_observer) {
+    if (config_.nmos.listen.is_set()) nmos_.emplace(running_.show(), config_.id, platform());
+  }
 
   NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
-  rtp::Setup service_setup() const { return {running_.show(), config_.id, platform()}; }
+  rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : running_.show(), config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
   bool follows_crash() const { return running_.follows_crash(); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
@@ -71,6 +74,10 @@ class NodeProcess {
   /// Returns when the process is told to stop, and throws if the node does.
   void run(Node& node, Historian& historian, std::vector<rtp::Service*> services = {}) {
     services_ = std::move(services);
+    // The services end before this object does, even by an exception.
+    const auto stop_nmos = [](nmos::Server* server) { server->stop(); };
+    const std::unique_ptr<nmos::Server, decltype(stop_nmos)> serving(nmos_ ? &*nmos_ : nullptr);
+    if (nmos_) nmos_->start(std::bind_front(&NodeProcess::reload_services, this));
     std::optional<MetricsServer> metrics;
     if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
     refusal_.publish(running_.refusal());
@@ -114,10 +121,14 @@ class NodeProcess {
                         judge)) {
       before_reload(*running_.show());
       node.reload(running_.show());
-      for (rtp::Service* service : services_) service->reload(running_.show());
+      nmos_ ? nmos_->reload(running_.show()) : reload_services(running_.show());
       spdlog::info("the new show file is in use");
     }
     refusal_.publish(running_.refusal());
+  }
+
+  void reload_services(const ShowPtr& show) {
+    for (rtp::Service* service : services_) service->reload(show);
   }
 
   void reload_bundle() {
@@ -141,6 +152,7 @@ class NodeProcess {
     }
     host_.report(status);
     for (const rtp::Service* service : services_) service->report(status);
+    if (nmos_) nmos_->report(status);
     if (const auto refusal = refusal_.get(); !refusal->empty())
       status.alarm("show_refused", config_.name, *refusal);
   }
@@ -153,6 +165,7 @@ class NodeProcess {
   drill::Instruments instruments_;
   ProcessHost host_;
   std::vector<rtp::Service*> services_;
+  std::optional<nmos::Server> nmos_;
   Mailbox<std::exception_ptr> failures_;
   Latest<std::string> refusal_;
   Latest<std::string> bundle_refusal_;

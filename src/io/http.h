@@ -19,6 +19,7 @@ struct Request {
   Headers headers;
   std::string body;
   ArrivedAt arrived;  ///< Set by the server.
+  std::string peer;   ///< Likewise: the IP address of the client.
 
   std::string path() const { return target.substr(0, target.find('?')); }
   /// Empty if there is no such header.

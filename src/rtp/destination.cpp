@@ -52,6 +52,7 @@ void Destination::open() {
 }
 
 bool Destination::send(const Batch& batch) {
+  if (is_switched_off(batch.peer)) return true;
   Way& way = ways_[batch.peer];
   const bool sent = way.socket && way.socket->send(batch);
   // Its interface may have been replugged, or given another address.
@@ -74,7 +75,7 @@ void Destination::play(const Playout& playout, std::span<const Bytes> layers, Du
 void Destination::send_reports(FrameNumber frame) const {
   for (const auto& [to, way] : ways_) {
     const Buffer report = way.report.write(rate_.capture(frame), clock_rate_of(setting_.format), session_);
-    if (!report.empty())
+    if (!report.empty() && !is_switched_off(to))
       way.socket->send({.peer = to.plus(1), .bytes = report, .packet_bytes = report.size()});
   }
 }

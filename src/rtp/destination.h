@@ -39,6 +39,7 @@ class Destination {
     SenderReport report;
   };
 
+  bool is_switched_off(const Address& to) const { return std::ranges::count(setting_.switched_off, to) > 0; }
   bool send(const Batch& batch);
   void send_reports(FrameNumber frame) const;
 

@@ -44,7 +44,7 @@ class Reader final : public ServiceLoop {
     std::map<Key, RtpInput> wanted;
     const NodeConfig& gateway = show().nodes.at(self());
     const auto want = [&](Id id, Use use, const RtpInput& input) {
-      if (serves(id)) wanted[{id, use}] = as_taken_by(gateway, input);
+      if (serves(id) && input.listen.is_set()) wanted[{id, use}] = as_taken_by(gateway, input);
     };
     const Site& site = show().sites.at(gateway.site);
     for (const Id id : site.cameras) {

@@ -4,8 +4,8 @@
 #include <netinet/in.h>
 #include <netpacket/packet.h>
 
+#include <algorithm>
 #include <cstring>
-#include <map>
 #include <memory>
 
 #include "io/udp.h"
@@ -26,53 +26,54 @@ Address routed_source(const Address& destination, const std::string& interface, 
   return source;
 }
 
-std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list_interfaces(const std::string& what) {
-  ifaddrs* list = nullptr;
-  checked(getifaddrs(&list), what);
-  return {list, freeifaddrs};
-}
-
 /// An alias is named like "eth0:1".
 std::string name_of(const ifaddrs& entry) { return {entry.ifa_name, std::strcspn(entry.ifa_name, ":")}; }
 
-std::optional<Address> address_of(const ifaddrs& entry, bool v6) {
-  if (entry.ifa_addr == nullptr || entry.ifa_addr->sa_family != (v6 ? AF_INET6 : AF_INET))
-    return std::nullopt;
-  sockaddr_storage storage{};
-  std::memcpy(&storage, entry.ifa_addr, v6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in));
-  return from_sockaddr(storage);
+void add_address(Interface& interface, const sockaddr& address) {
+  if (address.sa_family == AF_PACKET) {
+    const auto& link = reinterpret_cast<const sockaddr_ll&>(address);
+    if (link.sll_halen == interface.mac.size())
+      std::memcpy(interface.mac.data(), link.sll_addr, interface.mac.size());
+  } else if (address.sa_family == AF_INET || address.sa_family == AF_INET6) {
+    sockaddr_storage storage{};
+    std::memcpy(&storage, &address, address.sa_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in));
+    interface.addresses.push_back(from_sockaddr(storage));
+  }
 }
 
 }  // namespace
 
+std::vector<Interface> list_interfaces() {
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "cannot list the interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  std::vector<Interface> interfaces;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    auto interface = std::ranges::find(interfaces, name_of(*entry), &Interface::name);
+    if (interface == interfaces.end()) interface = interfaces.insert(interface, {name_of(*entry)});
+    if (entry->ifa_addr != nullptr) add_address(*interface, *entry->ifa_addr);
+  }
+  return interfaces;
+}
+
 Origin origin_toward(const Address& destination, const std::string& interface) {
   const std::string what = "cannot send to " + destination.to_string();
   Origin origin{routed_source(destination, interface, what)};
-  const auto list = list_interfaces(what);
-
-  std::string device = interface;
-  std::map<std::string, decltype(origin.mac)> macs;
-  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    const std::string name = name_of(*entry);
-    if (family == AF_PACKET) {
-      const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-      if (link->sll_halen == origin.mac.size())
-        std::memcpy(macs[name].data(), link->sll_addr, origin.mac.size());
-    } else if (const auto address = address_of(*entry, destination.v6)) {
-      if (is_wildcard(origin.address) && (interface.empty() || name == interface)) origin.address = *address;
-      if (device.empty() && address == origin.address) device = name;
-    }
+  for (const Interface& device : list_interfaces()) {
+    if (!interface.empty() && device.name != interface) continue;
+    const auto first = std::ranges::find(device.addresses, destination.v6, &Address::v6);
+    if (is_wildcard(origin.address) && first != device.addresses.end()) origin.address = *first;
+    if (interface.empty() && std::ranges::count(device.addresses, origin.address) == 0) continue;
+    origin.mac = device.mac;
+    break;
   }
   if (is_wildcard(origin.address)) throw std::system_error(EADDRNOTAVAIL, std::system_category(), what);
-  origin.mac = macs[device];
   return origin;
 }
 
 std::string interface_with(const Address& address) {
-  const auto list = list_interfaces("cannot list the interfaces");
-  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
-    if (address_of(*entry, address.v6) == address) return name_of(*entry);
+  for (const Interface& interface : list_interfaces()) {
+    if (std::ranges::count(interface.addresses, address) > 0) return interface.name;
   }
   return {};
 }

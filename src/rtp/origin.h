@@ -2,6 +2,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "wire/address.h"
 
@@ -13,6 +14,16 @@ struct Origin {
   std::array<std::uint8_t, 6> mac{};  ///< Zeros for an interface that has none.
 };
 
+struct Interface {
+  std::string name;
+  std::array<std::uint8_t, 6> mac{};
+  std::vector<Address> addresses;
+
+  bool operator==(const Interface&) const = default;
+};
+
+/// This machine's, in the kernel's order. Throws std::system_error.
+std::vector<Interface> list_interfaces();
 /// Asks the routing table, and sends nothing. `interface` may be empty. Throws std::system_error.
 Origin origin_toward(const Address& destination, const std::string& interface);
 /// The name of the interface that has this address, or nothing.

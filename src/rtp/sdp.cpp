@@ -17,17 +17,13 @@ std::string network_address(const Address& address) {
 
 /// The parameters that RFC 4175 and RFC 9134 share, as ST 2110 has them.
 std::string picture_parameters(const VideoFormat& format, Rate rate) {
-  const std::string sampling =
-      format.sampling == Sampling::kRgb ? "RGB" : fmt::format("YCbCr-{}", name_of(format.sampling));
-  // By Colour. The range is narrow unless stated, but BT.2100 should state it (ST 2110-20, section 7.5).
-  constexpr std::array kColours{"BT601; TCS=SDR", "BT709; TCS=SDR", "BT2020; TCS=SDR", "BT2100; TCS=HLG",
-                                "BT2100; TCS=PQ"};
+  // The range is narrow unless stated, but BT.2100 should state it (ST 2110-20, section 7.5).
   const char* range = format.full_range                     ? "; RANGE=FULL"
                       : format.colour >= Colour::kBt2100Hlg ? "; RANGE=NARROW"
                                                             : "";
-  return fmt::format("sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}{}{}",
-                     sampling, format.width, format.height, rate.to_string(), format.depth,
-                     kColours.at(static_cast<std::size_t>(format.colour)), range,
+  return fmt::format("sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}; TCS={}{}{}",
+                     sampling_name(format), format.width, format.height, rate.to_string(), format.depth,
+                     colorimetry_name(format), transfer_name(format), range,
                      format.interlaced ? "; interlace" : "");
 }
 
@@ -59,16 +55,6 @@ std::vector<std::string> format_lines(const VideoFormat& format, Rate rate, Dura
                   raw ? fmt::format("PM=2110GPM; SSN=ST2110-20:2017; TROFF={}", read_offset_us(rate, playout))
                       : "packetmode=0; transmode=1; SSN=ST2110-22:2019",
                   stamps)};
-}
-
-/// ST 2110-22 asks for a compressed stream's rate. This is that of the output's hungriest camera.
-double highest_kbps(const Show& show, const VideoFormat& format) {
-  constexpr double kWithHeaders = 1.06;
-  double mbps = 0;
-  for (const auto& [id, camera] : show.cameras) {
-    if (format_of(camera) == format) mbps = std::max(mbps, camera.mbps);
-  }
-  return std::ceil(mbps * 1000 * kWithHeaders);
 }
 
 /// ST 2110-31, table 1, has only two decimals, so 125 us is 0.12 there.
@@ -115,9 +101,9 @@ Medium medium_of(const Show& show, const RtpOutput& stream, std::size_t layer, D
 
 /// RFC 8866, section 5.2: no two sessions share one. No two streams have both ends the same, and a rename
 /// changes neither.
-std::uint32_t session_id(const RtpOutput& first) {
+std::uint32_t session_id(const RtpOutput& first, std::size_t layer) {
   return static_cast<std::uint32_t>(
-      id_of(fmt::format("{} {} {}", first.first_name, first.layers.front().to_string(),
+      id_of(fmt::format("{} {} {}", first.first_name, first.layers[layer].to_string(),
                         first.from ? first.from->ip_string() : "")));
 }
 
@@ -128,8 +114,41 @@ std::string medium_id(std::size_t medium, std::size_t leg) {
 
 }  // namespace
 
+std::string sampling_name(const VideoFormat& format) {
+  return format.sampling == Sampling::kRgb ? "RGB" : fmt::format("YCbCr-{}", name_of(format.sampling));
+}
+
+std::string colorimetry_name(const VideoFormat& format) {
+  constexpr std::array kByColour{"BT601", "BT709", "BT2020", "BT2100", "BT2100"};
+  return kByColour.at(static_cast<std::size_t>(format.colour));
+}
+
+std::string transfer_name(const VideoFormat& format) {
+  constexpr std::array kByColour{"SDR", "SDR", "SDR", "HLG", "PQ"};
+  return kByColour.at(static_cast<std::size_t>(format.colour));
+}
+
+double highest_kbps(const Show& show, const VideoFormat& format) {
+  double mbps = 0;
+  for (const auto& [id, camera] : show.cameras) {
+    if (format_of(camera) == format) mbps = std::max(mbps, camera.mbps);
+  }
+  return std::ceil(mbps * 1000 * kWithHeaders);
+}
+
 std::string describe(const Show& show, const framelock::Output& output, const Delivery& delivery,
                      const std::filesystem::path& file, std::span<const Origin> origins) {
+  std::vector<SentLayer> media;
+  for (std::size_t stream = 0; stream < delivery.rtp.size(); ++stream) {
+    if (delivery.rtp[stream].sdp != file) continue;
+    for (std::size_t layer = 0; layer < delivery.rtp[stream].layers.size(); ++layer)
+      media.push_back({stream, layer, origins[media.size()]});
+  }
+  return describe(show, output, delivery, media, 1);
+}
+
+std::string describe(const Show& show, const framelock::Output& output, const Delivery& delivery,
+                     std::span<const SentLayer> media, std::int64_t version) {
   const Duration playout = show.productions.at(output.production).final_delay() + delivery.window;
   // Both twins must list the legs in one order.
   const auto senders = show.nodes.at(delivery.receiver).with_twin();
@@ -156,22 +175,18 @@ std::string describe(const Show& show, const framelock::Output& output, const De
   };
 
   const NodeConfig& first = show.nodes.at(senders.front());
-  const auto first_stream =
-      static_cast<std::size_t>(std::ranges::find(delivery.rtp, file, &RtpOutput::sdp) - delivery.rtp.begin());
   line("v=0");
-  line(fmt::format("o=- {} 1 {}", session_id(output.delivery_to(first.id)->rtp.at(first_stream)),
-                   network_address(is_pair ? first.paths[kLan].address : origins.front().address)));
+  line(fmt::format("o=- {} {} {}", session_id(output.delivery_to(first.id)->rtp.at(media.front().stream), media.front().layer),
+                   version, network_address(is_pair ? first.paths[kLan].address : media.front().origin.address)));
   line("s=" + output.name);
   line("t=0 0");
-  for (std::size_t medium = 0; is_pair && medium < origins.size(); ++medium)
+  for (std::size_t medium = 0; is_pair && medium < media.size(); ++medium)
     line(fmt::format("a=group:DUP {} {}", medium_id(medium, 0), medium_id(medium, 1)));  // RFC 7104.
-  for (std::size_t stream = 0, medium = 0; stream < delivery.rtp.size(); ++stream) {
-    if (delivery.rtp[stream].sdp != file) continue;
-    for (std::size_t layer = 0; layer < delivery.rtp[stream].layers.size(); ++layer, ++medium) {
-      for (std::size_t leg = 0; leg < senders.size(); ++leg) {
-        describe_leg(output.delivery_to(senders[leg])->rtp.at(stream), layer, origins[medium]);
-        if (is_pair) line("a=mid:" + medium_id(medium, leg));
-      }
+  for (std::size_t medium = 0; medium < media.size(); ++medium) {
+    const auto& [stream, layer, origin] = media[medium];
+    for (std::size_t leg = 0; leg < senders.size(); ++leg) {
+      describe_leg(output.delivery_to(senders[leg])->rtp.at(stream), layer, origin);
+      if (is_pair) line("a=mid:" + medium_id(medium, leg));
     }
   }
   return text;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "show/sent_stream.h"
 #include "show/setting.h"
 #include "show/show.h"
 
@@ -26,22 +27,12 @@ struct NamedEntry {
 std::vector<NamedEntry> read_entries(const std::string& owner, const Setting& listed, const Setting& tables,
                                      std::string_view prefix, int most);
 
-/// One address to which a receiver sends.
-struct SentStream {
-  Address to;
-  std::optional<Address> from;
-  Id receiver{};
-  std::string name;  ///< "world/out1/sound1", or "layer 2 of world/out1".
-  std::filesystem::path sdp;
-  Setting place;
-};
-
 struct Draft {
   Show show;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
-  std::vector<SentStream> sent_streams;
+  std::vector<std::pair<SentStream, Setting>> sent_streams;
   /// Sounds with neither `rtp` nor `test_tone`, by name, but for those of synthetic cameras.
   std::vector<std::pair<std::string, Setting>> unasked_tones;
 
@@ -82,6 +73,7 @@ void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Pr
 /// Part of reading a production, once it has its outputs.
 std::vector<Salvo> read_salvos(const Show& show, const Production& production, const Setting& tables);
 void read_apis(Draft& draft);
+void read_nmos(Draft& draft, const Setting& file);
 /// Comes late, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);
 /// Gives the endpoints their marks.

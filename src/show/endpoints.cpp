@@ -75,6 +75,7 @@ class EndpointReader {
       check(node, path, entry ? entry : table["address"]);
     }
     take_tcp(node, node.metrics, "metrics", table);
+    if (node.nmos.listen.is_set()) take_tcp(node, node.nmos.listen, "nmos", table);
     if (node.role == Role::kDesk) take_tcp(node, node.api.listen, "listen", table);
     take_tcp(node, node.api.panels.listen, "swp08", table);
   }

@@ -249,6 +249,8 @@ std::optional<std::string> restart_cause(const Show& running, const NodeConfig& 
       {node.key() == successor->key(), "secret"},
       {node.store == successor->store, "store"},
       {node.metrics == successor->metrics, "metrics address"},
+      {node.nmos.listen == successor->nmos.listen, "NMOS address"},
+      {node.nmos.store == successor->nmos.store, "store"},
       {node.api.listen == successor->api.listen, "listen address"},
       {node.api.certificate == successor->api.certificate, "certificate"},
       {node.api.private_key == successor->api.private_key, "private key"},

@@ -108,6 +108,7 @@ RtpInput as_taken_by(const NodeConfig& gateway, RtpInput input) {
 bool RtpOutput::sends_the_same_as(RtpOutput other) const {
   other.name = name;
   other.sdp = sdp;
+  other.switched_off = switched_off;
   return other == *this;
 }
 

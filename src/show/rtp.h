@@ -49,7 +49,7 @@ using RtpFormat = std::variant<VideoFormat, SoundFormat, AncillaryFormat>;
 
 /// One RTP stream that a venue takes in.
 struct RtpInput {
-  Address listen;                 ///< One of the venue's addresses, or a multicast group.
+  Address listen;                 ///< One of the venue's addresses, or a multicast group. Not set if switched off.
   std::string interface;          ///< On which a group is joined. Empty leaves it to the routing table.
   std::optional<Address> sender;  ///< The only sender that is listened to. A port of 0 stands for any.
   RtpFormat format;
@@ -96,8 +96,9 @@ struct RtpOutput {
   std::string first_name;     ///< `name` as it was before any rename. It gives the SSRC.
   int dscp = 34;              ///< AF41, which AES67 gives to media.
   Stamping stamp = Stamping::kCapture;
+  std::vector<Address> switched_off;  ///< Those of `layers` that a control system has stopped.
 
-  /// Whether the two differ in nothing but what a rename changes, which is not in their packets.
+  /// Whether the two differ in nothing but their names and what is switched off, which are not in packets.
   bool sends_the_same_as(RtpOutput other) const;
   bool operator==(const RtpOutput&) const = default;
 };
@@ -111,6 +112,8 @@ void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput
 /// Fills in the format of an output that has its layers and deliveries, and each delivery's RTP.
 void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& production, Output& output);
 
+/// ST 2110-30, table 1: the channels in a group of a `channel_order`, or 0 if there is no such group.
+int channels_in(const std::string& group);
 /// A wildcard becomes the gateway's `rtp_bind`, if it has one.
 RtpInput as_taken_by(const NodeConfig& gateway, RtpInput input);
 /// Empty for a synthetic camera.

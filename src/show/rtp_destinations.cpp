@@ -4,20 +4,12 @@
 #include <algorithm>
 #include <regex>
 
-#include "show/address_kind.h"
 #include "show/draft.h"
 
 namespace framelock {
 namespace {
 
 constexpr std::size_t kMaxDestinations = 16;
-
-SentStream sent_stream(const RtpOutput& rtp, std::size_t layer, const NodeConfig& receiver,
-                       const Setting& place) {
-  const std::string name =
-      rtp.layers.size() > 1 ? fmt::format("layer {} of {}", layer + 1, rtp.name) : rtp.name;
-  return {rtp.layers[layer], rtp.from, receiver.id, name, rtp.sdp, place};
-}
 
 /// RFC 7273, section 4.8.
 std::string read_ptp(const Setting& setting, const NodeConfig& receiver) {
@@ -40,9 +32,7 @@ void claim_rtcp(Draft& draft, const Setting& place, const NodeConfig& receiver,
       if (to.port % 2 != 0)
         place.fail(fmt::format("streams that share an `sdp` need even ports, with RTCP above each; {} is odd",
                                to.to_string()));
-      SentStream& rtcp = draft.sent_streams.emplace_back(sent_stream(stream, layer, receiver, place));
-      rtcp.to = to.plus(1);
-      rtcp.name = "the RTCP of " + rtcp.name;
+      draft.sent_streams.emplace_back(rtcp_of(sent_stream(stream, layer, receiver.id)), place);
     }
   };
   const auto sharing = std::ranges::count(earlier, added.sdp, &RtpOutput::sdp);
@@ -79,17 +69,9 @@ const RtpOutput& read_leg(Draft& draft, const Setting& leg, const Setting& entry
   rtp.mark_repeats = is_picture && entry["mark_repeats"].flag(true);
   if (entry["ptp"]) rtp.ptp = read_ptp(entry["ptp"], receiver);
   for (std::size_t layer = 0; layer < rtp.layers.size(); ++layer)
-    draft.sent_streams.push_back(sent_stream(rtp, layer, receiver, leg["to"]));
+    draft.sent_streams.emplace_back(sent_stream(rtp, layer, receiver.id), leg["to"]);
   claim_rtcp(draft, leg["to"], receiver, delivery->rtp, rtp);
   return delivery->rtp.emplace_back(std::move(rtp));
-}
-
-/// Which machine a loopback address means, since each has its own. Any other is the same for the whole show:
-/// nothing in the file says that two hubs' networks are apart.
-std::string scope_of(const Show& show, const SentStream& stream) {
-  const NodeConfig& receiver = show.nodes.at(stream.receiver);
-  if (!is_loopback(stream.to) || is_loopback(receiver.paths.back().address)) return "";
-  return show.name_of(receiver.site) + " " + receiver.paths[kLan].address.ip_string();
 }
 
 /// ST 2110-10, section 8.5: two legs differ in their destination or their source, and the SDP must show it.
@@ -100,23 +82,6 @@ void check_legs_differ(const Setting& place, const RtpOutput& one, const RtpOutp
       place["to"].fail(
           "is the first leg's too; give it another address, or give each leg a `from` of its own");
   }
-}
-
-/// Whether no device can mistake one for the other.
-bool may_share_address(const Show& show, const SentStream& one, const SentStream& other) {
-  if (!one.from || !other.from || one.from == other.from) return false;
-  const bool are_legs =
-      show.nodes.at(one.receiver).twin == other.receiver && one.name == other.name && one.sdp == other.sdp;
-  return are_legs || is_source_specific_group(one.to);
-}
-
-/// ST 2110-30, table 1: the channels in a group, or 0 if there is no such group.
-int channels_in(const std::string& group) {
-  static const std::map<std::string, int> kGroups{{"M", 1},  {"DM", 2},   {"ST", 2},   {"LtRt", 2}, {"51", 6},
-                                                  {"71", 8}, {"222", 24}, {"SGRP", 4}, {"AES3", 2}};
-  static const std::regex kUndefined(R"(U\d\d)");
-  if (std::regex_match(group, kUndefined)) return std::stoi(group.substr(1));
-  return kGroups.contains(group) ? kGroups.at(group) : 0;
 }
 
 std::string read_channel_order(const Setting& setting, const SoundFormat& format) {
@@ -154,6 +119,14 @@ int read_packet_samples(const Setting& setting, const SoundFormat& format) {
 }
 
 }  // namespace
+
+int channels_in(const std::string& group) {
+  static const std::map<std::string, int> kGroups{{"M", 1},  {"DM", 2},   {"ST", 2},   {"LtRt", 2}, {"51", 6},
+                                                  {"71", 8}, {"222", 24}, {"SGRP", 4}, {"AES3", 2}};
+  static const std::regex kUndefined(R"(U\d\d)");
+  if (std::regex_match(group, kUndefined)) return std::stoi(group.substr(1));
+  return kGroups.contains(group) ? kGroups.at(group) : 0;
+}
 
 void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput& level, Output& output) {
   if (entries.list().size() > kMaxDestinations)
@@ -194,17 +167,18 @@ void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput
 
 void check_sent_streams(const Draft& draft) {
   const Show& show = draft.show;
-  std::map<std::pair<std::string, Address>, std::vector<const SentStream*>> users;
-  for (const SentStream& stream : draft.sent_streams) {
-    std::vector<const SentStream*>& earlier = users[{scope_of(show, stream), stream.to}];
-    for (const SentStream* other : earlier) {
-      if (may_share_address(show, stream, *other)) continue;
-      stream.place.fail(fmt::format(
+  std::map<Address, std::vector<const std::pair<SentStream, Setting>*>> users;
+  for (const auto& user : draft.sent_streams) {
+    const auto& [stream, place] = user;
+    for (const auto* earlier : users[stream.to]) {
+      const auto& [other, other_place] = *earlier;
+      if (!collide(show, stream, other)) continue;
+      place.fail(fmt::format(
           "{} would send {} to {}, where {} already sends {} ({}); give each stream an address of its own",
-          show.name_of(stream.receiver), stream.name, stream.to.to_string(), show.name_of(other->receiver),
-          other->name, other->place.place()));
+          show.name_of(stream.receiver), stream.name, stream.to.to_string(), show.name_of(other.receiver),
+          other.name, other_place.place()));
     }
-    earlier.push_back(&stream);
+    users[stream.to].push_back(&user);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "show/api_config.h"
 #include "show/fallback.h"
 #include "show/levels.h"
+#include "show/nmos_config.h"
 #include "show/rtp.h"
 #include "show/sound.h"
 #include "show/timeline.h"
@@ -95,6 +96,7 @@ struct NodeConfig {
   ApiConfig api;                    ///< A desk's.
   Id twin{};  ///< The receiver that sends the other leg of this one's outputs (ST 2022-7).
   bool is_second_twin = false;
+  NmosConfig nmos;  ///< A gateway's or a receiver's.
 
   bool has_twin() const { return twin != Id{}; }
   /// This node and its twin, if it has one, in the order of their legs.

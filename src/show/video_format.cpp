@@ -21,10 +21,6 @@ constexpr int kSmallestSide = 16;
 constexpr int kLargestSide = 8192;
 constexpr std::size_t kLongestText = 64;
 
-bool states_sampling(Encoding encoding) {
-  return encoding == Encoding::kJpegXs || encoding == Encoding::kRaw;
-}
-
 template <class Enum>
 Enum named(std::span<const std::string_view> names, std::string_view name) {
   return static_cast<Enum>(std::find(names.begin(), names.end(), name) - names.begin());
@@ -38,6 +34,10 @@ void require(bool holds, const std::string& cause) {
 
 std::string_view name_of(Encoding encoding) { return kEncodings.at(static_cast<std::size_t>(encoding)); }
 std::string_view name_of(Sampling sampling) { return kSamplings.at(static_cast<std::size_t>(sampling)); }
+
+bool states_sampling(Encoding encoding) {
+  return encoding == Encoding::kJpegXs || encoding == Encoding::kRaw;
+}
 
 VideoFormat VideoFormat::parse(std::string_view text) {
   static const std::regex kGrammar(

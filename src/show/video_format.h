@@ -16,6 +16,8 @@ enum class Colour : std::uint8_t { kBt601, kBt709, kBt2020, kBt2100Hlg, kBt2100P
 
 std::string_view name_of(Encoding encoding);
 std::string_view name_of(Sampling sampling);
+/// Whether its formats have a sampling, a depth and a colour.
+bool states_sampling(Encoding encoding);
 
 /// The fewest pixels of raw video that fill whole bytes (RFC 4175, section 4.3).
 struct PixelGroup {

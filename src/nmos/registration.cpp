@@ -1,0 +1,90 @@
+#include "nmos/registration.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+namespace framelock::nmos {
+namespace {
+
+std::string path_of(const std::string& rest) { return fmt::format("/x-nmos/registration/{}/{}", kNodeVersion, rest); }
+
+bool is_success(const http::Response& response) { return response.status / 100 == 2; }
+
+std::string cause_of(const http::Response& response) {
+  constexpr std::size_t kMostQuoted = 200;
+  return fmt::format("it answers {} {}", response.status, response.body.substr(0, kMostQuoted));
+}
+
+void remove(const std::string& type, const std::string& id, const Registration::Ask& ask) {
+  const http::Response response = ask({"DELETE", path_of(fmt::format("resource/{}s/{}", type, id))});
+  if (!is_success(response) && response.status != 404) throw std::runtime_error(cause_of(response));
+}
+
+}  // namespace
+
+bool Registration::step(const Resources& resources, MonoTime now, const Ask& ask) {
+  if (now < retry_due_) return false;
+  try {
+    if (!make_request(resources, now, ask)) return false;
+    failure_.clear();
+  } catch (const std::runtime_error& error) {
+    failure_ = error.what();
+    retry_due_ = now + kRetryInterval;
+  }
+  return true;
+}
+
+bool Registration::make_request(const Resources& resources, MonoTime now, const Ask& ask) {
+  if (entries_.empty()) heartbeat_due_ = now + kHeartbeatInterval;
+  if (now >= heartbeat_due_) {
+    const http::Response response = ask({"POST", path_of("health/nodes/" + entries_.front().id)});
+    if (response.status == 404) entries_.clear();  // It has restarted, or given this node up.
+    if (response.status != 404 && !is_success(response)) throw std::runtime_error(cause_of(response));
+    heartbeat_due_ = now + kHeartbeatInterval;
+    return true;
+  }
+
+  std::set<std::string_view> present;
+  for (const Resource& resource : resources) present.insert(resource.id);
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    if (present.contains(entry->id)) continue;
+    remove(entry->type, entry->id, ask);
+    entries_.erase(std::next(entry).base());
+    return true;
+  }
+
+  std::map<std::string_view, ShowTime> versions;
+  for (const Entry& entry : entries_) versions[entry.id] = entry.version;
+  const auto is_news = [&](const Resource& resource) { return versions[resource.id] != resource.version; };
+  const auto news = std::ranges::find_if(resources, is_news);
+  if (news != resources.end()) add(*news, ask);
+  return news != resources.end();
+}
+
+void Registration::add(const Resource& resource, const Ask& ask) {
+  const Json body{{"type", resource.type}, {"data", resource.to_json()}};
+  const http::Response response =
+      ask({"POST", path_of("resource"), {{"content-type", "application/json"}}, body.dump()});
+  const bool is_refused = response.status / 100 == 4 && !entries_.empty();
+  if (!is_success(response) && !is_refused) throw std::runtime_error(cause_of(response));
+  // What it has from before this node's restart may list streams that are gone.
+  if (entries_.empty() && response.status == 200 && !has_cleared_) {
+    remove(resource.type, resource.id, ask);
+    has_cleared_ = true;
+    return;
+  }
+  auto entry = std::ranges::find(entries_, resource.id, &Entry::id);
+  if (entry == entries_.end()) entry = entries_.insert(entry, {resource.type, resource.id});
+  entry->version = resource.version;
+  entry->refusal = is_refused ? fmt::format("for the {} {}, {}", resource.type,
+                                            resource.data.value("label", ""), cause_of(response))
+                              : "";
+}
+
+std::string Registration::trouble() const {
+  const auto refused = std::ranges::find_if(entries_, [](const Entry& entry) { return !entry.refusal.empty(); });
+  return !failure_.empty() || refused == entries_.end() ? failure_ : refused->refusal;
+}
+
+}  // namespace framelock::nmos

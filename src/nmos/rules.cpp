@@ -1,0 +1,175 @@
+#include "nmos/rules.h"
+
+#include <fmt/core.h>
+
+#include "show/address_kind.h"
+#include "show/sent_stream.h"
+
+namespace framelock::nmos {
+namespace {
+
+/// What has not been changed stays as the file has it, which can say more: a wildcard, or a sender's port.
+RtpInput connect_leg(RtpInput input, const Leg& usual, const Leg& leg, const Machine& machine) {
+  const bool keeps_wildcard = is_wildcard(input.listen) && leg.to.ip == usual.to.ip;
+  if (!keeps_wildcard) input.listen.ip = leg.to.ip;
+  input.listen.port = leg.to.port;
+  if (leg.source != usual.source || leg.to != usual.to) input.sender = leg.source;
+  const rtp::Interface* const interface = machine.interface_with(leg.interface);
+  const bool must_name_it = leg.interface != usual.interface || (is_multicast(leg.to) && !is_multicast(usual.to));
+  if (must_name_it && interface != nullptr) input.interface = interface->name;
+  return input;
+}
+
+void connect_input(RtpInput& input, const Stream& stream, const Connection& connection, const Machine& machine) {
+  std::vector<RtpInput> legs;
+  for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
+    if (connection.is_on(leg))
+      legs.push_back(connect_leg(input.on_leg(leg), stream.legs[leg], connection.legs[leg], machine));
+  }
+  input = legs.empty() ? input.on_leg(0) : legs[0];
+  if (legs.empty()) input.listen = {};
+  if (legs.size() > 1) input.second_leg = {legs[1].listen, legs[1].interface, legs[1].sender};
+  if (stream.kind == Stream::Kind::kSoundIn && input.timing == Timing::kSt2110)
+    input.media_clock_offset = connection.media_clock_offset.value_or(input.media_clock_offset);
+}
+
+void connect_output(RtpOutput& output, std::size_t layer, const Leg& leg, bool is_on) {
+  // The source that a control system was told must hold, wherever the new route would leave from.
+  if (std::exchange(output.layers[layer], leg.to) != leg.to) output.from = leg.source;
+  if (!is_on) output.switched_off.push_back(leg.to);
+}
+
+/// The node whose own packets come to that address, if one does.
+const NodeConfig* node_at(const Show& show, const Address& address) {
+  for (const auto& [id, node] : show.nodes) {
+    for (const Endpoint& path : node.paths) {
+      const Address& first = path.address;
+      if (first.is_set() && without_port(first) == without_port(address) && address.port >= first.port &&
+          address.port <= first.port + node.workers)
+        return &node;
+    }
+  }
+  return nullptr;
+}
+
+/// Streams may share a group and port only if each joins it for a source of its own.
+bool collide(const RtpInput& one, const RtpInput& other) {
+  if (one.listen.port != other.listen.port || one.listen.v6 != other.listen.v6) return false;
+  if (one.listen != other.listen) return is_wildcard(one.listen) || is_wildcard(other.listen);
+  return !is_multicast(one.listen) || !one.sender || !other.sender || one.sender->ip == other.sender->ip;
+}
+
+std::map<std::string, std::string> input_conflicts(const Show& show, Id self, std::span<const Stream> streams) {
+  std::map<std::string, std::string> conflicts;
+  std::vector<std::pair<const Stream*, RtpInput>> legs;
+  for (const Stream& stream : streams) {
+    const RtpInput input = as_taken_by(show.nodes.at(self), input_of(show, stream));
+    if (!input.listen.is_set()) continue;
+    if (input.second_leg && input.sender.has_value() != input.second_leg->sender.has_value())
+      conflicts[stream.key] = "a source must be given for both legs, or for neither";
+    for (std::size_t leg = 0; leg < input.legs(); ++leg) legs.emplace_back(&stream, input.on_leg(leg));
+  }
+  for (const auto& [stream, leg] : legs) {
+    const auto taken_by = [&, &key = stream->key, &listen = leg.listen](const std::string& name) {
+      conflicts[key] = fmt::format("{} is where {} already comes in", listen.to_string(), name);
+    };
+    if (const NodeConfig* node = node_at(show, leg.listen)) taken_by("the traffic of " + node->name);
+    for (const auto& [other_stream, other] : legs) {
+      if (&other != &leg && collide(leg, other)) taken_by(other_stream->name);
+    }
+  }
+  return conflicts;
+}
+
+/// A stream that the show sends, or its RTCP.
+struct Claim {
+  SentStream sent;
+  const RtpOutput* output = nullptr;
+  std::size_t layer = 0;
+  bool is_on = true;
+  bool is_rtcp = false;
+};
+
+std::vector<Claim> claims_of(const Delivery& delivery, const RtpOutput& rtp, std::size_t layer) {
+  const bool is_on = std::ranges::count(rtp.switched_off, rtp.layers[layer]) == 0;
+  const SentStream sent = sent_stream(rtp, layer, delivery.receiver);
+  std::vector<Claim> claims{{sent, &rtp, layer, is_on}};
+  if (std::ranges::count(delivery.rtp, rtp.sdp, &RtpOutput::sdp) > 1)
+    claims.push_back({rtcp_of(sent), &rtp, layer, is_on, true});
+  return claims;
+}
+
+std::multimap<Address, Claim> all_claims(const Show& show) {
+  std::multimap<Address, Claim> claims;
+  for (const auto& [id, output] : show.outputs) {
+    for (const Delivery& delivery : output.deliveries) {
+      for (const RtpOutput& rtp : delivery.rtp) {
+        for (std::size_t layer = 0; layer < rtp.layers.size(); ++layer) {
+          for (const Claim& claim : claims_of(delivery, rtp, layer)) claims.emplace(claim.sent.to, claim);
+        }
+      }
+    }
+  }
+  return claims;
+}
+
+/// A receiver tells a level's destinations apart by their addresses, even while they are switched off.
+bool collide(const Show& show, const Claim& one, const Claim& other) {
+  if (one.output == other.output && one.layer == other.layer) return false;
+  if (one.sent.receiver == other.sent.receiver && one.output->flow == other.output->flow) return true;
+  return one.is_on && other.is_on && collide(show, one.sent, other.sent);
+}
+
+std::optional<std::string> conflict_of(const Show& show, const std::multimap<Address, Claim>& claims,
+                                       const Claim& claim) {
+  const std::string to = claim.sent.to.to_string();
+  if (claim.is_rtcp && claim.sent.to.port % 2 == 0)
+    return "streams that share an `sdp` need even ports, with RTCP above each";
+  if (const NodeConfig* node = node_at(show, claim.sent.to); node != nullptr && claim.is_on)
+    return fmt::format("{} is where the traffic of {} comes in", to, node->name);
+  for (auto [entry, end] = claims.equal_range(claim.sent.to); entry != end; ++entry) {
+    const SentStream& other = entry->second.sent;
+    if (collide(show, claim, entry->second))
+      return fmt::format("{} is where {} already sends {}", to, show.name_of(other.receiver), other.name);
+  }
+  return std::nullopt;
+}
+
+std::map<std::string, std::string> sender_conflicts(const Show& show, Id self, std::span<const Stream> streams) {
+  const std::multimap<Address, Claim> claims = all_claims(show);
+  std::map<std::string, std::string> conflicts;
+  for (const Stream& stream : streams) {
+    for (const Id receiver : show.nodes.at(self).with_twin()) {
+      const Delivery& delivery = *show.outputs.at(stream.subject).delivery_to(receiver);
+      for (const Claim& claim : claims_of(delivery, delivery.rtp[stream.index], stream.layer)) {
+        if (const auto conflict = conflict_of(show, claims, claim)) conflicts[stream.key] = *conflict;
+      }
+    }
+  }
+  return conflicts;
+}
+
+}  // namespace
+
+Show with_connections(Show show, Id self, const Machine& machine, std::span<const Stream> streams,
+                      const Connections& connections) {
+  const std::vector<Id> receivers = show.nodes.at(self).with_twin();
+  for (const Stream& stream : streams) {
+    const Connection* const connection = lookup(connections, stream.key);
+    if (connection == nullptr) continue;
+    if (!stream.is_sender()) connect_input(input_of(show, stream), stream, *connection, machine);
+    for (std::size_t leg = 0; stream.is_sender() && leg < receivers.size(); ++leg) {
+      connect_output(output_of(show, stream, receivers[leg]), stream.layer, connection->legs[leg],
+                     connection->is_on(leg));
+    }
+  }
+  return show;
+}
+
+std::map<std::string, std::string> find_conflicts(const Show& connected, Id self,
+                                                  std::span<const Stream> streams) {
+  return connected.nodes.at(self).role == Role::kVenue ? input_conflicts(connected, self, streams)
+                                                       : sender_conflicts(connected, self, streams);
+}
+
+}  // namespace framelock::nmos

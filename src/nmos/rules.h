@@ -1,0 +1,18 @@
+// Lays connections over a show, and holds them to the rules that its file must keep.
+#pragma once
+
+#include <span>
+
+#include "nmos/connection.h"
+
+namespace framelock::nmos {
+
+/// The show as it would be if its file gave these addresses. RTP in and out know of nothing else.
+Show with_connections(Show show, Id self, const Machine& machine, std::span<const Stream> streams,
+                      const Connections& connections);
+
+/// Why streams cannot be as they are in that show, by Stream::key. Each of two that collide has an entry.
+std::map<std::string, std::string> find_conflicts(const Show& connected, Id self,
+                                                  std::span<const Stream> streams);
+
+}  // namespace framelock::nmos

@@ -1,0 +1,229 @@
+#include "nmos/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/http_client.h"
+#include "io/http_server.h"
+#include "nmos/api.h"
+#include "nmos/registration.h"
+#include "node/channel.h"
+#include "show/private_file.h"
+#include "show/setting.h"
+
+namespace framelock::nmos {
+namespace {
+
+/// A scheduled activation is made at most this late.
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kSurveyInterval = 1s;
+constexpr Duration kRegistryInterval = 100ms;
+constexpr Duration kTwinInterval = 250ms;
+constexpr Duration kRequestTime = 2s;
+/// Far below a process's limit of descriptors, which its cameras need too.
+constexpr std::size_t kMaxConnections = 128;
+
+Machine this_machine() {
+  const auto address_toward = [](const Address& to, const std::string& interface) -> std::optional<Address> {
+    try {
+      return rtp::origin_toward(to, interface).address;
+    } catch (const std::system_error&) {
+      return std::nullopt;
+    }
+  };
+  return {rtp::list_interfaces(), address_toward};
+}
+
+}  // namespace
+
+/// One thread owns the patch bay. The registry and the twin have one each, since either may be slow to answer.
+class Server::Parts final : private http::Handler {
+ public:
+  Parts(ShowPtr show, Id self, const Platform& platform)
+      : platform_(platform),
+        config_(show->nodes.at(self).nmos),
+        file_(std::move(show)),
+        bay_(file_, self, this_machine(),
+             [this](const std::string& record) { write_private_file(config_.store, record); }) {
+    const http::Headers cors{{"access-control-allow-origin", "*"},
+                             {"access-control-allow-methods", "GET, PUT, POST, PATCH, HEAD, OPTIONS"},
+                             {"access-control-allow-headers", "Content-Type, Accept"}};
+    http::serve(thread_, {.listen = config_.listen, .headers = cors, .max_connections = kMaxConnections}, *this);
+    restore();
+    publish();
+  }
+  ~Parts() override { stop(); }
+
+  void start(std::function<void(const ShowPtr&)> connect) {
+    connect_ = std::move(connect);
+    thread_.every(kPollInterval, [this] { poll(); });
+    thread_.every(kSurveyInterval, [this] { survey(); });
+    registry_thread_.every(kRegistryInterval, [this] { register_all(); });
+    twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
+    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_}) thread->start();
+  }
+
+  void stop() {
+    is_stopping_ = true;
+    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_}) thread->stop();
+  }
+
+  void reload(const ShowPtr& show) {
+    thread_.post([this, show] {
+      file_ = show;
+      bay_.reload(file_, bay_.machine());
+      publish();
+    });
+  }
+
+  ShowPtr show() const { return view_.get()->show; }
+
+  void report(Status& status) const {
+    const auto view = view_.get();
+    const auto own = status_.get();
+    const std::string& name = view->node().name;
+    status.alarms.insert(status.alarms.end(), own->alarms.begin(), own->alarms.end());
+    if (const auto trouble = registry_trouble_.get(); !trouble->empty())
+      status.alarm("nmos_registry", name, fmt::format("The NMOS registry is not up to date with {}: {}", name, *trouble));
+    if (const auto trouble = twin_trouble_.get(); !trouble->empty())
+      status.alarm("nmos_twin", name, fmt::format("{} cannot learn what is connected at its twin: {}", name, *trouble));
+  }
+
+ private:
+  /// What the other threads may know.
+  struct View {
+    ShowPtr show;
+    Id self{};
+    Resources resources;
+
+    const NodeConfig& node() const { return show->nodes.at(self); }
+  };
+
+  /// A file that cannot be read must not keep the node off the air, nor be overwritten.
+  void restore() {
+    std::error_code error;
+    if (!std::filesystem::exists(config_.store, error)) return;
+    try {
+      bay_.merge(read_text_file(config_.store));
+    } catch (const std::runtime_error& cause) {
+      const std::string aside = config_.store.string() + ".unreadable";
+      std::filesystem::rename(config_.store, aside, error);
+      unreadable_ = fmt::format("The saved connections are not in use, and are now {}: {}", aside, cause.what());
+    }
+  }
+
+  void handle(const http::Request& request, http::Reply reply) override {
+    http::Response response = answer(bay_, view_.get()->resources, request, platform_.wall());
+    if (request.method == "PATCH" || request.method == "POST") publish();
+    reply(std::move(response));
+  }
+  void count_refusal(std::string_view cause) override { spdlog::debug("NMOS turned a client away: {}", cause); }
+
+  void poll() {
+    if (bay_.poll(platform_.wall())) publish();
+  }
+
+  /// Interfaces and routes may come up after the node.
+  void survey() {
+    try {
+      Machine machine = this_machine();
+      if (machine.interfaces == bay_.machine().interfaces &&
+          streams_of(*file_, bay_.node().id, machine) == bay_.streams())
+        return;
+      bay_.reload(file_, std::move(machine));
+      publish();
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+
+  void publish() {
+    Status status;
+    bay_.report(status);
+    if (!unreadable_.empty()) status.alarm("nmos_store", bay_.node().name, unreadable_);
+    status_.publish(std::move(status));
+    const auto before = view_.get();
+    if (before->show == bay_.show()) return;
+    if (connect_) connect_(bay_.show());
+    log_changes();
+    view_.publish({bay_.show(), bay_.node().id, resources_of(bay_, before->resources, platform_.wall())});
+  }
+
+  void log_changes() {
+    for (const Stream& stream : bay_.streams()) {
+      const Connection connection = bay_.active(stream);
+      if (std::exchange(logged_[stream.key], connection.activation.time) == connection.activation.time) continue;
+      std::string legs;
+      for (std::size_t leg = 0; leg < connection.legs.size(); ++leg)
+        legs += " " + (connection.is_on(leg) ? connection.legs[leg].to.to_string() : "off");
+      spdlog::info("NMOS has connected {}:{}", stream.name, legs);
+    }
+  }
+
+  void register_all() {
+    const auto view = view_.get();
+    const std::string& url = view->node().nmos.registry;
+    if (std::exchange(registry_, url) != url) registration_ = {};
+    const auto ask = [&](const http::Request& request) {
+      return http::fetch(http::Remote::parse(url), request, kRequestTime);
+    };
+    while (!url.empty() && !is_stopping_ && registration_.step(view->resources, platform_.now(), ask) &&
+           registration_.trouble().empty())
+      continue;
+    registry_trouble_.publish(registration_.trouble());
+  }
+
+  void ask_twin() {
+    const auto view = view_.get();
+    if (!view->node().has_twin()) return twin_trouble_.publish({});
+    const Address& twin = view->show->nodes.at(view->node().twin).nmos.listen;
+    try {
+      std::string record = http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath}, kRequestTime).body;
+      thread_.post([this, record = std::move(record)] { follow_twin(record); });
+    } catch (const std::runtime_error& error) {
+      twin_trouble_.publish(error.what());
+    }
+  }
+
+  void follow_twin(const std::string& record) {
+    try {
+      bay_.merge(record);
+      publish();
+      twin_trouble_.publish({});
+    } catch (const Refusal& refusal) {
+      twin_trouble_.publish(refusal.what());
+    }
+  }
+
+  const Platform& platform_;
+  const NmosConfig config_;  ///< For what only a restart can change.
+  ServiceThread thread_;
+  ServiceThread registry_thread_;
+  ServiceThread twin_thread_;
+  std::atomic<bool> is_stopping_ = false;
+
+  ShowPtr file_;
+  PatchBay bay_;
+  std::function<void(const ShowPtr&)> connect_;
+  std::string unreadable_;
+  std::map<std::string, ShowTime> logged_;
+
+  std::string registry_;
+  Registration registration_;
+
+  Latest<View> view_;
+  Latest<Status> status_;
+  Latest<std::string> registry_trouble_;
+  Latest<std::string> twin_trouble_;
+};
+
+Server::Server(ShowPtr show, Id self, const Platform& platform)
+    : parts_(std::make_unique<Parts>(std::move(show), self, platform)) {}
+Server::~Server() = default;
+
+ShowPtr Server::show() const { return parts_->show(); }
+void Server::start(std::function<void(const ShowPtr&)> connect) { parts_->start(std::move(connect)); }
+void Server::stop() { parts_->stop(); }
+void Server::reload(const ShowPtr& show) { parts_->reload(show); }
+void Server::report(Status& status) const { parts_->report(status); }
+
+}  // namespace framelock::nmos
