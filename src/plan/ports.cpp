@@ -50,7 +50,7 @@ std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node) {
   add_paths(node, uses);
   for (const auto& [purpose, address] :
        {std::pair("api", node.api.listen), std::pair("panels", node.api.panels.listen),
-        std::pair("metrics", node.metrics)}) {
+        std::pair("metrics", node.metrics), std::pair("nmos", node.nmos.listen)}) {
     if (address.is_set()) uses.push_back({purpose, address, 1, "tcp"});
   }
   for (const TallyConfig& tally : node.api.tally) uses.push_back({"tally", tally.to, 1, "udp", true});

@@ -1,0 +1,312 @@
+// IS-05, and the rules that a connection must keep.
+#include "nmos/plant.h"
+#include "show/shows.h"
+
+namespace framelock::nmos {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+MATCHER_P2(IsRefused, status, cause, "") {
+  *result_listener << arg.status << " " << arg.body;
+  return static_cast<int>(arg.status) == status && arg.body.find(cause) != std::string::npos;
+}
+
+Json one_leg(const Json& leg) { return with_legs(std::vector<Json>(1, leg)); }
+
+std::string sent_to(const PlantNode& node, std::string_view name) {
+  const Stream& stream = node.stream(name);
+  const RtpOutput& output = output_of(*node.bay.show(), stream, node.bay.node().id);
+  const Address& to = output.layers.at(stream.layer);
+  return std::ranges::count(output.switched_off, to) > 0 ? "off" : to.to_string();
+}
+
+const RtpInput& taken(const PlantNode& node, std::string_view name) {
+  return input_of(*node.bay.show(), node.stream(name));
+}
+
+std::vector<std::string> alarms_of(const PlantNode& node) {
+  Status status;
+  node.bay.report(status);
+  std::vector<std::string> texts;
+  for (const Alarm& alarm : status.alarms) texts.push_back(alarm.text);
+  return texts;
+}
+
+Json scheduled(Json body, const std::string& how, const std::string& time) {
+  body["activation"] = {{"mode", "activate_scheduled_" + how}, {"requested_time", time}};
+  return body;
+}
+
+class NmosSender : public testing::Test {
+ protected:
+  PlantNode node_{"h/receiver"};
+};
+
+TEST_F(NmosSender, MovesOnlyOnceActivated) {
+  EXPECT_EQ(node_.patch("world/out1", one_leg(sending_to("239.1.1.1"))).status, 200);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
+  EXPECT_THAT(node_.disk, IsEmpty());
+
+  const http::Response response = node_.connect("world/out1", {});
+  EXPECT_EQ(Json::parse(response.body)["activation"]["activation_time"], time_text(node_.now));
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+  EXPECT_EQ(node_.get(node_.path("world/out1", "staged"))["activation"]["mode"], nullptr);
+  EXPECT_EQ(node_.get(node_.path("world/out1", "active"))["activation"]["mode"], "activate_immediate");
+  EXPECT_THAT(node_.ask({"GET", node_.path("world/out1", "transportfile")}).body,
+              HasSubstr("c=IN IP4 239.1.1.1/16\r\nb=AS:106000\r\na=source-filter: incl IN IP4 239.1.1.1 10.8.0.1"));
+}
+
+TEST_F(NmosSender, AutoIsWhatTheShowFileHas) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1", 6000)));
+  node_.connect("world/out1", one_leg({{"destination_ip", "auto"}, {"destination_port", "auto"}, {"source_ip", "auto"}}));
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
+  EXPECT_EQ(node_.get(node_.path("world/out1", "active"))["transport_params"][0]["source_ip"], "10.8.0.1");
+}
+
+TEST_F(NmosSender, CannotTakeAnotherStreamsAddress) {
+  const std::map<std::string, std::string> users{{"239.20.2.1", "world/out1/sound1"},
+                                                 {"239.20.4.2", "layer 2 of world/split"},
+                                                 {"239.22.1.1", "h/blue already sends safe/out1"}};
+  for (const auto& [group, user] : users)
+    EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))), IsRefused(400, user));
+  EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to("10.2.1.1", 7001))), IsRefused(400, "h/r1"));
+  EXPECT_EQ(node_.get(node_.path("world/out1", "staged"))["transport_params"][0]["destination_ip"], "239.20.1.1");
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
+}
+
+TEST_F(NmosSender, FreesItsAddressWhileItIsOff) {
+  node_.connect("world/split layer 2", {{"master_enable", false}});
+  EXPECT_EQ(sent_to(node_, "world/split layer 2"), "off");
+  EXPECT_EQ(sent_to(node_, "world/split layer 1"), "239.20.4.1:5004");
+  EXPECT_THAT(node_.connect("world/split layer 1", one_leg(sending_to("239.20.4.2"))), IsRefused(400, "layer 2"));
+  EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.20.4.2"))).status, 200);
+  EXPECT_THAT(node_.connect("world/split layer 2", {{"master_enable", true}}), IsRefused(400, "world/out1"));
+}
+
+TEST_F(NmosSender, KeepsRoomForRtcp) {
+  PlantNode node("h/receiver",
+                 replaced(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", R"(rtp = { to = "239.20.1.1:5004", sdp = "a" })"),
+                          R"(channel_order = "51")", R"(sdp = "a")"));
+  EXPECT_THAT(node.connect("world/out1", one_leg(sending_to("239.1.1.1", 6001))), IsRefused(400, "even ports"));
+  EXPECT_THAT(node.connect("world/out1/data", one_leg(sending_to("239.20.1.1", 5005))), IsRefused(400, "RTCP"));
+}
+
+TEST_F(NmosSender, ABulkRequestCanSwapTwoAndAnswersForEach) {
+  const auto bulk = [&](const std::vector<std::pair<std::string, std::string>>& moves) {
+    Json body;
+    for (const auto& [name, group] : moves) {
+      Json params = one_leg(sending_to(group));
+      params["activation"]["mode"] = "activate_immediate";
+      body.push_back({{"id", name.empty() ? "unknown" : node_.stream(name).id}, {"params", params}});
+    }
+    std::vector<int> codes;
+    for (const Json& result : Json::parse(node_.ask({"POST", "/x-nmos/connection/v1.1/bulk/senders", {}, body.dump()}).body))
+      codes.push_back(result["code"]);
+    return codes;
+  };
+  // The second is refused and stays, so the first has nowhere to go.
+  EXPECT_THAT(bulk({{"world/out1", "239.20.3.1"}, {"world/out1/data", "239.20.2.1"}}), ElementsAre(400, 400));
+  EXPECT_THAT(bulk({{"world/out1", "239.20.3.1"}, {"", "239.1.1.1"}, {"world/out1/data", "239.20.1.1"}}),
+              ElementsAre(200, 404, 200));
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.3.1:5004");
+  EXPECT_EQ(sent_to(node_, "world/out1/data"), "239.20.1.1:5004");
+}
+
+TEST_F(NmosSender, AScheduledActivationLocksItUntilItsTime) {
+  for (const std::string how : {"absolute", "relative"}) {
+    PlantNode node("h/receiver");
+    const std::string time = how == "absolute" ? time_text(node.now + 2s) : "2:0";
+    EXPECT_EQ(node.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), how, time)).status, 202);
+    EXPECT_THAT(node.patch("world/out1", {{"master_enable", false}}), IsRefused(423, "scheduled"));
+    EXPECT_FALSE(node.bay.poll(node.now + 1990ms));
+    EXPECT_EQ(sent_to(node, "world/out1"), "239.20.1.1:5004");
+    EXPECT_TRUE(node.bay.poll(node.now + 2s));
+    EXPECT_EQ(sent_to(node, "world/out1"), "239.1.1.1:5004");
+    EXPECT_EQ(node.get(node.path("world/out1", "active"))["activation"]["requested_time"], time);
+  }
+}
+
+TEST_F(NmosSender, AScheduledActivationCanBeCancelled) {
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "1:0"));
+  EXPECT_EQ(node_.patch("world/out1", {{"activation", {{"mode", nullptr}}}}).status, 200);
+  EXPECT_FALSE(node_.bay.poll(node_.now + 2s));
+}
+
+TEST_F(NmosSender, AScheduledActivationIsJudgedAgainAtItsTime) {
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "1:0"));
+  node_.connect("world/out1/data", one_leg(sending_to("239.1.1.1")));
+  node_.bay.poll(node_.now + 2s);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
+  EXPECT_THAT(alarms_of(node_), ElementsAre(HasSubstr("was not made")));
+}
+
+TEST_F(NmosSender, RefusesWhatIsMalformedAndStagesNoneOfIt) {
+  const Json before = node_.get(node_.path("world/out1", "staged"));
+  const std::vector<std::string> bodies{
+      "", "[]", "null", R"({"bad":1})", R"({"master_enable":0})", R"({"receiver_id":"x"})", R"({"sender_id":null})",
+      R"({"transport_params":[]})", R"({"transport_params":[{},{}]})", R"({"transport_params":[{"fec_enabled":true}]})",
+      R"({"transport_params":[{"destination_port":65536}]})", R"({"transport_params":[{"destination_port":1.5}]})",
+      R"({"transport_params":[{"destination_ip":"::1"}]})", R"({"transport_params":[{"destination_ip":"0.0.0.0"}]})",
+      R"({"transport_params":[{"source_ip":"10.9.9.9"}]})", R"({"master_enable":false,"activation":{}})",
+      R"({"activation":{"mode":"activate_scheduled_relative"}})",
+      R"({"activation":{"mode":"activate_scheduled_relative","requested_time":"9999999999:0"}})",
+      R"({"master_enable":)" + std::string(100'000, '[') + std::string(100'000, ']') + "}"};
+  for (const std::string& body : bodies)
+    EXPECT_EQ(node_.ask({"PATCH", node_.path("world/out1", "staged"), {}, body}).status, 400) << body.substr(0, 99);
+  EXPECT_EQ(node_.get(node_.path("world/out1", "staged")), before);
+}
+
+TEST_F(NmosSender, DoesNotMoveUnlessThatIsSaved) {
+  node_.is_disk_full = true;
+  EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to("239.1.1.1"))), IsRefused(500, "no space"));
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
+}
+
+TEST_F(NmosSender, OutlastsARestartAReloadAndARename) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  const std::string renamed = replaced(kPlant, R"(name = "out1")", "name = \"main\"\nid = \"out1\"");
+  PlantNode restarted("h/receiver", renamed);
+  restarted.bay.merge(node_.disk);
+  const std::string id = node_.stream("world/out1").id;
+  node_.bay.reload(parse_show(renamed), two_networks());
+  for (const PlantNode* node : {&node_, &restarted}) {
+    EXPECT_EQ(sent_to(*node, "world/main"), "239.1.1.1:5004");
+    EXPECT_EQ(node->stream("world/main").id, id);
+  }
+}
+
+TEST_F(NmosSender, GivesWayToAnEditOfTheShowFile) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  const std::map<std::string, std::string> outcomes{{"239.20.1.1", "239.1.1.1:5004"}, {"239.20.3.1", "off"}};
+  for (const auto& [edited, outcome] : outcomes) {
+    const std::string text = replaced(kPlant, edited, "239.1.1.1");
+    PlantNode restarted("h/receiver", text);
+    restarted.bay.merge(node_.disk);
+    PlantNode reloaded("h/receiver");
+    reloaded.bay.merge(node_.disk);
+    reloaded.bay.reload(parse_show(text), two_networks());
+    for (const PlantNode* node : {&reloaded, &restarted}) {
+      EXPECT_EQ(sent_to(*node, "world/out1"), outcome);
+      EXPECT_EQ(alarms_of(*node).size(), outcome == "off" ? 1 : 0);
+      EXPECT_EQ(node->bay.record().find("world/out1") != std::string::npos, outcome == "off");
+    }
+  }
+}
+
+TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
+  PlantNode red("h/red");
+  PlantNode blue("h/blue");
+  red.now += 1h;
+  EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")})).status, 200);
+  blue.bay.merge(red.bay.record());
+  EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
+  EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
+  EXPECT_THAT(blue.disk, HasSubstr("239.1.1.2"));
+  EXPECT_THAT(blue.ask({"GET", blue.path("safe/out1", "transportfile")}).body,
+              testing::ContainsRegex("group:DUP primary secondary.*239.1.1.1 10.8.0.5.*239.1.1.2 10.9.0.6"));
+
+  // Its clock is an hour behind, and its word is the later all the same.
+  blue.connect("safe/out1", with_legs({{{"rtp_enabled", false}}, Json::object()}));
+  blue.bay.merge(red.bay.record());
+  red.bay.merge(blue.bay.record());
+  EXPECT_EQ(sent_to(red, "safe/out1"), "off");
+  EXPECT_EQ(red.bay.record(), blue.bay.record());
+}
+
+class NmosInput : public testing::Test {
+ protected:
+  PlantNode node_{"v1"};
+};
+
+TEST_F(NmosInput, FollowsAnSdpFileWithOneLeg) {
+  EXPECT_EQ(node_.connect("v1/xs", with_sdp(kXsSdp)).status, 200);
+  EXPECT_EQ(taken(node_, "v1/xs").listen.to_string(), "232.1.1.1:6000");
+  EXPECT_EQ(taken(node_, "v1/xs").sender, ip("10.8.0.9"));
+  EXPECT_EQ(taken(node_, "v1/xs").legs(), 1);
+}
+
+TEST_F(NmosInput, TakesBothLegsOfATwinsOwnSdpFile) {
+  PlantNode red("h/red");
+  EXPECT_EQ(node_.connect("v1/xs", with_sdp(red.ask({"GET", red.path("safe/out1", "transportfile")}).body)).status, 200);
+  EXPECT_EQ(taken(node_, "v1/xs").listen.to_string(), "239.21.1.1:5004");
+  EXPECT_EQ(taken(node_, "v1/xs").second_leg, (SecondLeg{ip("239.22.1.1").plus(5004), "blue", ip("10.9.0.6")}));
+}
+
+TEST_F(NmosInput, TakesTwoSourcesOfOneGroupAsLegs) {
+  node_.connect("v1/xs", with_sdp(replaced(kXsSdp, "232.1.1.1 10.8.0.9", "232.1.1.1 10.8.0.9 10.9.0.9") + "a=ssrc-group:DUP 1 2\n"));
+  EXPECT_EQ(taken(node_, "v1/xs").second_leg, (SecondLeg{ip("232.1.1.1").plus(6000), "blue", ip("10.9.0.9")}));
+}
+
+TEST_F(NmosInput, RefusesAFormatThatIsNotItsCameras) {
+  const std::map<std::string, std::string> changes{
+      {"jxsv", "raw"},       {"width=1920", "width=1280"}, {"height=1080", "height=720"}, {"interlace; ", ""},
+      {"depth=10", "depth=8"}, {"4:2:2", "4:4:4"},         {"rate=25", "rate=50"},        {"BT709", "BT2020"},
+      {"TCS=SDR", "TCS=HLG"}, {"packetmode=0", "RANGE=FULL"}, {"RTP/AVP", "RTP/SAVP"}};
+  for (const auto& [from, to] : changes)
+    EXPECT_THAT(node_.patch("v1/xs", with_sdp(replaced(kXsSdp, from, to))), IsRefused(400, "another format")) << to;
+  EXPECT_THAT(node_.patch("v1/xs/data", with_sdp(kXsSdp)), IsRefused(400, "video/smpte291"));
+}
+
+TEST_F(NmosInput, FindsItsSoundAmongOtherMedia) {
+  const std::string sdp = kXsSdp + "m=audio 6002 RTP/AVP 97\nc=IN IP4 10.9.0.1\na=rtpmap:97 L24/48000/2\na=mediaclk:direct=77\n";
+  EXPECT_EQ(node_.connect("v1/xs/sound", with_sdp(sdp)).status, 200);
+  EXPECT_EQ(taken(node_, "v1/xs/sound").listen.to_string(), "10.9.0.1:6002");
+  EXPECT_EQ(taken(node_, "v1/xs/sound").media_clock_offset, 77);
+  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "48000/2", "48000/8"))), IsRefused(400, "format"));
+  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "10.9.0.1", "10.7.7.7"))), IsRefused(400, "interface_ip"));
+}
+
+TEST_F(NmosInput, SharesAGroupOnlyForASourceOfItsOwn) {
+  const auto join = [&](const char* name, const Json& source) {
+    return node_.connect(name, one_leg({{"multicast_ip", "232.1.1.1"}, {"source_ip", source}}));
+  };
+  EXPECT_EQ(join("v1/xs/sound", "10.8.0.9").status, 200);
+  EXPECT_THAT(join("v1/xs/data", nullptr), IsRefused(400, "v1/xs/sound already comes in"));
+  EXPECT_THAT(join("v1/xs/data", "10.8.0.9"), IsRefused(400, "v1/xs/sound already comes in"));
+  EXPECT_EQ(join("v1/xs/data", "10.8.0.10").status, 200);
+  EXPECT_THAT(node_.connect("v1/xs", with_legs({{{"source_ip", "10.8.0.9"}}, Json::object()})), IsRefused(400, "both legs"));
+}
+
+TEST_F(NmosInput, IsAsItWasWhenSwitchedOffAndOn) {
+  for (const char* name : {"v1/xs", "v1/small"}) {
+    const RtpInput before = taken(node_, name);
+    node_.connect(name, {{"master_enable", false}});
+    EXPECT_FALSE(taken(node_, name).listen.is_set());
+    node_.connect(name, {{"master_enable", true}});
+    EXPECT_EQ(taken(node_, name), before);
+  }
+}
+
+TEST(NmosAccess, OnlyListedAddressesChangeAnything) {
+  const auto status = [](const std::string& text, const std::string& peer, const http::Headers& headers = {}) {
+    PlantNode node("v1", text);
+    EXPECT_EQ(node.ask({.target = node.path("v1/xs", "active"), .peer = peer}).status, 200);
+    const unsigned single = node.ask({"PATCH", node.path("v1/xs", "staged"), headers, "{}", {}, peer}).status;
+    EXPECT_EQ(node.ask({"POST", "/x-nmos/connection/v1.1/bulk/receivers", headers, "[]", {}, peer}).status, single);
+    return single;
+  };
+  EXPECT_EQ(status(kPlant, "::1"), 200);
+  EXPECT_EQ(status(kPlant, "10.1.1.9"), 403);
+  EXPECT_EQ(status(kPlant, "127.0.0.1", {{"origin", "http://page.example"}}), 403);
+  const std::string listed = replaced(kPlant, "cameras = 0", "cameras = 0\nnmos.accept = [\"10.1.1.9\"]");
+  EXPECT_EQ(status(listed, "10.1.1.9"), 200);
+  EXPECT_EQ(status(listed, "10.1.1.8"), 403);
+  EXPECT_EQ(status(listed, "127.0.0.1"), 403);
+}
+
+TEST(NmosSettings, MistakesAreNamed) {
+  const auto cause = [](std::string_view from, std::string_view to) {
+    return refusal([&] { parse_show(replaced(kPlant, from, to)); });
+  };
+  EXPECT_THAT(cause("10.1.1.1:8090", "0.0.0.0:8090"), HasSubstr("one of this machine's addresses"));
+  EXPECT_THAT(cause("cameras = 0", "cameras = 0\nnmos.registry = \"10.1.1.9\""), HasSubstr("http://"));
+  EXPECT_THAT(cause("cameras = 0", "cameras = 0\nnmos.accept = []"), HasSubstr("must list"));
+  EXPECT_THAT(cause(R"(, nmos.listen = "10.2.1.6:8090")", ""), HasSubstr("h/blue, needs `nmos` too"));
+  EXPECT_THAT(cause(R"(, from = "10.9.0.6")", ""), HasSubstr("a `from`"));
+}
+
+}  // namespace
+}  // namespace framelock::nmos

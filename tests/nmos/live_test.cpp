@@ -1,0 +1,168 @@
+// A whole show of real processes, whose stream a control system moves at both ends.
+#include <csignal>
+#include <set>
+
+#include "interop/patch.h"
+#include "io/http_client.h"
+#include "io/http_server.h"
+#include "nmos/plant.h"
+#include "node/channel.h"
+#include "rtp/streams.h"
+#include "show/shows.h"
+
+namespace framelock::nmos {
+namespace {
+
+/// Keeps the newest of each resource, by its type and label.
+class Registry final : http::Handler {
+ public:
+  explicit Registry(const Address& address) {
+    http::serve(thread_, {.listen = address}, *this);
+    thread_.start();
+  }
+  ~Registry() override { thread_.stop(); }
+
+  Json find(const std::string& name) const {
+    const auto held = held_.get();
+    return held->contains(name) ? held->at(name) : Json();
+  }
+
+ private:
+  void handle(const http::Request& request, http::Reply reply) override {
+    if (request.body.empty()) return reply(http::Response());
+    const Json body = Json::parse(request.body);
+    auto held = *held_.get();
+    held[body["type"].get<std::string>() + " " + body["data"]["label"].get<std::string>()] = body["data"];
+    held_.publish(std::move(held));
+    reply(http::Response{201});
+  }
+  void count_refusal(std::string_view cause) override { ADD_FAILURE() << cause; }
+
+  ServiceThread thread_;
+  Latest<std::map<std::string, Json>> held_;
+};
+
+class LiveNmos : public testing::Test {
+ protected:
+  void SetUp() override {
+    Address last = patch_.port();
+    const auto next_node = [&] { return (last = last.plus(100)).to_string(); };
+    const auto nmos = [&](std::size_t index) {
+      return fmt::format(R"(nmos = {{ listen = "{}", registry = "http://{}" }})", apis_.at(index).to_string(),
+                         registry_address_.to_string());
+    };
+    const std::string own = registry_address_.ip_string();
+    file_ = patch_.folder.write("show.toml", fmt::format(R"(name = "s"
+      network.paths = 1
+      video.fps = 10
+      [[venue]]
+      name = "v1"
+      address = "{}"
+      cameras = 0
+      {}
+      camera = {{ name = "a", rtp = "{}", format = "raw 64x36 4:2:2 8-bit", timing = "arrival", offset_ms = 0 }}
+      [[hub]]
+      name = "h"
+      router = [{{ address = "{}" }}, {{ address = "{}" }}, {{ address = "{}" }}]
+      receiver = [{{ name = "red", address = "{}", {} }}, {{ name = "blue", twin_of = "red", address = "{}", {} }}]
+      [[production]]
+      name = "world"
+      delay_ms = 800
+      [[production.output]]
+      name = "out1"
+      format = "raw 64x36 4:2:2 8-bit"
+      rtp = {{ to = "{}", from = "{}", twin = {{ to = "{}", from = "{}" }} }})",
+        next_node(), nmos(0), in_.to_string(), next_node(), next_node(), next_node(), next_node(), nmos(1), next_node(), nmos(2),
+        to_[0].to_string(), own, to_[1].to_string(), own));
+    const Outcome secrets = run_framelock({"secrets", file_});
+    ASSERT_EQ(secrets.status, 0) << secrets.output;
+    for (const char* name : {"h/r1", "h/r2", "h/r3"}) start("router", name);
+    start_edges();
+  }
+
+  void TearDown() override {
+    if (HasFailure()) std::cerr << read_text_file(patch_.folder / "log");
+  }
+
+  void start(const std::string& role, const std::string& name) {
+    nodes_.erase(name);
+    nodes_.try_emplace(name, std::vector<std::string>{FRAMELOCK_PROGRAM, role, file_, name}, patch_.folder / "log");
+  }
+  void start_edges() {
+    start("venue", "v1");
+    start("receiver", "h/red");
+    start("receiver", "h/blue");
+  }
+
+  unsigned connect(std::size_t api, const std::string& kind, Json body) {
+    const http::Remote node{apis_.at(api).ip_string(), apis_.at(api).port};
+    const std::string path = "/x-nmos/connection/v1.1/single/" + kind + "/";
+    const std::string id = Json::parse(http::fetch(node, {"GET", path}).body).at(0);
+    body["activation"]["mode"] = "activate_immediate";
+    return http::fetch(node, {"PATCH", path + id + "staged", {}, body.dump()}).status;
+  }
+
+  /// The devices that get the camera's picture while it sends half a second of it.
+  std::set<std::size_t> film(const Address& to) {
+    const Buffer picture = rtp::noise_picture(rtp::kRaw, seed_);
+    std::set<std::size_t> showing;
+    for (int count = 0; count < 5; ++count) {
+      for (const Buffer& packet : encoder_.play(++frame_, {picture}))
+        camera_.send({.peer = to, .bytes = packet, .packet_bytes = packet.size()});
+      std::this_thread::sleep_until(next_ = std::max(next_, std::chrono::steady_clock::now() - 100ms) + 100ms);
+      for (std::size_t index = 0; index < devices_.size(); ++index) {
+        const auto look = [&](const Batch& batch, Duration /*age*/) {
+          if (std::ranges::search(batch.bytes, Bytes(picture).first(16))) showing.insert(index);
+        };
+        while (devices_.at(index).receive(space_, look) > 0) continue;
+      }
+    }
+    return showing;
+  }
+
+  /// With a picture that has not been sent before.
+  bool comes_to_show(const Address& in, const std::set<std::size_t>& devices) {
+    ++seed_;
+    return eventually([&] { return film(in) == devices; });
+  }
+
+  interop::Patch patch_;
+  Address registry_address_ = patch_.port();
+  Registry registry_{registry_address_};
+  std::array<Address, 3> apis_{patch_.port(), patch_.port(), patch_.port()};
+  std::array<Address, 4> to_{patch_.port(), patch_.port(), patch_.port(), patch_.port()};
+  std::array<UdpSocket, 4> devices_{UdpSocket(to_[0]), UdpSocket(to_[1]), UdpSocket(to_[2]), UdpSocket(to_[3])};
+  Address in_ = patch_.port();
+  UdpSocket camera_{patch_.port()};
+  rtp::Recorder encoder_{rtp::kRaw, Rate{10, 1}};
+  FrameNumber frame_ = 0;
+  std::uint64_t seed_ = 0;
+  std::chrono::steady_clock::time_point next_;
+  ReceiveSpace space_;
+  std::filesystem::path file_;
+  std::map<std::string, Child> nodes_;
+};
+
+TEST_F(LiveNmos, AStreamMovesAtBothEndsAndStaysThereAfterAReloadAndACrash) {
+  ASSERT_TRUE(comes_to_show(in_, {0, 1}));
+  const auto device = [&](std::size_t index) { return sending_to(to_.at(index).ip_string(), to_.at(index).port); };
+  const Address moved = patch_.port();
+  EXPECT_EQ(connect(0, "receivers", {{"transport_params", Json::array({{{"destination_port", moved.port}}})}}), 200);
+  EXPECT_EQ(connect(1, "senders", with_legs({device(2), device(3)})), 200);
+  ASSERT_TRUE(comes_to_show(moved, {2, 3}));
+
+  for (auto& [name, node] : nodes_) node.signal(SIGHUP);
+  ASSERT_TRUE(comes_to_show(moved, {2, 3}));
+  start_edges();
+  ASSERT_TRUE(comes_to_show(moved, {2, 3}));
+
+  EXPECT_EQ(connect(2, "senders", with_legs({{{"rtp_enabled", false}}, device(1)})), 200);
+  ASSERT_TRUE(comes_to_show(moved, {1}));
+  EXPECT_EQ(connect(0, "receivers", {{"master_enable", false}}), 200);
+  EXPECT_TRUE(eventually([&] { return registry_.find("receiver v1/a")["subscription"]["active"] == false; }));
+  ++seed_;
+  for (int round = 0; round < 4; ++round) EXPECT_THAT(film(moved), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace framelock::nmos
