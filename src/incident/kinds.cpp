@@ -77,7 +77,7 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Free space, or let the node write to its store."},
     {"nmos_connection", kSetup, kSubject, kAtRisk, "{} is not as it was connected",
      "Connect it again, to an address that is free."},
-    {"nmos_twin", kSetup, kWitness, kNotice, "{} cannot follow its twin's connections",
+    {"nmos_twin", kSetup, kWitness, kNotice, "A twin's connections are unknown at {}",
      "Start the twin, or open the way to its `nmos.listen`."},
     {"nmos_store", kSetup, kWitness, kNotice, "Saved connections are at fault at {}",
      "Mend the disk, and connect its streams again."},

@@ -25,9 +25,9 @@ class Exchange {
       : bay_(bay), resources_(resources), request_(request), now_(now), path_(request.path()) {}
 
   http::Response answer() {
-    if (request_.path() == kRecordPath) return get({200, {{"content-type", "application/json"}}, bay_.record()});
     const std::string root = next();
     if (root.empty()) return list({"x-nmos"});
+    if ("/" + root == kRecordPath) return get({200, {{"content-type", "application/json"}}, bay_.record()});
     if (root != "x-nmos") throw not_found();
     const std::string api = next();
     if (api.empty()) return list({"connection", "node"});

@@ -7,7 +7,7 @@
 namespace framelock::nmos {
 
 /// Where a twin reads PatchBay::record.
-inline constexpr const char* kRecordPath = "/x-framelock/connections";
+inline constexpr const char* kRecordPath = "/connections";
 
 http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now);
 

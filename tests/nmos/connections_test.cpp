@@ -201,7 +201,7 @@ TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
   PlantNode blue("h/blue");
   red.now += 1h;
   EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")})).status, 200);
-  blue.bay.merge(red.bay.record());
+  blue.bay.merge(red.ask({"GET", kRecordPath}).body);
   EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
   EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
   EXPECT_THAT(blue.disk, HasSubstr("239.1.1.2"));
