@@ -152,8 +152,8 @@ class Exchange {
     return http::json_response(200, results);
   }
 
-  /// The body, if its sender may change things. NMOS lets any web page call it, so unless this machine is
-  /// listed, a browser on it is not trusted.
+  /// The body, if its sender may change things. NMOS lets any web page call it, so unless loopback is
+  /// listed, a browser on this machine is not trusted.
   Json change() const {
     const std::vector<Address>& accept = bay_.node().nmos.accept;
     const auto peer = Address::parse_ip(request_.peer);

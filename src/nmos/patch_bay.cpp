@@ -11,7 +11,25 @@ using Mode = Activation::Mode;
 
 constexpr int kRecordFormat = 1;
 
-Connection read_entry(const Stream& stream, const Json& active) {
+std::string format_and_rate(const Stream& stream) {
+  return fmt::format("{} at {}", text_of(stream.format), stream.rate.to_string());
+}
+
+/// What is left of a recorded connection: the legs that the show file still has as it had them then.
+std::optional<Connection> read_entry(const Stream& stream, const Json& entry) {
+  const auto in_file = entry.at("in_file").get<std::vector<std::string>>();
+  Json active = entry.at("active");
+  Json legs = to_json(stream, as_in_file(stream))["transport_params"];
+  bool has_leg = false;
+  for (std::size_t leg = 0; leg < legs.size(); ++leg) {
+    const auto same = std::ranges::find(in_file, stream.in_file[leg]);
+    if (same == in_file.end()) continue;
+    legs[leg] = active.at("transport_params").at(same - in_file.begin());
+    has_leg = true;
+  }
+  if (!has_leg) return std::nullopt;
+  active["transport_params"] = legs;
+  if (entry.at("format") != format_and_rate(stream)) active["transport_file"]["data"] = nullptr;
   Connection connection = resolve(stream, active);
   connection.activation = Activation::read(active.at("activation"), {});
   connection.activation.time = ShowTime(read_time(active["activation"].at("activation_time")));
@@ -25,44 +43,59 @@ PatchBay::PatchBay(ShowPtr show, Id self, Machine machine, Save save)
   reload(std::move(show), std::move(machine));
 }
 
+/// By way of the record, so that a reload and a restart end alike.
 void PatchBay::reload(ShowPtr show, Machine machine) {
+  const std::string before = record();
   file_ = std::move(show);
   machine_ = std::move(machine);
   for (const Stream& old : std::exchange(streams_, streams_of(*file_, self_, machine_))) {
     const auto stream = std::ranges::find(streams_, old.key, &Stream::key);
-    if (stream == streams_.end() || stream->in_file != old.in_file || stream->format != old.format) {
-      staged_.erase(old.key);
-      active_.erase(old.key);
-      troubles_.erase(old.key);
-    } else if (Connection* connection = lookup(active_, old.key); connection != nullptr && old.is_sender()) {
-      for (std::size_t leg = 0; leg < old.legs.size(); ++leg)
-        connection->legs[leg].source = stream->legs[leg].source;  // The machine may have a new address.
-    }
+    if (stream != streams_.end() && stream->in_file == old.in_file && stream->legs == old.legs &&
+        stream->format == old.format)
+      continue;
+    const bool was_scheduled = staged_.contains(old.key) && staged_[old.key].activation.is_scheduled();
+    staged_.erase(old.key);
+    troubles_.erase(old.key);
+    if (was_scheduled) troubles_[old.key] = "its scheduled activation was dropped, since the stream has changed";
   }
+  active_.clear();
+  take_up(before);
   settle();
 }
 
-void PatchBay::merge(std::string_view record) {
+void PatchBay::restore(const std::string& record) {
+  take_up(record);
+  saved_ = record;
+  settle();
+}
+
+void PatchBay::follow(std::string_view twins_record) {
+  const std::vector<std::string> keys = take_up(twins_record);
+  for (const std::string& key : keys) {
+    troubles_.erase(key);
+    if (staged_.contains(key) && !staged_[key].activation.is_scheduled()) staged_.erase(key);
+  }
+  if (!keys.empty()) settle();
+}
+
+std::vector<std::string> PatchBay::take_up(std::string_view record) {
   const Json json = parse_json(record);
-  if (!json.is_object() || json.value("format", Json()) != kRecordFormat ||
-      !json.value("streams", Json()).is_object())
+  if (!json.is_object() || json.value("format", Json()) != kRecordFormat || !json.contains("streams"))
     throw Refusal("it is not a record of connections that this version can read");
-  const Connections before = active_;
+  Connections newer;
   for (const Stream& stream : streams_) {
-    const Json entry = json["streams"].value(stream.key, Json());
-    if (!entry.contains("in_file") || entry["in_file"] != stream.in_file) continue;
+    if (!json["streams"].contains(stream.key)) continue;
     try {
-      Connection connection = read_entry(stream, entry.at("active"));
-      if (connection.activation.time <= active(stream).activation.time) continue;
-      active_[stream.key] = std::move(connection);
-      troubles_.erase(stream.key);
-      if (const Staged* staged = lookup(staged_, stream.key); staged != nullptr && !staged->activation.is_scheduled())
-        staged_.erase(stream.key);
+      const std::optional<Connection> connection = read_entry(stream, json["streams"][stream.key]);
+      if (connection && connection->activation.time > active(stream).activation.time)
+        newer[stream.key] = *connection;
     } catch (const std::exception& error) {
-      troubles_[stream.key] = fmt::format("its connection could not be restored: {}", error.what());
+      throw Refusal(fmt::format("its entry for {} is damaged: {}", stream.name, error.what()));
     }
   }
-  if (active_ != before) settle();
+  std::vector<std::string> keys;
+  for (auto& [key, connection] : newer) active_[keys.emplace_back(key)] = std::move(connection);
+  return keys;
 }
 
 /// The file's streams keep the rules among themselves, so this ends once enough connections have given way.
@@ -100,7 +133,7 @@ std::string PatchBay::record_of(const Connections& connections) const {
   Json entries = Json::object();
   for (const Stream& stream : streams_) {
     if (const Connection* connection = lookup(connections, stream.key))
-      entries[stream.key] = {{"name", stream.name}, {"in_file", stream.in_file}, {"active", to_json(stream, *connection)}};
+      entries[stream.key] = {{"name", stream.name}, {"format", format_and_rate(stream)}, {"in_file", stream.in_file}, {"active", to_json(stream, *connection)}};
   }
   return Json{{"format", kRecordFormat}, {"streams", entries}}.dump(1);
 }

@@ -14,11 +14,12 @@ class PatchBay {
 
   PatchBay(ShowPtr show, Id self, Machine machine, Save save);
 
-  /// A connection stays, unless the file has changed that very stream, or now needs its address.
+  /// A connection stays, unless the file has edited that very leg, or now needs its address.
   void reload(ShowPtr show, Machine machine);
-  /// Takes up each connection in an earlier `record`, or in a twin's, that is newer than its own.
-  /// Throws a Refusal if it is no record.
-  void merge(std::string_view record);
+  // Each of these throws a Refusal, and changes nothing, if the record is damaged.
+  void restore(const std::string& record);
+  /// Of two connections of one stream, the later stays.
+  void follow(std::string_view twins_record);
   /// Of every connection that a control system has made.
   std::string record() const { return record_of(active_); }
 
@@ -59,6 +60,8 @@ class PatchBay {
   /// Takes out of the batch, and into `refusals`, what would break a rule.
   void judge(Batch& batch, Refusals& refusals) const;
   void activate(Batch batch, Refusals& refusals);
+  /// Returns the keys of the connections that were newer there.
+  std::vector<std::string> take_up(std::string_view record);
   void settle();
   void connect();
   std::string record_of(const Connections& connections) const;

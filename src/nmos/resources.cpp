@@ -66,7 +66,7 @@ Json channels_of(const RtpOutput& level) {
 
 /// BCP-004-01. An input takes its camera's format, and no other.
 Json constraint_set(const Stream& stream) {
-  Json set{{"urn:x-nmos:cap:meta:label", std::visit([](const auto& format) { return format.to_string(); }, stream.format)}};
+  Json set{{"urn:x-nmos:cap:meta:label", text_of(stream.format)}};
   const auto only = [&](const std::string& name, const Json& value) {
     set["urn:x-nmos:cap:format:" + name]["enum"].push_back(value);
   };

@@ -15,7 +15,7 @@ namespace {
 
 /// A scheduled activation is made at most this late.
 constexpr Duration kPollInterval = 10ms;
-constexpr Duration kSurveyInterval = 1s;
+constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
 constexpr Duration kRequestTime = 2s;
@@ -103,7 +103,7 @@ class Server::Parts final : private http::Handler {
     std::error_code error;
     if (!std::filesystem::exists(config_.store, error)) return;
     try {
-      bay_.merge(read_text_file(config_.store));
+      bay_.restore(read_text_file(config_.store));
     } catch (const std::runtime_error& cause) {
       const std::string aside = config_.store.string() + ".unreadable";
       std::filesystem::rename(config_.store, aside, error);
@@ -160,16 +160,16 @@ class Server::Parts final : private http::Handler {
   }
 
   void register_all() {
-    const auto view = view_.get();
-    const std::string& url = view->node().nmos.registry;
-    if (std::exchange(registry_, url) != url) registration_ = {};
     const auto ask = [&](const http::Request& request) {
-      return http::fetch(http::Remote::parse(url), request, kRequestTime);
+      return http::fetch(http::Remote::parse(registry_), request, kRequestTime);
     };
-    while (!url.empty() && !is_stopping_ && registration_.step(view->resources, platform_.now(), ask) &&
-           registration_.trouble().empty())
-      continue;
-    registry_trouble_.publish(registration_.trouble());
+    for (bool has_more = true; has_more && !is_stopping_;) {
+      const auto view = view_.get();
+      const std::string& url = view->node().nmos.registry;
+      if (std::exchange(registry_, url) != url) registration_ = {};
+      has_more = !url.empty() && registration_.step(view->resources, platform_.now(), ask);
+      registry_trouble_.publish(registration_.trouble());
+    }
   }
 
   void ask_twin() {
@@ -186,7 +186,7 @@ class Server::Parts final : private http::Handler {
 
   void follow_twin(const std::string& record) {
     try {
-      bay_.merge(record);
+      bay_.follow(record);
       publish();
       twin_trouble_.publish({});
     } catch (const Refusal& refusal) {

@@ -15,7 +15,7 @@ std::string key_of(Id id, std::string_view part) {
 }
 
 std::string words_for(const Address& to, const std::optional<Address>& from, const std::string& interface) {
-  return fmt::format("{},{},{};", to.to_string(), from ? from->to_string() : "", interface);
+  return fmt::format("{},{},{}", to.to_string(), from ? from->to_string() : "", interface);
 }
 
 class Lister {
@@ -71,7 +71,7 @@ class Lister {
       if (alone.sender) leg.source = without_port(*alone.sender);
       if (is_multicast(leg.to) || is_wildcard(leg.to)) leg.interface = address_toward(leg.to, alone.interface);
       if (is_wildcard(leg.to)) leg.to.ip = leg.interface.ip;
-      stream.in_file += words_for(alone.listen, alone.sender, alone.interface);
+      stream.in_file.push_back(words_for(alone.listen, alone.sender, alone.interface));
     }
     add(std::move(stream));
   }
@@ -104,7 +104,7 @@ class Lister {
       const RtpOutput& rtp = output_of(show_, stream, receiver);
       stream.legs.push_back({.to = rtp.layers[stream.layer],
                              .source = rtp.from ? *rtp.from : address_toward(rtp.layers.front(), rtp.interface)});
-      stream.in_file += words_for(rtp.layers[stream.layer], rtp.from, rtp.interface);
+      stream.in_file.push_back(words_for(rtp.layers[stream.layer], rtp.from, rtp.interface));
     }
     add(std::move(stream));
   }
@@ -137,6 +137,10 @@ std::vector<Stream> streams_of(const Show& show, Id self, const Machine& machine
 std::string uuid_of(const Show& show, Id self, std::string_view key) {
   const boost::uuids::name_generator_sha1 generate(boost::uuids::ns::url());
   return to_string(generate(fmt::format("urn:x-framelock:{}:{}", show.name, key_of(self, key))));
+}
+
+std::string text_of(const RtpFormat& format) {
+  return std::visit([](const auto& any) { return any.to_string(); }, format);
 }
 
 std::string media_type_of(const RtpFormat& format) {

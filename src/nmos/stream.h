@@ -46,7 +46,7 @@ struct Stream {
   RtpFormat format;
   Rate rate;
   std::vector<Leg> legs;  ///< As the show file has them.
-  std::string in_file;    ///< The file's own words for them, to tell when they have been edited.
+  std::vector<std::string> in_file;  ///< The file's own words for each, to tell when it has been edited.
 
   bool is_sender() const { return kind == Kind::kSender; }
   bool operator==(const Stream&) const = default;
@@ -58,6 +58,8 @@ std::vector<Stream> streams_of(const Show& show, Id self, const Machine& machine
 /// The same for as long as the show keeps its name, and the node its id.
 std::string uuid_of(const Show& show, Id self, std::string_view key);
 
+/// In the words of the show file.
+std::string text_of(const RtpFormat& format);
 /// Such as "video/jxsv" or "audio/L24".
 std::string media_type_of(const RtpFormat& format);
 

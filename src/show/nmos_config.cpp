@@ -32,7 +32,7 @@ NmosConfig read_node(const Setting& table) {
     nmos.accept.push_back(*address);
   }
   if (table["accept"] && nmos.accept.empty())
-    table["accept"].fail("must list an address; leave it out to accept this machine alone");
+    table["accept"].fail("must list an address; leave it out to accept loopback alone");
   return nmos;
 }
 

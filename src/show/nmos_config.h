@@ -12,7 +12,7 @@ namespace framelock {
 struct NmosConfig {
   Address listen;               ///< Not set at a node that has no NMOS.
   std::string registry;         ///< Such as "http://192.0.2.9:8010". Empty for none.
-  std::vector<Address> accept;  ///< Who may change anything, with ports of 0. Empty for this machine alone.
+  std::vector<Address> accept;  ///< Who may change anything, with ports of 0. Empty for loopback alone.
   std::filesystem::path store;  ///< The file in which its connections are kept.
 };
 

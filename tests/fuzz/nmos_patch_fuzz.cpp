@@ -21,10 +21,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!nmos::find_conflicts(*node.bay.show(), id_of(name), streams).empty()) std::abort();
 
     nmos::PlantNode restarted(name, kShow);
-    restarted.bay.merge(node.bay.record());
+    restarted.bay.restore(node.bay.record());
     if (restarted.bay.record() != node.bay.record()) std::abort();
     try {
-      restarted.bay.merge(lines.str());
+      restarted.bay.follow(lines.str());
     } catch (const nmos::Refusal&) {
       continue;
     }

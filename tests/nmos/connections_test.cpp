@@ -169,7 +169,7 @@ TEST_F(NmosSender, OutlastsARestartAReloadAndARename) {
   node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
   const std::string renamed = replaced(kPlant, R"(name = "out1")", "name = \"main\"\nid = \"out1\"");
   PlantNode restarted("h/receiver", renamed);
-  restarted.bay.merge(node_.disk);
+  restarted.bay.restore(node_.disk);
   const std::string id = node_.stream("world/out1").id;
   node_.bay.reload(parse_show(renamed), two_networks());
   for (const PlantNode* node : {&node_, &restarted}) {
@@ -184,16 +184,36 @@ TEST_F(NmosSender, GivesWayToAnEditOfTheShowFile) {
   for (const auto& [edited, outcome] : outcomes) {
     const std::string text = replaced(kPlant, edited, "239.1.1.1");
     PlantNode restarted("h/receiver", text);
-    restarted.bay.merge(node_.disk);
+    restarted.bay.restore(node_.disk);
     PlantNode reloaded("h/receiver");
-    reloaded.bay.merge(node_.disk);
+    reloaded.bay.restore(node_.disk);
     reloaded.bay.reload(parse_show(text), two_networks());
     for (const PlantNode* node : {&reloaded, &restarted}) {
       EXPECT_EQ(sent_to(*node, "world/out1"), outcome);
       EXPECT_EQ(alarms_of(*node).size(), outcome == "off" ? 1 : 0);
-      EXPECT_EQ(node->bay.record().find("world/out1") != std::string::npos, outcome == "off");
+      EXPECT_EQ(node->disk.find("world/out1") != std::string::npos, outcome == "off");
     }
   }
+}
+
+TEST_F(NmosSender, TakesNothingFromADamagedRecord) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node_.connect("world/out1/data", one_leg(sending_to("239.1.1.2")));
+  for (const std::string& record : {node_.disk.substr(0, 200), replaced(node_.disk, "239.1.1.2", "x"),
+                                    replaced(node_.disk, R"("format": 1)", R"("format": 2)")}) {
+    PlantNode restarted("h/receiver");
+    EXPECT_THROW(restarted.bay.restore(record), Refusal);
+    EXPECT_EQ(restarted.bay.record(), PlantNode("h/receiver").bay.record());
+    EXPECT_THAT(restarted.disk, IsEmpty());
+  }
+}
+
+TEST(NmosTwins, TheSurvivorKeepsItsLegWhenTheOtherIsTakenOut) {
+  PlantNode red("h/red");
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  const std::string alone = replaced(kPlant, R"(, twin = { to = "239.22.1.1:5004", from = "10.9.0.6" })", "");
+  red.bay.reload(parse_show(replaced(alone, R"(twin_of = "red", )", "")), two_networks());
+  EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
 }
 
 TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
@@ -201,7 +221,7 @@ TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
   PlantNode blue("h/blue");
   red.now += 1h;
   EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")})).status, 200);
-  blue.bay.merge(red.ask({"GET", kRecordPath}).body);
+  blue.bay.follow(red.ask({"GET", kRecordPath}).body);
   EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
   EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
   EXPECT_THAT(blue.disk, HasSubstr("239.1.1.2"));
@@ -210,8 +230,8 @@ TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
 
   // Its clock is an hour behind, and its word is the later all the same.
   blue.connect("safe/out1", with_legs({{{"rtp_enabled", false}}, Json::object()}));
-  blue.bay.merge(red.bay.record());
-  red.bay.merge(blue.bay.record());
+  blue.bay.follow(red.bay.record());
+  red.bay.follow(blue.bay.record());
   EXPECT_EQ(sent_to(red, "safe/out1"), "off");
   EXPECT_EQ(red.bay.record(), blue.bay.record());
 }
@@ -257,6 +277,13 @@ TEST_F(NmosInput, FindsItsSoundAmongOtherMedia) {
   EXPECT_EQ(taken(node_, "v1/xs/sound").media_clock_offset, 77);
   EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "48000/2", "48000/8"))), IsRefused(400, "format"));
   EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "10.9.0.1", "10.7.7.7"))), IsRefused(400, "interface_ip"));
+}
+
+TEST_F(NmosInput, StaysWhereItIsWhenItsFormatIsChanged) {
+  node_.connect("v1/xs/sound", with_sdp("v=0\nm=audio 6002 RTP/AVP 97\nc=IN IP4 239.1.1.1\na=rtpmap:97 L24/48000/2\n"));
+  node_.bay.reload(parse_show(replaced(kPlant, "L24/48000/2", "L16/48000/2")), two_networks());
+  EXPECT_EQ(taken(node_, "v1/xs/sound").listen.to_string(), "239.1.1.1:6002");
+  EXPECT_EQ(node_.connect("v1/xs/sound", {}).status, 200);
 }
 
 TEST_F(NmosInput, SharesAGroupOnlyForASourceOfItsOwn) {
