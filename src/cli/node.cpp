@@ -63,7 +63,9 @@ class NodeProcess {
   }
 
   NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
-  rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : running_.show(), config_.id, platform()}; }
+  rtp::Setup service_setup() const {
+    return {nmos_ ? nmos_->show() : running_.show(), config_.id, platform()};
+  }
   const NodeConfig& config() const { return config_; }
   bool follows_crash() const { return running_.follows_crash(); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }

@@ -154,8 +154,9 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   asio::awaitable<Outcome> ask_handler(const Parser::value_type& message, ArrivedAt arrived) {
     beast::error_code gone;
-    const Request request{message.method_string(), message.target(), headers_of(message), message.body(),
-                          arrived, tcp().remote_endpoint(gone).address().to_string()};
+    const Request request{
+        message.method_string(), message.target(), headers_of(message),
+        message.body(),          arrived,          tcp().remote_endpoint(gone).address().to_string()};
     const Ask ask = [&](Reply reply) { server_->handler.handle(request, std::move(reply)); };
     co_return co_await await_reply(ask);
   }

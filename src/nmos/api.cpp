@@ -14,7 +14,9 @@ Json error_of(const Refusal& refusal) {
   return {{"code", refusal.status}, {"error", refusal.what()}, {"debug", nullptr}};
 }
 
-unsigned status_of(const Json& staged) { return staged["activation"]["requested_time"].is_null() ? 200 : 202; }
+unsigned status_of(const Json& staged) {
+  return staged["activation"]["requested_time"].is_null() ? 200 : 202;
+}
 
 Refusal not_found() { return Refusal("there is nothing at this path", 404); }
 
@@ -145,7 +147,8 @@ class Exchange {
     Json results = Json::array();
     for (const PatchBay::Answer& answer : bay_.patch(patches, now_)) {
       const auto* const refusal = std::get_if<Refusal>(&answer);
-      Json result = refusal != nullptr ? error_of(*refusal) : Json{{"code", status_of(std::get<Json>(answer))}};
+      Json result =
+          refusal != nullptr ? error_of(*refusal) : Json{{"code", status_of(std::get<Json>(answer))}};
       result["id"] = body[results.size()]["id"];
       results.push_back(std::move(result));
     }
@@ -160,7 +163,8 @@ class Exchange {
     const bool is_accepted = peer && (accept.empty() ? is_loopback(*peer) && request_.header("origin").empty()
                                                      : std::ranges::count(accept, *peer) > 0);
     if (!is_accepted)
-      throw Refusal(fmt::format("{} is not in the `nmos.accept` of {}", request_.peer, bay_.node().name), 403);
+      throw Refusal(fmt::format("{} is not in the `nmos.accept` of {}", request_.peer, bay_.node().name),
+                    403);
     return parse_json(request_.body);
   }
 

@@ -22,7 +22,9 @@ void require(bool holds, const std::string& cause) {
 }
 
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
-Json ip_or_null(const std::optional<Address>& address) { return address ? Json(address->ip_string()) : Json(); }
+Json ip_or_null(const std::optional<Address>& address) {
+  return address ? Json(address->ip_string()) : Json();
+}
 
 /// Empty unless it is a text of a length that a regular expression may be given.
 std::string short_text(const Json& value) {
@@ -159,7 +161,8 @@ Json Activation::to_json() const {
 
 Activation Activation::read(const Json& request, ShowTime now) {
   require_keys_among(request, Activation().to_json(), "activation");
-  const auto* const mode = request.contains("mode") ? std::ranges::find(kModes, request["mode"]) : kModes.end();
+  const auto* const mode =
+      request.contains("mode") ? std::ranges::find(kModes, request["mode"]) : kModes.end();
   require(mode != kModes.end(), "activation needs a mode, which is one of " + Json(kModes).dump());
   Activation activation{.mode = static_cast<Mode>(mode - kModes.begin()), .time = now};
   if (!activation.is_scheduled()) return activation;

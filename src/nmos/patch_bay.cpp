@@ -56,7 +56,8 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
     const bool was_scheduled = staged_.contains(old.key) && staged_[old.key].activation.is_scheduled();
     staged_.erase(old.key);
     troubles_.erase(old.key);
-    if (was_scheduled) troubles_[old.key] = "its scheduled activation was dropped, since the stream has changed";
+    if (was_scheduled)
+      troubles_[old.key] = "its scheduled activation was dropped, since the stream has changed";
   }
   active_.clear();
   take_up(before);
@@ -133,12 +134,16 @@ std::string PatchBay::record_of(const Connections& connections) const {
   Json entries = Json::object();
   for (const Stream& stream : streams_) {
     if (const Connection* connection = lookup(connections, stream.key))
-      entries[stream.key] = {{"name", stream.name}, {"format", format_and_rate(stream)}, {"in_file", stream.in_file}, {"active", to_json(stream, *connection)}};
+      entries[stream.key] = {{"name", stream.name},
+                             {"format", format_and_rate(stream)},
+                             {"in_file", stream.in_file},
+                             {"active", to_json(stream, *connection)}};
   }
   return Json{{"format", kRecordFormat}, {"streams", entries}}.dump(1);
 }
 
-PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const Batch& earlier, ShowTime now) const {
+PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const Batch& earlier,
+                                 ShowTime now) const {
   if (earlier.contains(stream.key)) throw Refusal("the request names this stream twice");
   Staged next{patched(stream, machine_, staged(stream), body)};
   const bool has_activation = body.contains("activation");
@@ -188,7 +193,7 @@ std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches,
   return answers;
 }
 
-bool PatchBay::poll(ShowTime now) {
+void PatchBay::poll(ShowTime now) {
   Batch due;
   for (auto& [key, staged] : staged_) {
     if (!staged.activation.is_scheduled() || staged.activation.time > now) continue;
@@ -197,10 +202,18 @@ bool PatchBay::poll(ShowTime now) {
     staged.activation = {};
   }
   Refusals refusals;
-  activate(due, refusals);
+  activate(std::move(due), refusals);
   for (const auto& [key, refusal] : refusals)
     troubles_[key] = fmt::format("its scheduled activation was not made, since {}", refusal.what());
-  return !due.empty();
+}
+
+std::optional<ShowTime> PatchBay::due() const {
+  std::optional<ShowTime> first;
+  for (const auto& [key, staged] : staged_) {
+    if (staged.activation.is_scheduled())
+      first = std::min(first.value_or(ShowTime::max()), staged.activation.time);
+  }
+  return first;
 }
 
 Connections PatchBay::with(const Batch& batch) const {

@@ -31,8 +31,10 @@ class PatchBay {
   using Answer = std::variant<Json, Refusal>;
   /// Their activations are judged together, so two streams can swap addresses.
   std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now);
-  /// Makes the scheduled activations that are due, and returns whether any was.
-  bool poll(ShowTime now);
+  /// Makes the scheduled activations that are due.
+  void poll(ShowTime now);
+  /// When the next one is.
+  std::optional<ShowTime> due() const;
 
   /// With the connections laid over it. It is another one whenever anything active has changed.
   const ShowPtr& show() const { return connected_; }

@@ -7,7 +7,9 @@
 namespace framelock::nmos {
 namespace {
 
-std::string path_of(const std::string& rest) { return fmt::format("/x-nmos/registration/{}/{}", kNodeVersion, rest); }
+std::string path_of(const std::string& rest) {
+  return fmt::format("/x-nmos/registration/{}/{}", kNodeVersion, rest);
+}
 
 bool is_success(const http::Response& response) { return response.status / 100 == 2; }
 
@@ -83,7 +85,8 @@ void Registration::add(const Resource& resource, const Ask& ask) {
 }
 
 std::string Registration::trouble() const {
-  const auto refused = std::ranges::find_if(entries_, [](const Entry& entry) { return !entry.refusal.empty(); });
+  const auto refused =
+      std::ranges::find_if(entries_, [](const Entry& entry) { return !entry.refusal.empty(); });
   return !failure_.empty() || refused == entries_.end() ? failure_ : refused->refusal;
 }
 

@@ -57,8 +57,9 @@ Json channels_of(const RtpOutput& level) {
     const auto* const symbols = lookup(kGroups, group);
     for (int index = 0; index < channels_in(group); ++index) {
       const std::size_t number = channels.size() + 1;
-      channels.push_back({{"label", fmt::format("Channel {}", number)},
-                          {"symbol", symbols != nullptr ? symbols->at(index) : fmt::format("U{:02}", number)}});
+      channels.push_back(
+          {{"label", fmt::format("Channel {}", number)},
+           {"symbol", symbols != nullptr ? symbols->at(index) : fmt::format("U{:02}", number)}});
     }
   }
   return channels;
@@ -141,7 +142,8 @@ class Describer {
                     {"version", "IEEE1588-2008"},
                     {"traceable", is_traceable},
                     {"locked", true},
-                    {"gmid", is_traceable ? "00-00-00-00-00-00-00-00" : boost::to_lower_copy(ptp.substr(0, ptp.find(':')))}});
+                    {"gmid", is_traceable ? "00-00-00-00-00-00-00-00"
+                                          : boost::to_lower_copy(ptp.substr(0, ptp.find(':')))}});
     }
     return clock["name"];
   }
@@ -178,8 +180,9 @@ class Describer {
     Json flow = source;
     source.update({{"caps", Json::object()}, {"clock_name", clock_of(output.ptp)}});
     flow.update({{"source_id", source_id}, {"media_type", media_type_of(stream.format)}});
-    Json sender{{"flow_id", flow_id},
-                {"manifest_href", fmt::format("{}single/senders/{}/transportfile", connection_url(), stream.id)}};
+    Json sender{
+        {"flow_id", flow_id},
+        {"manifest_href", fmt::format("{}single/senders/{}/transportfile", connection_url(), stream.id)}};
     if (const auto* const video = std::get_if<VideoFormat>(&stream.format)) {
       describe_picture(*video, flow, sender);
     } else if (const auto* const sound = std::get_if<SoundFormat>(&stream.format)) {
@@ -216,12 +219,13 @@ class Describer {
     };
     const Address& listen = node_.nmos.listen;
     const Json endpoint{{"host", listen.ip_string()}, {"port", listen.port}, {"protocol", "http"}};
-    const Json node{{"href", base_url()},
-                    {"api", {{"versions", Json::array({kNodeVersion})}, {"endpoints", Json::array({endpoint})}}},
-                    {"caps", Json::object()},
-                    {"services", Json::array()},
-                    {"clocks", values(clocks_)},
-                    {"interfaces", values(interfaces_)}};
+    const Json node{
+        {"href", base_url()},
+        {"api", {{"versions", Json::array({kNodeVersion})}, {"endpoints", Json::array({endpoint})}}},
+        {"caps", Json::object()},
+        {"services", Json::array()},
+        {"clocks", values(clocks_)},
+        {"interfaces", values(interfaces_)}};
     const Json control{{"type", fmt::format("urn:x-nmos:control:sr-ctrl/{}", kConnectionVersion)},
                        {"href", connection_url()}};
     Json device{{"type", "urn:x-nmos:device:generic"},
@@ -271,8 +275,10 @@ Resources resources_of(const PatchBay& bay, const Resources& before, ShowTime no
 
 std::string transport_file_of(const PatchBay& bay, const Stream& sender, ShowTime version) {
   const Output& output = bay.show()->outputs.at(sender.subject);
-  rtp::SentLayer medium{sender.index, sender.layer, {sender.legs.at(bay.node().is_second_twin ? 1 : 0).source.value()}};
-  if (const auto* interface = bay.machine().interface_with(medium.origin.address)) medium.origin.mac = interface->mac;
+  rtp::SentLayer medium{
+      sender.index, sender.layer, {sender.legs.at(bay.node().is_second_twin ? 1 : 0).source.value()}};
+  if (const auto* interface = bay.machine().interface_with(medium.origin.address))
+    medium.origin.mac = interface->mac;
   return rtp::describe(*bay.show(), output, *output.delivery_to(bay.node().id), {&medium, 1},
                        version.time_since_epoch() / 1us);
 }

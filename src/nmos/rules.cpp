@@ -15,12 +15,14 @@ RtpInput connect_leg(RtpInput input, const Leg& usual, const Leg& leg, const Mac
   input.listen.port = leg.to.port;
   if (leg.source != usual.source || leg.to != usual.to) input.sender = leg.source;
   const rtp::Interface* const interface = machine.interface_with(leg.interface);
-  const bool must_name_it = leg.interface != usual.interface || (is_multicast(leg.to) && !is_multicast(usual.to));
+  const bool must_name_it =
+      leg.interface != usual.interface || (is_multicast(leg.to) && !is_multicast(usual.to));
   if (must_name_it && interface != nullptr) input.interface = interface->name;
   return input;
 }
 
-void connect_input(RtpInput& input, const Stream& stream, const Connection& connection, const Machine& machine) {
+void connect_input(RtpInput& input, const Stream& stream, const Connection& connection,
+                   const Machine& machine) {
   std::vector<RtpInput> legs;
   for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
     if (connection.is_on(leg))
@@ -59,7 +61,8 @@ bool collide(const RtpInput& one, const RtpInput& other) {
   return !is_multicast(one.listen) || !one.sender || !other.sender || one.sender->ip == other.sender->ip;
 }
 
-std::map<std::string, std::string> input_conflicts(const Show& show, Id self, std::span<const Stream> streams) {
+std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
+                                                   std::span<const Stream> streams) {
   std::map<std::string, std::string> conflicts;
   std::vector<std::pair<const Stream*, RtpInput>> legs;
   for (const Stream& stream : streams) {
@@ -135,7 +138,8 @@ std::optional<std::string> conflict_of(const Show& show, const std::multimap<Add
   return std::nullopt;
 }
 
-std::map<std::string, std::string> sender_conflicts(const Show& show, Id self, std::span<const Stream> streams) {
+std::map<std::string, std::string> sender_conflicts(const Show& show, Id self,
+                                                    std::span<const Stream> streams) {
   const std::multimap<Address, Claim> claims = all_claims(show);
   std::map<std::string, std::string> conflicts;
   for (const Stream& stream : streams) {

@@ -4,6 +4,7 @@
 
 #include "io/http_client.h"
 #include "io/http_server.h"
+#include "io/tcp.h"
 #include "nmos/api.h"
 #include "nmos/registration.h"
 #include "node/channel.h"
@@ -13,8 +14,8 @@
 namespace framelock::nmos {
 namespace {
 
-/// A scheduled activation is made at most this late.
-constexpr Duration kPollInterval = 10ms;
+/// While an activation is scheduled, since the host's clock may step.
+constexpr Duration kLongestWait = 1s;
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
@@ -35,7 +36,8 @@ Machine this_machine() {
 
 }  // namespace
 
-/// One thread owns the patch bay. The registry and the twin have one each, since either may be slow to answer.
+/// One thread owns the patch bay. The registry and the twin have one each, since either may be slow to
+/// answer.
 class Server::Parts final : private http::Handler {
  public:
   Parts(ShowPtr show, Id self, const Platform& platform)
@@ -47,7 +49,8 @@ class Server::Parts final : private http::Handler {
     const http::Headers cors{{"access-control-allow-origin", "*"},
                              {"access-control-allow-methods", "GET, PUT, POST, PATCH, HEAD, OPTIONS"},
                              {"access-control-allow-headers", "Content-Type, Accept"}};
-    http::serve(thread_, {.listen = config_.listen, .headers = cors, .max_connections = kMaxConnections}, *this);
+    http::serve(thread_, {.listen = config_.listen, .headers = cors, .max_connections = kMaxConnections},
+                *this);
     restore();
     publish();
   }
@@ -55,7 +58,6 @@ class Server::Parts final : private http::Handler {
 
   void start(std::function<void(const ShowPtr&)> connect) {
     connect_ = std::move(connect);
-    thread_.every(kPollInterval, [this] { poll(); });
     thread_.every(kSurveyInterval, [this] { survey(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
@@ -83,9 +85,11 @@ class Server::Parts final : private http::Handler {
     const std::string& name = view->node().name;
     status.alarms.insert(status.alarms.end(), own->alarms.begin(), own->alarms.end());
     if (const auto trouble = registry_trouble_.get(); !trouble->empty())
-      status.alarm("nmos_registry", name, fmt::format("The NMOS registry is not up to date with {}: {}", name, *trouble));
+      status.alarm("nmos_registry", name,
+                   fmt::format("The NMOS registry is not up to date with {}: {}", name, *trouble));
     if (const auto trouble = twin_trouble_.get(); !trouble->empty())
-      status.alarm("nmos_twin", name, fmt::format("{} cannot learn what is connected at its twin: {}", name, *trouble));
+      status.alarm("nmos_twin", name,
+                   fmt::format("{} cannot learn what is connected at its twin: {}", name, *trouble));
   }
 
  private:
@@ -107,19 +111,29 @@ class Server::Parts final : private http::Handler {
     } catch (const std::runtime_error& cause) {
       const std::string aside = config_.store.string() + ".unreadable";
       std::filesystem::rename(config_.store, aside, error);
-      unreadable_ = fmt::format("The saved connections are not in use, and are now {}: {}", aside, cause.what());
+      unreadable_ =
+          fmt::format("The saved connections are not in use, and are now {}: {}", aside, cause.what());
     }
   }
 
   void handle(const http::Request& request, http::Reply reply) override {
     http::Response response = answer(bay_, view_.get()->resources, request, platform_.wall());
-    if (request.method == "PATCH" || request.method == "POST") publish();
+    if (request.method == "PATCH" || request.method == "POST") poll();
     reply(std::move(response));
   }
-  void count_refusal(std::string_view cause) override { spdlog::debug("NMOS turned a client away: {}", cause); }
+  void count_refusal(std::string_view cause) override {
+    spdlog::debug("NMOS turned a client away: {}", cause);
+  }
 
   void poll() {
-    if (bay_.poll(platform_.wall())) publish();
+    bay_.poll(platform_.wall());
+    publish();
+    const std::optional<ShowTime> due = bay_.due();
+    if (!due) return;
+    timer_.expires_after(std::min(*due - platform_.wall(), kLongestWait));
+    timer_.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled) poll();
+    });
   }
 
   /// Interfaces and routes may come up after the node.
@@ -151,7 +165,8 @@ class Server::Parts final : private http::Handler {
   void log_changes() {
     for (const Stream& stream : bay_.streams()) {
       const Connection connection = bay_.active(stream);
-      if (std::exchange(logged_[stream.key], connection.activation.time) == connection.activation.time) continue;
+      if (std::exchange(logged_[stream.key], connection.activation.time) == connection.activation.time)
+        continue;
       std::string legs;
       for (std::size_t leg = 0; leg < connection.legs.size(); ++leg)
         legs += " " + (connection.is_on(leg) ? connection.legs[leg].to.to_string() : "off");
@@ -177,7 +192,8 @@ class Server::Parts final : private http::Handler {
     if (!view->node().has_twin()) return twin_trouble_.publish({});
     const Address& twin = view->show->nodes.at(view->node().twin).nmos.listen;
     try {
-      std::string record = http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath}, kRequestTime).body;
+      std::string record =
+          http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath}, kRequestTime).body;
       thread_.post([this, record = std::move(record)] { follow_twin(record); });
     } catch (const std::runtime_error& error) {
       twin_trouble_.publish(error.what());
@@ -199,6 +215,7 @@ class Server::Parts final : private http::Handler {
   ServiceThread thread_;
   ServiceThread registry_thread_;
   ServiceThread twin_thread_;
+  asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
 
   ShowPtr file_;

@@ -58,7 +58,8 @@ class Lister {
   void add_sound(const Sound& sound) {
     if (!sound.rtp) return;
     const std::string group = sound.camera == Id{} ? sound.name : show_.name_of(sound.camera);
-    add_input({.kind = Kind::kSoundIn, .subject = sound.id, .name = sound.name, .group = group, .role = "sound"});
+    add_input(
+        {.kind = Kind::kSoundIn, .subject = sound.id, .name = sound.name, .group = group, .role = "sound"});
   }
 
   void add_input(Stream stream) {
@@ -69,7 +70,8 @@ class Lister {
       const RtpInput alone = input.on_leg(index);
       Leg& leg = stream.legs.emplace_back(Leg{.to = alone.listen, .interface = without_port(alone.listen)});
       if (alone.sender) leg.source = without_port(*alone.sender);
-      if (is_multicast(leg.to) || is_wildcard(leg.to)) leg.interface = address_toward(leg.to, alone.interface);
+      if (is_multicast(leg.to) || is_wildcard(leg.to))
+        leg.interface = address_toward(leg.to, alone.interface);
       if (is_wildcard(leg.to)) leg.to.ip = leg.interface.ip;
       stream.in_file.push_back(words_for(alone.listen, alone.sender, alone.interface));
     }
@@ -102,8 +104,9 @@ class Lister {
   void add_sender(Stream stream) {
     for (const Id receiver : node_.with_twin()) {
       const RtpOutput& rtp = output_of(show_, stream, receiver);
-      stream.legs.push_back({.to = rtp.layers[stream.layer],
-                             .source = rtp.from ? *rtp.from : address_toward(rtp.layers.front(), rtp.interface)});
+      stream.legs.push_back(
+          {.to = rtp.layers[stream.layer],
+           .source = rtp.from ? *rtp.from : address_toward(rtp.layers.front(), rtp.interface)});
       stream.in_file.push_back(words_for(rtp.layers[stream.layer], rtp.from, rtp.interface));
     }
     add(std::move(stream));

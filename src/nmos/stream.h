@@ -45,7 +45,7 @@ struct Stream {
   std::string role;
   RtpFormat format;
   Rate rate;
-  std::vector<Leg> legs;  ///< As the show file has them.
+  std::vector<Leg> legs;             ///< As the show file has them.
   std::vector<std::string> in_file;  ///< The file's own words for each, to tell when it has been edited.
 
   bool is_sender() const { return kind == Kind::kSender; }

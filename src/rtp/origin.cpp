@@ -36,7 +36,8 @@ void add_address(Interface& interface, const sockaddr& address) {
       std::memcpy(interface.mac.data(), link.sll_addr, interface.mac.size());
   } else if (address.sa_family == AF_INET || address.sa_family == AF_INET6) {
     sockaddr_storage storage{};
-    std::memcpy(&storage, &address, address.sa_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in));
+    std::memcpy(&storage, &address,
+                address.sa_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in));
     interface.addresses.push_back(from_sockaddr(storage));
   }
 }

@@ -21,10 +21,10 @@ std::string picture_parameters(const VideoFormat& format, Rate rate) {
   const char* range = format.full_range                     ? "; RANGE=FULL"
                       : format.colour >= Colour::kBt2100Hlg ? "; RANGE=NARROW"
                                                             : "";
-  return fmt::format("sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}; TCS={}{}{}",
-                     sampling_name(format), format.width, format.height, rate.to_string(), format.depth,
-                     colorimetry_name(format), transfer_name(format), range,
-                     format.interlaced ? "; interlace" : "");
+  return fmt::format(
+      "sampling={}; width={}; height={}; exactframerate={}; depth={}; colorimetry={}; TCS={}{}{}",
+      sampling_name(format), format.width, format.height, rate.to_string(), format.depth,
+      colorimetry_name(format), transfer_name(format), range, format.interlaced ? "; interlace" : "");
 }
 
 /// ST 2110-21's TROFF: how far into a period a device may start to read a raw frame, in microseconds.
@@ -176,8 +176,10 @@ std::string describe(const Show& show, const framelock::Output& output, const De
 
   const NodeConfig& first = show.nodes.at(senders.front());
   line("v=0");
-  line(fmt::format("o=- {} {} {}", session_id(output.delivery_to(first.id)->rtp.at(media.front().stream), media.front().layer),
-                   version, network_address(is_pair ? first.paths[kLan].address : media.front().origin.address)));
+  line(fmt::format(
+      "o=- {} {} {}",
+      session_id(output.delivery_to(first.id)->rtp.at(media.front().stream), media.front().layer), version,
+      network_address(is_pair ? first.paths[kLan].address : media.front().origin.address)));
   line("s=" + output.name);
   line("t=0 0");
   for (std::size_t medium = 0; is_pair && medium < media.size(); ++medium)

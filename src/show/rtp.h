@@ -49,8 +49,8 @@ using RtpFormat = std::variant<VideoFormat, SoundFormat, AncillaryFormat>;
 
 /// One RTP stream that a venue takes in.
 struct RtpInput {
-  Address listen;                 ///< One of the venue's addresses, or a multicast group. Not set if switched off.
-  std::string interface;          ///< On which a group is joined. Empty leaves it to the routing table.
+  Address listen;         ///< One of the venue's addresses, or a multicast group. Not set if switched off.
+  std::string interface;  ///< On which a group is joined. Empty leaves it to the routing table.
   std::optional<Address> sender;  ///< The only sender that is listened to. A port of 0 stands for any.
   RtpFormat format;
   Timing timing = Timing::kSt2110;

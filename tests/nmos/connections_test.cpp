@@ -55,13 +55,15 @@ TEST_F(NmosSender, MovesOnlyOnceActivated) {
   EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
   EXPECT_EQ(node_.get(node_.path("world/out1", "staged"))["activation"]["mode"], nullptr);
   EXPECT_EQ(node_.get(node_.path("world/out1", "active"))["activation"]["mode"], "activate_immediate");
-  EXPECT_THAT(node_.ask({"GET", node_.path("world/out1", "transportfile")}).body,
-              HasSubstr("c=IN IP4 239.1.1.1/16\r\nb=AS:106000\r\na=source-filter: incl IN IP4 239.1.1.1 10.8.0.1"));
+  EXPECT_THAT(
+      node_.ask({"GET", node_.path("world/out1", "transportfile")}).body,
+      HasSubstr("c=IN IP4 239.1.1.1/16\r\nb=AS:106000\r\na=source-filter: incl IN IP4 239.1.1.1 10.8.0.1"));
 }
 
 TEST_F(NmosSender, AutoIsWhatTheShowFileHas) {
   node_.connect("world/out1", one_leg(sending_to("239.1.1.1", 6000)));
-  node_.connect("world/out1", one_leg({{"destination_ip", "auto"}, {"destination_port", "auto"}, {"source_ip", "auto"}}));
+  node_.connect("world/out1",
+                one_leg({{"destination_ip", "auto"}, {"destination_port", "auto"}, {"source_ip", "auto"}}));
   EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
   EXPECT_EQ(node_.get(node_.path("world/out1", "active"))["transport_params"][0]["source_ip"], "10.8.0.1");
 }
@@ -73,7 +75,8 @@ TEST_F(NmosSender, CannotTakeAnotherStreamsAddress) {
   for (const auto& [group, user] : users)
     EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))), IsRefused(400, user));
   EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to("10.2.1.1", 7001))), IsRefused(400, "h/r1"));
-  EXPECT_EQ(node_.get(node_.path("world/out1", "staged"))["transport_params"][0]["destination_ip"], "239.20.1.1");
+  EXPECT_EQ(node_.get(node_.path("world/out1", "staged"))["transport_params"][0]["destination_ip"],
+            "239.20.1.1");
   EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
 }
 
@@ -81,17 +84,20 @@ TEST_F(NmosSender, FreesItsAddressWhileItIsOff) {
   node_.connect("world/split layer 2", {{"master_enable", false}});
   EXPECT_EQ(sent_to(node_, "world/split layer 2"), "off");
   EXPECT_EQ(sent_to(node_, "world/split layer 1"), "239.20.4.1:5004");
-  EXPECT_THAT(node_.connect("world/split layer 1", one_leg(sending_to("239.20.4.2"))), IsRefused(400, "layer 2"));
+  EXPECT_THAT(node_.connect("world/split layer 1", one_leg(sending_to("239.20.4.2"))),
+              IsRefused(400, "layer 2"));
   EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.20.4.2"))).status, 200);
   EXPECT_THAT(node_.connect("world/split layer 2", {{"master_enable", true}}), IsRefused(400, "world/out1"));
 }
 
 TEST_F(NmosSender, KeepsRoomForRtcp) {
-  PlantNode node("h/receiver",
-                 replaced(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", R"(rtp = { to = "239.20.1.1:5004", sdp = "a" })"),
-                          R"(channel_order = "51")", R"(sdp = "a")"));
-  EXPECT_THAT(node.connect("world/out1", one_leg(sending_to("239.1.1.1", 6001))), IsRefused(400, "even ports"));
-  EXPECT_THAT(node.connect("world/out1/data", one_leg(sending_to("239.20.1.1", 5005))), IsRefused(400, "RTCP"));
+  PlantNode node("h/receiver", replaced(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")",
+                                                 R"(rtp = { to = "239.20.1.1:5004", sdp = "a" })"),
+                                        R"(channel_order = "51")", R"(sdp = "a")"));
+  EXPECT_THAT(node.connect("world/out1", one_leg(sending_to("239.1.1.1", 6001))),
+              IsRefused(400, "even ports"));
+  EXPECT_THAT(node.connect("world/out1/data", one_leg(sending_to("239.20.1.1", 5005))),
+              IsRefused(400, "RTCP"));
 }
 
 TEST_F(NmosSender, ABulkRequestCanSwapTwoAndAnswersForEach) {
@@ -103,7 +109,8 @@ TEST_F(NmosSender, ABulkRequestCanSwapTwoAndAnswersForEach) {
       body.push_back({{"id", name.empty() ? "unknown" : node_.stream(name).id}, {"params", params}});
     }
     std::vector<int> codes;
-    for (const Json& result : Json::parse(node_.ask({"POST", "/x-nmos/connection/v1.1/bulk/senders", {}, body.dump()}).body))
+    for (const Json& result :
+         Json::parse(node_.ask({"POST", "/x-nmos/connection/v1.1/bulk/senders", {}, body.dump()}).body))
       codes.push_back(result["code"]);
     return codes;
   };
@@ -121,9 +128,9 @@ TEST_F(NmosSender, AScheduledActivationLocksItUntilItsTime) {
     const std::string time = how == "absolute" ? time_text(node.now + 2s) : "2:0";
     EXPECT_EQ(node.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), how, time)).status, 202);
     EXPECT_THAT(node.patch("world/out1", {{"master_enable", false}}), IsRefused(423, "scheduled"));
-    EXPECT_FALSE(node.bay.poll(node.now + 1990ms));
+    node.bay.poll(node.now + 1990ms);
     EXPECT_EQ(sent_to(node, "world/out1"), "239.20.1.1:5004");
-    EXPECT_TRUE(node.bay.poll(node.now + 2s));
+    node.bay.poll(node.bay.due().value());
     EXPECT_EQ(sent_to(node, "world/out1"), "239.1.1.1:5004");
     EXPECT_EQ(node.get(node.path("world/out1", "active"))["activation"]["requested_time"], time);
   }
@@ -132,7 +139,8 @@ TEST_F(NmosSender, AScheduledActivationLocksItUntilItsTime) {
 TEST_F(NmosSender, AScheduledActivationCanBeCancelled) {
   node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "1:0"));
   EXPECT_EQ(node_.patch("world/out1", {{"activation", {{"mode", nullptr}}}}).status, 200);
-  EXPECT_FALSE(node_.bay.poll(node_.now + 2s));
+  node_.bay.poll(node_.now + 2s);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.20.1.1:5004");
 }
 
 TEST_F(NmosSender, AScheduledActivationIsJudgedAgainAtItsTime) {
@@ -146,16 +154,28 @@ TEST_F(NmosSender, AScheduledActivationIsJudgedAgainAtItsTime) {
 TEST_F(NmosSender, RefusesWhatIsMalformedAndStagesNoneOfIt) {
   const Json before = node_.get(node_.path("world/out1", "staged"));
   const std::vector<std::string> bodies{
-      "", "[]", "null", R"({"bad":1})", R"({"master_enable":0})", R"({"receiver_id":"x"})", R"({"sender_id":null})",
-      R"({"transport_params":[]})", R"({"transport_params":[{},{}]})", R"({"transport_params":[{"fec_enabled":true}]})",
-      R"({"transport_params":[{"destination_port":65536}]})", R"({"transport_params":[{"destination_port":1.5}]})",
-      R"({"transport_params":[{"destination_ip":"::1"}]})", R"({"transport_params":[{"destination_ip":"0.0.0.0"}]})",
-      R"({"transport_params":[{"source_ip":"10.9.9.9"}]})", R"({"master_enable":false,"activation":{}})",
+      "",
+      "[]",
+      "null",
+      R"({"bad":1})",
+      R"({"master_enable":0})",
+      R"({"receiver_id":"x"})",
+      R"({"sender_id":null})",
+      R"({"transport_params":[]})",
+      R"({"transport_params":[{},{}]})",
+      R"({"transport_params":[{"fec_enabled":true}]})",
+      R"({"transport_params":[{"destination_port":65536}]})",
+      R"({"transport_params":[{"destination_port":1.5}]})",
+      R"({"transport_params":[{"destination_ip":"::1"}]})",
+      R"({"transport_params":[{"destination_ip":"0.0.0.0"}]})",
+      R"({"transport_params":[{"source_ip":"10.9.9.9"}]})",
+      R"({"master_enable":false,"activation":{}})",
       R"({"activation":{"mode":"activate_scheduled_relative"}})",
       R"({"activation":{"mode":"activate_scheduled_relative","requested_time":"9999999999:0"}})",
       R"({"master_enable":)" + std::string(100'000, '[') + std::string(100'000, ']') + "}"};
   for (const std::string& body : bodies)
-    EXPECT_EQ(node_.ask({"PATCH", node_.path("world/out1", "staged"), {}, body}).status, 400) << body.substr(0, 99);
+    EXPECT_EQ(node_.ask({"PATCH", node_.path("world/out1", "staged"), {}, body}).status, 400)
+        << body.substr(0, 99);
   EXPECT_EQ(node_.get(node_.path("world/out1", "staged")), before);
 }
 
@@ -220,7 +240,8 @@ TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
   PlantNode red("h/red");
   PlantNode blue("h/blue");
   red.now += 1h;
-  EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")})).status, 200);
+  EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")})).status,
+            200);
   blue.bay.follow(red.ask({"GET", kRecordPath}).body);
   EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
   EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
@@ -250,37 +271,54 @@ TEST_F(NmosInput, FollowsAnSdpFileWithOneLeg) {
 
 TEST_F(NmosInput, TakesBothLegsOfATwinsOwnSdpFile) {
   PlantNode red("h/red");
-  EXPECT_EQ(node_.connect("v1/xs", with_sdp(red.ask({"GET", red.path("safe/out1", "transportfile")}).body)).status, 200);
+  EXPECT_EQ(
+      node_.connect("v1/xs", with_sdp(red.ask({"GET", red.path("safe/out1", "transportfile")}).body)).status,
+      200);
   EXPECT_EQ(taken(node_, "v1/xs").listen.to_string(), "239.21.1.1:5004");
-  EXPECT_EQ(taken(node_, "v1/xs").second_leg, (SecondLeg{ip("239.22.1.1").plus(5004), "blue", ip("10.9.0.6")}));
+  EXPECT_EQ(taken(node_, "v1/xs").second_leg,
+            (SecondLeg{ip("239.22.1.1").plus(5004), "blue", ip("10.9.0.6")}));
 }
 
 TEST_F(NmosInput, TakesTwoSourcesOfOneGroupAsLegs) {
-  node_.connect("v1/xs", with_sdp(replaced(kXsSdp, "232.1.1.1 10.8.0.9", "232.1.1.1 10.8.0.9 10.9.0.9") + "a=ssrc-group:DUP 1 2\n"));
-  EXPECT_EQ(taken(node_, "v1/xs").second_leg, (SecondLeg{ip("232.1.1.1").plus(6000), "blue", ip("10.9.0.9")}));
+  node_.connect("v1/xs", with_sdp(replaced(kXsSdp, "232.1.1.1 10.8.0.9", "232.1.1.1 10.8.0.9 10.9.0.9") +
+                                  "a=ssrc-group:DUP 1 2\n"));
+  EXPECT_EQ(taken(node_, "v1/xs").second_leg,
+            (SecondLeg{ip("232.1.1.1").plus(6000), "blue", ip("10.9.0.9")}));
 }
 
 TEST_F(NmosInput, RefusesAFormatThatIsNotItsCameras) {
-  const std::map<std::string, std::string> changes{
-      {"jxsv", "raw"},       {"width=1920", "width=1280"}, {"height=1080", "height=720"}, {"interlace; ", ""},
-      {"depth=10", "depth=8"}, {"4:2:2", "4:4:4"},         {"rate=25", "rate=50"},        {"BT709", "BT2020"},
-      {"TCS=SDR", "TCS=HLG"}, {"packetmode=0", "RANGE=FULL"}, {"RTP/AVP", "RTP/SAVP"}};
+  const std::map<std::string, std::string> changes{{"jxsv", "raw"},
+                                                   {"width=1920", "width=1280"},
+                                                   {"height=1080", "height=720"},
+                                                   {"interlace; ", ""},
+                                                   {"depth=10", "depth=8"},
+                                                   {"4:2:2", "4:4:4"},
+                                                   {"rate=25", "rate=50"},
+                                                   {"BT709", "BT2020"},
+                                                   {"TCS=SDR", "TCS=HLG"},
+                                                   {"packetmode=0", "RANGE=FULL"},
+                                                   {"RTP/AVP", "RTP/SAVP"}};
   for (const auto& [from, to] : changes)
-    EXPECT_THAT(node_.patch("v1/xs", with_sdp(replaced(kXsSdp, from, to))), IsRefused(400, "another format")) << to;
+    EXPECT_THAT(node_.patch("v1/xs", with_sdp(replaced(kXsSdp, from, to))), IsRefused(400, "another format"))
+        << to;
   EXPECT_THAT(node_.patch("v1/xs/data", with_sdp(kXsSdp)), IsRefused(400, "video/smpte291"));
 }
 
 TEST_F(NmosInput, FindsItsSoundAmongOtherMedia) {
-  const std::string sdp = kXsSdp + "m=audio 6002 RTP/AVP 97\nc=IN IP4 10.9.0.1\na=rtpmap:97 L24/48000/2\na=mediaclk:direct=77\n";
+  const std::string sdp =
+      kXsSdp + "m=audio 6002 RTP/AVP 97\nc=IN IP4 10.9.0.1\na=rtpmap:97 L24/48000/2\na=mediaclk:direct=77\n";
   EXPECT_EQ(node_.connect("v1/xs/sound", with_sdp(sdp)).status, 200);
   EXPECT_EQ(taken(node_, "v1/xs/sound").listen.to_string(), "10.9.0.1:6002");
   EXPECT_EQ(taken(node_, "v1/xs/sound").media_clock_offset, 77);
-  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "48000/2", "48000/8"))), IsRefused(400, "format"));
-  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "10.9.0.1", "10.7.7.7"))), IsRefused(400, "interface_ip"));
+  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "48000/2", "48000/8"))),
+              IsRefused(400, "format"));
+  EXPECT_THAT(node_.patch("v1/xs/sound", with_sdp(replaced(sdp, "10.9.0.1", "10.7.7.7"))),
+              IsRefused(400, "interface_ip"));
 }
 
 TEST_F(NmosInput, StaysWhereItIsWhenItsFormatIsChanged) {
-  node_.connect("v1/xs/sound", with_sdp("v=0\nm=audio 6002 RTP/AVP 97\nc=IN IP4 239.1.1.1\na=rtpmap:97 L24/48000/2\n"));
+  node_.connect("v1/xs/sound",
+                with_sdp("v=0\nm=audio 6002 RTP/AVP 97\nc=IN IP4 239.1.1.1\na=rtpmap:97 L24/48000/2\n"));
   node_.bay.reload(parse_show(replaced(kPlant, "L24/48000/2", "L16/48000/2")), two_networks());
   EXPECT_EQ(taken(node_, "v1/xs/sound").listen.to_string(), "239.1.1.1:6002");
   EXPECT_EQ(node_.connect("v1/xs/sound", {}).status, 200);
@@ -294,7 +332,8 @@ TEST_F(NmosInput, SharesAGroupOnlyForASourceOfItsOwn) {
   EXPECT_THAT(join("v1/xs/data", nullptr), IsRefused(400, "v1/xs/sound already comes in"));
   EXPECT_THAT(join("v1/xs/data", "10.8.0.9"), IsRefused(400, "v1/xs/sound already comes in"));
   EXPECT_EQ(join("v1/xs/data", "10.8.0.10").status, 200);
-  EXPECT_THAT(node_.connect("v1/xs", with_legs({{{"source_ip", "10.8.0.9"}}, Json::object()})), IsRefused(400, "both legs"));
+  EXPECT_THAT(node_.connect("v1/xs", with_legs({{{"source_ip", "10.8.0.9"}}, Json::object()})),
+              IsRefused(400, "both legs"));
 }
 
 TEST_F(NmosInput, IsAsItWasWhenSwitchedOffAndOn) {
@@ -308,11 +347,13 @@ TEST_F(NmosInput, IsAsItWasWhenSwitchedOffAndOn) {
 }
 
 TEST(NmosAccess, OnlyListedAddressesChangeAnything) {
-  const auto status = [](const std::string& text, const std::string& peer, const http::Headers& headers = {}) {
+  const auto status = [](const std::string& text, const std::string& peer,
+                         const http::Headers& headers = {}) {
     PlantNode node("v1", text);
     EXPECT_EQ(node.ask({.target = node.path("v1/xs", "active"), .peer = peer}).status, 200);
     const unsigned single = node.ask({"PATCH", node.path("v1/xs", "staged"), headers, "{}", {}, peer}).status;
-    EXPECT_EQ(node.ask({"POST", "/x-nmos/connection/v1.1/bulk/receivers", headers, "[]", {}, peer}).status, single);
+    EXPECT_EQ(node.ask({"POST", "/x-nmos/connection/v1.1/bulk/receivers", headers, "[]", {}, peer}).status,
+              single);
     return single;
   };
   EXPECT_EQ(status(kPlant, "::1"), 200);

@@ -1,5 +1,6 @@
 // A whole show of real processes, whose stream a control system moves at both ends.
 #include <csignal>
+#include <cstring>
 #include <set>
 
 #include "interop/patch.h"
@@ -52,7 +53,9 @@ class LiveNmos : public testing::Test {
                          registry_address_.to_string());
     };
     const std::string own = registry_address_.ip_string();
-    file_ = patch_.folder.write("show.toml", fmt::format(R"(name = "s"
+    file_ = patch_.folder.write(
+        "show.toml",
+        fmt::format(R"(name = "s"
       network.paths = 1
       video.fps = 10
       [[venue]]
@@ -72,8 +75,8 @@ class LiveNmos : public testing::Test {
       name = "out1"
       format = "raw 64x36 4:2:2 8-bit"
       rtp = {{ to = "{}", from = "{}", twin = {{ to = "{}", from = "{}" }} }})",
-        next_node(), nmos(0), in_.to_string(), next_node(), next_node(), next_node(), next_node(), nmos(1), next_node(), nmos(2),
-        to_[0].to_string(), own, to_[1].to_string(), own));
+                    next_node(), nmos(0), in_.to_string(), next_node(), next_node(), next_node(), next_node(),
+                    nmos(1), next_node(), nmos(2), to_[0].to_string(), own, to_[1].to_string(), own));
     const Outcome secrets = run_framelock({"secrets", file_});
     ASSERT_EQ(secrets.status, 0) << secrets.output;
     for (const char* name : {"h/r1", "h/r2", "h/r3"}) start("router", name);
@@ -86,7 +89,8 @@ class LiveNmos : public testing::Test {
 
   void start(const std::string& role, const std::string& name) {
     nodes_.erase(name);
-    nodes_.try_emplace(name, std::vector<std::string>{FRAMELOCK_PROGRAM, role, file_, name}, patch_.folder / "log");
+    nodes_.try_emplace(name, std::vector<std::string>{FRAMELOCK_PROGRAM, role, file_, name},
+                       patch_.folder / "log");
   }
   void start_edges() {
     start("venue", "v1");
@@ -94,11 +98,12 @@ class LiveNmos : public testing::Test {
     start("receiver", "h/blue");
   }
 
-  unsigned connect(std::size_t api, const std::string& kind, Json body) {
+  unsigned connect(std::size_t api, const std::string& kind, Json body, const std::string& delay = "") {
     const http::Remote node{apis_.at(api).ip_string(), apis_.at(api).port};
     const std::string path = "/x-nmos/connection/v1.1/single/" + kind + "/";
     const std::string id = Json::parse(http::fetch(node, {"GET", path}).body).at(0);
-    body["activation"]["mode"] = "activate_immediate";
+    body["activation"]["mode"] = delay.empty() ? "activate_immediate" : "activate_scheduled_relative";
+    if (!delay.empty()) body["activation"]["requested_time"] = delay;
     return http::fetch(node, {"PATCH", path + id + "staged", {}, body.dump()}).status;
   }
 
@@ -109,10 +114,11 @@ class LiveNmos : public testing::Test {
     for (int count = 0; count < 5; ++count) {
       for (const Buffer& packet : encoder_.play(++frame_, {picture}))
         camera_.send({.peer = to, .bytes = packet, .packet_bytes = packet.size()});
-      std::this_thread::sleep_until(next_ = std::max(next_, std::chrono::steady_clock::now() - 100ms) + 100ms);
+      std::this_thread::sleep_until(next_ =
+                                        std::max(next_, std::chrono::steady_clock::now() - 100ms) + 100ms);
       for (std::size_t index = 0; index < devices_.size(); ++index) {
         const auto look = [&](const Batch& batch, Duration /*age*/) {
-          if (std::ranges::search(batch.bytes, Bytes(picture).first(16))) showing.insert(index);
+          if (memmem(batch.bytes.data(), batch.bytes.size(), picture.data(), 16) != nullptr) showing.insert(index);
         };
         while (devices_.at(index).receive(space_, look) > 0) continue;
       }
@@ -131,7 +137,8 @@ class LiveNmos : public testing::Test {
   Registry registry_{registry_address_};
   std::array<Address, 3> apis_{patch_.port(), patch_.port(), patch_.port()};
   std::array<Address, 4> to_{patch_.port(), patch_.port(), patch_.port(), patch_.port()};
-  std::array<UdpSocket, 4> devices_{UdpSocket(to_[0]), UdpSocket(to_[1]), UdpSocket(to_[2]), UdpSocket(to_[3])};
+  std::array<UdpSocket, 4> devices_{UdpSocket(to_[0]), UdpSocket(to_[1]), UdpSocket(to_[2]),
+                                    UdpSocket(to_[3])};
   Address in_ = patch_.port();
   UdpSocket camera_{patch_.port()};
   rtp::Recorder encoder_{rtp::kRaw, Rate{10, 1}};
@@ -145,9 +152,13 @@ class LiveNmos : public testing::Test {
 
 TEST_F(LiveNmos, AStreamMovesAtBothEndsAndStaysThereAfterAReloadAndACrash) {
   ASSERT_TRUE(comes_to_show(in_, {0, 1}));
-  const auto device = [&](std::size_t index) { return sending_to(to_.at(index).ip_string(), to_.at(index).port); };
+  const auto device = [&](std::size_t index) {
+    return sending_to(to_.at(index).ip_string(), to_.at(index).port);
+  };
   const Address moved = patch_.port();
-  EXPECT_EQ(connect(0, "receivers", {{"transport_params", Json::array({{{"destination_port", moved.port}}})}}), 200);
+  EXPECT_EQ(
+      connect(0, "receivers", {{"transport_params", Json::array({{{"destination_port", moved.port}}})}}),
+      200);
   EXPECT_EQ(connect(1, "senders", with_legs({device(2), device(3)})), 200);
   ASSERT_TRUE(comes_to_show(moved, {2, 3}));
 
@@ -156,7 +167,7 @@ TEST_F(LiveNmos, AStreamMovesAtBothEndsAndStaysThereAfterAReloadAndACrash) {
   start_edges();
   ASSERT_TRUE(comes_to_show(moved, {2, 3}));
 
-  EXPECT_EQ(connect(2, "senders", with_legs({{{"rtp_enabled", false}}, device(1)})), 200);
+  EXPECT_EQ(connect(2, "senders", with_legs({{{"rtp_enabled", false}}, device(1)}), "1:200000000"), 202);
   ASSERT_TRUE(comes_to_show(moved, {1}));
   EXPECT_EQ(connect(0, "receivers", {{"master_enable", false}}), 200);
   EXPECT_TRUE(eventually([&] { return registry_.find("receiver v1/a")["subscription"]["active"] == false; }));

@@ -50,7 +50,8 @@ TEST(NmosResources, ASendersFlowIsAsBcp006Asks) {
   EXPECT_EQ(sender["bit_rate"], 106'000);
   EXPECT_EQ(find(node, "sources", "world/out1/sound1")["channels"][3]["symbol"], "LFE");
   EXPECT_EQ(find(node, "flows", "world/out1/data")["media_type"], "video/smpte291");
-  EXPECT_EQ(find(node, "senders", "world/out1/sound1")["tags"]["urn:x-nmos:tag:grouphint/v1.0"][0], "world/out1:sound1");
+  EXPECT_EQ(find(node, "senders", "world/out1/sound1")["tags"]["urn:x-nmos:tag:grouphint/v1.0"][0],
+            "world/out1:sound1");
 }
 
 TEST(NmosResources, AnInputSaysWhatItTakesAndWhereFrom) {
@@ -67,7 +68,8 @@ TEST(NmosResources, AnInputSaysWhatItTakesAndWhereFrom) {
   EXPECT_EQ(after["caps"], before["caps"]);
   EXPECT_EQ(find(node, "receivers", "v1/small"), other);
   node.connect("v1/xs", {{"master_enable", false}});
-  EXPECT_EQ(find(node, "receivers", "v1/xs")["subscription"], (Json{{"active", false}, {"sender_id", nullptr}}));
+  EXPECT_EQ(find(node, "receivers", "v1/xs")["subscription"],
+            (Json{{"active", false}, {"sender_id", nullptr}}));
 }
 
 class NmosRegistration : public testing::Test {
