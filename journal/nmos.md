@@ -16,6 +16,9 @@ Two other ways were weighed, and not built:
 | Write the connection into the show file | Every node reads that file, a service may not write it, and an engineer's next copy would undo the connection. |
 | Keep connections in the schedule | A gateway has no part in one, and must listen in the right place before it has heard from any router. |
 
+Copying the show costs little. On a receiver with 300 senders, on a busy machine, two single activations were answered in 33 and 22 ms,
+with their writes to disk, and one bulk request for all 300 in 65 ms.
+
 ## Twins
 
 The two legs of a sender leave two processes, and IS-05 wants one sender with two legs. One sender for each leg would leave
@@ -54,6 +57,7 @@ and data on two. No router ran, so no media flowed: `LiveNmos` is the test that 
 | BCP-006-01-01 | twins | 18 | 0 | 1 | 0 | 4 | 10 |
 
 A gateway has no senders and a receiver no inputs, so each suite's tests of the other kind report that they could not test.
+Counting a test that either passes, they have 39, 61, 56 and 21 passes, in the order of the table.
 
 - DNS-SD was off, which disables the tests of discovery, heartbeats and failing over between registries. The nodes registered with the suite's
   own mock registry, run as a separate process, and the suite read it back. `NmosRegistration` tests heartbeats and restarts.

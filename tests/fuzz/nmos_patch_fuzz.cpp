@@ -14,7 +14,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto& streams = node.bay.streams();
   // The API asks no more of them than which streams there are.
   nmos::Resources resources;
-  for (const auto& stream : streams) resources.push_back({stream.is_sender() ? "sender" : "receiver", stream.id});
+  for (const auto& stream : streams)
+    resources.push_back({stream.is_sender() ? "sender" : "receiver", stream.id});
   const auto ask = [&](const char* method, const std::string& path, const std::string& body) {
     nmos::answer(node.bay, resources, {method, path, {}, body, {}, "127.0.0.1"}, node.now += 1ms);
   };

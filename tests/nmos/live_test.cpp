@@ -118,7 +118,8 @@ class LiveNmos : public testing::Test {
                                         std::max(next_, std::chrono::steady_clock::now() - 100ms) + 100ms);
       for (std::size_t index = 0; index < devices_.size(); ++index) {
         const auto look = [&](const Batch& batch, Duration /*age*/) {
-          if (memmem(batch.bytes.data(), batch.bytes.size(), picture.data(), 16) != nullptr) showing.insert(index);
+          if (memmem(batch.bytes.data(), batch.bytes.size(), picture.data(), 16) != nullptr)
+            showing.insert(index);
         };
         while (devices_.at(index).receive(space_, look) > 0) continue;
       }
