@@ -61,6 +61,7 @@ The last column names what a later entry has replaced.
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
+| [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
@@ -87,6 +88,7 @@ The last column names what a later entry has replaced.
 | [free-running-sound](free-running-sound.md) | Resampling so that twin gateways make the same bytes. | Who lays the course, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
+| [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
