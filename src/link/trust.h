@@ -19,6 +19,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kStatus:
     case Topic::kFacts:
     case Topic::kHistory:
+    case Topic::kCameraUse:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -51,10 +52,8 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:
       return role == Role::kRouter || role == Role::kDesk;
-    case Topic::kCameraUse:
-      return role != Role::kReceiver;
     case Topic::kSourceStatus:
-      return role == Role::kVenue;
+      return role == Role::kVenue || role == Role::kReceiver;
     case Topic::kReceiverReport:
       return role != Role::kVenue;
   }

@@ -33,6 +33,9 @@ class Decryptor {
  public:
   explicit Decryptor(const Keyring& keyring) : keyring_(keyring) {}
 
+  /// Learns which senders have a key that is not their own: the second of twin receivers has the first's.
+  void set_show(const Show& show);
+
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain);
 
@@ -53,9 +56,11 @@ class Decryptor {
     KeyId id;
     SessionCipher cipher;
   };
+  KeyId key_for(const PacketHeader& header) const;
   Key* find(const PacketHeader& header);
 
   Keyring keyring_;
+  std::map<Id, KeyId> shared_keys_;  ///< By sender.
   Buffer scratch_;
   std::map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
 };

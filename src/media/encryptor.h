@@ -17,7 +17,7 @@ class Encryptor {
   /// key.
   void begin(const PacketHeader& header, ShowTime now, KeyId recipient = kRootKey);
   /// Whether that node can read the batch too.
-  bool suits(KeyId recipient) const { return key_of(header_.kind, self_, recipient) == key_; }
+  bool suits(KeyId recipient) const { return key_of(header_.kind, keyring_.key(), recipient) == key_; }
   /// All of a batch's payloads are one size.
   void add(std::uint32_t index, Bytes payload);
   /// It may be sent to every node that it suits, until the next `begin`.

@@ -73,8 +73,8 @@ inline std::uint32_t stamp_us(ShowTime time) {
 
 /// The key that protects a packet: that of its less trusted end. So each receiver of an output gets a copy
 /// that no other but its twin can read or forge.
-inline KeyId key_of(PacketKind kind, Id sender, KeyId recipient) {
-  if (kind == PacketKind::kSource) return edge_key(sender);
+inline KeyId key_of(PacketKind kind, KeyId sender, KeyId recipient) {
+  if (kind == PacketKind::kSource) return sender;
   return kind == PacketKind::kFetch || kind == PacketKind::kRelay ? kRootKey : recipient;
 }
 

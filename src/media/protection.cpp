@@ -244,13 +244,20 @@ Rows parity_for_few_copies(const Route& route, const Shape& shape, int copies_le
   return first_rows(rows) & ~first_rows(shape.data_rows);
 }
 
+/// A LAN seldom loses a packet, but any one peer may fail.
+std::vector<RowShare> plain_copies(const Route& route, const Shape& shape) {
+  std::vector<RowShare> shares;
+  shares.reserve(route.lanes.size());
+  for (const Lane& lane : route.lanes) shares.push_back({lane, first_rows(shape.data_rows)});
+  return shares;
+}
+
 std::vector<RowShare> whole_copies(const Route& route, const Shape& shape, std::uint64_t turn) {
   std::vector<RowShare> shares = duplicate(route, shape, turn);
   const std::size_t dealt = shares.size();
   const int copies_left = std::max(route.paths() - 1, 1);
   if (copies_left < kPathsLeftByAFailure && route.cover != Cover::kLossOnly) {
-    for (RowShare& share : shares)
-      share.rows |= share.lane.path == kLan ? 0 : parity_for_few_copies(route, shape, copies_left);
+    for (RowShare& share : shares) share.rows |= parity_for_few_copies(route, shape, copies_left);
   }
   if (route.cover == Cover::kAnyPathOrPeer) back_up_peers(route, shape, shares);
   // Whole copies alone leave a hole wherever every path loses the same packet.
@@ -357,7 +364,8 @@ std::vector<RowShare> hedge(const Route& route, const Shape& shape, std::uint64_
 
 std::vector<RowShare> allot_rows(const Route& route, const Shape& shape, std::uint64_t turn) {
   if (std::ranges::any_of(route.lanes, &Lane::is_in_doubt)) return hedge(route, shape, turn);
-  if (route.lanes.empty() || route.lanes.front().path == kLan || route.protection == Protection::kDuplicate)
+  if (!route.lanes.empty() && route.lanes.front().path == kLan) return plain_copies(route, shape);
+  if (route.lanes.empty() || route.protection == Protection::kDuplicate)
     return whole_copies(route, shape, turn);
   if (route.covers_two_paths && route.paths() > 2) return cover_two_paths(route, shape, turn);
   std::vector<RowShare> coded = coded_copy(route, shape, turn);

@@ -43,7 +43,7 @@ void ProxyClient::watch(MonoTime now, const std::set<Id>& cameras) {
   std::map<Id, std::vector<Subscription>> subscriptions;
   for (const Id id : cameras) {
     const Camera* camera = lookup(node_.show().cameras, id);
-    if (camera == nullptr) continue;
+    if (camera == nullptr || camera->proxy == Id{}) continue;
     watched.flows[camera->proxy] = node_.show().flows.at(camera->proxy);
     subscriptions[camera->venue].push_back({camera->proxy, 0, kForever, Priority::kProxy, kTileLife});
   }

@@ -70,7 +70,8 @@ void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_ve
   for (const auto& entry : asked_) by_gateway.try_emplace(entry.first);
   for (auto& entry : by_venue) {
     tidy(entry.second);
-    for (const Id gateway : node_.show().sites.at(entry.first).gateways) by_gateway[gateway] = entry.second;
+    for (const Id gateway : node_.show().sites.at(entry.first).gateways)
+      std::ranges::copy(entry.second, std::back_inserter(by_gateway[gateway]));
   }
   for (auto& [venue, subscriptions] : by_gateway) {
     Asked& asked = asked_[venue];
@@ -110,7 +111,8 @@ MonoTime Subscriber::poll(MonoTime now) {
   next_ = node_.slow_beat_after(now);
   for (auto& [gateway, heard] : heard_) {
     const bool has_lapsed = heard.lapses <= now;
-    if (std::exchange(heard.has_lapsed, has_lapsed) != has_lapsed) sum_up(now, heard.venue);
+    if (std::exchange(heard.has_lapsed, has_lapsed) == has_lapsed) continue;
+    for (const Id venue : heard.venues) sum_up(now, venue);
   }
   std::erase_if(asked_, [&](const auto& entry) {
     const auto& [venue, asked] = entry;
@@ -132,10 +134,10 @@ void Subscriber::on_source_status(MonoTime now, const Message& message) {
     const Duration older_by = last->source_status.said - source_status->said;
     if (older_by > 0ns && older_by < kSourceStatusLapse) return;
   }
-  const Id venue = node_.show().nodes.at(message.from).site;
+  const std::vector<Id>& venues = node_.show().nodes.at(message.from).venues;
   twins_.take(now, message.from, *source_status);
-  heard_[message.from] = {std::move(*source_status), now + kSourceStatusLapse, venue};
-  sum_up(now, venue);
+  heard_[message.from] = {std::move(*source_status), now + kSourceStatusLapse, venues};
+  for (const Id venue : venues) sum_up(now, venue);
 }
 
 void Subscriber::sum_up(MonoTime now, Id venue) {

@@ -35,7 +35,7 @@ class Subscriber {
   struct Heard {
     SourceStatus source_status;
     MonoTime lapses;
-    Id venue{};
+    std::vector<Id> venues;
     bool has_lapsed = false;
   };
   void tell(MonoTime now, Id venue, Asked& asked);

@@ -161,6 +161,8 @@ class TrafficCount {
   }
 
   void add_cameras(Id hub, const Demand& demand) {
+    for (const auto& [venue, choices] : demand.choices_at_venue)
+      add_near_gateways(show_.sites.at(venue), hub, demand);
     for (const Path path : live_paths_) {
       double into_hub = 0;
       std::vector<Offer> offers_anywhere;
@@ -168,11 +170,10 @@ class TrafficCount {
         std::vector<Offer> offers;
         const double certain = gather_offers({venue, hub}, path, demand, offers);
         const double mbps = certain + keep_largest(offers, choices);
-        traffic_.lines[{venue, hub}][path] += mbps;
-        traffic_.lines[{venue, Id{}}][path] += mbps;
-        for (const Id gateway : show_.sites.at(venue).gateways)
-          traffic_.nodes[gateway].out_mbps += mbps / static_cast<double>(gateways_at(venue));
-        into_hub += certain;
+        add_far_gateways(venue, hub, path, mbps);
+        const double from_afar = share_from_afar(venue, hub);
+        into_hub += certain * from_afar;
+        for (Offer& offer : offers) offer.mbps *= from_afar;
         offers_anywhere.insert(offers_anywhere.end(), offers.begin(), offers.end());
       }
       into_hub += keep_largest(offers_anywhere, demand.choices);
@@ -208,8 +209,46 @@ class TrafficCount {
   const Traffic& traffic() const { return traffic_; }
 
  private:
+  double share_from_afar(Id venue, Id hub) const {
+    const std::vector<Id>& gateways = show_.sites.at(venue).gateways;
+    const auto is_far = [&](Id gateway) { return show_.nodes.at(gateway).site != hub; };
+    return static_cast<double>(std::ranges::count_if(gateways, is_far)) /
+           static_cast<double>(gateways.size());
+  }
+
+  /// `mbps` is for all the venue's gateways together, were they all outside the hub.
+  void add_far_gateways(Id venue, Id hub, Path path, double mbps) {
+    const std::vector<Id>& gateways = show_.sites.at(venue).gateways;
+    for (const Id gateway : gateways) {
+      const Id from = show_.nodes.at(gateway).site;
+      if (from == hub) continue;
+      traffic_.nodes[gateway].out_mbps += mbps / static_cast<double>(gateways_at(venue));
+      for (const Line& line : {Line{from, hub}, Line{from, Id{}}})
+        traffic_.lines[line][path] += mbps / static_cast<double>(gateways.size());
+    }
+  }
+
+  /// A gateway in the hub itself sends each holder a plain copy.
+  void add_near_gateways(const Site& venue, Id hub, const Demand& demand) {
+    const std::vector<Id>& routers = show_.sites.at(hub).routers;
+    const auto copies = static_cast<double>(std::min(kLeastHolders, routers.size()));
+    const double headers = show_.mtu / static_cast<double>(symbol_bytes(show_));
+    for (const Id gateway : venue.gateways) {
+      if (show_.nodes.at(gateway).site != hub) continue;
+      std::vector<Offer> offers;
+      const double certain = gather_offers(
+          venue, demand, offers, [&](Id flow) { return copies * headers * show_.flows.at(flow).mbps; });
+      const double mbps = certain + keep_largest(offers, demand.choices_at_venue.at(venue.id));
+      traffic_.nodes[gateway].out_mbps += mbps;
+      for (const Id router : routers)
+        traffic_.nodes[router].in_mbps += mbps / static_cast<double>(routers.size());
+    }
+  }
+
+  /// Those of a cascade each send all of it, all the time.
   std::size_t gateways_at(Id venue) const {
-    return conditions_.twins_are_alone ? 1 : show_.sites.at(venue).gateways.size();
+    const Site& site = show_.sites.at(venue);
+    return conditions_.twins_are_alone && !site.is_cascade ? 1 : site.gateways.size();
   }
 
   /// At the busiest, as few as the usual three, less one that is dead, take all that comes to a hub.
@@ -235,10 +274,14 @@ class TrafficCount {
     std::vector<Duration> ways;
     ways.reserve(live_paths_.size());
     for (const Path live : live_paths_) ways.push_back(all_ways[live - 1]);
-    const auto cost_of = [&](Id id) {
+    return gather_offers(venue, demand, offers, [&](Id id) {
       return flow_mbps(show_.flows.at(id), line.second, ways, all_ways[path - 1],
                        demand.shortest_delay.at(venue.id));
-    };
+    });
+  }
+
+  double gather_offers(const Site& venue, const Demand& demand, std::vector<Offer>& offers,
+                       const std::function<double(Id flow)>& cost_of) const {
     double certain = 0;
     for (const Id sound : venue.sounds) certain += demand.sounds.contains(sound) ? cost_of(sound) : 0;
     for (const Id camera : venue.cameras) {
@@ -260,16 +303,16 @@ class TrafficCount {
   /// On the path that has `own_way`. Only those that are in time carry a share.
   double flow_mbps(const Flow& flow, Id hub, const std::vector<Duration>& ways, Duration own_way,
                    Duration delay) {
-    const Crossing crossing = plan_crossing({show_.rate, flow.intake}, ways, delay - flow.intake);
+    const Crossing crossing = plan_crossing({show_.rate, flow}, ways, delay - flow.intake);
     if (!crossing.takes(own_way)) return 0;
     const auto paths = std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); });
     const std::size_t gateways = gateways_at(flow.site);
-    const double mbps =
-        static_cast<double>(gateways) *
-        cost_.mbps(flow.mbps, static_cast<Path>(paths),
-                   std::min(kLeastHolders, show_.sites.at(hub).routers.size()),
-                   gateways > 1 ? Part::kEvenRows : Part::kAllRows, crossing.calls_for_slices(show_.rate)) /
-        static_cast<double>(paths);
+    const double mbps = static_cast<double>(gateways) *
+                        cost_.mbps(flow.mbps, static_cast<Path>(paths),
+                                   std::min(kLeastHolders, show_.sites.at(hub).routers.size()),
+                                   gateways > 1 && !flow.is_cascaded ? Part::kEvenRows : Part::kAllRows,
+                                   crossing.calls_for_slices(show_.rate)) /
+                        static_cast<double>(paths);
     if (!conditions_.counts_bursts) return mbps;
     // Every camera's frame leaves at the same instant, and may queue only for the time that it has to spare.
     const Duration to_leave =

@@ -204,6 +204,12 @@ Findings examine(const Show& show) {
     if (used_venues.contains(venue)) examine_gateways(show, show.sites.at(venue), findings);
   }
   examine_receivers(show, findings);
+  for (const auto& [id, site] : show.sites) {
+    if (!site.is_cascade || site.gateways.size() > 1) continue;
+    findings.single_points.push_back(fmt::format(
+        "the cascade of {} stops when {} does; give that a twin, or deliver the output to a second hub",
+        site.name, show.name_of(site.gateways.front())));
+  }
 
   const auto warn = [&](bool amiss, const std::string& warning) {
     if (amiss) findings.warnings.push_back(warning);

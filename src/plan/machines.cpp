@@ -50,7 +50,7 @@ class WorkCount {
     Work& work = work_[gateway.id];
     for (const TakenStream& stream : streams_taken_by(show_, gateway))
       work.lan.in_mbps += headers_ * show_.flows.at(stream.flow).mbps;
-    for (const Id camera : show_.sites.at(gateway.site).cameras)
+    for (const Id camera : show_.sites.at(gateway.venue()).cameras)
       work.held_mbps += show_.cameras.at(camera).mbps;
   }
 

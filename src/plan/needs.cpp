@@ -9,6 +9,7 @@
 #include "plan/budget.h"
 #include "plan/machines.h"
 #include "plan/ports.h"
+#include "show/cascade.h"
 
 namespace framelock {
 namespace {
@@ -32,12 +33,22 @@ std::string describe_production(const Show& show, const Production& production) 
     text += fmt::format("  {:<20}{:>5.0f} ms  {}\n", what, to_ms(time), remark);
   };
   row("delay", delay,
-      fmt::format("{}{:.0f} from {}, {:.0f} to send, {:.0f} in hand for trouble ({} for a resend)",
-                  budget.intake > 0ns
-                      ? fmt::format("{:.0f} for a camera to deliver its frame, ", to_ms(budget.intake))
-                      : "",
-                  to_ms(budget.way), show.name_of(budget.farthest_venue), to_ms(budget.sending),
-                  to_ms(budget.in_hand), budget.has_time_to_resend() ? "enough" : "too little"));
+      fmt::format(
+          "{}{:.0f} from {}, {:.0f} to send, {:.0f} in hand for trouble ({} for a resend)",
+          budget.intake > 0ns
+              ? fmt::format("{:.0f} for {} to deliver its frame, ", to_ms(budget.intake),
+                            show.sites.at(budget.farthest_venue).is_cascade ? "the cascade" : "a camera")
+              : "",
+          to_ms(budget.way), show.name_of(budget.farthest_venue), to_ms(budget.sending),
+          to_ms(budget.in_hand), budget.has_time_to_resend() ? "enough" : "too little"));
+  for (const Id output : cascades_of(show, production)) {
+    std::vector<std::string> gateways;
+    for (const Id gateway : show.sites.at(show.cameras.at(output).venue).gateways)
+      gateways.push_back(show.name_of(gateway));
+    row("cascade", std::chrono::ceil<std::chrono::milliseconds>(delay_to_cascade(show, production, output)),
+        fmt::format("is the least delay that takes {}, which comes through {}", show.name_of(output),
+                    fmt::join(gateways, " and ")));
+  }
   for (const auto& [receiver, time] : playout_times(show, production))
     row("capture to playout", time, "at " + receiver + ", for picture and sound alike");
   row("lead", budget.lead, "from a take reaching the routers to its cut");
@@ -66,7 +77,9 @@ std::string describe_paths(const Show& show, const TrafficRange& traffic, std::s
                                                  std::ceil(traffic.worst.mbps(line, path))));
     }
   };
-  for (const Id venue : show.venue_order) row(venue, "out", {venue, Id{}});
+  for (const Id venue : show.venue_order) {
+    if (show.nodes.at(show.sites.at(venue).gateways.front()).site == venue) row(venue, "out", {venue, Id{}});
+  }
   for (const Id hub : show.hub_order) {
     row(hub, "in", {Id{}, hub});
     row(hub, "out", {hub, Id{}});
@@ -139,9 +152,11 @@ std::string describe_nodes(const Show& show, std::size_t width) {
 }  // namespace
 
 std::string describe_needs(const Show& show) {
+  const auto cameras =
+      std::ranges::count_if(show.camera_order, [&](Id id) { return !show.outputs.contains(id); });
   std::string text = fmt::format(
       "Show {}: {}, {}, {} and {}, at {} frames a second\n", show.name,
-      counted(show.venue_order.size(), "venue"), counted(show.cameras.size(), "camera"),
+      counted(show.venue_order.size(), "venue"), counted(static_cast<std::size_t>(cameras), "camera"),
       counted(show.hub_order.size(), "hub"), counted(show.outputs.size(), "output"), show.rate.to_string());
   for (const Id production : show.production_order)
     text += describe_production(show, show.productions.at(production));

@@ -30,7 +30,8 @@ std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& ga
     for (std::size_t leg = 0; leg < input.legs(); ++leg)
       streams.push_back({flow, as_taken_by(gateway, input.on_leg(leg)).listen});
   };
-  const Site& site = show.sites.at(gateway.site);
+  if (gateway.role != Role::kVenue) return streams;
+  const Site& site = show.sites.at(gateway.venue());
   for (const Id id : site.cameras) {
     const Camera& camera = show.cameras.at(id);
     if (const auto* source = std::get_if<RtpSource>(&camera.source)) {

@@ -62,7 +62,7 @@ class Maker final : public rtp::ServiceLoop {
 
   void on_show() override {
     std::map<Id, Stream> kept;
-    for (const Id id : show().sites.at(show().nodes.at(self()).site).cameras) {
+    for (const Id id : show().sites.at(show().nodes.at(self()).venue()).cameras) {
       if (!serves(id)) continue;
       const Camera& camera = show().cameras.at(id);
       Stream& stream = kept[id] = std::move(streams_[id]);
@@ -161,7 +161,7 @@ class Maker final : public rtp::ServiceLoop {
 /// A test card costs little beside shrinking a real picture.
 std::vector<Load> cameras_shown(const Show& show, Id gateway) {
   std::vector<Load> loads;
-  for (const Id id : show.sites.at(show.nodes.at(gateway).site).cameras) {
+  for (const Id id : show.sites.at(show.nodes.at(gateway).venue()).cameras) {
     const Camera& camera = show.cameras.at(id);
     loads.push_back({id, source_format(camera) ? camera.mbps : show.flows.at(camera.proxy).mbps});
   }
@@ -172,7 +172,7 @@ std::vector<Load> cameras_shown(const Show& show, Id gateway) {
 
 Proxies::Proxies(const rtp::Setup& setup, Intake& intake, const Latest<Timebase>& timebase)
     : Service(setup, cameras_shown), intake_(intake) {
-  const std::vector<Id>& cameras = setup.show->sites.at(setup.show->nodes.at(setup.self).site).cameras;
+  const std::vector<Id>& cameras = setup.show->sites.at(setup.show->nodes.at(setup.self).venue()).cameras;
   const auto real = std::count_if(cameras.begin(), cameras.end(), [&](Id id) {
     return source_format(setup.show->cameras.at(id)).has_value();
   });

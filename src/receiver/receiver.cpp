@@ -52,6 +52,8 @@ double expected_bytes(const Show& show, Id receiver) {
 
 Receiver::Receiver(NodeSetup setup)
     : Node(std::move(setup)), workers_(*this, expected_bytes(show(), self().id), shared_) {
+  for (const auto& worker : workers_.workers)
+    threads_.emplace_back(*worker, shared_.cascades, static_cast<int>(threads_.size()));
   publish_plan();
 }
 
@@ -80,6 +82,7 @@ void Receiver::on_show(MonoTime now) {
     for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
   }
   publish_plan();
+  shared_.cascades.on_show(now, *this);
   next_telling_ = now;
   workers_.wake();
 }
@@ -88,6 +91,7 @@ void Receiver::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kAirRequest) return report_air(now, message);
   if (message.topic == Topic::kSoundRequest)
     return taps_.on_request(now, message.from, decode<SoundRequest>(message.body).value_or(SoundRequest{}));
+  shared_.cascades.on_message(now, message);
   auto body = message.topic == Topic::kLease ? decode<LeaseMessage>(message.body) : std::nullopt;
   const Production* production = body ? lookup(show().productions, body->production) : nullptr;
   if (production == nullptr || std::ranges::count(production->routers, message.from) == 0) return;
@@ -106,7 +110,7 @@ MonoTime Receiver::on_poll(MonoTime now) {
   count_handed(now);
   for (const auto& [desk, report] : taps_.poll(now)) send(now, desk, Topic::kSound, report, Haste::kRoutine);
   shared_.is_sound_wanted = taps_.is_wanted();
-  return std::min({reporter_.poll(now), tell_placement(now), beat_after(now)});
+  return std::min({reporter_.poll(now), tell_placement(now), shared_.cascades.poll(now), beat_after(now)});
 }
 
 void Receiver::count_handed(MonoTime now) {
@@ -184,6 +188,7 @@ void Receiver::report_level(MonoTime now, Id id, const Counts& counts, Status& s
 void Receiver::on_status(MonoTime now, Status& status) {
   count_handed(now);
   workers_.report(status);
+  shared_.cascades.report(now, status);
   if (self().has_twin() && now < misses_twin_until_) {
     const std::string twin = show().name_of(self().twin);
     status.alarm("twin_silent", twin,

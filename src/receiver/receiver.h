@@ -1,6 +1,8 @@
 // Merges each output's two replicas, and hands on exactly one frame a period.
 #pragma once
 
+#include <deque>
+
 #include "media/receiver_report.h"
 #include "receiver/air_record.h"
 #include "receiver/receiver_worker.h"
@@ -15,7 +17,7 @@ class Receiver final : public Node {
   /// Call it before the node runs. Without an outlet, frames are merged and counted, and go no further.
   void connect(Outlet& outlet) { shared_.outlet = &outlet; }
 
-  Actor& worker(int index) override { return *workers_.workers.at(index); }
+  Actor& worker(int index) override { return threads_.at(index); }
 
  private:
   struct Counts {
@@ -42,6 +44,7 @@ class Receiver final : public Node {
 
   ReceiverShared shared_;
   WorkerPool<ReceiverWorker> workers_;
+  std::deque<CascadeSender::SharedThread> threads_;
   ReceiverReporter reporter_{*this, workers_.arrived};
   std::map<Id, Counts> counts_;  ///< By each output's flows.
   AirRecord air_;

@@ -235,6 +235,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
                                                    : finish_picture(feed, playout);
     feed.last_played = feed.next;
     if (is_known && shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
+    if (!playout.repeat) shared_.cascades.offer(*show_, feed.id, feed.next, feed.last_layers.front());
     if (is_known) kit_.observer->on_playout(playout);
   }
   outcome.how = feed.twin && !is_known               ? PlayoutResult::kLeftToTwin

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "media/worker.h"
+#include "receiver/cascade_sender.h"
 #include "receiver/load_control.h"
 #include "receiver/nack_timer.h"
 #include "receiver/outlet.h"
@@ -42,6 +43,7 @@ struct ReceiverPlan {
 struct ReceiverShared {
   Latest<ReceiverPlan> plan;
   Outlet* outlet = nullptr;
+  CascadeSender cascades;
   HeldLeases leases;
   std::atomic<bool> is_sound_wanted = false;
   Mailbox<PlayoutOutcome> handed;

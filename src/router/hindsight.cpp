@@ -52,7 +52,7 @@ void Hindsight::follow(MonoTime now, const LinkHealth& link) {
 
 std::optional<Advice> Hindsight::advise(const Show& show, const Flow& flow, const Arrival& arrival) const {
   if (paths_.empty() || last_followed_ < *first_followed_ + kTimeToMeasure) return std::nullopt;
-  const Supply supply(show.rate, flow.intake);
+  const Supply supply(show.rate, flow);
   const Duration least =
       std::max(least_crossing_time(supply, known_ways_), least_crossing_time(supply, {&ways_.front(), 1}));
   if (arrival.fate != Arrival::Fate::kCame) {

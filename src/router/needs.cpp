@@ -86,7 +86,7 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
 Need time_need(const Show& show, const Subscription& frames, Id output, const LinkHealth& venue) {
   constexpr Duration kMargin = 2ms;
   const Flow& flow = show.flows.at(frames.flow);
-  const Supply supply(show.rate, flow.intake);
+  const Supply supply(show.rate, flow);
   std::vector<PathHealth> paths;
   std::ranges::copy_if(venue.paths, std::back_inserter(paths),
                        [](const PathHealth& path) { return path.up || path.delay > 0ns; });

@@ -100,10 +100,10 @@ bool Productions::answer_camera_use(MonoTime now, const Message& message) {
   auto* query = body ? std::get_if<CameraUseQuery>(&body->what) : nullptr;
   if (query == nullptr) return false;
   const NodeConfig& asker = node_.show().nodes.at(message.from);
-  if (asker.role == Role::kVenue) {  // It may know only of its own.
+  if (asker.key() != kRootKey) {  // It may know only of its own.
     std::erase_if(query->sources, [&](Id id) {
       const Flow* flow = lookup(node_.show().flows, id);
-      return flow == nullptr || flow->site != asker.site;
+      return flow == nullptr || !asker.sends(*flow);
     });
   }
   CameraUses uses;

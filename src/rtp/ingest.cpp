@@ -46,7 +46,7 @@ class Reader final : public ServiceLoop {
     const auto want = [&](Id id, Use use, const RtpInput& input) {
       if (serves(id)) wanted[{id, use}] = as_taken_by(gateway, input);
     };
-    const Site& site = show().sites.at(gateway.site);
+    const Site& site = show().sites.at(gateway.venue());
     for (const Id id : site.cameras) {
       const Camera& camera = show().cameras.at(id);
       const auto* const source = std::get_if<RtpSource>(&camera.source);
@@ -72,7 +72,7 @@ class Reader final : public ServiceLoop {
   Duration shortest_delay() const {
     Duration delay = Duration::max();
     for (const auto& [id, production] : show().productions) {
-      if (std::ranges::count(production.venues, show().nodes.at(self()).site) > 0)
+      if (std::ranges::count(production.venues, show().nodes.at(self()).venue()) > 0)
         delay = std::min(delay, production.final_delay());
     }
     return delay;
@@ -227,7 +227,7 @@ class Reader final : public ServiceLoop {
 
 std::vector<Load> sources_read(const Show& show, Id gateway) {
   std::vector<Load> loads;
-  const Site& site = show.sites.at(show.nodes.at(gateway).site);
+  const Site& site = show.sites.at(show.nodes.at(gateway).venue());
   for (const Id id : site.cameras) {
     const Camera& camera = show.cameras.at(id);
     const auto* const source = std::get_if<RtpSource>(&camera.source);

@@ -17,9 +17,9 @@ Id sound_on(const Show& show, const Output& output, const Sources& sources, std:
   const Camera* camera =
       config.layer < sources.size() ? lookup(show.cameras, sources[config.layer]) : nullptr;
   if (camera == nullptr) return {};
-  if (config.follow == Follow::kPicture) return camera->sound;
   const auto mix = std::ranges::find(config.mixes, camera->venue, &std::pair<Id, Id>::first);
-  return mix != config.mixes.end() ? mix->second : Id{};
+  if (mix != config.mixes.end()) return mix->second;
+  return config.follow == Follow::kPicture ? camera->sound : Id{};
 }
 
 Id data_on(const Show& show, const Sources& sources) {

@@ -13,6 +13,7 @@ class Supply {
  public:
   /// `intake` is as in a Flow.
   Supply(Rate rate, Duration intake) : rate_(rate), is_scanned_(intake > 0ns) {}
+  Supply(Rate rate, const Flow& flow) : Supply(rate, flow.is_cascaded ? 0ns : flow.intake) {}
   static Supply whole(Rate rate) { return {rate, 0ns}; }
   static Supply scanned(Rate rate) { return {rate, rate.period()}; }
 

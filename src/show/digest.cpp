@@ -13,6 +13,7 @@ std::uint64_t digest_of(const Show& show) {
   add(show.name, show.rate.to_string(), show.paths, show.mtu, static_cast<int>(show.protection));
   for (const auto& [id, node] : show.nodes) {
     add(node.name, role_name(node.role), node.workers, node.timekeeper, node.twin);
+    if (node.role == Role::kVenue && node.site != node.venue()) add(node.site);
     for (const Endpoint& endpoint : node.paths) add(endpoint.address.to_string());
   }
   const auto text_of = [](const std::optional<VideoFormat>& format) {

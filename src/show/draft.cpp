@@ -111,6 +111,8 @@ const Site& Draft::hub(const Setting& name) const {
 const Site& Draft::venue(const Setting& name) const {
   const Site& site = named(show.sites, name, "venue");
   if (site.gateways.empty()) name.fail(fmt::format("\"{}\" is a hub, not a venue", site.name));
+  if (site.is_cascade)
+    name.fail(fmt::format("\"{}\" is an output, not a venue; list it under `cascade`", site.name));
   return site;
 }
 

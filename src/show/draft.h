@@ -74,7 +74,11 @@ const T& named(const std::map<Id, T>& things, const Setting& name, const std::st
 
 void read_venues(Draft& draft, const Setting& file);
 void read_hubs(Draft& draft, const Setting& file);
+/// Moves the gateways of each venue that has a `hub` there.
+void read_venue_hubs(Draft& draft, const Setting& file);
 void read_network(Draft& draft, const Setting& file);
+/// Gives a venue whose gateways stand in hubs the usual delays of those hubs: on each path, the longer.
+void borrow_usual_delays(Show& show, const Site& venue);
 void read_productions(Draft& draft, const Setting& file);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,

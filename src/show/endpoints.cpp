@@ -84,7 +84,8 @@ class EndpointReader {
     const Endpoint& endpoint = node.paths[path];
     const std::string user =
         path == kLan ? node.name + " on its LAN" : fmt::format("{} on path {}", node.name, path);
-    if (node.role != Role::kVenue && !endpoint.address.is_set()) place.fail(user + " needs an address");
+    const bool may_dial_out = node.role == Role::kVenue && node.site == node.venue();
+    if (!may_dial_out && !endpoint.address.is_set()) place.fail(user + " needs an address");
     if (path != kLan && !endpoint.bind.is_set())
       place.fail(user + " needs an address, or a bind if it is behind NAT");
     if (!endpoint.bind.is_set()) return;

@@ -31,8 +31,7 @@ Id read_source(Draft& draft, const Setting& name, Production& production, const 
     name.fail(fmt::format(
         R"("{}" is not a camera of the show, "black", "bars", or a .png, .jpg or .jxs file)", text));
   }
-  if (std::ranges::count(production.venues, camera->venue) == 0)
-    name.fail(fmt::format("\"{}\" is not at one of the venues of {}", camera->name, production.name));
+  if (const auto bar = why_unusable(draft.show, production, *camera)) name.fail(*bar);
   if (const auto conflict = format_conflict(output, *camera)) name.fail(*conflict);
   if (std::ranges::count(production.carried, camera->id) == 0) production.carried.push_back(camera->id);
   return camera->id;

@@ -155,7 +155,7 @@ std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
   for (const auto& [id, node] : show.nodes) {
     double needed = mbps[id] / worker_mbps(node.role);
     if (node.role == Role::kVenue && sizing == Sizing::kHalfFull)
-      needed = std::max(needed, sent_mbps(show, show.sites.at(node.site), fastest) / kSentMbps);
+      needed = std::max(needed, sent_mbps(show, show.sites.at(node.venue()), fastest) / kSentMbps);
     fewest[id] = static_cast<int>(std::clamp<double>(std::ceil(needed), 1, kMaxWorkers));
   }
   if (sizing == Sizing::kFewestPorts) return fewest;

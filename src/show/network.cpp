@@ -31,8 +31,19 @@ std::vector<Path> read_paths(const Setting& setting, Path count) {
   return paths;
 }
 
+/// Where the site's own lines end. For a venue that stands in a hub, that is the hub.
+Id place_of(const Show& show, Id site) {
+  const std::vector<Id>& gateways = show.sites.at(site).gateways;
+  return gateways.empty() ? site : show.nodes.at(gateways.front()).site;
+}
+
 std::vector<Id> read_end(const Show& show, const Setting& name) {
-  if (name.text() != "*") return {named(show.sites, name, "venue or hub").id};
+  if (name.text() != "*") {
+    const Site& site = named(show.sites, name, "venue or hub");
+    if (const Id place = place_of(show, site.id); place != site.id)
+      name.fail(fmt::format("{} stands in {}, and uses that hub's links", site.name, show.name_of(place)));
+    return {site.id};
+  }
   std::vector<Id> sites = show.hub_order;
   sites.insert(sites.end(), show.venue_order.begin(), show.venue_order.end());
   return sites;
@@ -115,6 +126,24 @@ void read_network(Draft& draft, const Setting& file) {
     }
   }
   for (const Setting& link : file["link"].list()) read_link(show, link);
+  for (const Id venue : show.venue_order) {
+    if (place_of(show, venue) != venue) borrow_usual_delays(show, show.sites.at(venue));
+  }
+}
+
+void borrow_usual_delays(Show& show, const Site& venue) {
+  for (const Id hub : show.hub_order) {
+    const auto borrow = [&](std::pair<Id, Id> way, const auto& way_of) {
+      std::vector<Duration> longest(show.paths + std::size_t{1});
+      for (const Id gateway : venue.gateways) {
+        if (const auto* delays = lookup(show.usual_delays, way_of(show.nodes.at(gateway).site)))
+          std::ranges::transform(longest, *delays, longest.begin(), std::ranges::max);
+      }
+      show.usual_delays[way] = std::move(longest);
+    };
+    borrow({venue.id, hub}, [&](Id site) { return std::pair(site, hub); });
+    borrow({hub, venue.id}, [&](Id site) { return std::pair(hub, site); });
+  }
 }
 
 }  // namespace framelock

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "show/cascade.h"
 #include "show/draft.h"
 #include "show/placement.h"
 
@@ -47,9 +48,7 @@ std::vector<Id> read_venue_list(const Draft& draft, const Setting& names) {
 
 Id read_usable_camera(const Show& show, const Production& production, const Setting& name) {
   const Camera& camera = named(show.cameras, name, "camera");
-  if (std::ranges::count(production.venues, camera.venue) == 0) {
-    name.fail(fmt::format("\"{}\" is not at one of the venues of {}", camera.name, production.name));
-  }
+  if (const auto bar = why_unusable(show, production, camera)) name.fail(*bar);
   return camera.id;
 }
 
@@ -184,7 +183,14 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
   return output;
 }
 
-void read_production(Draft& draft, const Setting& table, RouterPlacement& placement) {
+/// A production that has its routers, and has yet to get its sources and outputs.
+struct Placed {
+  Id production{};
+  Survive survive{};
+  std::vector<Id> receivers;
+};
+
+Placed place_production(Draft& draft, const Setting& table, RouterPlacement& placement) {
   Show& show = draft.show;
   // A production may share the name of its hub, so its id is checked against other productions alone.
   const std::string name = table["name"].name();
@@ -202,18 +208,28 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
     production.delay_change = {.frame = change["frame"].integer(0, kForever),
                                .delay = change["delay_ms"].milliseconds(kLeastDelay, kMaxDelay)};
   }
+  Placed placed{.production = production.id, .receivers = read_receivers(draft, table["deliver"], home)};
+  placed.survive = read_placement(show, table, placed.receivers, placement, production);
+  show.production_order.push_back(production.id);
+  show.productions.emplace(placed.production, std::move(production));
+  return placed;
+}
+
+void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
+  Show& show = draft.show;
+  Production& production = show.productions.at(placed.production);
+  const std::string& name = production.name;
   production.venues = read_venue_list(draft, table["venues"]);
+  read_cascades(draft, table, production);
   if (std::ranges::all_of(production.venues,
                           [&](Id venue) { return show.sites.at(venue).cameras.empty(); })) {
     table["venues"].fail(fmt::format("{} has no camera to use", name));
   }
   production.carried = read_carried(draft, production, table["carry"]);
 
-  const std::vector<Id> receivers = read_receivers(draft, table["deliver"], home);
-  const Survive survive = read_placement(show, table, receivers, placement, production);
   for (const NamedEntry& entry :
        read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
-    Output output = read_output(draft, entry, table, production, survive, receivers);
+    Output output = read_output(draft, entry, table, production, placed.survive, placed.receivers);
     draft.add_label(entry.name, entry.table);
     read_fallback(draft, entry.table, table, production, output);
     production.outputs.push_back(output.id);
@@ -223,8 +239,7 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
   if (std::ssize(show.outputs) > kMaxOutputs)
     table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));
   production.salvos = read_salvos(show, production, table["salvo"]);
-  show.production_order.push_back(production.id);
-  show.productions.emplace(show.production_order.back(), std::move(production));
+  check_cascade_delays(show, table, production);
 }
 
 }  // namespace
@@ -233,7 +248,11 @@ void read_productions(Draft& draft, const Setting& file) {
   const auto tables = file["production"].list();
   if (tables.empty()) file["production"].fail("a show needs at least one [[production]]");
   RouterPlacement placement(draft.show);
-  for (const Setting& table : tables) read_production(draft, table, placement);
+  // Routers are dealt in the file's order, so that a new cascade moves none.
+  std::vector<Placed> placed;
+  placed.reserve(tables.size());
+  for (const Setting& table : tables) placed.push_back(place_production(draft, table, placement));
+  for (const std::size_t place : upstream_first(tables)) fill_production(draft, tables[place], placed[place]);
   choose_initial_cameras(draft.show);
 }
 

@@ -151,9 +151,15 @@ void check_handover(const Show& running, const Show& next, const std::set<Id>& w
 }
 
 void check_gateways(const Show& running, const Show& next, const Site& was, const Site& venue) {
-  check_handover(running, next, {was.gateways.begin(), was.gateways.end()},
-                 {venue.gateways.begin(), venue.gateways.end()}, "the cameras of " + venue.name,
-                 "keep one [[venue.gateway]] as it is in each reload");
+  const std::set<Id> before(was.gateways.begin(), was.gateways.end());
+  const std::set<Id> after(venue.gateways.begin(), venue.gateways.end());
+  if (venue.is_cascade) {
+    check_handover(running, next, before, after, "the cascade of " + venue.name,
+                   "add one receiver at a time");
+  } else {
+    check_handover(running, next, before, after, "the cameras of " + venue.name,
+                   "keep one [[venue.gateway]] as it is in each reload");
+  }
 }
 
 void check_receivers(const Show& running, const Show& next, const Output& was, const Output& output) {
@@ -215,8 +221,8 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
 std::set<Id> sources_dropped(const Show& running, const Show& next, const NodeConfig* self) {
   std::set<Id> sources;
   for (const auto& [id, flow] : running.flows) {
-    const bool has_part = self == nullptr || self->role == Role::kRouter || self->role == Role::kDesk ||
-                          self->site == flow.site;
+    const bool has_part =
+        self == nullptr || self->role == Role::kRouter || self->role == Role::kDesk || self->sends(flow);
     if (has_part && is_source(running, id) && !is_source(next, id)) sources.insert(id);
   }
   return sources;
@@ -225,6 +231,7 @@ std::set<Id> sources_dropped(const Show& running, const Show& next, const NodeCo
 std::string removal_refusal(const Show& running, Id source, std::string_view how, std::string_view output) {
   const std::string name = running.name_of(source);
   std::string refusal = fmt::format("{} is {} on {}, so it cannot be removed yet", name, how, output);
+  if (running.flows.at(source).is_cascaded) return refusal;
   const Sound* sound = lookup(running.sounds, source);
   if (sound != nullptr && sound->camera != Id{}) return refusal;  // It is named after its camera.
   return fmt::format("{}; to rename it instead, give it {}", refusal, id_line(name, source));
@@ -246,6 +253,7 @@ std::optional<std::string> restart_cause(const Show& running, const NodeConfig& 
       {same_paths(&Endpoint::bind), "addresses"},
       {same_paths(&Endpoint::interface), "interfaces"},
       {same_paths(&Endpoint::dscp), "DSCP"},
+      {node.site == successor->site, "hub"},
       {node.key() == successor->key(), "secret"},
       {node.store == successor->store, "store"},
       {node.metrics == successor->metrics, "metrics address"},

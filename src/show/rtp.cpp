@@ -141,6 +141,7 @@ void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& product
 }
 
 std::optional<VideoFormat> format_of(const Camera& camera) {
+  if (const auto* const output = std::get_if<OutputSource>(&camera.source)) return output->format;
   const auto* const source = std::get_if<RtpSource>(&camera.source);
   return source != nullptr ? std::optional(std::get<VideoFormat>(source->picture.format)) : std::nullopt;
 }
@@ -165,8 +166,11 @@ bool can_show(const Output& output, const Camera& camera) {
 std::optional<std::string> format_conflict(const Output& output, const Camera& camera) {
   if (can_show(output, camera)) return std::nullopt;
   const auto format = format_of(camera);
+  const bool is_output = std::holds_alternative<OutputSource>(camera.source);
   return fmt::format("{} is {}, but {} is {}", output.name, output.format->to_string(), camera.name,
-                     format ? format->to_string() : "a test signal");
+                     format      ? format->to_string()
+                     : is_output ? "of no stated format"
+                                 : "a test signal");
 }
 
 }  // namespace framelock

@@ -113,7 +113,7 @@ void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& product
 
 /// A wildcard becomes the gateway's `rtp_bind`, if it has one.
 RtpInput as_taken_by(const NodeConfig& gateway, RtpInput input);
-/// Empty for a synthetic camera.
+/// Empty for a synthetic camera, and for a cascade whose output states none.
 std::optional<VideoFormat> format_of(const Camera& camera);
 /// The least latency that the camera's `offset_ms` implies.
 Duration stated_latency(const Camera& camera);

@@ -46,6 +46,14 @@ const Sound* find_sound(const Show& show, std::string_view name) {
   return camera != nullptr ? lookup(show.sounds, camera->sound) : lookup_named(show.sounds, name);
 }
 
+std::optional<std::string> why_unusable(const Show& show, const Production& production,
+                                        const Camera& camera) {
+  if (std::ranges::count(production.venues, camera.venue) > 0) return std::nullopt;
+  const bool is_output = show.outputs.contains(camera.id);
+  return fmt::format(R"("{}" is not {} of {})", camera.name,
+                     is_output ? "in the cascade" : "at one of the venues", production.name);
+}
+
 std::vector<Id> routers_at(const Show& show, const Production& production, Id hub) {
   std::vector<Id> routers;
   std::ranges::copy_if(production.routers, std::back_inserter(routers),
@@ -61,8 +69,8 @@ Duration Show::usual_delay(Id from_site, Id to_site) const {
 
 std::optional<Id> Show::twin_of(Id gateway) const {
   const NodeConfig* node = lookup(nodes, gateway);
-  if (node == nullptr) return std::nullopt;
-  const std::vector<Id>& gateways = sites.at(node->site).gateways;
+  if (node == nullptr || node->role != Role::kVenue) return std::nullopt;
+  const std::vector<Id>& gateways = sites.at(node->venue()).gateways;
   return gateways.size() == 2 ? std::optional(gateways[gateways[0] == gateway ? 1 : 0]) : std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 // A show file, checked, with every default worked out.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <filesystem>
@@ -69,7 +70,8 @@ struct Flow {
   Essence essence = Essence::kPicture;
   Id site{};  ///< Whose gateways send it.
   double mbps = 0;
-  Duration intake{};  ///< From a frame's capture until its gateway has all of it.
+  Duration intake{};         ///< From a frame's capture until its gateway has all of it.
+  bool is_cascaded = false;  ///< It is an output's (show/cascade.h).
 };
 
 /// An output goes to its receivers as several flows, so that no level waits for another. Its picture layers
@@ -84,7 +86,9 @@ struct NodeConfig {
   Id id{};
   std::string name;  ///< "v1", "v1/g2", "london/r1", "london/receiver" or "london/desk".
   Role role = Role::kVenue;
-  Id site{};
+  Id site{};  ///< Where it stands.
+  /// Whose sources it sends. A gateway has one, and a receiver one for each cascade that it sends on.
+  std::vector<Id> venues;
   std::vector<Endpoint> paths;  ///< Indexed by Path, so the first is the site's own network.
   int workers = 1;              ///< Media threads.
   ClockSource clock = ClockSource::kProbes;
@@ -103,7 +107,9 @@ struct NodeConfig {
   KeyId key() const {
     return role == Role::kRouter || role == Role::kDesk ? kRootKey : edge_key(is_second_twin ? twin : id);
   }
-  bool sends(const Flow& flow) const { return role == Role::kVenue && site == flow.site; }
+  /// A gateway's.
+  Id venue() const { return venues.at(0); }
+  bool sends(const Flow& flow) const { return std::ranges::count(venues, flow.site) > 0; }
 };
 
 struct Site {
@@ -114,7 +120,8 @@ struct Site {
   std::vector<Id> gateways;  ///< The nodes that send its cameras: one, or two twins.
   std::vector<Id> receivers;
   std::vector<Id> desks;
-  std::vector<Id> sounds;  ///< Its cameras', and then those that stand alone.
+  std::vector<Id> sounds;   ///< Its cameras', and then those that stand alone.
+  bool is_cascade = false;  ///< Its one camera is an output, and its gateways are receivers (show/cascade.h).
 };
 
 /// A test signal whose frames carry their camera, number, capture time and a checksum.
@@ -124,13 +131,18 @@ struct SyntheticSource {
   bool scans = false;  ///< It delivers each frame over a period, as a real camera does.
 };
 
+/// An output of the show, which has this camera's id (show/cascade.h).
+struct OutputSource {
+  std::optional<VideoFormat> format;
+};
+
 struct Camera {
   Id id{};
   std::string name;  ///< "v1/cam1".
   Id venue{};
-  Id proxy{};  ///< The stream of its small pictures.
+  Id proxy{};  ///< The stream of its small pictures. A cascade has none of its own.
   double mbps = 0;
-  std::variant<SyntheticSource, RtpSource> source;
+  std::variant<SyntheticSource, RtpSource, OutputSource> source;
   Id sound{};  ///< None if it has no sound.
   std::optional<CameraData> data;
 };
@@ -234,7 +246,7 @@ struct Show {
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }
   /// The slowest path's usual delay: zero inside a site, and a cautious guess where the file gives none.
   Duration usual_delay(Id from_site, Id to_site) const;
-  /// The other gateway of its venue, if there is one.
+  /// The other gateway of its venue, if there is one. Receivers that send a cascade on work apart.
   std::optional<Id> twin_of(Id gateway) const;
   /// The name of anything in the show, or the id in hex if there is no such thing.
   std::string name_of(Id id) const;
@@ -242,6 +254,9 @@ struct Show {
 
 /// Those of the production's routers that stand in that hub.
 std::vector<Id> routers_at(const Show& show, const Production& production, Id hub);
+
+/// Why the production may not use the camera.
+std::optional<std::string> why_unusable(const Show& show, const Production& production, const Camera& camera);
 
 /// The sound with that name, or that of the camera with that name. Null if there is none.
 const Sound* find_sound(const Show& show, std::string_view name);

@@ -18,6 +18,7 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   draft.show.is_as_run_life_set = static_cast<bool>(file["as_run_days"]);
   read_venues(draft, file);
   read_hubs(draft, file);
+  read_venue_hubs(draft, file);
   read_network(draft, file);
   read_productions(draft, file);
   read_apis(draft);

@@ -9,9 +9,6 @@
 namespace framelock {
 namespace {
 
-/// Captions, timecode and cues come to far less.
-constexpr double kDataMbps = 0.2;
-
 SoundFormat read_format(const Setting& setting) {
   try {
     return SoundFormat::parse(setting.text());
@@ -72,6 +69,15 @@ void read_mixes(const Show& show, const Setting& table, const std::vector<Id>& v
   }
   if (level.mixes.empty())
     table["mix"].fail(fmt::format(R"(none of its venues has a [[venue.sound]] named "{}")", name));
+}
+
+/// Levels pass through a cascade by their numbers. One that it lacks takes its first.
+void follow_cascades(const Show& show, const std::vector<Id>& venues, std::size_t index, SoundLevel& level) {
+  for (const Id venue : venues) {
+    const Site& site = show.sites.at(venue);
+    if (site.is_cascade && !site.sounds.empty() && level.follow != Follow::kNothing)
+      level.mixes.emplace_back(venue, site.sounds[index < site.sounds.size() ? index : 0]);
+  }
 }
 
 SoundLevel read_level(const Draft& draft, const Setting& table, const std::vector<Id>& venues,
@@ -151,6 +157,7 @@ void read_output_sound(Draft& draft, const Setting& table, const Setting& produc
     SoundLevel& level = output.sound[index];
     const std::string part = fmt::format("/sound{}", index + 1);
     level.flow = add_flow(part, sound, Essence::kSound, index);
+    follow_cascades(draft.show, venues, index, level);
     if (sound)
       read_rtp_destinations(draft, tables[index]["rtp"],
                             {.flow = level.flow,

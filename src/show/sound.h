@@ -19,6 +19,8 @@ struct Site;
 
 inline constexpr std::size_t kMaxSoundLevels = 16;
 inline constexpr int kMaxVenueSounds = 64;
+/// Captions, timecode and cues come to far less.
+inline constexpr double kDataMbps = 0.2;
 
 /// A camera's sound, or one that stands alone, such as a venue's mix or a commentator.
 struct Sound {
@@ -27,7 +29,7 @@ struct Sound {
   Id venue{};
   Id camera{};  ///< None if it stands alone.
   SoundFormat format;
-  std::optional<RtpInput> rtp;  ///< Without it, the gateway makes a test tone.
+  std::optional<RtpInput> rtp;  ///< Without it, a gateway makes a test tone. A cascade has neither.
 };
 
 /// A camera's ancillary data.
@@ -49,7 +51,7 @@ struct SoundLevel {
   Follow follow = Follow::kPicture;
   std::size_t layer = 0;  ///< Whose camera it follows.
   std::string mix;        ///< With Follow::kVenue: that sound's name at each venue.
-  /// With Follow::kVenue: by venue, for those that have the mix.
+  /// By venue: its mix, with Follow::kVenue, and the level of each cascade that this one follows.
   std::vector<std::pair<Id, Id>> mixes;
   Id initial{};  ///< With Follow::kNothing: the sound until the first switch.
 };

@@ -71,6 +71,8 @@ Mistake check_sources(const Show& show, const Production& production, const Outp
     const Camera* camera = lookup(show.cameras, id);
     if (camera == nullptr) return fmt::format("{}: there is no camera {}", output.name, show.name_of(id));
     if (std::ranges::find(production.venues, camera->venue) == production.venues.end()) {
+      if (show.outputs.contains(id))
+        return fmt::format("{}: {} is not in the cascade of {}", output.name, camera->name, production.name);
       return fmt::format("{}: {} is at a venue that {} does not use", output.name, camera->name,
                          production.name);
     }

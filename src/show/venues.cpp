@@ -69,6 +69,7 @@ void read_gateways(Draft& draft, const Setting& venue, Site& site) {
     }
     site.gateways.push_back(id);
   }
+  for (const Id id : site.gateways) draft.show.nodes.at(id).venues = {site.id};
 }
 
 void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
@@ -114,6 +115,14 @@ void read_venues(Draft& draft, const Setting& file) {
     tables[kMaxVenues].fail(fmt::format("a show may have at most {} venues", kMaxVenues));
   for (const Setting& table : tables) read_venue(draft, table, defaults);
   check_test_tones(draft);
+}
+
+void read_venue_hubs(Draft& draft, const Setting& file) {
+  for (const Setting& table : file["venue"].list()) {
+    if (!table["hub"]) continue;
+    for (const Id gateway : draft.venue(table["name"]).gateways)
+      draft.show.nodes.at(gateway).site = draft.hub(table["hub"]).id;
+  }
 }
 
 }  // namespace framelock

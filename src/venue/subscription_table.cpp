@@ -28,7 +28,7 @@ Id shed_with(const Flow& flow) { return flow.essence == Essence::kProxy ? flow.i
 
 /// Twins must agree on this, so it rests on the show file alone, with a margin for paths that are slower.
 bool may_be_sliced(const Show& show, const Flow& flow, std::span<const Duration> usual_ways, Duration delay) {
-  const Supply supply(show.rate, flow.intake);
+  const Supply supply(show.rate, flow);
   const Duration time_left = delay - flow.intake - show.rate.period() / 2;
   return show.protection == Protection::kCoded && supply.is_scanned() &&
          is_worth_slicing(usual_shape(show, flow)) &&
@@ -238,7 +238,7 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);
   Route usual = order.route;
-  usual.narrow({node_.show().rate, flow.intake}, subscription.delay - flow.intake);
+  usual.narrow({node_.show().rate, flow}, subscription.delay - flow.intake);
   const bool is_at_risk = subscriber->role == Role::kRouter &&
                           (node_.show().twin_of(node_.self().id) ||
                            !risks_.outlasts_two_failures(std::move(usual), usual_shape(node_.show(), flow)));
@@ -271,7 +271,7 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   }
   Route route{.protection = show.protection, .loss = hub.loss};
   const Flow& flow = show.flows.at(subscription.flow);
-  route.lay_lanes(links, {show.rate, flow.intake}, subscription.delay - flow.intake);
+  route.lay_lanes(links, {show.rate, flow}, subscription.delay - flow.intake);
   // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
   // bytes.
   const bool has_all_holders =

@@ -42,9 +42,12 @@ Duration VenueWorker::longest_holdoff() const {
 }
 
 void VenueWorker::deliver(Id flow, FrameNumber frame, Bytes bytes) {
-  delivered_.post(
-      {flow, frame,
-       bytes.size() <= kMaxFrameBytes ? make_grain(kit_.pool, version_of(bytes), {{bytes}}) : nullptr});
+  deliver(flow, frame,
+          bytes.size() <= kMaxFrameBytes ? make_grain(kit_.pool, version_of(bytes), {{bytes}}) : nullptr);
+}
+
+void VenueWorker::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
+  delivered_.post({flow, frame, std::move(grain)});
   wake();
 }
 
@@ -107,13 +110,15 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
 
 void VenueWorker::find_synthetic() {
   const Show& show = *plan_->show;
+  const NodeConfig& self = show.nodes.at(kit_.self);
+  if (self.role != Role::kVenue) return;
   synthetic_.clear();
-  for (const Id id : show.sites.at(kit_.site).cameras) {
+  for (const Id id : show.sites.at(self.venue()).cameras) {
     const Camera& camera = show.cameras.at(id);
     if (std::holds_alternative<SyntheticSource>(camera.source)) synthetic_.push_back(camera);
   }
   tones_.clear();
-  for (const Id id : show.sites.at(kit_.site).sounds) {
+  for (const Id id : show.sites.at(self.venue()).sounds) {
     const Sound& sound = show.sounds.at(id);
     if (!sound.rtp) tones_.emplace_back(sound.camera, sound);
   }
@@ -177,8 +182,7 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const ShowTime time = kit_.timebase.show(now);
   Duration clock_error = kit_.observer->clock_error(now);
   // Twins must make the same bytes, so they leave out an error that keeps the frame within its own period.
-  if (show.sites.at(kit_.site).gateways.size() > 1 && 2 * std::chrono::abs(clock_error) < show.rate.period())
-    clock_error = {};
+  if (show.twin_of(kit_.self) && 2 * std::chrono::abs(clock_error) < show.rate.period()) clock_error = {};
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   Buffer tone_tail;
@@ -264,7 +268,7 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   const std::uint64_t turn = captured.frame + static_cast<std::uint32_t>(captured.flow);
   const Flow* flow = lookup(plan_->show->flows, captured.flow);
-  const Supply supply(kit_.rate, flow != nullptr ? flow->intake : 0ns);
+  const Supply supply = flow != nullptr ? Supply(kit_.rate, *flow) : Supply::whole(kit_.rate);
   // Copies that leave at one pace are coded and encrypted together.
   std::map<MonoTime, std::pair<Transmission, std::vector<RowShare>>> loads;
   for (const SendOrder& order : *orders) {

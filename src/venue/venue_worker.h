@@ -31,6 +31,7 @@ class VenueWorker final : public MediaWorker {
   // Any thread may call these.
 
   void deliver(Id flow, FrameNumber frame, Bytes bytes);
+  void deliver(Id flow, FrameNumber frame, GrainPtr grain);
   /// Cuts one frame into slices, from `next` on.
   SliceSink slice_sink(Slice next);
   void resend(Resend request);

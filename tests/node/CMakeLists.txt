@@ -7,6 +7,7 @@ endfunction()
 
 add_node_test(Desk.Api api desk)
 add_node_test(Desk.AsRun as-run desk)
+add_node_test(Desk.Cascade cascade desk)
 add_node_test(Desk.Changes changes desk)
 add_node_test(Desk.CommandLine cli desk)
 add_node_test(Desk.Metrics metrics desk)

@@ -160,7 +160,8 @@ Json report_pages(const Show& show, const TokenScope& scope, const Pages& pages)
   Json report = Json::object();
   for (const auto& [name, cameras] : pages) {
     for (const Id id : cameras)
-      report[name].push_back(show.cameras.contains(id) && scope.sees(id) ? Json(show.name_of(id)) : Json());
+      report[name].push_back(show.cameras.contains(id) && scope.sees_camera(id) ? Json(show.name_of(id))
+                                                                                : Json());
   }
   return {{"pages", std::move(report)}};
 }
@@ -175,12 +176,16 @@ Json report_grant(const Grant& grant) {
 Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& scope) {
   Json cameras = Json::array();
   for (const Id id : show.camera_order) {
-    if (!scope.sees(id)) continue;
+    if (!scope.sees_camera(id)) continue;
     const Camera& camera = show.cameras.at(id);
     cameras.push_back({{"name", camera.name}, {"venue", show.name_of(camera.venue)}});
   }
   Json sounds = Json::array();
-  for (const Id venue : show.venue_order) {
+  std::vector<Id> venues = show.venue_order;
+  for (const Id id : show.camera_order) {
+    if (show.outputs.contains(id)) venues.push_back(show.cameras.at(id).venue);
+  }
+  for (const Id venue : venues) {
     if (!scope.sees(venue)) continue;
     for (const Id id : show.sites.at(venue).sounds) {
       const Sound& sound = show.sounds.at(id);

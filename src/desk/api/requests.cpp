@@ -117,7 +117,8 @@ std::vector<Id> read_names(const std::map<Id, Thing>& things, std::string_view k
 void require_sight(const Show& show, const Grant& grant, std::string_view kind, const std::vector<Id>& ids) {
   const TokenScope scope(show, grant);
   for (const Id id : ids) {
-    if (!scope.sees(id)) refuse_sight(grant, kind, show.name_of(id));
+    if (!(kind == "camera" ? scope.sees_camera(id) : scope.sees(id)))
+      refuse_sight(grant, kind, show.name_of(id));
   }
 }
 

@@ -141,7 +141,7 @@ void Streams::follow_show() {
     const TokenScope scope(*show_, client.grant);
     std::vector<Id> cameras = client.cameras;
     std::erase_if(cameras,
-                  [&](Id camera) { return !scope.sees(camera) || !show_->cameras.contains(camera); });
+                  [&](Id camera) { return !scope.sees_camera(camera) || !show_->cameras.contains(camera); });
     if (cameras != client.cameras) watch(client, std::move(cameras));
   }
 }

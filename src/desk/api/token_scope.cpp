@@ -1,6 +1,13 @@
 #include "desk/api/token_scope.h"
 
 namespace framelock {
+namespace {
+
+bool is_in_word(std::string_view text, std::size_t at) {
+  return at < text.size() && std::isalnum(static_cast<unsigned char>(text[at])) != 0;
+}
+
+}  // namespace
 
 TokenScope::TokenScope(const Show& show, const std::set<std::string>& productions) {
   if (productions.contains(kEveryProduction)) {
@@ -28,10 +35,22 @@ TokenScope::TokenScope(const Show& show, const std::set<std::string>& production
     }
   }
   for (const Id id : show.venue_order) {
-    if (!serving.contains(id)) hide(id, show.sites.at(id).name, show.sites.at(id).cameras);
+    if (!serving.contains(id)) hide(id, show.sites.at(id).name, {});
+  }
+  for (const auto& [id, site] : show.sites) {
+    if (!site.is_cascade) continue;
+    if (serving.contains(id)) {
+      cascades_.push_back(site.name);
+      serving.insert(site.gateways.begin(), site.gateways.end());
+    } else {
+      hidden_.insert(id);
+    }
+  }
+  for (const auto& [id, camera] : show.cameras) {
+    if (!sees(camera.venue)) hidden_cameras_.insert(id);
   }
   for (const auto& [id, node] : show.nodes) {
-    if (node.role != Role::kDesk && !serving.contains(node.role == Role::kVenue ? node.site : id))
+    if (node.role != Role::kDesk && !serving.contains(node.role == Role::kVenue ? node.venue() : id))
       hide(id, node.name, {});
     if (sees(id)) seen_names_.insert(node.name);
   }
@@ -39,7 +58,15 @@ TokenScope::TokenScope(const Show& show, const std::set<std::string>& production
   for (const Id id : productions_) seen_names_.insert(show.name_of(id));
 }
 
+bool TokenScope::starts_with_cascade(std::string_view text) const {
+  return std::ranges::any_of(cascades_, [&](const std::string& name) {
+    const std::string_view rest = text.substr(std::min(name.size(), text.size()));
+    return text.starts_with(name) && !is_in_word(rest, 0) && !rest.starts_with('-') && !rest.starts_with('_');
+  });
+}
+
 bool TokenScope::hides_name(std::string_view name) const {
+  if (starts_with_cascade(name)) return false;
   return hidden_names_.contains(name) || hidden_names_.contains(name.substr(0, name.find('/')));
 }
 
@@ -56,12 +83,11 @@ std::string TokenScope::cause_to_show(std::string_view kind, const std::string& 
 
 bool TokenScope::hides_text(std::string_view text) const {
   // "v1" is not named by "v10/cam1". A name that is also a plain word hides more than it need, never less.
-  const auto is_in_word = [&](std::size_t at) {
-    return at < text.size() && std::isalnum(static_cast<unsigned char>(text[at])) != 0;
-  };
   return std::ranges::any_of(hidden_names_, [&](const std::string& name) {
     for (auto at = text.find(name); at != std::string_view::npos; at = text.find(name, at + 1)) {
-      if (!is_in_word(at - 1) && !is_in_word(at + name.size())) return true;
+      if (!is_in_word(text, at - 1) && !is_in_word(text, at + name.size()) &&
+          !starts_with_cascade(text.substr(at)))
+        return true;
     }
     return false;
   });

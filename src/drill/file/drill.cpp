@@ -12,6 +12,17 @@ const SiteSpec& Drill::site_of(const NodeConfig& node) const {
   return *find_named(node.role == Role::kVenue ? venues : hubs, node.name.substr(0, node.name.find('/')));
 }
 
+Duration Drill::longest_overstay() const {
+  const auto [shortest, longest] = std::ranges::minmax(productions, {}, &ProductionSpec::delay);
+  return longest.delay - shortest.delay;
+}
+
+std::string Drill::place_of(std::string_view node) const {
+  const std::string_view owner = node.substr(0, node.find('/'));
+  const SiteSpec* venue = find_named(venues, owner);
+  return venue != nullptr && !venue->hub.empty() ? venue->hub : std::string(owner);
+}
+
 std::vector<std::string> Drill::receivers_at(const SiteSpec& hub) const {
   const bool is_used = std::ranges::any_of(productions, [&](const ProductionSpec& spec) {
     return std::ranges::count(spec.deliver, hub.name) > 0;

@@ -20,6 +20,7 @@ struct Range {
 /// A venue, which has cameras, or a hub, which has routers.
 struct SiteSpec {
   std::string name;
+  std::string hub;  ///< In which a venue stands, if any.
   int cameras = 0;
   int free_cameras = 0;  ///< The first so many run on clocks of their own. Only in the simulator.
   int gateways = 0;
@@ -42,6 +43,7 @@ struct ProductionSpec {
   bool survive_hub = true;
   std::vector<std::string> deliver;
   std::vector<std::string> venues;
+  std::vector<std::string> cascade;  ///< Outputs of other productions.
   bool carry_all = false;
   std::vector<std::string> fallback;  ///< Cameras, "black" or "bars".
   Duration fallback_after = Fallback{}.after;
@@ -179,6 +181,11 @@ struct Drill {
 
   /// The node must be of this drill's show.
   const SiteSpec& site_of(const NodeConfig& node) const;
+  /// A hub holds every frame for its longest delay, so the last that one production is judged by may stay
+  /// this long after it was due.
+  Duration longest_overstay() const;
+  /// The name of the site in which a node stands.
+  std::string place_of(std::string_view node) const;
   /// None if nothing is delivered there.
   std::vector<std::string> receivers_at(const SiteSpec& hub) const;
   /// The routers of a hub, a venue's gateways, or the one node of that full name. Empty for any other name.

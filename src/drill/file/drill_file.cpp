@@ -63,6 +63,29 @@ std::string read_name_of(const Setting& setting, const std::vector<SiteSpec>& si
   return name;
 }
 
+void read_venue_hubs(const Setting& file, Drill& drill) {
+  for (const Setting& table : file["venue"].list()) {
+    if (const Setting hub = table["hub"])
+      find_named(drill.venues, table["name"].text())->hub = read_name_of(hub, drill.hubs, "hub");
+  }
+}
+
+/// The show file that the drill writes is what finds loops, and delays that are too short.
+void read_cascades(const Setting& file, Drill& drill) {
+  std::set<std::string> outputs;
+  for (const ProductionSpec& spec : drill.productions) {
+    for (int number = 1; number <= spec.outputs && spec.layers == 1; ++number)
+      outputs.insert(numbered(spec.name, "out", number));
+  }
+  for (const Setting& table : file["production"].list()) {
+    for (const Setting& name : table["cascade"].list()) {
+      if (!outputs.contains(name.text()))
+        name.fail(R"(must name an output of one layer, such as "world/out1")");
+      find_named(drill.productions, table["name"].text())->cascade.push_back(name.text());
+    }
+  }
+}
+
 std::vector<std::string> read_names_of(const Setting& setting, const std::vector<SiteSpec>& sites,
                                        std::string_view kind) {
   std::vector<std::string> names;
@@ -204,7 +227,10 @@ Expect read_expect(const Setting& table) {
 std::string read_site(const Setting& setting, const Drill& drill) {
   std::string name = setting.text();
   if (name == kAnySite || find_named(drill.hubs, name) != nullptr) return name;
-  return read_name_of(setting, drill.venues, "venue or hub");
+  read_name_of(setting, drill.venues, "venue or hub");
+  if (const std::string place = drill.place_of(name); place != name)
+    setting.fail(fmt::format("{} stands in {}, and has no links of its own", name, place));
+  return name;
 }
 
 std::vector<int> read_paths(const Setting& table, const Drill& drill) {
@@ -233,11 +259,13 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   read_sites(file, drill);
   if (drill.venues.empty()) file["venue"].fail("is missing: a drill needs a [[venue]]");
   if (drill.hubs.empty()) file["hub"].fail("is missing: a drill needs a [[hub]]");
+  read_venue_hubs(file, drill);
   for (const Setting& table : file["production"].list()) {
     drill.productions.push_back(read_production(table, drill));
     if (overrides.delay_ms) drill.productions.back().delay = from_ms(*overrides.delay_ms);
   }
   if (drill.productions.empty()) file["production"].fail("is missing: a drill needs a [[production]]");
+  read_cascades(file, drill);
   drill.network = read_network(file["network"]);
   for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
   drill.operators = read_operators(file["operators"], drill.duration);

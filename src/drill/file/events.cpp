@@ -133,6 +133,10 @@ class EventReader {
       event.cameras = {remove(table["camera"], "cam")};
     } else if (event.kind == EventKind::kRemoveOutput) {
       event.output = remove(table["output"], "out");
+      for (const ProductionSpec& spec : drill_.productions) {
+        if (std::ranges::count(spec.cascade, event.output) > 0)
+          table["output"].fail(fmt::format("must stay, since it is in the cascade of {}", spec.name));
+      }
     } else {
       const Setting production = table["production"];
       event.production = production.text();

@@ -33,7 +33,8 @@ bool counts(const Hearing& hearing, const Switch& take) {
   return std::ranges::none_of(hearing.terms.incidents, [&](const Incident& incident) {
     return incident.with_recovery().holds(take.pressed) &&
            std::ranges::any_of(take.changes, [&](const auto& change) {
-             return hearing.names(incident, change.first, change.second);
+             return hearing.names(incident, change.first, change.second,
+                                  hearing.show.rate.frame_at(take.pressed));
            });
   });
 }

@@ -33,6 +33,10 @@ AsAcked::InForce AsAcked::at(Id output, FrameNumber frame) const {
   return {take, since, take->changes.at(output), timeline.fallbacks.contains(take)};
 }
 
+Id AsAcked::camera_behind(Id source, FrameNumber frame) const {
+  return outputs_.contains(source) ? camera_behind(at(source, frame).cameras.front(), frame) : source;
+}
+
 const Switch* AsAcked::next_after(Id output, FrameNumber frame) const {
   const auto& cuts = outputs_.at(output).cuts;
   const auto next = cuts.upper_bound(frame);

@@ -27,6 +27,8 @@ class AsAcked {
   AsAcked(const Show& show, const Terms& terms, const Record& record);
 
   InForce at(Id output, FrameNumber frame) const;
+  /// The source itself, or for a cascade the camera that is in force on that output.
+  Id camera_behind(Id source, FrameNumber frame) const;
   /// The first cut after that frame, or null.
   const Switch* next_after(Id output, FrameNumber frame) const;
   /// The first switch that was acknowledged for exactly this frame of the output, or null.

@@ -38,6 +38,17 @@ bool withholds_packets(EventKind kind) {
              std::array{kKill, kPause, kIsolate, kCut, kLoss, kCorrupt, kLimit, kDelay, kJitter}, kind) > 0;
 }
 
+/// A cascade has no frame to send where its output had none.
+bool was_repeated_upstream(const Hearing& hearing, Id camera, FrameNumber frame) {
+  if (!hearing.show.outputs.contains(camera)) return false;
+  const Site& venue = hearing.show.sites.at(hearing.show.cameras.at(camera).venue);
+  return std::ranges::none_of(venue.gateways, [&](Id receiver) {
+    const std::vector<Row>& rows = hearing.stream({camera, receiver}).rows;
+    const auto row = std::ranges::find(rows, frame, &Row::frame);
+    return row != rows.end() && row->picture;
+  });
+}
+
 /// Whether the frame could not have come: its camera was off or excused, or the production had no healthy
 /// router left in the hub to take it, or to say so afterwards.
 bool is_excused(const Hearing& hearing, const Production& production, Id camera, Id hub, Span on_its_way) {
@@ -47,7 +58,8 @@ bool is_excused(const Hearing& hearing, const Production& production, Id camera,
   }
   for (const Incident& incident : hearing.terms.incidents) {
     if (incident.with_recovery().overlaps(on_its_way) &&
-        hearing.names(incident, production.outputs.front(), std::span(&camera, 1))) {
+        hearing.names(incident, production.outputs.front(), std::span(&camera, 1),
+                      hearing.show.rate.frame_at(on_its_way.begin))) {
       return true;
     }
     if (incident.befalls(EventKind::kCameraOff, camera) && incident.span.overlaps(on_its_way)) {
@@ -73,7 +85,7 @@ void check_hub(Hearing& hearing, const Production& production, Id hub) {
     Allowance allowance(hearing, Id{});
     std::vector<FrameNumber> missing;
     for (FrameNumber frame = frames.low; frame <= frames.high; ++frame) {
-      if (arrived[frame - frames.low]) continue;
+      if (arrived[frame - frames.low] || was_repeated_upstream(hearing, camera, frame)) continue;
       const Span on_its_way{show.rate.capture(frame), production.due(show.rate, frame)};
       if (!is_excused(hearing, production, camera, hub, on_its_way) && !allowance.stalled(on_its_way)) {
         missing.push_back(frame);

@@ -10,13 +10,28 @@ const Stream& Hearing::stream(const StreamKey& key) const {
   return found != nullptr ? *found : kEmpty;
 }
 
-bool Hearing::names(const Incident& incident, Id output, std::span<const Id> cameras) const {
-  return std::ranges::any_of(incident.excuses, [&](Id excused) {
-    return excused == show.outputs.at(output).production || std::ranges::any_of(cameras, [&](Id camera) {
-             return excused == camera ||
-                    (show.cameras.contains(camera) && excused == show.cameras.at(camera).venue);
-           });
-  });
+bool Hearing::names(const Incident& incident, Id output, std::span<const Id> cameras,
+                    FrameNumber frame) const {
+  const auto is_excused = [&](Id id) { return std::ranges::count(incident.excuses, id) > 0; };
+  const auto is_pair_excused = [&](Id receiver) {
+    return std::ranges::any_of(show.nodes.at(receiver).with_twin(), is_excused);
+  };
+  return is_excused(show.outputs.at(output).production) || std::ranges::any_of(cameras, [&](Id id) {
+           const Camera* camera = lookup(show.cameras, id);
+           if (is_excused(id) || (camera != nullptr && is_excused(camera->venue))) return true;
+           return camera != nullptr && show.outputs.contains(id) &&
+                  (names_schedule(incident, id, frame) ||
+                   std::ranges::all_of(show.sites.at(camera->venue).gateways, is_pair_excused));
+         });
+}
+
+bool Hearing::names_schedule(const Incident& incident, Id output, FrameNumber frame) const {
+  const auto in_force = acked.at(output, frame);
+  return names(incident, output, in_force.cameras, frame) ||
+         std::ranges::any_of(acked.maybes(output), [&](const AsAcked::Maybe& maybe) {
+           return maybe.frames.low <= frame && maybe.frames.high > in_force.since &&
+                  names(incident, output, maybe.take->changes.at(output), frame);
+         });
 }
 
 std::string Hearing::place(const StreamKey& key, FrameNumber frame) const {

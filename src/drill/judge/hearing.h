@@ -21,8 +21,11 @@ struct Hearing {
   /// The rows of a stream, which may never have had any.
   const Stream& stream(const StreamKey& key) const;
 
-  /// Whether an incident's excuses cover these cameras on this output.
-  bool names(const Incident& incident, Id output, std::span<const Id> cameras) const;
+  /// Whether an incident's excuses cover these cameras on this output. They cover a cascade if they cover
+  /// what it shows at that frame, or all the receivers that send it on.
+  bool names(const Incident& incident, Id output, std::span<const Id> cameras, FrameNumber frame) const;
+  /// The same for what the schedule has there. An unanswered switch that may be in force counts as well.
+  bool names_schedule(const Incident& incident, Id output, FrameNumber frame) const;
 
   /// Such as "world/out1 frame 89955000123 (12.46 s) at london/receiver from paris/r1".
   std::string place(const StreamKey& key, FrameNumber frame) const;

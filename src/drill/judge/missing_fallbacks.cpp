@@ -125,12 +125,14 @@ class Guard {
   bool is_well(Id source, Span span) const {
     const Camera* camera = lookup(show_.cameras, source);
     if (camera == nullptr) return true;
+    // Any fault may have been upstream of a cascade.
+    if (show_.outputs.contains(source)) return !any_fault(span, [](const Incident&) { return true; });
     const Span* life = lookup(hearing_.terms.lifetimes, source);
     if (life != nullptr && !(life->holds(span.begin) && life->holds(span.end))) return false;
     return !any_fault(span, [&](const Incident& incident) {
       return holds(incident.sites, camera->venue) || std::ranges::any_of(incident.subjects, [&](Id subject) {
                const NodeConfig* node = lookup(show_.nodes, subject);
-               return subject == source || (node != nullptr && node->site == camera->venue);
+               return subject == source || (node != nullptr && node->sends(show_.flows.at(source)));
              });
     });
   }

@@ -195,16 +195,10 @@ class Viewer {
     });
   }
 
-  /// A repeat says nothing of its cameras, so an unanswered switch that may be in force counts as well.
   bool schedule_excused(FrameNumber frame, Span on_its_way) const {
-    const auto in_force = hearing_.acked.at(key_.output, frame);
     return std::ranges::any_of(hearing_.terms.incidents, [&](const Incident& incident) {
-      if (incident.excuses.empty() || !incident.with_recovery().overlaps(on_its_way)) return false;
-      return hearing_.names(incident, key_.output, in_force.cameras) ||
-             std::ranges::any_of(hearing_.acked.maybes(key_.output), [&](const AsAcked::Maybe& maybe) {
-               return maybe.frames.low <= frame && maybe.frames.high > in_force.since &&
-                      hearing_.names(incident, key_.output, maybe.take->changes.at(key_.output));
-             });
+      return !incident.excuses.empty() && incident.with_recovery().overlaps(on_its_way) &&
+             hearing_.names_schedule(incident, key_.output, frame);
     });
   }
 

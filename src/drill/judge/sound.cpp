@@ -14,9 +14,10 @@ Id sound_with(const Show& show, const SoundLevel& level, const Sources& cameras)
   if (level.follow == Follow::kNothing) return level.initial;
   const Camera* camera = lookup(show.cameras, cameras.at(level.layer));
   if (camera == nullptr) return id_of(kNoSound);
+  const bool takes_own = level.follow == Follow::kPicture && !show.outputs.contains(camera->id);
   for (const auto& [id, sound] : show.sounds) {
     const bool is_mix = std::ranges::count(level.mixes, std::pair(camera->venue, id)) > 0;
-    if (level.follow == Follow::kPicture ? sound.camera == camera->id : is_mix) return id;
+    if (takes_own ? sound.camera == camera->id : is_mix) return id;
   }
   return id_of(kNoSound);
 }

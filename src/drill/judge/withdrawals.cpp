@@ -39,7 +39,9 @@ void mark_withdrawals(const AsAcked& acked, Record& record) {
       row.withdrawn = stood != nullptr
                           ? !std::ranges::equal(layers, *stood, {}, &Layer::camera, &Layer::camera)
                           : !is_sure || !std::ranges::equal(layers, acked.at(key.output, row.frame).cameras,
-                                                            {}, &Layer::camera);
+                                                            {}, &Layer::camera, [&](Id source) {
+                                                              return acked.camera_behind(source, row.frame);
+                                                            });
     }
   }
 }

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Range<Duration> kAlways{-kMaxDuration, 2 * kMaxDuration};
 
-/// Each output starts on the cameras that the fewest others start on, taking the venues in turn.
+/// Each output starts on the cameras that the fewest others start on, taking the venues in turn. A
+/// production's first outputs start on its cascades.
 void allot_cameras(const Drill& drill, Lineup& lineup) {
   const auto passing = lifetimes(drill);
   const auto outputs = lineup.fullest(drill).outputs;
@@ -23,9 +24,11 @@ void allot_cameras(const Drill& drill, Lineup& lineup) {
         if (!passing.contains(id_of(camera))) by_uses.emplace(std::pair(uses[camera], number), camera);
       }
     }
+    auto cascade = production.cascade.begin();
     for (const std::string& output : outputs) {
       if (!output.starts_with(production.name + '/')) continue;
-      for (int layer = 0; layer < production.layers; ++layer) {
+      if (cascade != production.cascade.end()) lineup.initial[output].push_back(*cascade++);
+      while (std::ssize(lineup.initial[output]) < production.layers) {
         auto least = by_uses.extract(by_uses.begin());
         lineup.initial[output].push_back(least.mapped());
         least.key().first = ++uses[least.mapped()];

@@ -79,7 +79,9 @@ std::optional<NetworkEvent> network_event(const Event& event) {
 NetworkPlan plan_network(const Drill& drill) {
   NetworkPlan plan{.seed = drill.seed, .trouble = drill.network.trouble};
   for (auto hub = drill.hubs.begin(); hub != drill.hubs.end(); ++hub) {
-    for (const SiteSpec& venue : drill.venues) add_pair(drill, venue.name, hub->name, plan);
+    for (const SiteSpec& venue : drill.venues) {
+      if (venue.hub.empty()) add_pair(drill, venue.name, hub->name, plan);
+    }
     for (auto other = drill.hubs.begin(); other != hub; ++other)
       add_pair(drill, other->name, hub->name, plan);
   }

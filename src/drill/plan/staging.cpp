@@ -27,6 +27,7 @@ std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
       "venues = {}\ncarry = \"{}\"\n",
       quote(spec.name), quote(spec.hub), spec.layers, to_ms(spec.delay), spec.survive_hub ? "hub" : "router",
       quote(spec.deliver), quote(spec.venues), spec.carry_all ? "all" : "needed");
+  if (!spec.cascade.empty()) text += fmt::format("cascade = {}\n", quote(spec.cascade));
   if (spec.slack) text += fmt::format("slack_ms = {}\n", to_ms(*spec.slack));
   std::vector<std::string> fallback = spec.fallback;
   std::erase_if(fallback, [&](const std::string& name) {  // An event may have removed the camera.
@@ -112,10 +113,13 @@ std::string Staging::show_text(const Lineup& lineup) const {
   if (const auto protection = drill_.network.protection) {
     text += fmt::format("protection = \"{}\"\n", protection == Protection::kCoded ? "coded" : "duplicate");
   }
-  text += fmt::format("mtu = {}\n", std::ranges::min(network_.links, {}, &LinkSettings::mtu).mtu);
+  // A show that is all in one hub has no links.
+  if (!network_.links.empty())
+    text += fmt::format("mtu = {}\n", std::ranges::min(network_.links, {}, &LinkSettings::mtu).mtu);
   for (const SiteSpec& venue : drill_.venues) {
     text += fmt::format("\n[[venue]]\nname = {}\ncameras = {}\n", quote(venue.name),
                         quote(parts_of(venue.name, lineup.cameras)));
+    if (!venue.hub.empty()) text += fmt::format("hub = {}\n", quote(venue.hub));
     for (const std::string& gateway : drill_.nodes_named(venue.name))
       text += (venue.gateways > 1 ? "\n[[venue.gateway]]\n" : "") + node_text(lineup, venue, gateway);
   }
@@ -139,7 +143,7 @@ std::string Staging::show_text(const Lineup& lineup) const {
 std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const std::string& node) const {
   const int machine = lineup.machines.at(node);
   const auto path_text = [&](int path) {
-    const auto [front, real] = endpoint(machine, id_of(site.name), static_cast<Path>(path));
+    const auto [front, real] = endpoint(machine, id_of(drill_.place_of(node)), static_cast<Path>(path));
     return fmt::format(R"({{ address = "{}", bind = "{}" }})", front.to_string(), real.to_string());
   };
   std::string text = fmt::format("metrics = \"{}\"\n", addresses_.metrics(machine).to_string());
@@ -147,7 +151,7 @@ std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const
   if (const int* workers = lookup(lineup.workers, node); workers != nullptr && !node.ends_with("/desk")) {
     text += fmt::format("workers = {}\n", *workers);
   }
-  if (site.gateways == 0) text += fmt::format("lan = {}\n", path_text(0));
+  if (site.gateways == 0 || !site.hub.empty()) text += fmt::format("lan = {}\n", path_text(0));
   text += "path = [\n";
   for (int path = 1; path <= drill_.network.paths; ++path) text += fmt::format("  {},\n", path_text(path));
   return text + "]\n";
@@ -178,8 +182,8 @@ EmulatedEndpoint Staging::endpoint(int machine, Id site, Path path) const {
   const bool emulated =
       path != 0 || std::ranges::any_of(drill_.events, [&](const Event& event) {
         return reaches_lan(event) && std::ranges::any_of(event.nodes, [&](const std::string& node) {
-                 const auto slash = node.find('/');
-                 return slash != std::string::npos && id_of(node.substr(0, slash)) == site;
+                 const std::string place = drill_.place_of(node);
+                 return place != node && id_of(place) == site;
                });
       });
   return addresses_.endpoint(machine, path, emulated);

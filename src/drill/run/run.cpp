@@ -151,7 +151,7 @@ class Run {
     const Duration sample_every = std::max<Duration>(1s, drill_.duration / kHistoryPoints);
     Duration next_status{};
     Duration next_sample = sample_every;
-    while (true_time() - kSettling < terms_.judged.end) {
+    while (true_time() - kSettling - drill_.longest_overstay() < terms_.judged.end) {
       while (!agenda_.empty() && agenda_.begin()->first <= elapsed())
         agenda_.extract(agenda_.begin()).mapped()();
       for (const std::string& end : cluster_.tend())

@@ -28,6 +28,12 @@ std::pair<Duration, Duration> quickest_usual_delays(const Show& show, Id hub, Id
   return two_quickest(std::span(show.usual_delays.at({hub, site})).subspan(1));  // The first is kLan.
 }
 
+/// A cascade's frames leave long after their capture, so a request finds that many more still to come.
+Duration head_start(const Show& show, Id venue) {
+  const Site& site = show.sites.at(venue);
+  return site.is_cascade ? show.flows.at(site.cameras.front()).intake : 0ns;
+}
+
 }  // namespace
 
 const Flow* usable_source(const Show& show, const Production& production, Id id) {
@@ -59,8 +65,8 @@ FrameNumber first_cold_frame(Node& node, MonoTime now, const Production& product
       const ShowTime at_latest = asked.latest.at(member) + quickest + kUsualJitter;
       // A request that comes late finds the frame at the venue, which then sends it by its quickest paths.
       const Duration back = least_crossing_time(Supply::whole(show.rate), usual_ways(show, venue, hub));
-      cold = std::max(cold,
-                      show.rate.frame_from(std::max(as_expected, at_latest - std::max(delay - back, 0ns))));
+      cold = std::max(cold, show.rate.frame_from(std::max(as_expected - head_start(show, venue),
+                                                          at_latest - std::max(delay - back, 0ns))));
     }
   }
   return cold;
@@ -75,7 +81,8 @@ FrameNumber soonest_cold_frame(Node& node, MonoTime now, const Production& produ
   for (const Id venue : venues_of(show, production, changes)) {
     const Duration out = std::min(link_to_venue(node, now, venue).delay,
                                   quickest_usual_delays(show, node.self().site, venue).second);
-    soonest = std::max(soonest, show.rate.frame_at(node.timebase().show(now) + out));
+    soonest =
+        std::max(soonest, show.rate.frame_at(node.timebase().show(now) + out - head_start(show, venue)));
   }
   return soonest;
 }

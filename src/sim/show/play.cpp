@@ -120,7 +120,7 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
       }
       return true;
     };
-    world.run_until(part.end + kRunOut);
+    world.run_until(part.end + kRunOut + drill.longest_overstay());
     world.run_until([&] { return operators->all_answered(); }, kAnswerTimeout);
     if (part.end == whole.end) operators->audit();
     record.fallbacks = operators->fallbacks();

@@ -64,6 +64,8 @@ class RandomShowWriter {
     }
     if (wide_) {
       draw_wide_hubs();
+    } else if (kind_ == CastKind::kCascades) {
+      draw_cascades();
     } else if (kind_ == CastKind::kOneWarmHub || kind_ == CastKind::kHeavy) {
       show_.delay_ms += from(0, 100);
       draw_one_hub();
@@ -145,7 +147,8 @@ class RandomShowWriter {
       show_.routers.push_back(fmt::format("{}/r{}", name, number));
   }
 
-  void add_production(const std::string& name, const Placing& placing, double delay_ms) {
+  void add_production(const std::string& name, const Placing& placing, double delay_ms,
+                      bool is_cascaded = false) {
     show_.productions.push_back(name);
     show_.receivers.clear();
     for (const std::string& hub : placing.deliver) {
@@ -157,7 +160,7 @@ class RandomShowWriter {
     // Nothing can carry cameras to a hub that has turned gray.
     const bool avoids_c = !show_.survives_hub || (placing.hub == "a" && placing.deliver.back() == "b");
     const bool may_carry = !wide_ || (avoids_c && kind_ != CastKind::kManyCameras);
-    const int layers = dice_.happens(0.2) ? 2 : 1;
+    const int layers = !is_cascaded && dice_.happens(0.2) ? 2 : 1;
     show_.copy_mbps += mbps_ * outputs * layers;
     write(
         "[[production]]\nname = \"{}\"\nhub = \"{}\"\noutputs = {}\nlayers = {}\ndelay_ms = {}\n"
@@ -193,6 +196,42 @@ class RandomShowWriter {
     add_hub("c", 1, dice_.happens(0.3));
     if (!show_.survives_hub) add_production("home", home_at_a("router", false), show_.delay_ms);
     add_production("world", home_at_a("hub", dice_.happens(0.5)), show_.delay_ms);
+  }
+
+  /// In one hub, from one hub to another, or with every production in all three.
+  void draw_cascades() {
+    const auto layout = dice_.below(3);
+    show_.survives_hub = layout == 2;
+    add_hub("a", show_.survives_hub ? 1 : 3, false);
+    if (layout > 0) add_hub("b", show_.survives_hub ? 1 : 3, false);
+    if (layout > 1) add_hub("c", 1, dice_.happens(0.3));
+    // Nothing stands in for its one way between two hubs, which such shows may lose.
+    if (!show_.survives_hub && dice_.happens(0.5))
+      write("[[venue]]\nname = \"replay\"\nhub = \"a\"\ncameras = 2\ngateways = {}\n", from(1, 2));
+    const Placing upstream =
+        home_at_a(show_.survives_hub ? "hub" : "router", layout > 0 && (layout > 1 || dice_.happens(0.5)));
+    add_production("world", upstream, show_.delay_ms, true);
+    const Placing downstream = layout == 1 ? Placing{"b", "router", {"b"}} : upstream;
+    // A window, and then as long to cross again as from a venue.
+    const double window_ms = layout == 0 ? 10 : slowest_ms_ + 30;
+    const double step_ms = kMostAddedDelayMs + window_ms + (layout == 0 ? from(40, 80) : show_.delay_ms);
+    add_cascade("national", "world/out1", downstream, show_.delay_ms + step_ms);
+    if (!dice_.happens(0.4)) return;
+    const bool is_chained = dice_.happens(0.5);
+    add_cascade("regional", is_chained ? "national/out1" : "world/out1", upstream,
+                show_.delay_ms + (is_chained ? 2 : 1) * step_ms, dice_.happens(0.5));
+  }
+
+  void add_cascade(const std::string& name, const std::string& output, const Placing& placing,
+                   double delay_ms, bool may_be_split = false) {
+    const std::vector<std::string> receivers = show_.receivers;
+    add_production(name, placing, delay_ms, !may_be_split);
+    write("cascade = [\"{}\"]\n", output);
+    std::ranges::copy_if(receivers, std::back_inserter(show_.receivers), [&](const std::string& receiver) {
+      return std::ranges::count(show_.receivers, receiver) == 0;
+    });
+    show_.cascade_delays_ms[name] = delay_ms;
+    show_.spare_ms = delay_ms - show_.delay_ms;
   }
 
   /// Hub `c` is the one that may turn gray, so some receiver is always elsewhere.

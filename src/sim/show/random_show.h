@@ -1,8 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "drill/file/dice.h"
 
 namespace framelock::sim {
+
+/// An event may lengthen a production's delay by this much.
+inline constexpr double kMostAddedDelayMs = 80;
 
 /// A small random show, and the names that faults can aim at.
 struct RandomShow {
@@ -22,7 +27,8 @@ struct RandomShow {
   std::vector<std::string> spare_outputs;  ///< Those that may be removed.
   double longest_cut_ms = 0;               ///< With a router dead.
   bool has_operators_at_c = true;
-  double spare_ms = 0;  ///< By how much the delay of the production called `safe` exceeds `delay_ms`.
+  double spare_ms = 0;  ///< By how much the delay of the last production exceeds `delay_ms`.
+  std::map<std::string, double> cascade_delays_ms;  ///< Of the productions that take a cascade.
 };
 
 enum class CastKind : std::uint8_t {
@@ -30,6 +36,7 @@ enum class CastKind : std::uint8_t {
   kFallbacks,   ///< As kPlain, and every production has a fallback.
   kOneWarmHub,  ///< Every camera is carried, and the delay may have time to spare.
   kHeavy,       ///< One hub, and frames of dozens of packets, so that they are most of its load.
+  kCascades,    ///< One or two productions take another's output, and now and then a venue stands in a hub.
   kFarHubs,     ///< Kestrel's rate, delay and paths, and three hubs 80 ms apart.
   /// Hubs at any distances, any of which may be the home. Now and then a second delay, or real frame sizes.
   kWide,

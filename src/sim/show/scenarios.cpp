@@ -38,6 +38,8 @@ CastKind cast_for(Scenario scenario) {
       return CastKind::kFallbacks;
     case Scenario::kSlices:
       return CastKind::kSliced;
+    case Scenario::kCascades:
+      return CastKind::kCascades;
     default:
       return CastKind::kPlain;
   }
@@ -394,7 +396,9 @@ class FaultWriter {
   std::string show_change() {
     const std::string production = dice_.pick(show_.productions);
     const std::string router = dice_.pick(show_.routers);
-    const double delay_ms = show_.delay_ms + between(1, 80);
+    const double* least_ms = lookup(show_.cascade_delays_ms, production);
+    const double delay_ms =
+        (least_ms != nullptr ? *least_ms : show_.delay_ms) + between(1, kMostAddedDelayMs);
     std::vector<std::string> changes{
         "do = \"add_camera\"\nvenue = \"v1\"\n", "do = \"remove_camera\"\ncamera = \"v1/cam3\"\n",
         fmt::format("do = \"add_output\"\nproduction = \"{}\"\n", production),
@@ -494,6 +498,7 @@ std::string draw_drill(Scenario scenario, std::uint64_t seed) {
       playwright.storm(0, 0.6);
       break;
     case Scenario::kSlices:
+    case Scenario::kCascades:
       seed % 2 == 0 ? playwright.single() : playwright.storm(0, 0.3);
       break;
   }

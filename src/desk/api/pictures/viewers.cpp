@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "desk/api/pictures/stand_ins.h"
 #include "time/timecode.h"
 
 namespace framelock {
@@ -17,7 +18,10 @@ Viewers::Viewers(ApiContext& context, Desk& desk) : context_(context), desk_(des
     arrived_.post(std::move(tile));
     if (!is_woken_.exchange(true)) context_.thread.post([this] { send_ready(); });
   });
-  context_.thread.every(kOverdueCheckPeriod, [this] { send_ready(); });
+  context_.thread.every(kOverdueCheckPeriod, [this] {
+    ask_for_proxies(context_.desk_handle.snapshot());
+    send_ready();
+  });
 }
 
 void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id> cameras) {
@@ -39,7 +43,21 @@ void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id>
     viewers_[socket].cameras = std::move(cameras);
   }
   context_.status->set("desk_watched_cameras", static_cast<double>(watched.size()));
-  desk_.post([this, watched = std::move(watched)](MonoTime now) { desk_.proxies().watch(now, watched); });
+  watched_ = std::move(watched);
+  asked_.reset();  // A reload may have changed their flows.
+  ask_for_proxies(context_.desk_handle.snapshot());
+}
+
+void Viewers::ask_for_proxies(const Snapshot& snapshot) {
+  const FrameNumber oldest =
+      snapshot.time ? snapshot.show->rate.frame_at(*snapshot.time - Wall::kOldest) : kForever;
+  StandIns needed;
+  for (const Id source : watched_) needed.add(snapshot, source, oldest);
+  for (const Id production : needed.productions) context_.desk_handle.follow(production);
+  if (asked_ == needed.cameras) return;
+  asked_ = needed.cameras;
+  desk_.post(
+      [this, cameras = std::move(needed.cameras)](MonoTime now) { desk_.proxies().watch(now, cameras); });
 }
 
 void Viewers::send_ready() {
@@ -58,9 +76,12 @@ void Viewers::send_ready() {
 
   std::map<std::pair<FrameNumber, std::vector<Id>>, http::Socket::Message> made;  // Most watch the same.
   for (auto& [socket, viewer] : viewers_) {
-    while (const auto frame = wall_.next(now, viewer.cameras, viewer.shown)) {
+    std::vector<Id> awaited = viewer.cameras;
+    const FrameNumber next = std::max(viewer.shown + 1, snapshot.show->rate.frame_at(now - Wall::kOldest));
+    for (Id& source : awaited) source = stand_in(snapshot, source, next);
+    while (const auto frame = wall_.next(now, awaited, viewer.shown)) {
       auto& message = made[{*frame, viewer.cameras}];
-      if (!message) message = std::make_shared<const std::string>(instant(now, viewer.cameras, *frame));
+      if (!message) message = std::make_shared<const std::string>(instant(snapshot, viewer.cameras, *frame));
       socket->send_newest(message);
       viewer.shown = *frame;
     }
@@ -68,20 +89,21 @@ void Viewers::send_ready() {
 }
 
 /// A line of JSON, and then the JPEG files that it lists, one after another.
-std::string Viewers::instant(ShowTime now, const std::vector<Id>& cameras, FrameNumber frame) const {
-  const Show& show = *context_.desk_handle.show();
+std::string Viewers::instant(const Snapshot& snapshot, const std::vector<Id>& cameras,
+                             FrameNumber frame) const {
+  const Show& show = *snapshot.show;
   Json header{{"frame", frame},
               {"timecode", timecode_of(show.rate, frame).label()},
-              {"age_ms", to_ms(now - show.rate.capture(frame))},
+              {"age_ms", to_ms(snapshot.time.value() - show.rate.capture(frame))},
               {"tiles", Json::array()}};
   for (const Id camera : cameras) {
-    const Buffer* jpeg = wall_.jpeg(camera, frame);
+    const Buffer* jpeg = wall_.jpeg(stand_in(snapshot, camera, frame), frame);
     header["tiles"].push_back(
         {{"camera", show.name_of(camera)}, {"bytes", jpeg == nullptr ? 0 : jpeg->size()}});
   }
   std::string message = http::json_text(header) + '\n';
   for (const Id camera : cameras) {
-    if (const Buffer* jpeg = wall_.jpeg(camera, frame)) {
+    if (const Buffer* jpeg = wall_.jpeg(stand_in(snapshot, camera, frame), frame)) {
       message.append(reinterpret_cast<const char*>(jpeg->data()), jpeg->size());
     }
   }

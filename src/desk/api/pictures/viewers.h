@@ -23,13 +23,16 @@ class Viewers {
     FrameNumber shown = 0;
   };
 
+  void ask_for_proxies(const Snapshot& snapshot);
   void send_ready();
-  std::string instant(ShowTime now, const std::vector<Id>& cameras, FrameNumber frame) const;
+  std::string instant(const Snapshot& snapshot, const std::vector<Id>& cameras, FrameNumber frame) const;
 
   ApiContext& context_;
   Desk& desk_;
   Wall wall_;
   std::map<std::shared_ptr<http::Socket>, Viewer> viewers_;
+  std::set<Id> watched_;               ///< By any viewer.
+  std::optional<std::set<Id>> asked_;  ///< The cameras whose proxies show those.
   Mailbox<Tile> arrived_;
   std::atomic<bool> is_woken_ = false;
 };

@@ -5,8 +5,6 @@
 namespace framelock {
 namespace {
 
-/// No tile is waited for, or kept, for longer.
-constexpr Duration kOldest = 400ms;
 constexpr Duration kSlack = 30ms;
 /// A camera that has sent nothing for this long is not waited for at all.
 constexpr Duration kSilence = 200ms;

@@ -8,6 +8,9 @@ namespace framelock {
 /// waited for only as long as its own camera usually takes, so one in trouble holds up no other.
 class Wall {
  public:
+  /// No tile is waited for, or kept, for longer.
+  static constexpr Duration kOldest = 400ms;
+
   explicit Wall(Rate rate) : rate_(rate) {}
 
   /// `path_delay` is the usual delay of the slowest path from the camera's venue.
