@@ -35,15 +35,19 @@ std::vector<Id> receivers_of(const Show& show, const Production& production) {
   return receivers;
 }
 
+bool sends_to(const NodeConfig& node, const Production& production) {
+  return std::ranges::any_of(node.venues, [&](Id venue) { return has(production.venues, venue); });
+}
+
 bool serves(const Show& show, const NodeConfig& node, const Production& production) {
-  return node.role == Role::kDesk || has(production.venues, node.site) || has(production.routers, node.id) ||
+  return node.role == Role::kDesk || sends_to(node, production) || has(production.routers, node.id) ||
          (node.role == Role::kReceiver && has(receivers_of(show, production), node.id));
 }
 
 /// Every site has links to a hub, but only the routers that use a venue keep theirs to it.
 bool has_onlookers(const Show& show, const NodeConfig& node, Id other_site) {
   return node.role != Role::kVenue || std::ranges::any_of(show.productions, [&](const auto& production) {
-           return has(production.second.venues, node.site) &&
+           return sends_to(node, production.second) &&
                   std::ranges::any_of(production.second.routers,
                                       [&](Id router) { return show.nodes.at(router).site != other_site; });
          });
@@ -57,10 +61,12 @@ void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig
   for (const Id id : show.node_order) {
     const NodeConfig& other = show.nodes.at(id);
     if (other.role == node.role) peers.push_back(id);
-    if (other.role == node.role && other.site == node.site) ++context.fellows;
+    const bool is_alongside =
+        node.role == Role::kVenue ? other.venues == node.venues : other.site == node.site;
+    if (other.role == node.role && is_alongside) ++context.fellows;
   }
   if (node.role == Role::kVenue) {
-    context.teams = {team_of(show, show.sites.at(node.site).gateways)};
+    context.teams = {team_of(show, show.sites.at(node.venue()).gateways)};
   } else if (node.role == Role::kDesk) {
     context.teams = {team_of(show, peers)};
   } else if (node.role == Role::kReceiver) {
