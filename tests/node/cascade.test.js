@@ -48,7 +48,10 @@ describe("a cascade", () => {
       const { body } = await show.call(`/v1/${route}`, undefined, nina);
       assert.doesNotMatch(JSON.stringify(body), /wembley|world(?!\/out1)/, route);
     }
-    assert.equal((await show.call("/v1/takes", { changes: { "world/out1": ["wembley/cam2"] } }, nina)).status, 403);
+    assert.equal(
+      (await show.call("/v1/takes", { changes: { "world/out1": ["wembley/cam2"] } }, nina)).status,
+      403,
+    );
   });
 
   test("may be watched downstream, but its output may not be metered", async () => {
