@@ -17,7 +17,7 @@ class Encryptor {
   /// key.
   void begin(const PacketHeader& header, ShowTime now, KeyId recipient = kRootKey);
   /// Whether that node can read the batch too.
-  bool suits(KeyId recipient) const { return key_of(header_.kind, keyring_.key(), recipient) == key_; }
+  bool suits(KeyId recipient) const { return key_of(header_.kind, own_key(), recipient) == key_; }
   /// All of a batch's payloads are one size.
   void add(std::uint32_t index, Bytes payload);
   /// It may be sent to every node that it suits, until the next `begin`.
@@ -32,6 +32,9 @@ class Encryptor {
   }
 
  private:
+  /// The second of twin receivers has the first's. No source is ever sent under the root key.
+  KeyId own_key() const { return keyring_.key() == kRootKey ? edge_key(self_) : keyring_.key(); }
+
   Keyring keyring_;
   Id self_;
   Session session_;

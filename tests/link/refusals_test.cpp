@@ -107,7 +107,8 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   EXPECT_THAT(heard, testing::UnorderedElementsAre(Topic::kStatus, Topic::kReceiverReport, Topic::kNack,
                                                    Topic::kHolder, Topic::kReceipts, Topic::kSilentLeg,
                                                    Topic::kPlacement, Topic::kAllowances, Topic::kAir,
-                                                   Topic::kFacts, Topic::kHistory, Topic::kSound));
+                                                   Topic::kFacts, Topic::kHistory, Topic::kSound,
+                                                   Topic::kSourceStatus, Topic::kCameraUse));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {
