@@ -19,9 +19,11 @@ constexpr Duration kBreakInAnswers = kReplicaSilence / 2;
 /// The best usable source, and a shed one only for want of another. Once on a fallback it goes only down the
 /// list, or two dead cameras could take turns.
 Id choose(const FallbackWatch::Scene& scene, const Output& output, const Switch& cut, Level level) {
-  const std::vector<Id>& sources = output.fallback.sources;
+  const Id lost = stands_in_for(cut, level);
+  const Camera* chosen = lookup(scene.show.cameras, lost != kNotNamed ? lost : cut.cameras[level]);
+  const std::vector<Id>& sources = output.fallback.sources_for(chosen != nullptr ? chosen->venue : Id{});
   const auto dead = std::ranges::find(sources, cut.cameras[level]);
-  const bool goes_on = dead != sources.end() && stands_in_for(cut, level) != kNotNamed;
+  const bool goes_on = dead != sources.end() && lost != kNotNamed;
   Id shed = kNotNamed;
   for (const Id source : std::span(goes_on ? dead : sources.begin(), sources.end())) {
     if (source == cut.cameras[level] || !scene.is_usable(output, source)) continue;
@@ -29,6 +31,23 @@ Id choose(const FallbackWatch::Scene& scene, const Output& output, const Switch&
     if (shed == kNotNamed) shed = source;
   }
   return shed;
+}
+
+/// Whether a fallback may act when that level has nothing.
+bool is_guarded(const Output& output, const Switch& cut, std::size_t level) {
+  const std::size_t layers = output.initial.size();
+  if (level < layers || is_held(cut, level)) return !output.fallback.sources.empty();
+  return level - layers < output.sound.size() && !output.sound[level - layers].fallback.empty();
+}
+
+/// A level that follows changes its sound without a cut of its own, and each new sound starts the wait again.
+bool has_had_its_time(const FallbackWatch::Scene& scene, const Output& output, std::size_t sound) {
+  const Cuts& cuts = scene.state.outputs.at(output.id).cuts;
+  const auto heard = [&](const auto& cut) { return sound_on(scene.show, output, cut.second.cameras, sound); };
+  const auto last = cut_in_force(cuts, scene.committed);
+  const FrameNumber waited_from = scene.leaving - scene.show.rate.frames_in(output.fallback.after);
+  return std::all_of(cut_in_force(cuts, std::min(waited_from, scene.committed)), last,
+                     [&](const auto& cut) { return heard(cut) == heard(*last); });
 }
 
 const Switch* cut_of(const SendOutcome& outcome, const OutputState& output) {
@@ -102,14 +121,11 @@ std::optional<SightingsMessage> FallbackWatch::tell(const Scene& scene, std::uin
   Sightings& own = members_.at(member_) = {.at = scene.leaving, .stills = stills};
   for (auto& [id, watched] : outputs_) {
     const Output* output = lookup(scene.show.outputs, id);
-    const OutputState& state = scene.state.outputs.at(id);
-    const Switch& cut = cut_in_force(state.cuts, scene.committed)->second;
+    const Switch& cut = cut_in_force(scene.state.outputs.at(id).cuts, scene.committed)->second;
     bool lacks = false;
-    for (std::size_t level = 0; level < watched.levels.size(); ++level)
-      lacks |= watched.levels[level].repeats > 0 && (level < state.layers() || is_held(cut, level));
-    const bool asks = lacks && output != nullptr && !output->fallback.sources.empty() &&
-                      makes(*output, scene.production.routers.at(member_));
-    if (asks) {
+    for (std::size_t level = 0; output != nullptr && level < watched.levels.size(); ++level)
+      lacks |= watched.levels[level].repeats > 0 && is_guarded(*output, cut, level);
+    if (lacks && makes(*output, scene.production.routers.at(member_))) {
       own.asks.insert(id);
       note_answers(scene, id, watched);
     } else {
@@ -195,6 +211,35 @@ void FallbackWatch::choose_sounds(const Scene& scene, const Output& output, cons
   }
 }
 
+/// Breaks each dead sound level away to the best of its spares, going only down the list.
+void FallbackWatch::choose_spares(const Scene& scene, const Output& output, const Switch& cut,
+                                  Sources& sources) {
+  const Watched& watched = outputs_.at(output.id);
+  // A sound that dies with its picture goes wherever that does, if that has anywhere to go.
+  const bool pictures_can_go = !output.fallback.sources.empty() && !stranded_.contains(output.id);
+  for (std::size_t sound = 0; sound < output.sound.size() && output.initial.size() + sound < sources.size();
+       ++sound) {
+    const SoundLevel& config = output.sound[sound];
+    const auto level = static_cast<Level>(output.initial.size() + sound);
+    const bool follows = cut.cameras[level] == kFollow && config.follow != Follow::kNothing;
+    if (follows && pictures_can_go && watched.levels[config.layer].repeats > 0) continue;
+    if (config.fallback.empty() || !is_dead(scene, output, watched, level) ||
+        !has_had_its_time(scene, output, sound))
+      continue;
+    const std::vector<Id>& spares = config.fallback;
+    const Id dead = sound_on(scene.show, output, cut.cameras, sound);
+    const auto place = std::ranges::find(spares, dead);
+    const auto spare =
+        std::find_if(is_on_spare(cut, level) && place != spares.end() ? place : spares.begin(), spares.end(),
+                     [&](Id each) { return each != dead && scene.is_usable(output, each); });
+    if (spare != spares.end()) {
+      sources[level] = *spare;
+    } else {
+      stranded_.insert(output.id);
+    }
+  }
+}
+
 std::vector<Command> FallbackWatch::decide(const Scene& scene) {
   std::vector<Command> commands;
   stranded_.clear();
@@ -205,11 +250,12 @@ std::vector<Command> FallbackWatch::decide(const Scene& scene) {
     if (watched.levels.size() != cut.cameras.size()) continue;
     Sources sources(cut.cameras.size(), kNotNamed);
     for (Level level = 0; level < std::min(sources.size(), output.initial.size()); ++level) {
-      if (!is_dead(scene, output, watched, level)) continue;
+      if (!is_guarded(output, cut, level) || !is_dead(scene, output, watched, level)) continue;
       sources[level] = choose(scene, output, cut, level);
       if (sources[level] == kNotNamed) stranded_.insert(id);
     }
     choose_sounds(scene, output, cut, sources);
+    if (named_sources(sources).empty()) choose_spares(scene, output, cut, sources);
     const bool is_under_way = watched.proposed_for == since && scene.committed <= watched.proposal_lapses;
     if (is_under_way || std::ranges::count(sources, kNotNamed) == std::ssize(sources)) continue;
     watched.proposed_for = since;

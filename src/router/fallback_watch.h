@@ -41,7 +41,7 @@ class FallbackWatch {
     FrameNumber first = 0;  ///< Of the schedule's generation.
     FrameNumber committed = 0;
     FrameNumber leaving = 0;
-    /// Whether a camera or still would have a picture for the output, as far as this router knows.
+    /// Whether a camera, sound or still would have a signal for the output, as far as this router knows.
     std::function<bool(const Output&, Id source)> is_usable;
     /// Whether its venue is holding a camera back, so that a cut to it would have to wait for new frames.
     std::function<bool(Id source)> is_shed;
@@ -98,6 +98,7 @@ class FallbackWatch {
                               Level level) const;
   bool is_dead(const Scene& scene, const Output& output, const Watched& watched, Level level) const;
   void choose_sounds(const Scene& scene, const Output& output, const Switch& cut, Sources& sources) const;
+  void choose_spares(const Scene& scene, const Output& output, const Switch& cut, Sources& sources);
 
   int member_;
   std::map<Id, Watched> outputs_;

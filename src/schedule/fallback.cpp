@@ -1,6 +1,7 @@
 #include "schedule/fallback.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framelock {
 namespace {
@@ -19,7 +20,11 @@ bool is_overruled(const Switch& cut, Level level) {
   return lost_on(cut, level) != kNotNamed && lost_on(cut, level) == cut.cameras[level];
 }
 
-bool is_held(const Switch& cut, std::size_t level) { return lost_on(cut, level) != kNotNamed; }
+bool is_held(const Switch& cut, std::size_t level) {
+  return lost_on(cut, level) != kNotNamed && !is_on_spare(cut, level);
+}
+
+bool is_on_spare(const Switch& cut, std::size_t level) { return lost_on(cut, level) == kFollow; }
 
 void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
   for (const Level level : cut.kept) cut.cameras[level] = before.cameras[level];
@@ -38,8 +43,13 @@ void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
       if (first_lost == kNotNamed) first_lost = cut.lost[level];
     }
   }
+  const bool is_for_sound =
+      cut.fallback &&
+      std::cmp_equal(std::ranges::count_if(cut.kept, [&](Level level) { return level < layers; }), layers);
   for (std::size_t level = layers; level < cut.cameras.size(); ++level) {
-    if (!is_kept(level)) {
+    if (is_kept(level) ? is_on_spare(before, level) : is_for_sound && cut.cameras[level] != kFollow) {
+      cut.lost[level] = kFollow;
+    } else if (!is_kept(level)) {
       // A fallback that goes back to the operator's own camera takes the sound with it.
       if (cut.fallback && first_lost == kNotNamed) cut.cameras[level] = kFollow;
       if (cut.cameras[level] != kFollow) cut.lost[level] = first_lost;
@@ -52,7 +62,7 @@ void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
       }
     }
   }
-  if (named_sources(cut.lost).empty()) cut.lost.clear();
+  if (std::ranges::count(cut.lost, kNotNamed) == std::ssize(cut.lost)) cut.lost.clear();
 }
 
 bool is_superseded(const ScheduleState& state, const Command& command, FrameNumber landing) {

@@ -8,6 +8,9 @@
 //
 // A fallback also names each healthy sound that would have followed the picture off the air, and so holds it
 // there. That level's `lost` is the dead camera's, and it follows again once that layer is off its fallback.
+//
+// A fallback that names no layer breaks a dead sound level away to a spare. That level's `lost` is kFollow,
+// until a take names it.
 #pragma once
 
 #include "schedule/machine.h"
@@ -23,6 +26,8 @@ bool is_overruled(const Switch& cut, Level level);
 
 /// Whether a fallback holds that sound level on the sound that it had.
 bool is_held(const Switch& cut, std::size_t level);
+/// Whether a fallback has put that sound level on a spare.
+bool is_on_spare(const Switch& cut, std::size_t level);
 
 /// Sets `cut.lost`, and the levels that the cut keeps, for it to follow `before`.
 void follow_on(const Switch& before, Switch& cut, std::size_t layers);

@@ -34,6 +34,7 @@ Followers::Followers(const Show& show, const Production& production) : show_(sho
     for (const SoundLevel& level : output.sound) {
       follows_cameras_ |= level.follow == Follow::kPicture;
       if (level.follow == Follow::kNothing) standing_.insert(level.initial);
+      standing_.insert(level.fallback.begin(), level.fallback.end());
       for (const auto& [venue, mix] : level.mixes) mixes_[venue].insert(mix);
     }
   }

@@ -23,7 +23,7 @@ class Followers {
 
   /// None unless it is a camera.
   std::vector<Id> of(Id source) const;
-  /// The initial sounds of levels that follow nothing. They are always warm.
+  /// The initial sounds of levels that follow nothing, and all levels' fallbacks. They are always warm.
   const std::set<Id>& standing() const { return standing_; }
 
  private:

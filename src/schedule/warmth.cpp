@@ -59,7 +59,7 @@ FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& ta
   FrameNumber warm = 0;
   for (auto& [id, sources] : changes_in(state, take.command)) {
     const OutputState* output = lookup(state.outputs, id);
-    // The sounds that a fallback names are on air already.
+    // The sounds that a fallback names are on air already, or always warm.
     if (take.command.replaces && output != nullptr) sources.resize(output->layers());
     warm = std::max(warm, first_warm_frame(state, take, named_sources(sources)));
   }

@@ -20,6 +20,26 @@ Id read_still(Draft& draft, const Setting& name, bool is_file) {
   return draft.show.stills.emplace(still.id, still).first->first;
 }
 
+Id use_camera(const Setting& name, const Camera& camera, Production& production, const Output& output) {
+  if (const auto conflict = format_conflict(output, camera)) name.fail(*conflict);
+  if (std::ranges::count(production.carried, camera.id) == 0) production.carried.push_back(camera.id);
+  return camera.id;
+}
+
+/// "*/wide" is the camera of that name at each venue that has one.
+std::vector<Id> read_local_cameras(const Show& show, const Setting& name, Production& production,
+                                   const Output& output) {
+  std::vector<Id> cameras;
+  for (const Id venue : production.venues) {
+    if (const Camera* camera = lookup_named(show.cameras, show.name_of(venue) + name.text().substr(1)))
+      cameras.push_back(use_camera(name, *camera, production, output));
+  }
+  if (cameras.empty())
+    name.fail(
+        fmt::format(R"(no venue of {} has a camera named "{}")", production.name, name.text().substr(2)));
+  return cameras;
+}
+
 Id read_source(Draft& draft, const Setting& name, Production& production, const Output& output) {
   static const std::regex kPictureFile(R"(\.(png|jpe?g|jxs))", std::regex::icase);
   const std::string text = name.text();
@@ -32,12 +52,14 @@ Id read_source(Draft& draft, const Setting& name, Production& production, const 
         R"("{}" is not a camera of the show, "black", "bars", or a .png, .jpg or .jxs file)", text));
   }
   if (const auto bar = why_unusable(draft.show, production, *camera)) name.fail(*bar);
-  if (const auto conflict = format_conflict(output, *camera)) name.fail(*conflict);
-  if (std::ranges::count(production.carried, camera->id) == 0) production.carried.push_back(camera->id);
-  return camera->id;
+  return use_camera(name, *camera, production, output);
 }
 
 }  // namespace
+
+const std::vector<Id>& Fallback::sources_for(Id venue) const {
+  return by_venue.empty() ? sources : by_venue.at(by_venue.contains(venue) ? venue : Id{});
+}
 
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output) {
@@ -49,12 +71,24 @@ void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Pr
   const Setting names = table["fallback"] ? table["fallback"] : inherited;
   if (names.list().size() > kMaxFallbacks)
     names.fail(fmt::format("may list at most {} sources", kMaxFallbacks));
+  std::map<Id, std::vector<Id>> lists{{Id{}, {}}};
+  const auto add = [&](Id venue, Id source) {
+    for (auto* list : {&fallback.sources, &lists.try_emplace(venue, lists.at(Id{})).first->second}) {
+      if (std::ranges::count(*list, source) == 0) list->push_back(source);
+    }
+  };
   for (const Setting& name : names.list()) {
+    if (name.text().starts_with("*/")) {
+      for (const Id camera : read_local_cameras(draft.show, name, production, output))
+        add(draft.show.cameras.at(camera).venue, camera);
+      continue;
+    }
     const Id source = read_source(draft, name, production, output);
-    if (std::ranges::count(fallback.sources, source) > 0)
+    if (std::ranges::count(lists.at(Id{}), source) > 0)
       name.fail(fmt::format("\"{}\" is named twice", name.text()));
-    fallback.sources.push_back(source);
+    for (const auto& [venue, list] : lists) add(venue, source);
   }
+  if (lists.size() > 1) fallback.by_venue = std::move(lists);
 }
 
 }  // namespace framelock

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,12 @@ struct Still {
 struct Fallback {
   std::vector<Id> sources;  ///< Cameras and stills, the best first. Empty for no fallback.
   Duration after = 1s;      ///< Of repeats.
+  /// If some of `sources` stand in only for their own venue's cameras: the list for each venue that has one,
+  /// and under Id{} for the rest.
+  std::map<Id, std::vector<Id>> by_venue;
+
+  /// Those that may stand in for a camera of that venue.
+  const std::vector<Id>& sources_for(Id venue) const;
 };
 
 }  // namespace framelock

@@ -80,6 +80,26 @@ void follow_cascades(const Show& show, const std::vector<Id>& venues, std::size_
   }
 }
 
+Id read_usable_sound(const Show& show, const Setting& name, const std::vector<Id>& venues,
+                     const SoundLevel& level) {
+  const Sound* sound = find_sound(show, name.text());
+  if (sound == nullptr || std::ranges::count(venues, sound->venue) == 0)
+    name.fail(fmt::format(R"(its venues have no sound "{}")", name.text()));
+  require_format(name, *sound, level);
+  return sound->id;
+}
+
+void read_spares(const Show& show, const Setting& names, const std::vector<Id>& venues, SoundLevel& level) {
+  if (names.list().size() > kMaxFallbacks)
+    names.fail(fmt::format("may list at most {} sounds", kMaxFallbacks));
+  for (const Setting& name : names.list()) {
+    const Id sound = read_usable_sound(show, name, venues, level);
+    if (std::ranges::count(level.fallback, sound) > 0)
+      name.fail(fmt::format("\"{}\" is named twice", name.text()));
+    level.fallback.push_back(sound);
+  }
+}
+
 SoundLevel read_level(const Draft& draft, const Setting& table, const std::vector<Id>& venues,
                       const Output& output) {
   const Show& show = draft.show;
@@ -87,12 +107,9 @@ SoundLevel read_level(const Draft& draft, const Setting& table, const std::vecto
   level.follow = table["follow"].choice<Follow>(
       {{"picture", Follow::kPicture}, {"venue", Follow::kVenue}, {"nothing", Follow::kNothing}},
       table["initial"] ? Follow::kNothing : Follow::kPicture);
+  read_spares(show, table["fallback"], venues, level);
   if (level.follow == Follow::kNothing) {
-    const Sound* sound = find_sound(show, table["initial"].text());
-    if (sound == nullptr || std::ranges::count(venues, sound->venue) == 0)
-      table["initial"].fail(fmt::format(R"(its venues have no sound "{}")", table["initial"].text()));
-    require_format(table["initial"], *sound, level);
-    level.initial = sound->id;
+    level.initial = read_usable_sound(show, table["initial"], venues, level);
     return level;
   }
   if (table["initial"])

@@ -190,6 +190,7 @@ void VenueWorker::capture_synthetic(MonoTime now) {
     for (const auto& [camera, tone] : tones_) {
       if (!kit_.takes(tone.source(), frame)) continue;
       if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
+      if (kit_.observer->is_camera_off(tone.source())) continue;
       const std::vector<Bytes> pieces = tone.pieces(show.rate, frame, tone_tail);
       keep(now, {tone.source(), frame, make_grain(kit_.pool, version_of(pieces.front()), pieces)});
     }

@@ -78,7 +78,7 @@ class Rig {
     });
   }
 
-  Status status(std::string_view name) { return node(name).status(machine(name).now()); }
+  Status status(std::string_view name) { return machine(name).node()->status(machine(name).now()); }
   double metric(std::string_view name, std::string_view metric, const Labels& labels = {}) {
     for (const Metric& each : status(name).metrics) {
       if (each.name == metric && each.labels == labels) return each.value;

@@ -320,6 +320,87 @@ TEST_F(WithAFallback, AMixThatDiesLaterFollowsThePictureThen) {
   EXPECT_THAT(heard(present() - 30), ElementsAre("v2/cam1/sound", "v2/mix", "missing"));
 }
 
+class WithSpareSounds : public SoundLevels {
+ protected:
+  WithSpareSounds()
+      : SoundLevels(R"(
+    fallback = ["*/cam2", "v2/cam1"]
+    sound = [{ format = "L24/48000/2", fallback = ["v1/mix", "v2/mix"] },
+             { format = "L24/48000/2", follow = "venue" },
+             { format = "L16/48000/1", initial = "v1/voice", fallback = "v2/voice" }])") {}
+
+  /// These sounds stop, and all others play.
+  void silence(const std::vector<std::string>& sounds) {
+    for (const char* venue : {"v1", "v2"}) {
+      machine(venue).cameras_off.clear();
+      for (const std::string& sound : sounds) machine(venue).cameras_off.insert(id_of(sound));
+    }
+  }
+  std::vector<std::string> heard_after(Duration wait) {
+    world.run_for(wait);
+    return heard(present() - 30);
+  }
+};
+
+TEST_F(WithSpareSounds, ADeadSoundGoesDownItsListAndStaysUntilItsLevelIsCut) {
+  const FrameNumber first = present();
+  silence({"v1/cam1/sound"});
+  EXPECT_THAT(heard_after(2s), ElementsAre("v1/mix", "v1/mix", "v1/voice"));
+  EXPECT_EQ(heard(first + show->rate.frames_in(950ms))[0], "missing");
+  EXPECT_EQ(heard(first + show->rate.frames_in(1200ms))[0], "v1/mix");
+  EXPECT_THAT(alarms("london/r1", "on_fallback"), HasSubstr("It fell back to v1/mix"));
+
+  silence({"v1/mix"});
+  EXPECT_THAT(heard_after(2s), ElementsAre("v2/mix", "missing", "v1/voice"));
+  for (FrameNumber frame = first; frame < present() - 30; ++frame)
+    ASSERT_FALSE(played(Essence::kPicture, frame).repeat);
+
+  silence({});
+  world.run_for(500ms);
+  EXPECT_THAT(heard(take({id_of("v1/cam2")}) + 1), ElementsAre("v2/mix", "v1/mix", "v1/voice"));
+  EXPECT_THAT(alarms("london/r1", "on_fallback"), HasSubstr("It fell back to v2/mix"));
+  EXPECT_THAT(heard(take({kNotNamed, kFollow}) + 1), ElementsAre("v1/cam2/sound", "v1/mix", "v1/voice"));
+  world.run_for(200ms);
+  EXPECT_EQ(alarms("london/r1", "on_fallback"), "");
+}
+
+TEST_F(WithSpareSounds, ASoundThatDiesWithItsPictureGoesWithThatAndAnotherToItsSpare) {
+  machine("v1").kill();
+  EXPECT_THAT(heard_after(2500ms), ElementsAre("v2/cam1/sound", "v2/mix", "v2/voice"));
+}
+
+TEST_F(WithSpareSounds, NoSpareIsTakenForAShortGapOrForACameraThatHasNoSound) {
+  silence({"v1/voice"});
+  world.run_for(700ms);
+  ASSERT_EQ(heard(present() - 20)[2], "missing");
+  silence({});
+  take({id_of("v1/cam3")});
+  EXPECT_THAT(heard_after(3s), ElementsAre("silence", "v1/mix", "v1/voice"));
+}
+
+TEST_F(WithSpareSounds, WithEverySpareDeadAnAlarmSaysSo) {
+  silence({"v1/voice", "v2/voice"});
+  EXPECT_EQ(heard_after(3s)[2], "missing");
+  EXPECT_NE(alarms("london/r1", "fallback_dead"), "");
+  silence({"v1/voice"});
+  EXPECT_EQ(heard_after(2s)[2], "v2/voice");
+}
+
+TEST_F(WithSpareSounds, ADeadCameraGoesToItsOwnVenuesWideShotAndThenOn) {
+  machine("v1").cameras_off = {id_of("v1/cam1")};
+  EXPECT_EQ(heard_after(2s)[0], "v1/cam2/sound");
+  machine("v1").cameras_off = {id_of("v1/cam2")};
+  EXPECT_EQ(heard_after(2s)[0], "v2/cam1/sound");
+}
+
+TEST_F(WithSpareSounds, ADeadCameraNeverGoesToAnotherVenuesWideShot) {
+  take({id_of("v2/cam1")});
+  machine("v2").cameras_off = {id_of("v2/cam1")};
+  world.run_for(3s);
+  EXPECT_TRUE(played(Essence::kPicture, present() - 30).repeat);
+  EXPECT_NE(alarms("london/r1", "fallback_dead"), "");
+}
+
 class WithoutSound : public SoundLevels {
  protected:
   WithoutSound() : SoundLevels("") {}

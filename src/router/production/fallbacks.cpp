@@ -66,10 +66,14 @@ bool Fallbacks::on_sightings(MonoTime now, const Production& production, Id from
 /// A venue's silence takes longer to show than most outputs wait. Close probes show its loss in time.
 void Fallbacks::probe_venues(MonoTime now) {
   const Show& show = node_.show();
-  for (const Id output : watch_.sightings_of(place_).asks) {
-    for (const Id source : show.outputs.at(output).fallback.sources) {
-      if (const Camera* camera = lookup(show.cameras, source)) {
-        for (const Id gateway : show.sites.at(camera->venue).gateways)
+  for (const Id id : watch_.sightings_of(place_).asks) {
+    const Output& output = show.outputs.at(id);
+    std::vector<Id> sources = output.fallback.sources;
+    for (const SoundLevel& level : output.sound)
+      std::ranges::copy(level.fallback, std::back_inserter(sources));
+    for (const Id source : sources) {
+      if (const Flow* flow = lookup(show.flows, source)) {
+        for (const Id gateway : show.sites.at(flow->site).gateways)
           node_.keep(now, gateway, Attention::kActive);
       }
     }
@@ -77,11 +81,11 @@ void Fallbacks::probe_venues(MonoTime now) {
 }
 
 bool Fallbacks::is_usable(MonoTime now, const Production& production, const Output& output, Id source) const {
-  const Camera* camera = lookup(node_.show().cameras, source);
-  if (camera == nullptr) return outlook_.stills()->has(output, source);
+  const Flow* flow = lookup(node_.show().flows, source);
+  if (flow == nullptr) return outlook_.stills()->has(output, source);
   Warnings warnings;
-  outlook_.warn_of(now, production, node_.show().flows.at(source), warnings);
-  return warnings == Warnings{} && link_to_venue(node_, now, camera->venue).up;
+  outlook_.warn_of(now, production, *flow, warnings);
+  return warnings == Warnings{} && link_to_venue(node_, now, flow->site).up;
 }
 
 std::uint32_t Fallbacks::hash_stills(const Production& production) const {
@@ -124,6 +128,15 @@ void Fallbacks::add_status(MonoTime now, const Production& production, Status& s
                       show.name_of(cut.cameras[level]), show.name_of(lost),
                       is_back ? ", which now has a signal at its venue" : ""),
           show.name_of(lost));
+    }
+    for (std::size_t sound = 0; sound < output->sound.size(); ++sound) {
+      const std::size_t level = state.layers() + sound;
+      if (!is_on_spare(cut, level)) continue;
+      status.alarm(
+          "on_fallback", show.name_of(output->sound[sound].flow),
+          fmt::format(
+              "It fell back to {} when its sound was lost. It stays there until an operator cuts that level.",
+              show.name_of(cut.cameras[level])));
     }
   }
 }
