@@ -24,6 +24,7 @@
 #include "show/running_show.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
+#include "tally/sender.h"
 #include "venue/venue.h"
 
 namespace framelock {
@@ -174,12 +175,16 @@ class NodeProcess {
 };
 
 void run_venue(NodeProcess& process) {
+  TallySender tally("venue_tally_packets_total");
   Venue venue(process.setup());
+  venue.connect(tally);
+  venue.add_reporter([&](Status& status) { tally.report(status); });
   proxy::Proxies proxies(process.service_setup(), venue, venue.shared_timebase());
   rtp::Ingest ingest(process.service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies));
   Historian historian(venue, process.follows_crash());
   process.run(venue, historian, {&ingest, &proxies});
+  venue.darken_tally();
 }
 
 void run_router(NodeProcess& process) {

@@ -47,9 +47,15 @@ std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, Id output) const 
 }
 
 /// Each receiver has viewers of its own, so the worst counts. Twins share theirs, and the better serves them.
+/// A venue has none, so its receiver speaks only for an output that goes nowhere else.
 std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
+  const auto is_return = [&](const Delivery& delivery) {
+    return node_.show().is_at_venue(delivery.receiver);
+  };
+  const bool has_viewers = !std::ranges::all_of(output.deliveries, is_return);
   Air worst;
   for (const Delivery& delivery : output.deliveries) {
+    if (has_viewers && is_return(delivery)) continue;
     auto air = air_at(now, delivery.receiver, output.id);
     const NodeConfig& receiver = node_.show().nodes.at(delivery.receiver);
     const auto twin = receiver.has_twin() ? air_at(now, receiver.twin, output.id) : air;
@@ -63,8 +69,8 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
 Id AirWatch::best_receiver(MonoTime now, const Output& output) const {
   const auto rank = [&](const Delivery& delivery) {
     const auto air = air_at(now, delivery.receiver, output.id);
-    return std::pair(air && air->state == Air::State::kAbsent,
-                     node_.show().nodes.at(delivery.receiver).site != node_.self().site);
+    return std::tuple(node_.show().is_at_venue(delivery.receiver), air && air->state == Air::State::kAbsent,
+                      node_.show().nodes.at(delivery.receiver).site != node_.self().site);
   };
   return std::ranges::min_element(output.deliveries, {}, rank)->receiver;
 }

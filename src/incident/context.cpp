@@ -70,10 +70,12 @@ void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig
   } else if (node.role == Role::kDesk) {
     context.teams = {team_of(show, peers)};
   } else if (node.role == Role::kReceiver) {
-    // A receiver that only a desk cannot reach is still on air.
+    // A receiver that only a desk cannot reach is still on air, and one at a venue has no viewers.
     std::vector<Id> outputs;
     for (const auto& [id, output] : show.outputs) {
-      if (has(output.replicas, witness.id) && output.delivery_to(node.id) != nullptr) outputs.push_back(id);
+      if (!show.is_at_venue(node.id) && has(output.replicas, witness.id) &&
+          output.delivery_to(node.id) != nullptr)
+        outputs.push_back(id);
     }
     context.teams = {team_of(show, node.with_twin(), outputs)};
   } else {
@@ -102,7 +104,8 @@ void add_suspects(const Show& show, const Fact& fact, const Production* producti
     if (trouble == Trouble::kSchedule) add_names(show, receivers_of(show, *production), suspects);
     if (trouble == Trouble::kSilence) add_names(show, production->venues, suspects);
   }
-  if (trouble == Trouble::kRepeats) suspects.push_back(first_part(fact.witness));
+  if (trouble == Trouble::kRepeats || fact.kind == "tally_stale")
+    suspects.push_back(first_part(fact.witness));
   if (trouble == Trouble::kClock || trouble == Trouble::kTokens)
     add_names(show, fact_keepers(show), suspects);
 }

@@ -38,6 +38,8 @@ enum class Topic : std::uint8_t {
   kSoundRequest,    ///< Desk to receiver.
   kSound,           ///< Receiver to desk.
   kPages,           ///< Desk to router, and back.
+  kTallyRequest,    ///< Venue to router.
+  kTally,           ///< Router to venue.
 };
 
 /// From the most paths to the fewest.

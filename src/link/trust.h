@@ -39,6 +39,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kView:
     case Topic::kLease:
     case Topic::kTwinNews:
+    case Topic::kTally:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:
@@ -54,6 +55,8 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kRouter || role == Role::kDesk;
     case Topic::kSourceStatus:
       return role == Role::kVenue || role == Role::kReceiver;
+    case Topic::kTallyRequest:
+      return role == Role::kVenue;
     case Topic::kReceiverReport:
       return role != Role::kVenue;
   }

@@ -13,7 +13,7 @@ bool decrypt_with(const SessionCipher& cipher, const Packet& packet, std::uint8_
 void Decryptor::set_show(const Show& show) {
   shared_keys_.clear();
   for (const auto& [id, node] : show.nodes) {
-    if (!node.venues.empty() && node.key() != edge_key(id)) shared_keys_[id] = node.key();
+    if (node.is_second_twin) shared_keys_[id] = node.key();
   }
 }
 

@@ -9,13 +9,14 @@
 namespace framelock {
 
 enum class PacketKind : std::uint8_t {
-  kSource,    ///< A symbol of a camera or proxy, from its venue.
-  kOutput,    ///< A symbol of an output, from a replica.
-  kRepeat,    ///< A replica has no picture for this frame.
-  kFetch,     ///< Nack, from a router to the others of its hub that hold the camera.
-  kRelay,     ///< A symbol of a camera, in answer to that.
-  kTwinNote,  ///< From a receiver to its twin.
-  kWord,      ///< ReplicaWord, from a replica to a twin receiver.
+  kSource,     ///< A symbol of a camera or proxy, from its venue.
+  kOutput,     ///< A symbol of an output, from a replica.
+  kRepeat,     ///< A replica has no picture for this frame.
+  kFetch,      ///< Nack, from a router to the others of its hub that hold the camera.
+  kRelay,      ///< A symbol of a camera, in answer to that.
+  kTwinNote,   ///< From a receiver to its twin.
+  kWord,       ///< ReplicaWord, from a replica to a twin receiver.
+  kKeepalive,  ///< From a receiver that dials out to a replica.
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -74,7 +75,7 @@ inline std::uint32_t stamp_us(ShowTime time) {
 /// The key that protects a packet: that of its less trusted end. So each receiver of an output gets a copy
 /// that no other but its twin can read or forge.
 inline KeyId key_of(PacketKind kind, KeyId sender, KeyId recipient) {
-  if (kind == PacketKind::kSource) return sender;
+  if (kind == PacketKind::kSource || kind == PacketKind::kKeepalive) return sender;
   return kind == PacketKind::kFetch || kind == PacketKind::kRelay ? kRootKey : recipient;
 }
 

@@ -28,6 +28,7 @@ void MediaWorker::receive(MonoTime now, const Batch& batch) {
     prefetch(rest.first(std::min(rest.size(), bytes.size())));
     const auto packet = Packet::parse(bytes, batch.path);
     if (!packet) return kit_.counters.add(Count::kMalformed);
+    if (packet->header.kind == PacketKind::kKeepalive) return on_keepalive(now, *packet, batch.peer);
     on_packet(now, *packet);
     const PacketHeader& header = packet->header;
     // Copies are dropped undecrypted, so a sender whose twin always comes first would never become known.

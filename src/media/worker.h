@@ -24,6 +24,9 @@ class MediaWorker : public Actor {
   /// Show time has stepped, so frame numbers from before mean nothing.
   virtual void on_relock() = 0;
   virtual void on_packet(MonoTime now, const Packet& packet) = 0;
+  virtual void on_keepalive(MonoTime /*now*/, const Packet& /*packet*/, const Address& /*from*/) {
+    kit_.counters.add(Count::kForged);
+  }
   virtual MonoTime on_poll(MonoTime now) = 0;
 
   WorkerKit kit_;

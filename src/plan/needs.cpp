@@ -78,6 +78,7 @@ std::string describe_paths(const Show& show, const TrafficRange& traffic, std::s
     }
   };
   for (const Id venue : show.venue_order) {
+    if (!show.sites.at(venue).receivers.empty()) row(venue, "in", {Id{}, venue});
     if (show.nodes.at(show.sites.at(venue).gateways.front()).site == venue) row(venue, "out", {venue, Id{}});
   }
   for (const Id hub : show.hub_order) {

@@ -81,6 +81,10 @@ void Receiver::on_show(MonoTime now) {
     for (const Id flow : output.flows()) counts_[flow] = old[flow];
     for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
   }
+  // A desk cannot call a receiver that is behind NAT.
+  for (const auto& [id, node] : show().nodes) {
+    if (node.role == Role::kDesk && show().is_at_venue(self().id)) keep(now, id, Attention::kIdle);
+  }
   publish_plan();
   shared_.cascades.on_show(now, *this);
   next_telling_ = now;
@@ -110,7 +114,16 @@ MonoTime Receiver::on_poll(MonoTime now) {
   count_handed(now);
   for (const auto& [desk, report] : taps_.poll(now)) send(now, desk, Topic::kSound, report, Haste::kRoutine);
   shared_.is_sound_wanted = taps_.is_wanted();
+  keep_calling(now);
   return std::min({reporter_.poll(now), tell_placement(now), shared_.cascades.poll(now), beat_after(now)});
+}
+
+/// A replica that has restarted, or lost its way through a NAT, can only wait to be called.
+void Receiver::keep_calling(MonoTime now) {
+  if (!show().is_at_venue(self().id)) return;
+  for (const auto plan = shared_.plan.get(); const auto& [id, worker] : plan->workers) {
+    for (const Id replica : show().outputs.at(id).replicas) keep(now, replica, Attention::kActive);
+  }
 }
 
 void Receiver::count_handed(MonoTime now) {
@@ -181,8 +194,9 @@ void Receiver::report_level(MonoTime now, Id id, const Counts& counts, Status& s
   if (now < counts.unfit_until)
     status.alarm("sound_format", show().name_of(id), "Silence is on air: " + counts.unfit + ".");
   const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).silence;
-  if (now < counts.trouble_until && cause != nullptr)
-    status.alarm("sound_missing", show().name_of(id), cause);
+  if (now >= counts.trouble_until || cause == nullptr) return;
+  if (show().is_at_venue(self().id)) return status.alarm("return_gaps", show().name_of(id), cause);
+  status.alarm("sound_missing", show().name_of(id), cause);
 }
 
 void Receiver::on_status(MonoTime now, Status& status) {
@@ -213,6 +227,8 @@ void Receiver::on_status(MonoTime now, Status& status) {
       const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).cause;
       if (counts.last_trouble == PlayoutResult::kLeftToTwin) {
         status.alarm("leg_silent", output.name, cause);
+      } else if (show().is_at_venue(self().id)) {  // No viewer sees these.
+        status.alarm("return_gaps", output.name, counts.lacked_room ? kNoRoom : cause);
       } else {
         status.alarm("repeats", output.name, counts.lacked_room ? kNoRoom : cause,
                      kWordings.at(static_cast<std::size_t>(counts.last_trouble)).label);

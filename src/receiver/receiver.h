@@ -35,6 +35,7 @@ class Receiver final : public Node {
   void on_message(MonoTime now, const Message& message) override;
   MonoTime on_poll(MonoTime now) override;
   void on_status(MonoTime now, Status& status) override;
+  void keep_calling(MonoTime now);
   void count_handed(MonoTime now);
   void report_air(MonoTime now, const Message& request);
   void watch_leg(MonoTime now, const PlayoutOutcome& handed, Counts& counts);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "link/beat.h"
+#include "media/keepalive.h"
 #include "receiver/sound_taps.h"
 #include "show/placement.h"
 
@@ -73,7 +74,7 @@ void ReceiverWorker::on_relock() {
     feed.twin.reset();
     pair_up(*show_, feed);
   }
-  next_due_ = {};
+  next_due_ = next_keepalives_ = {};
 }
 
 void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
@@ -138,6 +139,7 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
       return feed == nullptr || slot.frame < feed->next;
     });
     next_asking_ = time;
+    keep_nat_open(time);
   }
   if (time >= next_asking_) {
     next_asking_ = ShowTime::max();
@@ -148,6 +150,15 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
     }
   }
   return kit_.timebase.mono(std::min(next_due_, next_asking_));
+}
+
+void ReceiverWorker::keep_nat_open(ShowTime now) {
+  if (now < next_keepalives_) return;
+  next_keepalives_ = now + kKeepalivePeriod;
+  std::set<Id> replicas;
+  for (const Feed& feed : in_order_)
+    replicas.insert(feed.output->replicas.begin(), feed.output->replicas.end());
+  for (const Id replica : replicas) send_keepalives(kit_, *show_, show_->nodes.at(replica), now);
 }
 
 LoadControl::Replicas ReceiverWorker::Feed::replicas() const {

@@ -100,6 +100,8 @@ class ReceiverWorker final : public MediaWorker {
   /// Returns when to look again.
   ShowTime ask_for_missing(ShowTime now, Feed& feed);
 
+  void keep_nat_open(ShowTime now);
+
   /// Gives the feed a leg, or takes it away, as the show has it.
   void pair_up(const Show& show, Feed& feed);
   /// When the twin must be told what this one has of the next frame. ShowTime::max() if there is no need.
@@ -117,6 +119,7 @@ class ReceiverWorker final : public MediaWorker {
   std::array<Buffer, 2> sound_parts_;  ///< Kept for their memory.
   ShowTime next_due_;
   ShowTime next_asking_;
+  ShowTime next_keepalives_;
 };
 
 }  // namespace framelock

@@ -84,6 +84,12 @@ void Productions::on_message(MonoTime now, const Message& message) {
     good = pass_on<InHandMessage>(members_, message, [&](ProductionMember& member, InHandMessage body) {
       return member.on_in_hand(message.from, std::move(body));
     });
+  } else if (message.topic == Topic::kTallyRequest) {
+    good =
+        pass_on<TallyRequest>(members_, message, [&](ProductionMember& member, const TallyRequest& request) {
+          member.on_tally_request(now, message.from, request);
+          return true;
+        });
   } else if (message.topic == Topic::kAsRun) {
     good = as_run_.on_message(message);
   } else {

@@ -126,6 +126,7 @@ MonoTime Router::on_poll(MonoTime now) {
 
 void Router::take_reports(MonoTime now) {
   monitor_.collect();
+  for (const NatBinding& binding : shared_.bindings.take()) bindings_.hear(binding);
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
   for (const SendOutcome& aired : outcomes) log_.add(now, aired);
   productions_.on_outcomes(now, outcomes);
@@ -273,10 +274,11 @@ std::vector<Route> Router::lay_routes(MonoTime now, const Output& output) {
         {.protection = show().protection, .loss = monitor_.usual_loss(receiver.site, receiver.id)});
     // A picture is usually ready a period before it is due.
     const Duration time_left = show().rate.period() + delivery.window;
-    routes.back().lay_lanes(
-        {{&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id)}},
-        Supply::whole(show().rate), time_left);
+    bindings_.lay_lanes(routes.back(), self().id, output_workers_.at(self().id).at(output.id),
+                        {&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id)},
+                        Supply::whole(show().rate), time_left);
     routes.back().narrow(Supply::whole(show().rate), time_left);
+    if (routes.back().lanes.empty()) routes.pop_back();
   }
   return routes;
 }

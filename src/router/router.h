@@ -65,6 +65,7 @@ class Router final : public Node, private CameraOutlook {
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
   LanWatch lan_;
+  NatBindings bindings_;
   ReplicaCounts log_;
   std::map<Id, Hindsight> hindsights_;  ///< By venue.
   DelayAdviser adviser_;

@@ -11,6 +11,7 @@
 #include "node/channel.h"
 #include "router/cut_list.h"
 #include "router/frame_cache.h"
+#include "router/nat_bindings.h"
 #include "router/receipt_book.h"
 
 namespace framelock {
@@ -106,6 +107,7 @@ struct RouterShared {
   std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
   Mailbox<Nack> resends;                     ///< For the control thread to send to venues.
   Mailbox<SendOutcome> aired;
+  Mailbox<NatBinding> bindings;
   Mailbox<Arrival> arrivals;
   Mailbox<WholeFrame> gathered;
 };

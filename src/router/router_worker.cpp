@@ -127,6 +127,11 @@ void RouterWorker::note_if_too_late(MonoTime now, const Packet& packet) {
   slot->reached_hub = kit_.timebase.show(now);
 }
 
+void RouterWorker::on_keepalive(MonoTime now, const Packet& packet, const Address& from) {
+  const auto keepalive = open_keepalive(kit_, *plan_->show, packet, kit_.timebase.show(now));
+  keepalive ? shared_.bindings.post({*keepalive, from}) : kit_.counters.add(Count::kForged);
+}
+
 void RouterWorker::publish(Id flow, const FrameSlot& slot) {
   kit_.observer->on_merged(flow, slot.frame);
   const FrameCache::Workers waiting = shared_.frames.put(flow, slot.frame, slot.grain());

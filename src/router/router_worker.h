@@ -25,6 +25,7 @@ class RouterWorker final : public MediaWorker {
   void refresh(MonoTime now) override;
   void on_relock() override { outputs_.restart(); }
   void on_packet(MonoTime now, const Packet& packet) override;
+  void on_keepalive(MonoTime now, const Packet& packet, const Address& from) override;
   MonoTime on_poll(MonoTime now) override;
 
   void follow(std::shared_ptr<const RouterPlan> plan);

@@ -68,16 +68,51 @@ PanelConfig read_panels(const Show& show, const Setting& table) {
   return panels;
 }
 
+std::vector<TallyConfig> read_tally(const Show& show, const Setting& tables) {
+  std::vector<TallyConfig> listeners;
+  for (const Setting& table : tables.list()) {
+    const Address to = table["to"].address();
+    if (std::ranges::count(listeners, to, &TallyConfig::to) > 0)
+      table["to"].fail("is listed twice: give one entry all its productions");
+    const std::vector<Id>& productions =
+        listeners.emplace_back(TallyConfig{to, read_scope(show, table)}).productions;
+    const auto lights_lamps = [&](const auto& output) {
+      return output.second.is_on_air && std::ranges::count(productions, output.second.production) > 0;
+    };
+    if (!productions.empty() && std::ranges::none_of(show.outputs, lights_lamps))
+      table["productions"].fail("none of their outputs has on_air = true, so no lamp would ever light");
+  }
+  return listeners;
+}
+
+void read_camera_numbers(const Show& show, const Setting& table, const std::vector<Id>& all, ApiConfig& api) {
+  api.cameras = read_some(table["cameras"], show.cameras, "camera", all, show.sounds);
+  api.cameras_may_move = table["may_move"].flag(false) || names_each(table["cameras"]);
+}
+
+void read_venue_tally(Draft& draft, const Setting& table) {
+  if (!table["tally"]) return;
+  Show& show = draft.show;
+  if (draft.is_on_air_by_default)
+    table["tally"].fail("needs to know what viewers see: give those outputs on_air = true");
+  const Site& venue = draft.venue(table["name"]);
+  ApiConfig api{.tally = read_tally(show, table["tally"])};
+  read_camera_numbers(show, table["numbering"], venue.cameras, api);
+  for (const Id source : api.cameras) {
+    if (show.flows.at(source).site != venue.id)
+      table["numbering"]["cameras"].fail(show.name_of(source) + " is not at " + venue.name);
+  }
+  for (const Id gateway : venue.gateways) show.nodes.at(gateway).api = api;
+}
+
 void read_numbering(const Show& show, const Setting& table, ApiConfig& api) {
   std::vector<Id> outputs;
   for (const Id id : show.production_order) {
     std::ranges::copy(show.productions.at(id).outputs, std::back_inserter(outputs));
   }
-  api.cameras = read_some(table["cameras"], show.cameras, "camera", show.camera_order, show.sounds);
+  read_camera_numbers(show, table, show.camera_order, api);
   api.outputs = read_some(table["outputs"], show.outputs, "output", std::move(outputs));
-  const bool may_move = table["may_move"].flag(false);
-  api.cameras_may_move = may_move || names_each(table["cameras"]);
-  api.outputs_may_move = may_move || names_each(table["outputs"]);
+  api.outputs_may_move = table["may_move"].flag(false) || names_each(table["outputs"]);
 }
 
 ApiConfig read_api(const Show& show, const Setting& desk, const Address& usual_listen) {
@@ -92,12 +127,7 @@ ApiConfig read_api(const Show& show, const Setting& desk, const Address& usual_l
     desk["listen"].fail("beyond loopback, tokens need TLS: give `certificate` and `private_key`");
   }
   if (desk["swp08"]) api.panels = read_panels(show, desk["swp08"]);
-  for (const Setting& table : desk["tally"].list()) {
-    const Address to = table["to"].address();
-    if (std::ranges::count(api.tally, to, &TallyConfig::to) > 0)
-      table["to"].fail("is listed twice: give one entry all its productions");
-    api.tally.push_back({to, read_scope(show, table)});
-  }
+  api.tally = read_tally(show, desk["tally"]);
   if (desk["swp08"] || desk["tally"]) read_numbering(show, desk["numbering"], api);
   return api;
 }
@@ -109,7 +139,8 @@ bool names_loopback(const std::string& host) {
   return address ? is_loopback(*address) : strcasecmp(host.c_str(), "localhost") == 0;
 }
 
-void read_apis(Draft& draft) {
+void read_apis(Draft& draft, const Setting& file) {
+  for (const Setting& venue : file["venue"].list()) read_venue_tally(draft, venue);
   // Each desk has a port of its own by default, so that a whole show can run on one machine.
   Address usual_listen{.ip = {127, 0, 0, 1}, .port = 8080};
   for (const Id id : draft.show.node_order) {

@@ -26,10 +26,11 @@ std::uint64_t digest_of(const Show& show) {
   }
   for (const auto& [id, output] : show.outputs) {
     for (const SoundLevel& level : output.sound)
-      add(level.format.to_string(), static_cast<int>(level.follow), level.layer, level.mixes, level.initial);
+      add(level.format.to_string(), static_cast<int>(level.follow), level.layer, level.mixes, level.initial,
+          level.fallback);
     if (output.data) add(output.data->flow);
     add(output.name, output.initial, output.replicas, text_of(output.format));
-    add(output.fallback.sources, output.fallback.after.count());
+    add(output.fallback.sources, output.fallback.by_venue, output.fallback.after.count(), output.is_on_air);
     for (const Delivery& delivery : output.deliveries) add(delivery.receiver, delivery.window.count());
   }
   for (const auto& [id, production] : show.productions) {

@@ -31,6 +31,7 @@ struct Draft {
   Show show;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
+  bool is_on_air_by_default = true;
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
   std::vector<std::pair<SentStream, Setting>> sent_streams;
   /// Sounds with neither `rtp` nor `test_tone`, by name, but for those of synthetic cameras.
@@ -64,6 +65,8 @@ const T& named(const std::map<Id, T>& things, const Setting& name, const std::st
 }
 
 void read_venues(Draft& draft, const Setting& file);
+/// Reads each `receiver` of a hub's or a venue's table, and pairs the twins.
+void read_receivers(Draft& draft, const Setting& table, const std::string& first_name, Site& site);
 void read_hubs(Draft& draft, const Setting& file);
 /// Moves the gateways of each venue that has a `hub` there.
 void read_venue_hubs(Draft& draft, const Setting& file);
@@ -76,7 +79,7 @@ void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Pr
                    Output& output);
 /// Part of reading a production, once it has its outputs.
 std::vector<Salvo> read_salvos(const Show& show, const Production& production, const Setting& tables);
-void read_apis(Draft& draft);
+void read_apis(Draft& draft, const Setting& file);
 void read_nmos(Draft& draft, const Setting& file);
 /// Comes late, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);

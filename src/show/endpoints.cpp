@@ -85,8 +85,9 @@ class EndpointReader {
     const Endpoint& endpoint = node.paths[path];
     const std::string user =
         path == kLan ? node.name + " on its LAN" : fmt::format("{} on path {}", node.name, path);
-    const bool may_dial_out = node.role == Role::kVenue && node.site == node.venue();
-    if (!may_dial_out && !endpoint.address.is_set()) place.fail(user + " needs an address");
+    if (!show_.is_at_venue(node.id) && !endpoint.address.is_set()) place.fail(user + " needs an address");
+    if (path == kLan && node.has_twin() && !endpoint.address.is_set())
+      place.fail(node.name + " needs a `lan` address, at which its twin can reach it");
     if (path != kLan && !endpoint.bind.is_set())
       place.fail(user + " needs an address, or a bind if it is behind NAT");
     if (!endpoint.bind.is_set()) return;

@@ -7,22 +7,24 @@
 namespace framelock {
 namespace {
 
-NodeConfig& add_hub_node(Draft& draft, const Site& hub, Role role, const Setting& table, std::size_t number) {
+NodeConfig& add_site_node(Draft& draft, const Site& site, const std::string& first_name, Role role,
+                          const Setting& table, std::size_t number) {
   const std::string fallback = role == Role::kRouter ? fmt::format("r{}", number)
                                : number == 1         ? std::string(role_name(role))
                                                      : fmt::format("{}{}", role_name(role), number);
-  const std::string name = hub.name + "/" + table["name"].name(fallback);
-  return draft.add_node(draft.claim(name, table["name"]), name, role, hub.id, table);
+  const std::string part = "/" + table["name"].name(fallback);
+  return draft.add_node(draft.claim(site.name + part, first_name + part, table["name"]), site.name + part,
+                        role, site.id, table);
 }
 
-void pair_receivers(Draft& draft, const Site& hub) {
-  for (const Id id : hub.receivers) {
+void pair_receivers(Draft& draft, const Site& site, const std::string& first_name) {
+  for (const Id id : site.receivers) {
     const Setting name = draft.node_tables.at(id)["twin_of"];
     if (!name) continue;
     NodeConfig& second = draft.show.nodes.at(id);
-    const auto earlier = std::ranges::find(hub.receivers, id_of(hub.name + "/" + name.name()));
-    if (earlier >= std::ranges::find(hub.receivers, id))
-      name.fail(fmt::format("must name a receiver that {} lists before this one", hub.name));
+    const auto earlier = std::ranges::find(site.receivers, id_of(first_name + "/" + name.name()));
+    if (earlier >= std::ranges::find(site.receivers, id))
+      name.fail(fmt::format("must name a receiver that {} lists before this one", site.name));
     NodeConfig& first = draft.show.nodes.at(*earlier);
     if (first.has_twin())
       name.fail(fmt::format("{} is already the twin of {}", first.name, draft.show.name_of(first.twin)));
@@ -40,17 +42,14 @@ void read_hub(Draft& draft, const Setting& table, const std::filesystem::path& s
   show.hub_order.push_back(id);
 
   for (const Setting& router : table["router"].list()) {
-    NodeConfig& node = add_hub_node(draft, hub, Role::kRouter, router, hub.routers.size() + 1);
+    NodeConfig& node = add_site_node(draft, hub, name, Role::kRouter, router, hub.routers.size() + 1);
     node.store = router["store"] ? router["store"].path() : stores / node.name;
     node.timekeeper = router["timekeeper"].flag(false);
     hub.routers.push_back(node.id);
   }
-  for (const Setting& receiver : table["receiver"].list()) {
-    hub.receivers.push_back(add_hub_node(draft, hub, Role::kReceiver, receiver, hub.receivers.size() + 1).id);
-  }
-  pair_receivers(draft, hub);
+  read_receivers(draft, table, name, hub);
   for (const Setting& desk : table["desk"].list()) {
-    NodeConfig& node = add_hub_node(draft, hub, Role::kDesk, desk, hub.desks.size() + 1);
+    NodeConfig& node = add_site_node(draft, hub, name, Role::kDesk, desk, hub.desks.size() + 1);
     node.store = desk["store"] ? desk["store"].path() : stores / node.name;
     hub.desks.push_back(node.id);
   }
@@ -79,6 +78,14 @@ void choose_timekeepers(Draft& draft, const Setting& hubs) {
 }
 
 }  // namespace
+
+void read_receivers(Draft& draft, const Setting& table, const std::string& first_name, Site& site) {
+  for (const Setting& receiver : table["receiver"].list()) {
+    site.receivers.push_back(
+        add_site_node(draft, site, first_name, Role::kReceiver, receiver, site.receivers.size() + 1).id);
+  }
+  pair_receivers(draft, site, first_name);
+}
 
 void read_hubs(Draft& draft, const Setting& file) {
   const std::filesystem::path stores = file["stores"].path("stores");

@@ -18,24 +18,26 @@ void add_once(std::vector<Id>& ids, Id id) {
   if (std::ranges::count(ids, id) == 0) ids.push_back(id);
 }
 
-std::vector<Id> read_receivers(const Draft& draft, const Setting& deliver, const Site& home) {
+std::vector<Id> read_deliver(const Draft& draft, const Setting& deliver, const Site& home) {
   const Show& show = draft.show;
   std::vector<Id> receivers;
-  const auto add_hub = [&](const Site& hub, const Setting& place) {
-    if (hub.receivers.empty()) place.fail(fmt::format("{} has no [[hub.receiver]] to deliver to", hub.name));
-    for (const Id receiver : hub.receivers) add_once(receivers, receiver);
+  const auto add_site = [&](const Site& site, const Setting& place) {
+    if (site.receivers.empty())
+      place.fail(fmt::format("{} has no [[{}.receiver]] to deliver to", site.name,
+                             site.gateways.empty() ? "hub" : "venue"));
+    for (const Id receiver : site.receivers) add_once(receivers, receiver);
   };
-  if (!deliver) add_hub(home, deliver);
+  if (!deliver) add_site(home, deliver);
   for (const Setting& name : deliver.list()) {
     if (name.text().find('/') == std::string::npos) {
-      add_hub(draft.hub(name), name);
+      add_site(named(show.sites, name, "hub or venue"), name);
     } else if (const NodeConfig& node = named(show.nodes, name, "receiver"); node.role == Role::kReceiver) {
       for (const Id receiver : node.with_twin()) add_once(receivers, receiver);
     } else {
       name.fail(fmt::format("\"{}\" is a {}, not a receiver", node.name, role_name(node.role)));
     }
   }
-  if (receivers.empty()) deliver.fail("must name a hub or a receiver");
+  if (receivers.empty()) deliver.fail("must name a hub, a venue or a receiver");
   return receivers;
 }
 
@@ -165,7 +167,9 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
         fmt::format("\"{}\" is not one of the three routers of {}", show.name_of(replica), production.name));
   }
 
-  for (const Id receiver : receivers) {
+  output.is_on_air = table["on_air"].flag(shared["on_air"].flag(draft.is_on_air_by_default));
+  for (const Id receiver :
+       table["deliver"] ? read_deliver(draft, table["deliver"], show.sites.at(production.hub)) : receivers) {
     output.deliveries.push_back(
         {.receiver = receiver,
          .window = read_window(show, shared["window_ms"], output, show.nodes.at(receiver).site)});
@@ -208,7 +212,7 @@ Placed place_production(Draft& draft, const Setting& table, RouterPlacement& pla
     production.delay_change = {.frame = change["frame"].integer(0, kForever),
                                .delay = change["delay_ms"].milliseconds(kLeastDelay, kMaxDelay)};
   }
-  Placed placed{.production = production.id, .receivers = read_receivers(draft, table["deliver"], home)};
+  Placed placed{.production = production.id, .receivers = read_deliver(draft, table["deliver"], home)};
   placed.survive = read_placement(show, table, placed.receivers, placement, production);
   show.production_order.push_back(production.id);
   show.productions.emplace(placed.production, std::move(production));
@@ -242,11 +246,18 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
   check_cascade_delays(show, table, production);
 }
 
+/// A file that puts no output on air by name means all of them.
+bool names_output_on_air(const Setting& production) {
+  const auto is_on_air = [](const Setting& table) { return table["on_air"].flag(false); };
+  return is_on_air(production) || std::ranges::any_of(production["output"].list(), is_on_air);
+}
+
 }  // namespace
 
 void read_productions(Draft& draft, const Setting& file) {
   const auto tables = file["production"].list();
   if (tables.empty()) file["production"].fail("a show needs at least one [[production]]");
+  draft.is_on_air_by_default = std::ranges::none_of(tables, names_output_on_air);
   RouterPlacement placement(draft.show);
   // Routers are dealt in the file's order, so that a new cascade moves none.
   std::vector<Placed> placed;

@@ -97,12 +97,14 @@ struct NodeConfig {
   Address metrics;                  ///< Where it serves /metrics and /health, if set.
   std::filesystem::path store;      ///< A router's or a desk's directory.
   std::optional<Address> rtp_bind;  ///< A gateway's own address, for cameras whose `rtp` is a wildcard.
-  ApiConfig api;                    ///< A desk's.
+  ApiConfig api;                    ///< A desk's. A gateway has only its tally.
   Id twin{};  ///< The receiver that sends the other leg of this one's outputs (ST 2022-7).
   bool is_second_twin = false;
   NmosConfig nmos;  ///< A gateway's or a receiver's.
 
   bool has_twin() const { return twin != Id{}; }
+  /// Whether others can reach it on that path only where they have heard it from, as through NAT.
+  bool dials_out(Path path) const { return path != kLan && !paths[path].address.is_set(); }
   /// This node and its twin, if it has one, in the order of their legs.
   std::vector<Id> with_twin() const;
   /// Twin receivers are trusted as one, and share the first's.
@@ -168,6 +170,7 @@ struct Output {
   std::optional<DataLevel> data;
   Fallback fallback;
   std::string first_name;  ///< `name` as it was before any rename.
+  bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;
@@ -248,6 +251,8 @@ struct Show {
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }
   /// The slowest path's usual delay: zero inside a site, and a cautious guess where the file gives none.
   Duration usual_delay(Id from_site, Id to_site) const;
+  /// Whether the node stands at a venue, and not in a hub.
+  bool is_at_venue(Id node) const { return !sites.at(nodes.at(node).site).gateways.empty(); }
   /// The other gateway of its venue, if there is one. Receivers that send a cascade on work apart.
   std::optional<Id> twin_of(Id gateway) const;
   /// The name of anything in the show, or the id in hex if there is no such thing.

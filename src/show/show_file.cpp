@@ -21,7 +21,7 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   read_venue_hubs(draft, file);
   read_network(draft, file);
   read_productions(draft, file);
-  read_apis(draft);
+  read_apis(draft, file);
   read_nmos(draft, file);
   read_endpoints(draft);
   read_dscp(draft.show, file["network"]);

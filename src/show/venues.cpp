@@ -80,6 +80,7 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
   show.venue_order.push_back(id);
   draft.add_label(name, table);
   read_gateways(draft, table, site);
+  read_receivers(draft, table, first_name_of(table), site);
 
   defaults.mbps = read_mbps(table["mbps"], show.rate, defaults);
   for (const NamedEntry& entry :
@@ -120,6 +121,8 @@ void read_venues(Draft& draft, const Setting& file) {
 void read_venue_hubs(Draft& draft, const Setting& file) {
   for (const Setting& table : file["venue"].list()) {
     if (!table["hub"]) continue;
+    if (table["receiver"])
+      table["receiver"].fail("this venue stands in a hub, so make it a [[hub.receiver]]");
     for (const Id gateway : draft.venue(table["name"]).gateways)
       draft.show.nodes.at(gateway).site = draft.hub(table["hub"]).id;
   }

@@ -4,7 +4,8 @@
 #include <poll.h>
 #include <rapidcheck/gtest.h>
 
-#include "desk/api/panels/tally.h"
+#include "tally/sender.h"
+#include "tally/tsl.h"
 
 namespace framelock::swp08 {
 namespace {
@@ -96,13 +97,12 @@ TEST(Tsl, TallyGoesToABroadcastAddressAndARefusalRaisesAnAlarm) {
   socklen_t size = sizeof bound;
   getsockname(lamps.fd(), reinterpret_cast<sockaddr*>(&bound), &size);
   const Address to = from_sockaddr(bound);
-  ApiStatus api;
-  TallySender sender(api);
+  TallySender sender("tally_packets_total");
   const auto alarms_after = [&](const Buffer& datagram, const std::vector<TallyConfig>& listeners) {
-    sender.send(to, datagram);
+    sender.send(to, {datagram});
     sender.forget_all_but(listeners);
     Status status;
-    api.report(status);
+    sender.report(status);
     return status.alarms;
   };
   const Buffer too_long(70'000);

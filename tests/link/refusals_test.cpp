@@ -100,7 +100,7 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   rig.start(kRouter).active = {id_of("london/receiver")};
   rig.start("london/receiver");
   rig.world.run_for(1s);
-  for (int topic = 0; topic < 32; ++topic) rig.send("london/receiver", kRouter, static_cast<Topic>(topic));
+  for (int topic = 0; topic < 64; ++topic) rig.send("london/receiver", kRouter, static_cast<Topic>(topic));
   rig.world.run_for(1s);
   std::vector<Topic> heard;
   for (const auto& message : rig.node(kRouter).inbox) heard.push_back(message.topic);

@@ -87,5 +87,20 @@ TEST(AirOfTwins, IsThatOfTheBetterAndIsAbsentWithinASecondOfTheirSilence) {
   EXPECT_EQ(state_after(400ms), kAbsent);
 }
 
+TEST(AirOfAReturn, CountsOnlyForAnOutputThatGoesNowhereElse) {
+  Rig rig(replaced(small_show(), "cameras = 4\n", "cameras = 4\nreceiver.bind = \"10.1.1.2:7000\"\n") +
+          R"(output = [{ name = "out1", deliver = ["london", "v1"] }, { name = "out2", deliver = "v1" }])");
+  AirWatch watch(rig.start("london/desk"));
+  const MonoTime now = rig.machine("london/desk").now();
+  watch.watch(now, id_of("world"));
+  watch.on_report(now,
+                  {id_of("london/receiver"), Topic::kAir, encode(AirReport{now, {{id_of(kOutput), {}}}})});
+  const Airs frozen{{id_of(kOutput), {kFrozen}}, {id_of("world/out2"), {kFrozen}}};
+  watch.on_report(now, {id_of("v1/receiver"), Topic::kAir, encode(AirReport{now, frozen})});
+  watch.poll(now);
+  EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)).state, kOnAir);
+  EXPECT_EQ(watch.shared().get()->at(id_of("world/out2")).state, kFrozen);
+}
+
 }  // namespace
 }  // namespace framelock

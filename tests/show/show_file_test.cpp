@@ -185,7 +185,7 @@ TEST(ShowFile, NamesTheCauseOfEachMistake) {
       {"", "survive = \"hub\"", "needs routers in three hubs"},
       {"", "survive = \"all\"", R"(must be "hub" or "router", not "all")"},
       {"", "hub = \"v1\"", "is a venue, not a hub"},
-      {"", "deliver = \"paris\"", "the show has no hub \"paris\""},
+      {"", "deliver = \"paris\"", "the show has no hub or venue \"paris\""},
       {"", "deliver = \"london/r1\"", "is a router, not a receiver"},
       {"", "venues = \"v1\"\ncarry = [\"v2/cam1\"]", "is not at one of the venues of world"},
       {"", R"(routers = ["london/r1", "london/r1", "london/r2"])", "is named twice"},

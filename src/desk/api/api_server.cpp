@@ -32,7 +32,8 @@ struct ApiServer::Parts {
         tokens(desk.tokens()),
         viewers(context, desk),
         listeners(context, desk),
-        api(context, streams, historian) {
+        api(context, streams, historian),
+        tally(context, desk) {
     follow_admissions();
     const ApiConfig& config = desk.self().api;
     http::serve(context.thread, {config.listen, config.certificate, config.private_key, protective_headers()},
@@ -60,7 +61,7 @@ struct ApiServer::Parts {
   Streams streams{context, viewers, listeners};
   Api api;
   Panels panels{context};
-  Tally tally{context};
+  Tally tally;
 };
 
 ApiServer::ApiServer(Desk& desk, Historian& historian, const Platform& clock)

@@ -9,7 +9,9 @@ std::string numbered(std::string_view owner, std::string_view stem, int number) 
 }
 
 const SiteSpec& Drill::site_of(const NodeConfig& node) const {
-  return *find_named(node.role == Role::kVenue ? venues : hubs, node.name.substr(0, node.name.find('/')));
+  const std::string name = node.name.substr(0, node.name.find('/'));
+  const std::vector<SiteSpec>& sites = std::ranges::count(venues, name, &SiteSpec::name) > 0 ? venues : hubs;
+  return *std::ranges::find(sites, name, &SiteSpec::name);
 }
 
 Duration Drill::longest_overstay() const {
@@ -23,21 +25,24 @@ std::string Drill::place_of(std::string_view node) const {
   return venue != nullptr && !venue->hub.empty() ? venue->hub : std::string(owner);
 }
 
-std::vector<std::string> Drill::receivers_at(const SiteSpec& hub) const {
-  const bool is_used = std::ranges::any_of(productions, [&](const ProductionSpec& spec) {
-    return std::ranges::count(spec.deliver, hub.name) > 0;
-  });
-  std::vector names{hub.name + "/receiver", hub.name + "/receiver2"};
-  names.resize(is_used ? hub.receivers : 0);
+std::vector<std::string> Drill::receivers_at(const SiteSpec& site) const {
+  const bool is_used =
+      !site.returns.empty() || std::ranges::any_of(productions, [&](const ProductionSpec& spec) {
+        return std::ranges::count(spec.deliver, site.name) > 0;
+      });
+  std::vector names{site.name + "/receiver", site.name + "/receiver2"};
+  names.resize(is_used ? site.receivers : 0);
   return names;
 }
 
 std::vector<std::string> Drill::nodes_named(std::string_view wanted) const {
   if (const SiteSpec* venue = find_named(venues, wanted.substr(0, wanted.find('/')))) {
-    std::vector gateways{venue->name};
-    if (venue->gateways == 2) gateways = {numbered(venue->name, "g", 1), numbered(venue->name, "g", 2)};
-    std::erase_if(gateways, [&](const std::string& node) { return wanted != venue->name && node != wanted; });
-    return gateways;
+    std::vector nodes{venue->name};
+    if (venue->gateways == 2) nodes = {numbered(venue->name, "g", 1), numbered(venue->name, "g", 2)};
+    if (wanted == venue->name) return nodes;
+    std::ranges::copy(receivers_at(*venue), std::back_inserter(nodes));
+    std::erase_if(nodes, [&](const std::string& node) { return node != wanted; });
+    return nodes;
   }
   const SiteSpec* hub = find_named(hubs, wanted.substr(0, wanted.find('/')));
   if (hub == nullptr) return {};

@@ -28,9 +28,10 @@ struct SiteSpec {
   int receivers = 0;  ///< If anything is delivered there.
   Duration clock_offset{};
   double clock_drift_ppm = 0;
-  bool host_clock = false;   ///< Its nodes are told to follow their host's clock.
-  int workers = 0;           ///< Of each gateway or router. Zero for the product's choice.
-  int receiver_workers = 0;  ///< Likewise.
+  bool host_clock = false;           ///< Its nodes are told to follow their host's clock.
+  int workers = 0;                   ///< Of each gateway or router. Zero for the product's choice.
+  int receiver_workers = 0;          ///< Likewise.
+  std::vector<std::string> returns;  ///< The outputs that come back to a venue.
 };
 
 struct ProductionSpec {
@@ -187,7 +188,7 @@ struct Drill {
   /// The name of the site in which a node stands.
   std::string place_of(std::string_view node) const;
   /// None if nothing is delivered there.
-  std::vector<std::string> receivers_at(const SiteSpec& hub) const;
+  std::vector<std::string> receivers_at(const SiteSpec& site) const;
   /// The routers of a hub, a venue's gateways, or the one node of that full name. Empty for any other name.
   std::vector<std::string> nodes_named(std::string_view wanted) const;
 };

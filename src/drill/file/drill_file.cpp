@@ -33,6 +33,8 @@ SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
                 .clock_drift_ppm = table["clock_drift_ppm"].number(-1e5, 1e5, 0),
                 .host_clock = table["clock"].choice<bool>({{"probes", false}, {"host", true}}, false),
                 .workers = table["workers"].count(1, kMaxWorkers, 0)};
+  site.receivers = table["receivers"].count(1, 2, 1);
+  site.receiver_workers = table["receiver_workers"].count(1, kMaxWorkers, 0);
   if (find_named(drill.venues, site.name) != nullptr || find_named(drill.hubs, site.name) != nullptr) {
     table["name"].fail(fmt::format("there is already a site called \"{}\"", site.name));
   }
@@ -51,8 +53,6 @@ void read_sites(const Setting& file, Drill& drill) {
   for (const Setting& table : file["hub"].list()) {
     drill.hubs.push_back(read_site_spec(table, drill));
     drill.hubs.back().routers = table["routers"].count(0, kMaxRouters, 3);
-    drill.hubs.back().receivers = table["receivers"].count(1, 2, 1);
-    drill.hubs.back().receiver_workers = table["receiver_workers"].count(1, kMaxWorkers, 0);
   }
 }
 
@@ -145,6 +145,19 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
   spec.carry_all = table["carry"].choice<bool>({{"needed", false}, {"all", true}}, false);
   read_fallback(table, drill, spec);
   return spec;
+}
+
+void read_returns(const Setting& table, Drill& drill) {
+  std::set<std::string> unused;
+  for (const ProductionSpec& production : drill.productions) {
+    for (int number = 1; number <= production.outputs; ++number)
+      unused.insert(numbered(production.name, "out", number));
+  }
+  for (const Setting& name : table["returns"].list()) {
+    if (unused.erase(name.text()) == 0)
+      name.fail(R"(must be different outputs of the drill, such as "world/out1")");
+    find_named(drill.venues, table["name"].text())->returns.push_back(name.text());
+  }
 }
 
 Recurrence read_recurrence(const Setting& per_minute, const Setting& size, const Recurrence& usual) {
@@ -266,6 +279,7 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   }
   if (drill.productions.empty()) file["production"].fail("is missing: a drill needs a [[production]]");
   read_cascades(file, drill);
+  for (const Setting& table : file["venue"].list()) read_returns(table, drill);
   drill.network = read_network(file["network"]);
   for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
   drill.operators = read_operators(file["operators"], drill.duration);

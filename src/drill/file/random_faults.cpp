@@ -45,6 +45,7 @@ void aim(Event& event, const Drill& drill, const std::vector<std::string>& route
       std::ranges::copy(twins, std::back_inserter(nodes));
   };
   for (const SiteSpec& venue : drill.venues) add_twins(drill.nodes_named(venue.name));
+  for (const SiteSpec& venue : drill.venues) add_twins(drill.receivers_at(venue));
   for (const SiteSpec& hub : drill.hubs) add_twins(drill.receivers_at(hub));
   event.nodes = {dice.pick(nodes)};
   if (event.kind == EventKind::kKill) event.disk = dice.pick<Disk>({Disk::kKept, Disk::kEmpty, Disk::kOld});

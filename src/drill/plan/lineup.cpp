@@ -48,6 +48,7 @@ Lineup Lineup::of(const Drill& drill) {
   };
   for (const SiteSpec& venue : drill.venues) {
     for (const std::string& gateway : drill.nodes_named(venue.name)) place(gateway, venue.workers);
+    for (const std::string& receiver : drill.receivers_at(venue)) place(receiver, venue.receiver_workers);
     for (int number = 1; number <= venue.cameras; ++number)
       lineup.cameras.push_back(numbered(venue.name, "cam", number));
   }

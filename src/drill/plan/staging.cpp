@@ -21,7 +21,7 @@ std::vector<std::string> parts_of(const std::string& owner, const std::vector<st
   return parts;
 }
 
-std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
+std::string production_text(const Drill& drill, const ProductionSpec& spec, const Lineup& lineup) {
   auto text = fmt::format(
       "\n[[production]]\nname = {}\nhub = {}\nlayers = {}\ndelay_ms = {}\nsurvive = \"{}\"\ndeliver = {}\n"
       "venues = {}\ncarry = \"{}\"\n",
@@ -42,8 +42,13 @@ std::string production_text(const ProductionSpec& spec, const Lineup& lineup) {
   }
   text += "output = [\n";
   for (const std::string& output : parts_of(spec.name, lineup.outputs)) {
-    text += fmt::format("  {{ name = {}, initial = {} }},\n", quote(output),
-                        quote(lineup.initial.at(spec.name + '/' + output)));
+    const std::string name = spec.name + '/' + output;
+    std::vector<std::string> deliver = spec.deliver;
+    for (const SiteSpec& venue : drill.venues) {
+      if (std::ranges::count(venue.returns, name) > 0) deliver.push_back(venue.name);
+    }
+    text += fmt::format("  {{ name = {}, initial = {}{} }},\n", quote(output), quote(lineup.initial.at(name)),
+                        deliver == spec.deliver ? "" : ", deliver = " + quote(deliver));
   }
   return text + "]\n";
 }
@@ -122,28 +127,40 @@ std::string Staging::show_text(const Lineup& lineup) const {
     if (!venue.hub.empty()) text += fmt::format("hub = {}\n", quote(venue.hub));
     for (const std::string& gateway : drill_.nodes_named(venue.name))
       text += (venue.gateways > 1 ? "\n[[venue.gateway]]\n" : "") + node_text(lineup, venue, gateway);
+    text += receivers_text(lineup, venue);
   }
   for (const SiteSpec& hub : drill_.hubs) {
     text += fmt::format("\n[[hub]]\nname = {}\n", quote(hub.name));
     for (const std::string& router : drill_.nodes_named(hub.name)) {
       text += "\n[[hub.router]]\n" + node_text(lineup, hub, router);
     }
-    for (const std::string& receiver : drill_.receivers_at(hub)) {
-      text += "\n[[hub.receiver]]\n" + node_text(lineup, hub, receiver);
-      if (receiver.ends_with('2')) text += "twin_of = \"receiver\"\n";
-    }
+    text += receivers_text(lineup, hub);
     const std::string desk = hub.name + "/desk";
     text += fmt::format("\n[[hub.desk]]\nlisten = \"{}\"\n{}",
                         addresses_.api(lineup.machines.at(desk)).to_string(), node_text(lineup, hub, desk));
   }
-  for (const ProductionSpec& production : drill_.productions) text += production_text(production, lineup);
+  for (const ProductionSpec& production : drill_.productions)
+    text += production_text(drill_, production, lineup);
   return text + links_text();
+}
+
+std::string Staging::receivers_text(const Lineup& lineup, const SiteSpec& site) const {
+  std::string text;
+  for (const std::string& receiver : drill_.receivers_at(site)) {
+    text += fmt::format("\n[[{}.receiver]]\n", site.gateways > 0 ? "venue" : "hub") +
+            node_text(lineup, site, receiver);
+    if (receiver.ends_with('2')) text += "twin_of = \"receiver\"\n";
+  }
+  return text;
 }
 
 std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const std::string& node) const {
   const int machine = lineup.machines.at(node);
+  // A venue's receiver dials out, as it would from behind NAT.
+  const bool is_return = std::ranges::count(drill_.receivers_at(site), node) > 0 && site.gateways > 0;
   const auto path_text = [&](int path) {
     const auto [front, real] = endpoint(machine, id_of(drill_.place_of(node)), static_cast<Path>(path));
+    if (is_return && path != kLan) return fmt::format(R"({{ bind = "{}" }})", real.to_string());
     return fmt::format(R"({{ address = "{}", bind = "{}" }})", front.to_string(), real.to_string());
   };
   std::string text = fmt::format("metrics = \"{}\"\n", addresses_.metrics(machine).to_string());
@@ -151,7 +168,7 @@ std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const
   if (const int* workers = lookup(lineup.workers, node); workers != nullptr && !node.ends_with("/desk")) {
     text += fmt::format("workers = {}\n", *workers);
   }
-  if (site.gateways == 0 || !site.hub.empty()) text += fmt::format("lan = {}\n", path_text(0));
+  if (site.gateways == 0 || !site.hub.empty() || is_return) text += fmt::format("lan = {}\n", path_text(0));
   text += "path = [\n";
   for (int path = 1; path <= drill_.network.paths; ++path) text += fmt::format("  {},\n", path_text(path));
   return text + "]\n";
@@ -195,7 +212,7 @@ EmulatorPlan Staging::emulator_plan() const {
   const auto add = [&](const std::string& name, int machine) {
     const NodeConfig& node = show->nodes.at(id_of(name));
     const int copies = show->protection == Protection::kCoded ? 2 : show->paths;
-    EmulatedNode emulated{node.id, node.site, node.role != Role::kVenue, node.workers};
+    EmulatedNode emulated{node.id, node.site, !show->is_at_venue(node.id), node.workers};
     emulated.inbound_mbps = inbound_streams(*show, node) * drill_.mbps * copies;
     for (Path path = 0; path <= show->paths; ++path)
       emulated.paths.push_back(endpoint(machine, node.site, path));

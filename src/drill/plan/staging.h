@@ -24,6 +24,7 @@ class Staging {
   EmulatorPlan emulator_plan() const;
 
  private:
+  std::string receivers_text(const Lineup& lineup, const SiteSpec& site) const;
   std::string node_text(const Lineup& lineup, const SiteSpec& site, const std::string& node) const;
   std::string links_text() const;
   EmulatedEndpoint endpoint(int machine, Id site, Path path) const;

@@ -40,6 +40,7 @@ void ProductionMember::on_show() {
   production_ = &show.productions.at(id_);
   usual_hops_ = schedule::usual_hops(show, *production_);
   leasing_.on_show(*production_);
+  tally_watchers_.on_show();
   outputs_.clear();
   for (const Id output : production_->outputs) outputs_[output] = initial_sources(show.outputs.at(output));
 }
@@ -96,7 +97,10 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
   log_.follow(now, *production_, member_.ledger(), member_.joined());
-  if (on_time(now)) watchers_.tell(now, member_.state(), member_.committed());
+  if (on_time(now)) {
+    watchers_.tell(now, member_.state(), member_.committed());
+    tally_watchers_.tell(now, member_.state(), member_.committed());
+  }
   return std::min(effects.wake, now + 100ms);
 }
 

@@ -6,6 +6,7 @@
 #include "router/production/fallbacks.h"
 #include "router/production/leasing.h"
 #include "router/production/saver.h"
+#include "router/production/tally_watchers.h"
 #include "router/production/watchers.h"
 
 namespace framelock {
@@ -25,6 +26,9 @@ class ProductionMember {
   bool on_in_hand(Id from, InHandMessage message);
   void on_submission(MonoTime now, Id from, const Submission& submission);
   void on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry);
+  void on_tally_request(MonoTime now, Id gateway, const TallyRequest& request) {
+    tally_watchers_.on_request(now, gateway, request);
+  }
   void on_holder(Id receiver, const HolderMessage& message) { leasing_.lessor().hear(receiver, message); }
   bool on_sightings(MonoTime now, Id from, const SightingsMessage& message) {
     return fallbacks_.on_sightings(now, *production_, from, message);
@@ -63,6 +67,7 @@ class ProductionMember {
   PendingCommands commands_;
   Fallbacks fallbacks_;
   Watchers watchers_;
+  TallyWatchers tally_watchers_{node_, id_};
   AsRunLog& log_;
 
   // From the show file.

@@ -27,7 +27,7 @@ bool is_on_air(const Show& show, const drill::Record& record, bool from_both_rep
 }
 
 bool is_wide_area_media(const NodeConfig& sender, const Address& from, Path path) {
-  return path != kLan && from != sender.paths.at(path).address;
+  return path != kLan && sender.role != Role::kReceiver && from != sender.paths.at(path).address;
 }
 
 Duration dark_after(const drill::Terms& terms, const drill::Record& record) {

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "media/keepalive.h"
+
+namespace framelock {
+
+/// Where a keepalive came from.
+struct NatBinding {
+  Keepalive keepalive;
+  Address outside;
+};
+
+/// The outside addresses of the workers of receivers that dial out.
+class NatBindings {
+ public:
+  /// The newest keepalive counts, and of its copies the first.
+  void hear(const NatBinding& binding);
+  /// Lays the lanes from one of this router's workers to one of a receiver's. A path on which the receiver
+  /// dials out has one only once it has called.
+  void lay_lanes(Route& route, Id router, int router_worker, PeerLink to, Supply supply,
+                 Duration time_left) const;
+
+ private:
+  std::map<SocketPair, NatBinding> bindings_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,45 @@
+#include "router/production/tally_watchers.h"
+
+namespace framelock {
+
+void TallyWatchers::on_show() {
+  const Show& show = node_.show();
+  auto before = std::exchange(watchers_, {});
+  for (const Id venue : show.venue_order) {
+    for (const Id gateway : show.sites.at(venue).gateways) {
+      if (show.nodes.at(gateway).api.tally.empty()) continue;
+      std::set<Id> showing = productions_showing(show, venue);
+      if (showing.contains(production_))
+        watchers_[gateway] = {venue, std::move(showing), before[gateway].asked, before[gateway].until};
+    }
+  }
+}
+
+void TallyWatchers::on_request(MonoTime now, Id gateway, const TallyRequest& request) {
+  Watcher* watcher = lookup(watchers_, gateway);
+  if (watcher == nullptr) return;
+  watcher->asked = request.sent;
+  watcher->until = now + kTallyLife;
+  watcher->awaits_answer = true;
+}
+
+void TallyWatchers::tell(MonoTime now, const ScheduleState& state, FrameNumber committed) {
+  const Show& show = node_.show();
+  std::optional<Routing> routing;
+  for (auto& [gateway, watcher] : watchers_) {
+    if (now >= watcher.until) continue;
+    bool is_news = false;
+    if (std::exchange(watcher.changed, state.changed) != state.changed) {
+      if (!routing)
+        add_routing(show, show.productions.at(production_), view_of(state, committed), routing.emplace());
+      Routing share = share_of(show, watcher.venue, watcher.showing, *routing);
+      is_news = share != watcher.share;
+      watcher.share = std::move(share);
+    }
+    if (!std::exchange(watcher.awaits_answer, false) && !is_news) continue;
+    node_.send(now, gateway, Topic::kTally, TallyReport{production_, watcher.asked, committed, watcher.share},
+               is_news ? Haste::kUrgent : Haste::kRoutine);
+  }
+}
+
+}  // namespace framelock

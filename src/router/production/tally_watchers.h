@@ -1,0 +1,34 @@
+#pragma once
+
+#include "node/node.h"
+#include "tally/venue_share.h"
+
+namespace framelock {
+
+/// The gateways that follow one production's tally at this router.
+class TallyWatchers {
+ public:
+  TallyWatchers(Node& node, Id production) : node_(node), production_(production) {}
+
+  void on_show();
+  void on_request(MonoTime now, Id gateway, const TallyRequest& request);
+  /// Call it only while ticks are being committed on time, since silence is what puts the lamps out.
+  void tell(MonoTime now, const ScheduleState& state, FrameNumber committed);
+
+ private:
+  struct Watcher {
+    Id venue{};
+    std::set<Id> showing;  ///< The productions that can show its venue.
+    MonoTime asked;        ///< By the gateway's clock.
+    MonoTime until;
+    bool awaits_answer = false;
+    std::optional<FrameNumber> changed;  ///< Of the state that `share` was made from.
+    Routing share;
+  };
+
+  Node& node_;
+  Id production_;
+  std::map<Id, Watcher> watchers_;  ///< Every gateway that the show file lets ask.
+};
+
+}  // namespace framelock

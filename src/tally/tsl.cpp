@@ -1,0 +1,67 @@
+#include "tally/tsl.h"
+
+#include <boost/locale/encoding_utf.hpp>
+
+namespace framelock {
+namespace {
+
+void add_word(Buffer& bytes, std::size_t value) {
+  bytes.push_back(static_cast<std::uint8_t>(value));
+  bytes.push_back(static_cast<std::uint8_t>(value >> 8));
+}
+
+}  // namespace
+
+Buffer tsl_display(std::size_t index, Lamp lamp, const std::string& text) {
+  const bool is_ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+  Buffer letters;
+  if (is_ascii) {
+    letters.assign(text.begin(), text.end());
+  } else {
+    for (const char16_t unit : boost::locale::conv::utf_to_utf<char16_t>(text)) add_word(letters, unit);
+  }
+  constexpr std::size_t kFullBrightness = 3 << 6;
+  constexpr std::size_t kAllThreeLamps = 0b01'01'01;
+  Buffer bytes;
+  add_word(bytes, 10 + letters.size());
+  bytes.push_back(0);                 // The version.
+  bytes.push_back(is_ascii ? 0 : 1);  // The flag for UTF-16LE.
+  add_word(bytes, 0);                 // The screen.
+  add_word(bytes, index);
+  add_word(bytes, kFullBrightness | kAllThreeLamps * static_cast<std::size_t>(lamp));
+  add_word(bytes, letters.size());
+  bytes.insert(bytes.end(), letters.begin(), letters.end());
+  return bytes;
+}
+
+std::vector<Buffer> Displays::set(const Show& show, const std::vector<Id>& sources, const Lamps& lamps,
+                                  bool knows_all) {
+  knows_all_ = knows_all;
+  // A display that a reload has left without a camera is kept dark and blank.
+  told_.resize(std::max(told_.size(), sources.size()));
+  std::vector<Buffer> datagrams;
+  for (std::size_t index = 0; index < told_.size(); ++index) {
+    const Lamp* found = index < sources.size() ? lookup(lamps, sources[index]) : nullptr;
+    const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
+    if (!knows_all && lamp != Lamp::kRed && told_[index] == Lamp::kOff) continue;
+    if (std::exchange(told_[index], lamp) != lamp) datagrams.push_back(datagram(show, sources, index));
+  }
+  return datagrams;
+}
+
+std::vector<Buffer> Displays::refresh(MonoTime now, Duration period, const Show& show,
+                                      const std::vector<Id>& sources) {
+  std::vector<Buffer> datagrams;
+  if (next_refresh_ < now - period) next_refresh_ = now;
+  for (; !told_.empty() && next_refresh_ <= now; next_refresh_ += period / std::ssize(told_)) {
+    const std::size_t index = refreshed_++ % told_.size();
+    if (knows_all_ || told_[index] != Lamp::kOff) datagrams.push_back(datagram(show, sources, index));
+  }
+  return datagrams;
+}
+
+Buffer Displays::datagram(const Show& show, const std::vector<Id>& sources, std::size_t index) const {
+  return tsl_display(index, told_[index], index < sources.size() ? show.name_of(sources[index]) : "");
+}
+
+}  // namespace framelock
