@@ -48,6 +48,8 @@ The last column names what a later entry has replaced.
 | [levels](levels.md) | Takes that leave other layers alone, and why old stores keep their own rules. | |
 | [fallback](fallback.md) | A cut that routers make for a dead source, and stills in every format. | What becomes of the sound, by [fallback-sound](fallback-sound.md). |
 | [fallback-sound](fallback-sound.md) | How a fallback leaves a healthy sound on air. | |
+| [cascades](cascades.md) | Who sends an output on to other productions, and why it is a camera to the rest of the program. | |
+| [back-to-the-venue](back-to-the-venue.md) | Returns through NAT, who works out a venue's tally, and fallbacks by venue and for a sound. | |
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | |
