@@ -25,7 +25,7 @@ class Lister {
 
   std::vector<Stream> list() {
     if (node_.role == Role::kVenue) {
-      const Site& venue = show_.sites.at(node_.site);
+      const Site& venue = show_.sites.at(node_.venue());
       for (const Id id : venue.cameras) add_camera(show_.cameras.at(id));
       for (const Id id : venue.sounds) add_sound(show_.sounds.at(id));
     } else {
