@@ -8,7 +8,7 @@
 namespace framelock {
 namespace {
 
-/// A run of lost probes looks like a path that is down for less than this.
+/// A run of lost probes looks like a path that is down, or full, for less than this.
 constexpr Duration kBlip = 3s;
 /// The start and the end of an outage are each known to about a second.
 constexpr Duration kEstimateError = 3s;
@@ -57,7 +57,8 @@ void date(const Story& story, Incident& incident) {
 
 bool is_blip(const Story& story) {
   return story.effects.empty() && std::ranges::all_of(story.causes, [](const Episode* cause) {
-           return cause->trouble == Trouble::kPath && cause->end - cause->start < kBlip;
+           return (cause->trouble == Trouble::kPath || cause->trouble == Trouble::kCongestion) &&
+                  cause->end - cause->start < kBlip;
          });
 }
 
@@ -70,13 +71,17 @@ bool is_grave(const Episodes& episodes, const Story& story) {
   return std::ranges::any_of(story.causes, matters) || std::ranges::any_of(story.effects, matters);
 }
 
-void count_costs(Incident& incident) {
+void count_costs(const Story& story, Incident& incident) {
+  // A node that comes back tells of all that it lacked meanwhile. The risk is in the protection that was
+  // left.
+  const bool is_outage = story.causes.front()->trouble == Trouble::kNode;
   // Each receiver of an output counts for its own viewers, and the worst stands for all.
   std::map<std::pair<std::string, Id>, std::int64_t> counted;
   for (const FactPtr& fact : incident.facts) {
     const Kind& kind = kind_of(fact->kind);
-    incident.severity = std::max(incident.severity, kind.severity);
+    if (!is_outage) incident.severity = std::max(incident.severity, kind.severity);
     if (kind.severity != Severity::kOnAir) continue;
+    incident.severity = Severity::kOnAir;
     Cost& cost = incident.costs[output_part(fact->subject)];
     cost.frames = std::max(cost.frames, counted[{fact->subject, fact->id.node}] += fact->frames);
     if (!kind.effect.empty()) cost.effects.insert(kind.effect);
@@ -121,7 +126,7 @@ Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery&
         incident.productions.insert(production);
     }
   }
-  count_costs(incident);
+  count_costs(story, incident);
   for (const Episode* cause : story.causes) {
     if (cause->trouble == Trouble::kNode) estimate_costs(episodes, *cause, query, incident);
   }

@@ -19,6 +19,8 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"peer_down", kNode, kSubject, kNotice, "No answer from {}", "Start it, or mend its network."},
     {"twin_down", kNode, kSubject, kNotice, "No answer from {}", "Start it, or mend its network."},
     {"twin_silent", kNode, kSubject, kNotice, "No answer from {}", "Start it, or mend its network."},
+    {"node_restarted", kNode, kSubject, kNotice, "Restart of {}",
+     "If nobody restarted it, read that machine's log for the cause. With a twin, a restart costs nothing."},
     {"node_crashed", kCrash, kWitness, kNotice, "Crash and restart of {}",
      "Read that machine's log for the cause: a signal, a lack of memory or a power cut."},
     {"path_down", kPath, kSubject, kNotice, "{} is down",

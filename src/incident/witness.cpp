@@ -1,6 +1,6 @@
 #include "incident/witness.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "incident/context.h"
 #include "incident/path_history.h"
@@ -29,8 +29,9 @@ constexpr Duration kPoorAfter = 3s;
 constexpr Duration kPoorHeld = 20s;
 constexpr Duration kSlowSync = 500ms;
 
-double value_of(const Status& status, std::string_view name) {
-  const auto found = std::ranges::find(status.metrics, name, &Metric::name);
+double value_of(const Status& status, std::string_view name, const Labels& labels = {}) {
+  const auto found = std::ranges::find_if(
+      status.metrics, [&](const Metric& metric) { return metric.name == name && metric.labels == labels; });
   return found == status.metrics.end() ? 0 : found->value;
 }
 
@@ -50,6 +51,7 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
     if (alarm.kind != "repeats") see(show, alarm);
   }
   count_repeats(show, status);
+  notice_restarts(show, status);
   judge_paths(show, status);
   judge_disk(show, status);
   return take_changes(time);
@@ -108,6 +110,21 @@ void Witness::count_repeats(const Show& show, const Status& status) {
   }
 }
 
+void Witness::notice_restarts(const Show& show, const Status& status) {
+  for (const auto& [name, labels, age] : status.metrics) {
+    if (name != "link_restart_age_seconds" || from_seconds(age) >= now_ - before_) continue;
+    // The others may be restarted at no cost, as they are in an upgrade.
+    const NodeConfig* peer = lookup_named(show.nodes, labels.at("peer"));
+    if (peer == nullptr || peer->role == Role::kRouter || peer->role == Role::kDesk || peer->has_twin())
+      continue;
+    const double gap = value_of(status, "link_restart_gap_seconds", labels);
+    Open& open = see(show, {"node_restarted", peer->name,
+                            fmt::format("{} stopped, and answered again after {:.1f} s.", peer->name, gap),
+                            "", from_seconds(age + gap)});
+    open.end = open.expires = now_ - from_seconds(age);
+  }
+}
+
 void Witness::judge_paths(const Show& show, const Status& status) {
   auto before = std::exchange(paths_, {});
   const Id site = show.nodes.at(next_id_.node).site;
@@ -120,12 +137,20 @@ void Witness::judge_paths(const Show& show, const Status& status) {
     trend.mean_loss += kMeanLossGain * (path.loss - trend.mean_loss);
     const Duration usual = std::max(show.usual_delay(site, peer->site), show.usual_delay(peer->site, site));
     const bool is_lossy = trend.mean_loss >= kPoorLoss && trend.losses[0] > now_ - kLossWindow;
-    if (!is_lossy && from_ms(path.delay_ms) <= usual + kPoorExtraDelay) trend.good_at = now_;
+    const bool is_slow = from_ms(path.delay_ms) > usual + kPoorExtraDelay;
+    // The estimate is already falling by the time that a spell of loss is last seen.
+    trend.worst_loss = is_lossy ? std::max(trend.worst_loss, path.loss) : 0;
+    if (!is_lossy && !is_slow) trend.good_at = now_;
     if (now_ - trend.good_at < kPoorAfter) continue;
+    std::vector<std::string> faults;
+    if (is_slow)
+      faults.push_back(
+          fmt::format("takes {:.0f} ms, where the show file allows {:.0f}", path.delay_ms, to_ms(usual)));
+    if (is_lossy)
+      faults.push_back(fmt::format("has lost up to {:.1f}% of its packets", 100 * trend.worst_loss));
     see(show,
         {"path_poor", peer->name,
-         fmt::format("Path {} to {} takes {:.0f} ms, where the show file allows {:.0f}, and loses {:.1f}%.",
-                     labels.at("path"), peer->name, path.delay_ms, to_ms(usual), 100 * path.loss),
+         fmt::format("Path {} to {} {}.", labels.at("path"), peer->name, fmt::join(faults, ", and ")),
          labels.at("path"), now_ - trend.good_at},
         is_lossy ? kPoorHeld : 0s);
   }

@@ -10,7 +10,7 @@
 namespace framelock {
 
 /// Turns one node's status, a second after a second, into facts. Besides its alarms, it counts repeats, and
-/// notices paths and a disk that work badly.
+/// notices quick restarts, and paths and a disk that work badly.
 class Witness {
  public:
   /// `follows_crash`: the node's last process did not stop in an orderly way.
@@ -34,12 +34,14 @@ class Witness {
   struct PathTrend {
     double loss = 0;
     double mean_loss = 0;
+    double worst_loss = 0;  ///< Of this spell of loss.
     std::array<MonoTime, 3> losses{MonoTime::min(), MonoTime::min(), MonoTime::min()};  ///< The oldest first.
     MonoTime good_at;
   };
 
   Open& see(const Show& show, const Alarm& alarm, Duration held = {});
   void count_repeats(const Show& show, const Status& status);
+  void notice_restarts(const Show& show, const Status& status);
   void judge_paths(const Show& show, const Status& status);
   void judge_disk(const Show& show, const Status& status);
   std::vector<Fact> take_changes(const Timebase& time);

@@ -98,10 +98,7 @@ class Writer {
     } else if (trouble == kPath) {
       write_path();
     } else if (trouble == kLink || trouble == kCutOff) {
-      incident_.title =
-          trouble == kLink ? "No link between " + in_words(things_) : in_words(things_) + " is cut off";
-      incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
-      incident_.remedy = "Check the network and the firewalls between them.";
+      write_parting(trouble);
     } else if (trouble == kDisk && kind_.severity == Severity::kAtRisk) {
       incident_.protection = {"Answers to takes need two of a production's three disks."};
     }
@@ -110,6 +107,10 @@ class Writer {
 
  private:
   static std::string sentence(const std::string& text) { return text.ends_with('.') ? text : text + '.'; }
+
+  static std::string title_of(const Fact& fact) {
+    return fmt::format(fmt::runtime(kind_of(fact.kind).title), fact.subject);
+  }
 
   /// Long names would crowd a title.
   std::string subjects_in_words() const {
@@ -125,6 +126,21 @@ class Writer {
   void protect(std::string text, bool is_last_spare_gone) {
     if (is_last_spare_gone) incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
     if (std::ranges::count(incident_.protection, text) == 0) incident_.protection.push_back(std::move(text));
+  }
+
+  /// The alarms each blame the other end, so none of them is quoted.
+  void write_parting(Trouble trouble) {
+    const std::string names = in_words(things_);
+    incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
+    incident_.title = trouble == kLink ? "No link between " + names : names + " is cut off";
+    incident_.cause = fmt::format(
+        "{} Seen by {}.",
+        trouble == kLink ? fmt::format("No answer on any path between {}, though neither end is down.", names)
+                         : fmt::format("No answer on any path at {}, from nodes that are up.", names),
+        witnesses_of(causes_));
+    incident_.remedy = "Check the network and the firewalls between them.";
+    if (std::ranges::count(story_.effects, kLateness, &Episode::trouble) > 0)
+      incident_.remedy.insert(0, "Cut the outputs that it hit to another venue. ");
   }
 
   void write_outage() {
@@ -146,7 +162,8 @@ class Writer {
     incident_.kind = role == Role::kVenue              ? (is_whole_site ? "venue" : "gateway")
                      : is_whole_site && lost[role] > 1 ? "hub"
                                                        : role_name(role);
-    if (fact_.kind == "wrong_secret" || fact_.kind == "wire_version") return;
+    if (fact_.kind == "wrong_secret" || fact_.kind == "wire_version" || fact_.kind == "node_restarted")
+      return;
     incident_.cause =
         fmt::format("No answer on any path from {}. Seen by {}.", in_words(things_), witnesses_of(causes_));
     if (incident_.kind == "venue") {
@@ -160,6 +177,8 @@ class Writer {
       what.front() = static_cast<char>(std::toupper(what.front()));
       incident_.title = fmt::format("{}{} down: {}", what, things_.size() > 1 ? "s" : "", in_words(things_));
       incident_.remedy = things_.size() > 1 ? "Start them, or mend their network." : kind_.remedy;
+      if (role == Role::kVenue && episodes_.stops_a_team(*causes_.front(), time_of(*causes_.front())))
+        incident_.remedy.insert(0, "Both twins are down, so cut away from the venue's cameras. ");
       if (role == Role::kRouter)
         incident_.remedy += " Stop no other router of the same productions meanwhile.";
       if (role == Role::kDesk) incident_.remedy += " Outputs stay on air meanwhile.";
@@ -182,8 +201,9 @@ class Writer {
       protect(fmt::format("The twin {} carries on alone.", role == Role::kVenue ? "gateway" : "receiver"),
               true);
     } else {
-      protect(role == Role::kVenue ? "None: no camera of this venue can be aired."
-                                   : "None: no twin receiver is there to carry on.",
+      protect(role == Role::kVenue
+                  ? "None: no camera of this venue can be aired."
+                  : fmt::format("None for the viewers of {}: no twin carries on.", in_words(team.members)),
               true);
     }
   }
@@ -218,9 +238,22 @@ class Writer {
     return sound;
   }
 
+  /// The times of an incident that is over may take in far more than its cause.
+  void write_aftermath() {
+    Causes effects;
+    const ShowTime over = std::ranges::max(causes_, {}, &Episode::end)->end;
+    std::ranges::copy_if(story_.effects, std::back_inserter(effects), [&](const Episode* effect) {
+      return effect->end > over + kAtOnce && story_.is_prolonged_by(*effect);
+    });
+    if (effects.empty()) return;
+    const Fact& left = leading_fact(effects, episodes_.now());
+    incident_.cause += fmt::format(" That was over after {:.0f} s. The rest of the time: {}.",
+                                   to_seconds(over - incident_.start), title_of(left));
+  }
+
   /// An incident may stand when a part or all of its cause is over.
   void write_recovery() {
-    if (incident_.end) return;
+    if (incident_.end) return write_aftermath();
     Causes effects;
     std::ranges::copy_if(story_.effects, std::back_inserter(effects), [&](const Episode* effect) {
       return effect->stands && story_.is_prolonged_by(*effect);
@@ -232,9 +265,7 @@ class Writer {
       return;
     }
     const Fact& left = leading_fact(effects, episodes_.now());
-    incident_.title =
-        fmt::format("{}. Before that: {}", fmt::format(fmt::runtime(kind_of(left.kind).title), left.subject),
-                    incident_.title);
+    incident_.title = fmt::format("{}. Before that: {}", title_of(left), incident_.title);
     incident_.cause += " That is over. " + sentence(left.text);
     incident_.remedy = kind_of(left.kind).remedy;
     incident_.protection.clear();

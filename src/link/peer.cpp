@@ -57,7 +57,11 @@ PeerRun& Peer::add_run(MonoTime now, Stamp stamp, const SessionCipher& decryptor
 
 void Peer::forget_silent_runs(MonoTime now) {
   // All that such a run has sent is stale by now, so its replay window is not needed.
-  std::erase_if(runs, [&](const PeerRun& run) { return now - run.heard_at > kFreshFor; });
+  std::erase_if(runs, [&](const PeerRun& run) {
+    const bool is_stale = now - run.heard_at > kFreshFor;
+    if (is_stale) forgotten_heard_at = std::max(forgotten_heard_at, run.heard_at);
+    return is_stale;
+  });
 }
 
 const PeerRun* Peer::main_run(MonoTime now) const {

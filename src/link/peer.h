@@ -84,6 +84,7 @@ struct Peer {
   MonoTime steady_until = MonoTime::min();
   Pace clock_pace;
   MonoTime wanted_since;
+  MonoTime forgotten_heard_at;  ///< When the last of the runs that have been forgotten was heard.
 
   std::size_t timer = 0;                          ///< Its place among the mesh's.
   std::map<Topic, std::size_t> routine_messages;  ///< Counted apart, so that each topic takes every path.

@@ -115,6 +115,16 @@ void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool 
   }
 }
 
+/// A restart may be over before any alarm, and still cost frames. An idle link is too quiet to time one.
+void add_restart(MonoTime now, const Peer& peer, Status& status) {
+  if (peer.runs.size() < 2 || peer.wanted(now).value_or(kSlowestPace) > kSteadyPace) return;
+  const MonoTime left = peer.runs.end()[-2].heard_at;
+  const MonoTime back = peer.runs.back().started;
+  if (back <= left) return;
+  status.add("link_restart_age_seconds", {{"peer", peer.config->name}}, to_seconds(now - back));
+  status.add("link_restart_gap_seconds", {{"peer", peer.config->name}}, to_seconds(back - left));
+}
+
 }  // namespace
 
 void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& status) {
@@ -128,7 +138,8 @@ void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& s
 
     status.add("link_up", {{"peer", name}}, link.up ? 1 : 0);
     status.add("link_delay_seconds", {{"peer", name}}, to_seconds(link.delay));
-    MonoTime reached_at = peer.wanted_since;
+    add_restart(now, peer, status);
+    MonoTime reached_at = std::max(peer.wanted_since, peer.forgotten_heard_at);
     const PeerRun* run = peer.main_run(now);
     for (const Path path : peer.paths) {
       const bool is_explained = add_failed_send(now, show, peer, path, status);

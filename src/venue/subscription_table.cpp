@@ -331,15 +331,16 @@ void SubscriptionTable::report(Status& status) const {
     status.add("streams_shed", {{"hub", name}}, static_cast<double>(hub.shed_until.size()));
     if (const auto path = hub.controller.rested_path()) {
       status.alarm("congested", name,
-                   "Path " + std::to_string(*path) + " to this hub is full, and is being left out.");
+                   "Path " + std::to_string(*path) + " to " + name + " is full, and is being left out.");
     } else if (hub.controller.state() != State::kOpen) {
       status.alarm("congested", name,
                    hub.controller.state() == State::kLean
-                       ? "The paths to this hub are full. Cameras on air go without spare protection."
-                       : "The paths to this hub are full. Cameras that are not on air may be held back.");
+                       ? "The paths to " + name + " are full. Cameras on air go without spare protection."
+                       : "The paths to " + name + " are full. Cameras that are not on air may be held back.");
     } else if (const auto covered = hub.controller.covered_path()) {
-      status.alarm("congested", name,
-                   "Path " + std::to_string(*covered) + " to this hub is full. The others make up for it.");
+      status.alarm(
+          "congested", name,
+          "Path " + std::to_string(*covered) + " to " + name + " is full. The others make up for it.");
     }
   }
 }

@@ -74,6 +74,22 @@ TEST_F(OneFault, WhatADeadHubCostIsWorkedOutFromTheTime) {
   EXPECT_EQ(cost_in_words(only(20)), "about 1500 frames on 3 outputs");
   EXPECT_EQ(cost_in_words(only(100)), "about 3000 frames on 3 outputs");
   EXPECT_THAT(only(20).protection, Contains("world: 0 of 3 routers left, too few to stay on air."));
+  EXPECT_THAT(only(20).protection, Contains("None for the viewers of london/receiver: no twin carries on."));
+}
+
+TEST_F(OneFault, ARestartThatIsTooQuickForAnAlarmCostsFramesUnlessThereIsASpare) {
+  script("london/r1", [](int second, Status& status) {
+    if (second < 20 || second > 29) return;
+    for (const char* peer : {"london/receiver", "london/r2"}) {
+      status.add("link_restart_age_seconds", {{"peer", peer}}, second - 19.75);
+      status.add("link_restart_gap_seconds", {{"peer", peer}}, 0.5);
+    }
+  });
+  const Incident incident = only(25);
+  EXPECT_EQ(incident.title, "Restart of london/receiver");
+  EXPECT_EQ(incident.start, kDawn + 19250ms);
+  EXPECT_EQ(incident.end, kDawn + 19750ms);
+  EXPECT_THAT(cost_in_words(incident), testing::StartsWith("about 50 frames on 2 outputs"));
 }
 
 TEST_F(OneFault, ADeadReceiverCostsItsOutputsUnlessOnlyADeskMissesIt) {
@@ -93,12 +109,17 @@ TEST_F(OneFault, ATwinGatewayLeavesItsVenueOnAir) {
   kill({second}, 10, 30);
   EXPECT_EQ(only(20).kind, "gateway");
   EXPECT_THAT(only(20).protection, ElementsAre("The twin gateway carries on alone."));
+  EXPECT_THAT(only(20).remedy, testing::Not(HasSubstr("cut away")));
+  kill({show->name_of(show->sites.at(id_of("v1")).gateways.at(0))}, 22, 30);
+  EXPECT_THAT(at(28).at(0).remedy, HasSubstr("cut away"));
 }
 
 TEST_F(OneFault, ADeadDeskIsANoticeWhileThereAreOthers) {
   kill({"oslo/desk"}, 10, 30);
   EXPECT_EQ(only(20).severity, Severity::kNotice);
   EXPECT_THAT(only(20).protection, ElementsAre("2 of 3 desks left."));
+  raise("oslo/desk", 12, 31, {"tokens_unconfirmed", "oslo/desk", "No router confirms them."});
+  EXPECT_EQ(only(60).severity, Severity::kNotice);
 }
 
 TEST_F(OneFault, TwoNodesThatMissOnlyEachOtherHaveLostTheirLink) {
@@ -111,13 +132,17 @@ TEST_F(OneFault, TwoSitesThatOthersStillReachHaveLostTheirLink) {
   part(kLondon, {"madrid/r1", "madrid/r2", "madrid/r3"}, 10, 30);
   EXPECT_EQ(only(20).title, "No link between london and madrid");
   EXPECT_THAT(only(20).costs, IsEmpty());
+  EXPECT_THAT(only(20).cause, HasSubstr("between london and madrid, though neither end is down"));
+  EXPECT_THAT(only(20).remedy, testing::Not(HasSubstr("Cut")));
   part({"v1"}, {"london/r1", "london/desk"}, 60, 100);
   starve("world/out1", "v1/cam1", 80, 81);
   EXPECT_THAT(titles(90), ElementsAre("No link between london and v1", "No link between london and madrid"));
+  EXPECT_THAT(at(90).at(0).remedy, HasSubstr("to another venue"));
 }
 
 TEST_F(OneFault, AFewLostProbesAreNoIncident) {
   lose_path("v1", "london/r1", "2", 10, 11);
+  raise("v2", 10, 11, {"congested", "london", "Path 2 is full."});
   EXPECT_THAT(titles(20), IsEmpty());
 }
 
@@ -155,6 +180,15 @@ TEST_F(OneFault, APathIsPoorWhileItIsSlowOrKeepsLosingButNotAfterOneBurst) {
                                                "Path 2 between london and v1 is slow or lossy"));
 }
 
+TEST_F(OneFault, ASpellOfLossIsToldByItsWorst) {
+  script("v1", [](int second, Status& status) {
+    const Labels labels{{"peer", "london/r1"}, {"path", "2"}};
+    status.add("path_up", labels, 1);
+    status.add("path_loss_ratio", labels, second > 40 ? 0.008 : second % 4 == 0 ? 0.1 : 0.09);
+  });
+  EXPECT_THAT(only(100).cause, HasSubstr("Path 2 to london/r1 has lost up to 10.0% of its packets."));
+}
+
 TEST_F(OneFault, CamerasThatDieTogetherAreOneIncidentNamedForThoseStillDead) {
   for (const char* camera : {"v1/cam1", "v1/cam2", "v1/cam3", "v1/cam4"}) {
     raise("v1", 10, camera == std::string("v1/cam3") ? 90 : 30, {"no_signal", camera, "None."});
@@ -172,6 +206,7 @@ TEST_F(OneFault, AFallbackKeepsTheIncidentOpenAndSaysThatItsCauseIsOver) {
   EXPECT_THAT(only(60).remedy, HasSubstr("back once the lost one has a signal"));
   EXPECT_EQ(cost_in_words(only(100)), "50 frames and fallback on 1 output");
   EXPECT_EQ(only(100).end, kDawn + 80s);
+  EXPECT_THAT(only(100).cause, HasSubstr("over after 10 s. The rest of the time: Fallback on world/out1."));
 }
 
 TEST_F(OneFault, ClocksDisksAndRefusedFilesAreIncidentsToo) {

@@ -148,6 +148,30 @@ TEST(Paths, ADeadPeerShowsSoonAfterItsLinkBecomesActive) {
   EXPECT_THAT(pair.alarms(kRouter, "peer_down"), HasSubstr("v1 does not answer"));
 }
 
+TEST(Paths, AnOutageKeepsItsDateOnceThePeerIsForgotten) {
+  Pair pair(Attention::kActive);
+  pair.world.run_for(1min);
+  pair.machine("v1").kill();
+  pair.world.run_for(kFreshFor + 5s);
+  const std::vector<Alarm> alarms = pair.status(kRouter).alarms;
+  const auto down = std::ranges::find(alarms, "v1", &Alarm::subject);
+  ASSERT_NE(down, alarms.end());
+  EXPECT_EQ(down->kind, "peer_down");
+  EXPECT_NEAR(to_seconds(down->age), to_seconds(kFreshFor + 5s), 0.2);
+}
+
+TEST(Paths, AQuickRestartIsTimed) {
+  Pair pair(Attention::kActive);
+  pair.machine("v1").kill();
+  pair.world.run_for(500ms);
+  pair.start("v1").idle = {id_of(kRouter)};
+  pair.world.run_for(3s);
+  std::map<std::string, double> figures;
+  for (const Metric& metric : pair.status(kRouter).metrics) figures[metric.name] = metric.value;
+  EXPECT_NEAR(figures["link_restart_gap_seconds"], 0.55, 0.1);
+  EXPECT_NEAR(figures["link_restart_age_seconds"], 2.95, 0.1);
+}
+
 TEST(Paths, OneGoesDownAndUpAHundredTimesAndThenCarriesAll) {
   Pair pair(Attention::kActive);
   for (int flap = 0; flap < 100; ++flap) {
