@@ -6,13 +6,13 @@ import { byId, make, refill, setText } from "./dom.js";
 import { splitName } from "./names.js";
 
 /** The worst first. */
-const WORDS = { absent: "OFF AIR", frozen: "FROZEN", silent: "SILENT" };
+const WORDS = { absent: "OFF AIR", frozen: "FROZEN", silent: "SILENT", unheard: "NO REPORT" };
 
 /** What viewers lack, in a word. Empty if they lack nothing, or nothing is known. @param {Output} output */
 export const troubleOf = ({ air }) => (air && air.state !== "on_air" ? WORDS[air.state] : "");
 
-/** Whether viewers get no moving picture. @param {Output} output */
-export const isStopped = ({ air }) => air?.state === "frozen" || air?.state === "absent";
+/** Whether viewers get no moving picture, or nobody can say that they do. @param {Output} output */
+export const isStopped = ({ air }) => ["frozen", "absent", "unheard"].includes(air?.state ?? "");
 
 /** Fills the cover of an output's monitor with its trouble and the cause. @param {HTMLElement} cover @param {Output} [output] */
 export function showAir(cover, output) {

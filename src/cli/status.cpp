@@ -37,7 +37,9 @@ void print_table(const std::vector<Row>& rows) {
 std::string trouble_of(const json& output) {
   const json air = output.value("air", json());
   if (air.is_null() || air["state"] == "on_air") return "";
-  return air["state"] == "absent" ? "OFF AIR" : air["state"] == "frozen" ? "FROZEN" : "SILENT";
+  static const std::map<std::string, std::string> kWords{
+      {"absent", "OFF AIR"}, {"frozen", "FROZEN"}, {"silent", "SILENT"}, {"unheard", "NO REPORT"}};
+  return kWords.at(air["state"]);
 }
 
 std::string state_of(const json& output) {

@@ -8,6 +8,9 @@ constexpr Duration kAskEvery = 150ms;
 constexpr Duration kLookEvery = 50ms;
 /// Counted from when the desk asked, so it covers a round trip as well as a lost request or two.
 constexpr Duration kTrueFor = 750ms;
+/// The links to its hub are then watched closely, so that they are seen to be down when its report is too
+/// old.
+constexpr Duration kOverdueAfter = 2 * kAskEvery + kLookEvery;
 /// The link may have to be made first.
 constexpr Duration kFirstAnswerWithin = 1s;
 
@@ -18,7 +21,7 @@ void AirWatch::watch(MonoTime now, Id production) {
   if (config == nullptr) return;
   for (const Id output : config->outputs) {
     for (const Delivery& delivery : node_.show().outputs.at(output).deliveries)
-      receivers_.try_emplace(delivery.receiver, Following{now}).first->second.until = now + kFollowFor;
+      receivers_.try_emplace(delivery.receiver, Following{now, now}).first->second.until = now + kFollowFor;
   }
 }
 
@@ -28,22 +31,34 @@ bool AirWatch::on_report(MonoTime now, const Message& message) {
   if (!report || report->asked > now || std::ranges::any_of(report->outputs, is_unknown)) return false;
   Following* following = lookup(receivers_, message.from);
   if (following != nullptr && report->asked >= following->since &&
-      (!following->report || report->asked > following->report->asked))
+      (!following->report || report->asked > following->report->asked)) {
     following->report = std::move(report);
+    following->heard = now;
+  }
   return true;
+}
+
+const Site& AirWatch::hub_of(Id receiver) const {
+  return node_.show().sites.at(node_.show().nodes.at(receiver).site);
+}
+
+/// The routers beside a receiver tell whether it is down, or only the way to it may be.
+Air AirWatch::air_without_report(MonoTime now, Id receiver) const {
+  const Site& hub = hub_of(receiver);
+  if (std::ranges::any_of(hub.routers, [&](Id router) { return node_.link(now, router).up; }))
+    return {Air::State::kAbsent, node_.show().name_of(receiver) + " does not answer this desk"};
+  return {Air::State::kUnheard, hub.name + " is down, or only cut off from this desk and still on air"};
 }
 
 std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, Id output) const {
   const Following* following = lookup(receivers_, receiver);
   if (following == nullptr || (!following->report && now < following->since + kFirstAnswerWithin))
     return std::nullopt;
-  const auto absent = [&](const char* cause) {
-    return Air{Air::State::kAbsent, node_.show().name_of(receiver) + cause};
-  };
   if (!following->report || now >= following->report->asked + kTrueFor)
-    return absent(" does not answer this desk");
-  const Air* air = lookup(following->report->outputs, output);
-  return air != nullptr ? *air : absent(" does not have this output in its show file");
+    return air_without_report(now, receiver);
+  if (const Air* air = lookup(following->report->outputs, output)) return *air;
+  return Air{Air::State::kAbsent,
+             node_.show().name_of(receiver) + " does not have this output in its show file"};
 }
 
 /// Each receiver has viewers of its own, so the worst counts. Twins share theirs, and the better serves them.
@@ -54,7 +69,9 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
     const NodeConfig& receiver = node_.show().nodes.at(delivery.receiver);
     const auto twin = receiver.has_twin() ? air_at(now, receiver.twin, output.id) : air;
     if (!air || !twin) return std::nullopt;
-    if (twin->state < air->state) air = twin;
+    if (air->state == Air::State::kUnheard ||
+        (twin->state < air->state && twin->state != Air::State::kUnheard))
+      air = twin;
     if (air->state > worst.state) worst = *air;
   }
   return output.deliveries.empty() ? Air{Air::State::kAbsent, "no receiver takes it"} : worst;
@@ -63,7 +80,7 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
 Id AirWatch::best_receiver(MonoTime now, const Output& output) const {
   const auto rank = [&](const Delivery& delivery) {
     const auto air = air_at(now, delivery.receiver, output.id);
-    return std::pair(air && air->state == Air::State::kAbsent,
+    return std::pair(air && (air->state == Air::State::kAbsent || air->state == Air::State::kUnheard),
                      node_.show().nodes.at(delivery.receiver).site != node_.self().site);
   };
   return std::ranges::min_element(output.deliveries, {}, rank)->receiver;
@@ -80,6 +97,9 @@ MonoTime AirWatch::poll(MonoTime now) {
   bool is_settled = true;
   for (const auto& [id, following] : receivers_) {
     is_settled = is_settled && (following.report || now >= following.since + kFirstAnswerWithin);
+    if (now >= following.heard + kOverdueAfter) {
+      for (const Id router : hub_of(id).routers) node_.keep(now, router, Attention::kActive);
+    }
     if (!asks && following.report) continue;
     node_.keep(now, id, Attention::kIdle);
     node_.send(now, id, Topic::kAirRequest, now);

@@ -27,10 +27,13 @@ class AirWatch {
  private:
   struct Following {
     MonoTime since;
+    MonoTime heard;  ///< Or else `since`.
     MonoTime until;
     std::optional<AirReport> report;
   };
 
+  const Site& hub_of(Id receiver) const;
+  Air air_without_report(MonoTime now, Id receiver) const;
   /// Nothing, if it is too soon to say.
   std::optional<Air> air_at(MonoTime now, Id receiver, Id output) const;
   std::optional<Air> air_of(MonoTime now, const Output& output) const;

@@ -12,8 +12,8 @@
 namespace framelock {
 
 struct Air {
-  /// From best to worst.
-  enum class State : std::uint8_t { kOnAir, kSilent, kFrozen, kAbsent };
+  /// From best to worst. A desk says kUnheard when the fault may as well be on its own side.
+  enum class State : std::uint8_t { kOnAir, kUnheard, kSilent, kFrozen, kAbsent };
 
   State state = State::kOnAir;
   std::string cause;

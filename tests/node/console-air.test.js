@@ -130,6 +130,19 @@ test("a dead receiver takes every output off air, stops the monitor, and leaves 
   await tab.says("#last-trouble", /From .* UTC: 12 of 12 outputs/);
 });
 
+test("a desk that hears nothing of a hub does not claim that it is off air", async () => {
+  const hub = [...ROUTERS, "london/receiver"];
+  for (const name of hub) show.signal(name, "SIGSTOP");
+  try {
+    await tab.says("#state", /^Not live.* 12 of 12 outputs NO REPORT$/);
+    await tab.says("#air", /NO REPORT.*london is down, or only cut off from this desk/);
+    assert.match(show.succeed("status"), /^12 of 12 outputs NO REPORT: london/m);
+  } finally {
+    for (const name of hub) show.signal(name, "SIGCONT");
+  }
+  await tab.says("#state", /^Live$/);
+});
+
 test("a stopped router is down in Paths, from both ends", async () => {
   await tab.page.click("nav a[href='#engineer']");
   await tab.page.selectOption("#path-node", ROUTERS[0]);

@@ -84,7 +84,31 @@ TEST(AirOfTwins, IsThatOfTheBetterAndIsAbsentWithinASecondOfTheirSilence) {
   EXPECT_EQ(state_after(500ms), kOnAir);
   hear("london/receiver2", kFrozen);
   EXPECT_EQ(state_after(400ms), kFrozen);
-  EXPECT_EQ(state_after(400ms), kAbsent);
+  EXPECT_EQ(state_after(400ms), kUnheard);
+}
+
+TEST(AirWatch, ASilentReceiverIsOffAirOnlyIfTheDeskReachesItsHub) {
+  Rig rig(three_hub_show());
+  const Output& output = rig.show->outputs.at(id_of(kOutput));
+  const Id receiver = output.deliveries.at(0).receiver;
+  ASSERT_EQ(rig.show->name_of(receiver), "london/receiver");
+  AirWatch watch(rig.start("madrid/desk"));
+  rig.start("london/r2");
+  const auto state_after = [&](Duration span, bool answers) {
+    for (Duration passed{}; passed < span; passed += 10ms) {
+      rig.world.run_for(10ms);
+      const MonoTime now = rig.machine("madrid/desk").now();
+      watch.watch(now, output.production);
+      if (answers) watch.on_report(now, {receiver, Topic::kAir, encode(AirReport{now, {{output.id, {}}}})});
+      watch.poll(now);
+    }
+    return watch.shared().get()->at(output.id).state;
+  };
+  EXPECT_EQ(state_after(5s, true), kOnAir);
+  EXPECT_EQ(state_after(800ms, false), kAbsent);
+  EXPECT_EQ(state_after(5s, true), kOnAir);
+  rig.world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london"), .other = id_of("madrid")});
+  EXPECT_EQ(state_after(800ms, false), kUnheard);
 }
 
 }  // namespace

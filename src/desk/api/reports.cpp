@@ -74,7 +74,7 @@ Sources lost_sources(const Output& output, const Switch& cut) {
 
 std::string report_air(const Air* air) {
   if (air == nullptr) return "null";
-  constexpr std::array kStates{"on_air", "silent", "frozen", "absent"};
+  constexpr std::array kStates{"on_air", "unheard", "silent", "frozen", "absent"};
   return fmt::format(R"({{"state":"{}","cause":{},"frozen_on":{}}})",
                      kStates.at(static_cast<std::size_t>(air->state)), text_or_null(air->cause),
                      air->frozen_on == 0 ? "null" : std::to_string(air->frozen_on));
