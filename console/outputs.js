@@ -59,12 +59,12 @@ export function listOutputs(switcher) {
         make("b", {}, oneLine(splitName(name)[1])),
         ...(trouble ? [make("strong", { className: "off-air" }, trouble)] : []),
         ...(isAway ? [styled("breakaway", "BREAKAWAY")] : []),
-        styled("warning", holder ? `locked by ${holder}` : ""),
       ),
       make("p", { className: "bad" }, ...markFallback(lost), ...program.flatMap(nameCamera)),
       make(
         "p",
         { className: setter ? "note" : "good" },
+        ...(holder ? [styled("warning", `locked by ${holder}`)] : []),
         ...(setter ? [styled("setter", `${setter}:`)] : []),
         ...preview.flatMap(nameCamera),
       ),

@@ -142,6 +142,22 @@ describe("a match", () => {
     await eventually(async () => (await show.output(DIRTY)).bookings.length === 0);
   });
 
+  test("on a tablet, a locked output with a breakaway still has its name on its row", async () => {
+    const tab = await openTab({ ...TABLET, viewport: { width: 1024, height: 768 } });
+    await tab.page.tap("#levels .level");
+    await tab.page.tap(`#sounds [value="${camera(2, 0)}/sound"]`);
+    await tab.row(CLEAN).getByText("BREAKAWAY").waitFor();
+    show.succeed("lock", CLEAN);
+    await tab.row(CLEAN).getByText("locked by engineer").waitFor();
+    await photograph(tab.page, "tablet-locked");
+    const name = await tab.row(CLEAN).locator("b").boundingBox();
+    show.succeed("unlock", CLEAN);
+    await tab.page.tap("#levels .level");
+    await tab.page.tap("#sounds [value=follow]");
+    await tab.row(CLEAN).getByText("BREAKAWAY").waitFor({ state: "detached" });
+    assert.ok(Number(name?.width) >= 100, `${name?.width} px`);
+  });
+
   test("the wall has every output with its picture and meters, and fits a laptop and a tablet", async () => {
     for (const [name, options] of Object.entries({ laptop: {}, tablet: TABLET })) {
       const { page } = await openTab(options);
