@@ -62,7 +62,7 @@ TEST_F(AirOfAReceiver, IncludesWhatBecameOfTheFramesOnTheWayOut) {
   EXPECT_EQ(with("rtp_out_setup", kOutput, 9), kOnAir);  // Only its SDP file is lacking.
 }
 
-TEST(AirOfTwins, IsThatOfTheBetterAndIsAbsentWithinASecondOfTheirSilence) {
+TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {
   Rig rig(replaced(
       small_show(), R"({ address = "10.2.1.100:7000" })",
       R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.102:7000", twin_of = "receiver" }])"));
