@@ -209,7 +209,7 @@ describe("the console", () => {
     await tileIs(anna, "near/b", "program");
     const { outputs } = (await show.call("/v1/outputs")).body;
     assert.equal(outputs[0].cuts.at(-1).frame, outputs[1].cuts.at(-1).frame);
-    await anna.locator("#outputs li", { hasText: "out1locked by <img" }).waitFor();
+    await anna.locator(`#outputs li[aria-label="world/out1"]`, { hasText: "locked by <img" }).waitFor();
     await anna.keyboard.press("Shift+Digit1");
     await logs(anna, /refused: .*lock/);
     assert.equal(await anna.locator("img").count(), 0);
