@@ -25,7 +25,7 @@ Every kill of 12 s gave one incident with the right cause, and times good to abo
 
 ## What misled, and is mended
 
-The worst comes first. Findings 1 to 3, 6, 7 and 9, and the cause in 4, were tried again on the running show. All have a test.
+The worst comes first. Findings 1 to 3, 6, 7 and 9, and the cause in 4, were tried again on the running show. All have a test, but for the hub's name in 6.
 
 | | what happened | what was said | the mend |
 | --- | --- | --- | --- |
