@@ -1,8 +1,12 @@
 include(GNUInstallDirs)
 
 install(TARGETS framelock)
-install(DIRECTORY ../docs ../examples ../drills DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES ../README.md ../CHANGELOG.md alerts.yml grafana.json DESTINATION ${CMAKE_INSTALL_DOCDIR})
+# The manual keeps the source's layout, so that its links lead somewhere. Prometheus may read alerts.yml from
+# the top, where every release has had it.
+install(DIRECTORY ../docs ../drills ../examples ../journal DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT manual)
+install(FILES ../README.md ../CHANGELOG.md alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT manual)
+install(FILES alerts.yml grafana.json framelock-srt@.service DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging
+        COMPONENT manual)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME framelock.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framelock.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-framelock.conf)

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <regex>
@@ -5,6 +6,7 @@
 #include <sstream>
 
 #include "show/setting.h"
+#include "support/scratch.h"
 
 namespace framelock {
 namespace {
@@ -61,6 +63,16 @@ std::vector<fs::path> pages_in(const fs::path& folder) {
   return pages;
 }
 
+void expect_no_dead_link(const fs::path& top) {
+  for (const fs::path& folder : {top, top / "docs", top / "journal"}) {
+    for (const auto& page : pages_in(folder)) {
+      for (const auto& link : parse_page(read_text_file(page)).links) {
+        EXPECT_TRUE(leads_somewhere(page, link)) << page << " links to " << link;
+      }
+    }
+  }
+}
+
 TEST(Manual, APageIsReadWithoutItsCodeOrOutsideLinks) {
   const ManualPage page = parse_page(
       "## `[network]` and the desk's `slack_ms`\n"
@@ -78,14 +90,16 @@ TEST(Manual, AMissingFileOrHeadingIsADeadLink) {
   EXPECT_FALSE(leads_somewhere(from, "#no-such-heading"));
 }
 
-TEST(Manual, NoLinkIsDead) {
-  for (const auto* folder : {SOURCE_DIR, SOURCE_DIR "/docs", SOURCE_DIR "/journal"}) {
-    for (const auto& page : pages_in(folder)) {
-      for (const auto& link : parse_page(read_text_file(page)).links) {
-        EXPECT_TRUE(leads_somewhere(page, link)) << page << " links to " << link;
-      }
-    }
-  }
+TEST(Manual, NoLinkIsDead) { expect_no_dead_link(SOURCE_DIR); }
+
+TEST(Manual, NoLinkIsDeadOnceItIsInstalled) {
+  const Scratch prefix;
+  const fs::path build = fs::path(FRAMELOCK_PROGRAM).parent_path();
+  const std::string install =
+      fmt::format("cmake --install '{}' --component manual --prefix '{}' >/dev/null", build.string(),
+                  prefix.path().string());
+  ASSERT_EQ(std::system(install.c_str()), 0);
+  expect_no_dead_link(prefix / "share/doc/framelock");
 }
 
 TEST(Manual, TheReadmeListsEveryPage) {
