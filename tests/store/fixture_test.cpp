@@ -1,5 +1,5 @@
 // fixtures/version-N is a store as that version wrote it. Every later version must open each one, whole.
-// When a version is released, add its fixture by running the disabled test with
+// With each new version, add its fixture by running the disabled test with
 // --gtest_also_run_disabled_tests. After that, a change that breaks this test is a change of format: raise
 // kStoreVersion, and migrate.
 #include <gtest/gtest.h>
@@ -17,6 +17,7 @@ const std::filesystem::path kFixtures = SOURCE_DIR "/tests/store/fixtures";
 const Id kProduction = id_of("world");
 const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
+const Id kThird = id_of("world/out3");
 const Roster kRoster{{{4, 111, 0}, {2, 222, 1}, {7, 333, 0}}};
 constexpr FrameNumber kFirst = 90'000'000'000;
 
@@ -40,6 +41,11 @@ std::vector<Command> commands(std::uint64_t sequence, Id output, const std::vect
 
 const std::vector<Command> kInSnapshot = commands(10, kOutput, {camera(2)});
 const std::vector<Command> kInTicks = commands(20, kSplit, {camera(3), camera(4)});
+/// In the ticks too: a take of what is on preview, and a cancel by frame.
+const std::vector<Command> kSinceVersion3{
+    command(30, Preview{{{kThird, {camera(4)}}}}), command(31, Take{{{kThird, {}}}}),
+    command(32, Take{{{kThird, {camera(2)}}}, kFirst + 3000, kFirst + 3000, true}),
+    command(33, CancelAt{kFirst + 3000, kThird})};
 
 AsRun cut_by_zoe(FrameNumber frame, const std::string& output, std::vector<NameOfTheDay> cameras,
                  std::uint64_t sequence, AsRun::Cause cause) {
@@ -62,7 +68,7 @@ Show show_of_the_day() {
 }
 
 CommittedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Duration lead) {
-  CommandBatch batch{Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}}}, lead};
+  CommandBatch batch{Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}, {kThird, {camera(1)}}}}, lead};
   for (const Command& each : list) batch.commands.push_back({each});
   return {tick, {Buffer(), encode(batch), Buffer()}};
 }
@@ -75,9 +81,11 @@ TEST(StoreFixture, DISABLED_Write) {
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
   {
+    std::vector<Command> in_ticks = kInTicks;
+    in_ticks.insert(in_ticks.end(), kSinceVersion3.begin(), kSinceVersion3.end());
     StoreFile file(folder / "schedule.db");
     file.begin();
-    file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, kInTicks, 277ms))}});
+    file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
     file.commit();
   }
   AsRunFolder(folder / "as-run").add(kAsRun);
@@ -99,9 +107,7 @@ void expect_commands_in_force(const ScheduleState& state, const std::vector<Comm
 }
 
 TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
-  // Only the newest version may be unreleased, and so have no fixture yet.
-  const bool has_newest = exists(kFixtures / ("version-" + std::to_string(kStoreVersion)));
-  for (int version = 1; version <= kStoreVersion - (has_newest ? 0 : 1); ++version) {
+  for (int version = 1; version <= kStoreVersion; ++version) {
     const Scratch scratch;
     std::filesystem::copy(kFixtures / ("version-" + std::to_string(version)), scratch.path(),
                           std::filesystem::copy_options::recursive);
@@ -112,7 +118,12 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);
-    EXPECT_EQ(ledger.state.answers.size(), kInSnapshot.size() + kInTicks.size());
+    EXPECT_EQ(ledger.state.answers.size(), kInSnapshot.size() + kInTicks.size() + (version >= 3 ? kSinceVersion3.size() : 0));
+    if (version >= 3) {
+      const auto& [frame, last_cut] = *ledger.state.outputs.at(kThird).cuts.rbegin();
+      EXPECT_EQ(frame, kFirst + 9);
+      EXPECT_EQ(last_cut.cameras, std::vector{camera(4)});
+    }
     expect_commands_in_force(ledger.state, kInSnapshot, kFirst + 5);
     expect_commands_in_force(ledger.state, kInTicks, kFirst + 9);
     auto log = AsRunFolder(scratch.path() / "as-run").read({}).entries;
