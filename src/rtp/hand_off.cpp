@@ -39,6 +39,12 @@ Address destination_of(const std::string& medium) {
   return address->plus(std::stoi(port));
 }
 
+SoundFormat sound_format_of(const std::string& encoding) try {
+  return SoundFormat::parse(encoding);
+} catch (const std::invalid_argument& error) {
+  throw InputError(fmt::format("the SDP file's sound \"{}\": {}", encoding, error.what()));
+}
+
 void add_medium(HandOffLeg& leg, const std::string& medium) {
   const std::string encoding = field(medium, R"(\na=rtpmap:\d+ (\S+))");
   const bool is_sound = medium.starts_with("m=audio");
@@ -46,7 +52,7 @@ void add_medium(HandOffLeg& leg, const std::string& medium) {
   if (encoding.starts_with("jxsv") || encoding.starts_with("AM824"))
     throw InputError(fmt::format("ffmpeg cannot decode {}: give that stream another `sdp`", encoding));
   if (is_sound)
-    leg.tracks.push_back({SoundFormat::parse(encoding), field(medium, R"(SMPTE2110\.\((.*)\))") == "51"});
+    leg.tracks.push_back({sound_format_of(encoding), field(medium, R"(SMPTE2110\.\((.*)\))") == "51"});
   leg.has_picture = leg.has_picture || !is_sound;
   if (!leg.first_stream) leg.first_stream = destination_of(medium);
   leg.sdp += medium;

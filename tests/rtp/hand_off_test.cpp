@@ -46,6 +46,8 @@ TEST(HandOff, OnlyADeclaredSurroundMixHasAnEffectsChannel) {
 TEST(HandOff, WhatItCannotSendIsRefusedByName) {
   EXPECT_THAT([] { read_hand_off("v=0\r\n" + sound("AM824/48000/2", "127.0.0.1"), {}); },
               ThrowsMessage<InputError>(HasSubstr("cannot decode AM824")));
+  EXPECT_THAT([] { read_hand_off("v=0\r\n" + sound("opus/48000/2", "127.0.0.1"), {}); },
+              ThrowsMessage<InputError>(HasSubstr("sound \"opus/48000/2\"")));
   EXPECT_THAT([] { read_hand_off("", {}); }, ThrowsMessage<InputError>(HasSubstr("no picture and no sound")));
 }
 
