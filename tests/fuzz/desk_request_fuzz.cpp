@@ -49,7 +49,8 @@ void read_all_ways(const std::string& text) {
     read_watch(*show, grant, body);
   });
   attempt([&] {
-    const Query query(text, {"production", "limit"});
+    const Query query(text, {"production", "limit", "since"});
+    query.time("since");
     query.integer("limit", 100, 0);
     query.productions(*show, grant);
   });

@@ -6,13 +6,13 @@
 namespace framelock {
 namespace {
 
-Duration draw_span(Draws& draws) { return Duration(TinyShow::draw_near<Duration::rep>(draws, 100'000'000)); }
+Duration draw_span(Draws& draws) { return Duration(draws.near<Duration::rep>(100'000'000)); }
 
 Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
   if (draws.byte() >= 224) return draws.bytes(draws.byte());
   if (topic == Topic::kNack) return encode(air.draw_nack(draws, 0));
-  Subscriptions subscriptions{TinyShow::draw_near<std::uint64_t>(draws, 1000)};
-  ReceiverReport report{TinyShow::draw_near(draws, interval_of(stamp_us(air.world.now())))};
+  Subscriptions subscriptions{draws.near<std::uint64_t>(1000)};
+  ReceiverReport report{draws.near(interval_of(stamp_us(air.world.now())))};
   SourceStatus source_status;
   for (int left = draws.byte() % 4; left > 0; --left) {
     if (topic == Topic::kSubscriptions) {
@@ -21,8 +21,7 @@ Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
                                              draw_span(draws), id_of(draws.one_of({"home", "", "away"}))});
       subscriptions.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
     } else if (topic == Topic::kReceiverReport) {
-      report.paths.push_back({TinyShow::draw_near(draws, Path{0}), TinyShow::draw_near(draws, 0U),
-                              TinyShow::draw_near(draws, 0U), draw_span(draws)});
+      report.paths.push_back({draws.near(Path{0}), draws.near(0U), draws.near(0U), draw_span(draws)});
     } else {
       source_status = {{air.draw_flow(draws)}, {{id_of("a"), air.draw_flow(draws)}}};
     }

@@ -36,7 +36,7 @@ void fuzz(Bytes input) {
     Encryptor encryptor(Bundle{}, air.draw_machine(draws).config().id, session / 2);
     encryptor.begin(header, air.world.now() + draws.one_of<Duration>({0s, -1s, 2147s, -2147s}),
                     target.config().key());
-    const std::uint32_t first = TinyShow::draw_near(draws, 0U);
+    const std::uint32_t first = draws.near(0U);
     for (std::uint32_t row = 0, rows = 1 + draws.byte() % 16; row < rows; ++row)
       encryptor.add(first + row, payload);
     target.node()->worker(0).receive(target.now(), encryptor.batch(draws.byte() % 3, {}));

@@ -9,8 +9,10 @@ using namespace framelock;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Draws fuzz({data, size});
-  const VideoFormat format =
+  VideoFormat format =
       fuzz.one_of({rtp::kXs, rtp::kJpeg, VideoFormat{Encoding::kRaw, 4, 2}, VideoFormat{Encoding::kH264}});
+  if (format.encoding == Encoding::kJpegXs || format.encoding == Encoding::kRaw)
+    format.interlaced = fuzz.one_of({false, true});
   const Timing timing = fuzz.one_of({Timing::kSt2110, Timing::kNtp64, Timing::kArrival});
   rtp::Input input("v1/cam1", rtp::Input::Use::kPicture, {.format = format, .timing = timing}, Rate{},
                    [&](const rtp::Picture& picture) {

@@ -7,29 +7,16 @@
 
 using namespace framelock;
 
-namespace {
-
-void damage(Draws& fuzz, Buffer& bytes) {
-  while (!bytes.empty() && fuzz.byte() % 2 != 0) {
-    const std::size_t low = fuzz.byte();
-    const std::size_t at = (low + 256 * fuzz.byte()) % bytes.size();
-    bytes[at] = fuzz.byte();
-    if (fuzz.byte() % 2 != 0) bytes = Buffer(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(at));
-  }
-}
-
-}  // namespace
-
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Draws fuzz({data, size});
   const VideoFormat format = fuzz.one_of({rtp::kXs, rtp::kJpeg, VideoFormat{Encoding::kRaw, 16, 8}});
   Buffer picture = rtp::noise_picture(format, fuzz.byte(), 1200);
-  damage(fuzz, picture);
+  fuzz.damage(picture);
   rtp::Datagrams payloads = rtp::Recorder(format, {}, 1, 528).play(1, {picture});
   for (Buffer& payload : payloads) {
     const Bytes bare = rtp::Packet::parse(payload).value().payload;
     payload = Buffer(bare.begin(), bare.end());
-    damage(fuzz, payload);
+    fuzz.damage(payload);
   }
   const std::vector<Bytes> views(payloads.begin(), payloads.end());
   const rtp::PayloadFormat& payload = rtp::payload_format(format.encoding);

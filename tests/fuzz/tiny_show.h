@@ -9,44 +9,46 @@
 
 namespace framelock {
 
-/// The smallest show that has every role on air, with nodes, names and frames for a fuzzer to choose from.
+inline constexpr std::string_view kEveryRole = R"(
+    video = { fps = "25", mbps = 0.2 }
+    venue = [{ name = "v1", cameras = 2 }]
+    hub = [{ name = "a" }]
+    production = [{ name = "home", outputs = 1, delay_ms = 100 }]
+    network = { paths = 2, delay_ms = 5, mtu = 576 })";
+
+inline constexpr std::string_view kTwinsAndSound = R"(
+    video = { fps = "25", mbps = 0.2, sound_channels = 1 }
+    venue = [{ name = "v1", cameras = 2, gateways = 2 }]
+    hub = [{ name = "a", receivers = 2 }]
+    production = [{ name = "home", outputs = 1, delay_ms = 200, fallback = ["black"] }]
+    network = { paths = 2, delay_ms = 5 })";
+
+/// A small show on air, with nodes, names and frames for a fuzzer to choose from.
 struct TinyShow {
-  drill::Drill drill = drill::parse_drill(R"(
-      video = { fps = "25", mbps = 0.2 }
-      venue = [{ name = "v1", cameras = 2 }]
-      hub = [{ name = "a" }]
-      production = [{ name = "home", outputs = 1, delay_ms = 100 }]
-      network = { paths = 2, delay_ms = 5, mtu = 576 })");
+  drill::Drill drill;
   drill::Staging staging{drill};
   ShowPtr show = staging.whole_show(staging.opening());
   sim::World world{staging.network()};
   drill::Record record;
   sim::SimCluster cluster{drill, staging, world, record};
 
-  TinyShow() {
+  explicit TinyShow(std::string_view text = kEveryRole) : drill(drill::parse_drill(text)) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(1s);
   }
 
   sim::Machine& draw_machine(Draws& draws) {
-    return world.machine(id_of(draws.one_of({"a/r1", "a/r2", "a/r3", "v1", "a/receiver", "a/desk"})));
+    return world.machine(std::next(show->nodes.begin(), draws.byte() % std::ssize(show->nodes))->first);
   }
   Id draw_flow(Draws& draws) const {
     return draws.one_of({id_of("v1/cam1"), id_of("v1/cam2"), id_of("home/out1"),
                          show->cameras.at(id_of("v1/cam1")).proxy, id_of("v1"), Id{}});
   }
-  /// Near `usual`, or else at an end of its range.
-  template <class T>
-  static T draw_near(Draws& draws, T usual) {
-    const int offset = draws.byte();
-    if (offset < 240) return static_cast<T>(usual + offset % 16 - (usual > 8 ? 8 : 0));
-    return offset % 2 == 0 ? std::numeric_limits<T>::max() >> offset % 8 : std::numeric_limits<T>::min();
-  }
-  FrameNumber draw_frame(Draws& draws) const { return draw_near(draws, show->rate.frame_at(world.now())); }
+  FrameNumber draw_frame(Draws& draws) const { return draws.near(show->rate.frame_at(world.now())); }
   Nack draw_nack(Draws& draws, std::uint32_t version) const {
-    Nack nack{draw_flow(draws), draw_frame(draws), version, draw_near(draws, 0U)};
+    Nack nack{draw_flow(draws), draw_frame(draws), version, draws.near(0U)};
     nack.held.resize(draws.byte() % 4);
-    for (Rows& rows : nack.held) rows = draw_near(draws, Rows{0});
+    for (Rows& rows : nack.held) rows = draws.near(Rows{0});
     return nack;
   }
 

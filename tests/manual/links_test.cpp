@@ -95,9 +95,8 @@ TEST(Manual, NoLinkIsDead) { expect_no_dead_link(SOURCE_DIR); }
 TEST(Manual, NoLinkIsDeadOnceItIsInstalled) {
   const Scratch prefix;
   const fs::path build = fs::path(FRAMELOCK_PROGRAM).parent_path();
-  const std::string install =
-      fmt::format("cmake --install '{}' --component manual --prefix '{}' >/dev/null", build.string(),
-                  prefix.path().string());
+  const std::string install = fmt::format("cmake --install '{}' --component manual --prefix '{}' >/dev/null",
+                                          build.string(), prefix.path().string());
   ASSERT_EQ(std::system(install.c_str()), 0);
   expect_no_dead_link(prefix / "share/doc/framelock");
 }

@@ -68,7 +68,8 @@ Show show_of_the_day() {
 }
 
 CommittedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Duration lead) {
-  CommandBatch batch{Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}, {kThird, {camera(1)}}}}, lead};
+  CommandBatch batch{
+      Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}, {kThird, {camera(1)}}}}, lead};
   for (const Command& each : list) batch.commands.push_back({each});
   return {tick, {Buffer(), encode(batch), Buffer()}};
 }
@@ -118,7 +119,8 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);
-    EXPECT_EQ(ledger.state.answers.size(), kInSnapshot.size() + kInTicks.size() + (version >= 3 ? kSinceVersion3.size() : 0));
+    EXPECT_EQ(ledger.state.answers.size(),
+              kInSnapshot.size() + kInTicks.size() + (version >= 3 ? kSinceVersion3.size() : 0));
     if (version >= 3) {
       const auto& [frame, last_cut] = *ledger.state.outputs.at(kThird).cuts.rbegin();
       EXPECT_EQ(frame, kFirst + 9);
