@@ -391,9 +391,7 @@ TEST_P(LiveLipSync, HoldsThroughCutsADeadRouterAndDeadGateways) {
 INSTANTIATE_TEST_SUITE_P(LiveShort, LiveLipSync, testing::Values(LipSyncRun{"60000/1001", 20, 15ms}));
 INSTANTIATE_TEST_SUITE_P(DISABLED_LiveFull, LiveLipSync,
                          testing::Values(LipSyncRun{"50", 100, 15ms}, LipSyncRun{"60000/1001", 100, 15ms}));
-// At this rate the first picture of a cut to a carried camera is often a repeat, for a cause that is not yet
-// known.
-INSTANTIATE_TEST_SUITE_P(DISABLED_LiveSlow, LiveLipSync, testing::Values(LipSyncRun{"12000/1001", 12, 60ms}));
+INSTANTIATE_TEST_SUITE_P(LiveSlow, LiveLipSync, testing::Values(LipSyncRun{"12000/1001", 12, 60ms}));
 
 }  // namespace
 }  // namespace framelock::interop
