@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kShow = R"(
 name = "fuzz"
+video = { sound_channels = 2 }
 venue = { name = "v1", cameras = 2, address = "10.0.0.1:7000" }
 production = { name = "world", outputs = 2 }
 [[hub]]

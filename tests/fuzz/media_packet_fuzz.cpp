@@ -1,13 +1,18 @@
-// The workers of a show on air get raw bytes, and then authentic packets whose headers and NACKs are hostile.
+// The workers of a show on air get raw bytes, and then authentic packets whose headers, NACKs and twins'
+// notes are hostile.
+#include "fuzz/inventor.h"
 #include "fuzz/tiny_show.h"
 #include "media/decryptor.h"
 #include "media/encryptor.h"
+#include "receiver/twin_agreement.h"
 
 namespace framelock {
 namespace {
 
 void fuzz(Bytes input) {
-  TinyShow air;
+  Draws draws(input);
+  TinyShow air(draws.one_of({kEveryRole, kTwinsAndSound}));
+  Inventor inventor(draws, *air.show, air.world.now());
   PacketHeader real;  // No fuzzer would guess a version.
   air.world.tap = [&](const sim::Machine& sender, const Address& from, const Batch& batch) {
     if (sender.config().role == Role::kVenue && from != sender.config().paths[batch.path].address)
@@ -18,10 +23,9 @@ void fuzz(Bytes input) {
   for (sim::Machine& machine : air.world.machines())
     machine.node()->worker(0).receive(machine.now(), {1, {}, input, input.size()});
 
-  Draws draws(input);
   for (Session session = 0; !draws.empty() && session < 100; ++session) {
     PacketHeader header =
-        PacketHeader::of(PacketKind(draws.byte() % 6), air.draw_flow(draws), air.draw_frame(draws));
+        PacketHeader::of(PacketKind(draws.byte() % 8), air.draw_flow(draws), air.draw_frame(draws));
     header.version = draws.one_of({real.version, 0U});
     header.scan = session / 2 % 2;  // Each two batches share a session, and so may share a scan.
     header.frame_bytes =
@@ -31,6 +35,8 @@ void fuzz(Bytes input) {
                          : draws.bytes(draws.byte() % 40);
     if (header.kind != PacketKind::kFetch && draws.byte() < 240)
       payload.resize(payload_bytes(header.frame_bytes, symbol_bytes(*air.show)));
+    if (header.kind == PacketKind::kTwinNote) payload = encode(inventor.make<TwinNote>());
+    if (header.kind == PacketKind::kWord) payload = encode(inventor.make<ReplicaWord>());
 
     sim::Machine& target = air.draw_machine(draws);
     Encryptor encryptor(Bundle{}, air.draw_machine(draws).config().id, session / 2);
