@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kShow = R"(
 name = "fuzz"
+video = { sound_channels = 2 }
 venue = { name = "v1", cameras = 2, address = "10.0.0.1:7000" }
 production = { name = "world", outputs = 2 }
 [[hub]]
@@ -49,7 +50,8 @@ void read_all_ways(const std::string& text) {
     read_watch(*show, grant, body);
   });
   attempt([&] {
-    const Query query(text, {"production", "limit"});
+    const Query query(text, {"production", "limit", "since"});
+    query.time("since");
     query.integer("limit", 100, 0);
     query.productions(*show, grant);
   });
