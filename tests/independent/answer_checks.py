@@ -2,12 +2,11 @@
 
 import itertools
 import statistics
-import time
 from collections import defaultdict
 from collections.abc import Iterator
 
 from commands import Command, after, certain_takes, commands_of
-from record import FPS, PERIOD_S, RESTART_S, TAI_AHEAD_S, AsRun, Exchange, Record
+from record import PERIOD_S, RESTART_S, AsRun, Exchange, Record, timecode
 from show import ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
@@ -27,8 +26,7 @@ def honest_frames(record: Record) -> Iterator[str]:
         if take.route == "takes" and take.result == "ack":
             if take.frame not in take.accepted_frames(record):
                 yield f"{take} was given frame {take.frame}"
-            second, place = divmod(take.frame, FPS)
-            if take.settled.answer["timecode"] != time.strftime(f"%T:{place:02}", time.gmtime(second - TAI_AHEAD_S)):
+            if take.settled.answer["timecode"] != timecode(take.frame):
                 yield f"{take} has the wrong timecode"
 
 
@@ -135,6 +133,13 @@ def held_takes(record: Record) -> Iterator[str]:
     for exchange in record.exchanges:
         if exchange.held and exchange.answer.get("result") != "refused":
             yield f"{exchange.body} waited for {exchange.desk}, and got {exchange.status} {exchange.answer}"
+
+
+def empty_previews(record: Record) -> Iterator[str]:
+    """A take of an empty preview is refused. What any other take of a preview airs is part of exact cuts."""
+    for take in certain_takes(commands_of(record)):
+        if "preview" in take.body and not any(itertools.chain(*take.body["changes"].values())):
+            yield f"{take} was acknowledged"
 
 
 def locks(record: Record) -> Iterator[str]:

@@ -15,6 +15,8 @@ from pathlib import Path
 import answer_checks
 import fallback_checks
 import frame_checks
+import secret_checks
+import sound_checks
 from commands import commands_of, fallback_cuts
 from plants import Check, NoCalm, plants
 from play import play
@@ -27,7 +29,10 @@ CHECKS: list[Check] = [
     answer_checks.locks, answer_checks.bad_requests, answer_checks.warnings, answer_checks.as_run_log,
     answer_checks.restarts, answer_checks.socket_order, frame_checks.twin_legs, frame_checks.log_matches_air,
     answer_checks.log_on_each_router, answer_checks.slow_router, fallback_checks.needed_fallbacks,
-    fallback_checks.prompt_fallbacks, answer_checks.cold_cuts, answer_checks.held_takes, frame_checks.restart_notices]
+    fallback_checks.prompt_fallbacks, answer_checks.cold_cuts, answer_checks.held_takes, frame_checks.restart_notices,
+    sound_checks.exact_sound, sound_checks.fades, sound_checks.twin_sound, sound_checks.sound_in_time,
+    sound_checks.log_matches_sound, sound_checks.no_missing_sound, answer_checks.empty_previews,
+    secret_checks.live_tokens, secret_checks.dead_tokens, secret_checks.replaced_secrets]
 SHOWN_BREACHES = 5
 MOST_STALLED_SHARE = 0.01
 
@@ -41,7 +46,10 @@ class Verdict(IntEnum):
 
 
 def figures(record: Record) -> list[str]:
-    results = Counter(command.result for command in commands_of(record))
+    commands = commands_of(record)
+    results = Counter(command.result for command in commands)
+    acknowledged = [command for command in commands if command.result == "ack"]
+    silences = Counter(gap.excuse for gap in sound_checks.silences(record))
     gaps = list(frame_checks.gaps(record))
     excuses = Counter(gap.excuse for gap in gaps)
     dark_s = max((gap.number / FPS - fault.end for fault in record.faults if fault.name.startswith("power cut")
@@ -51,6 +59,11 @@ def figures(record: Record) -> list[str]:
         + ", ".join(f"{results[result]} {result}" for result in ("ack", "refused", "unknown"))
         + f"; {len(fallback_cuts(record))} fallbacks",
         f"frames without a picture: {excuses['fault']} that a fault allows, {excuses['stall']} in stalls",
+        f"{len(record.sounds)} frames of sound, and missing: {silences['fault']} that a fault allows, "
+        f"{silences['stall']} in stalls",
+        "acknowledged: " + ", ".join(f"{sum(word in command.body for command in acknowledged)} by {word}"
+                                     for word in ("sound", "salvo", "preview", "timecode"))
+        + f"; {len(record.guests)} guests' tokens",
         f"{len(record.stalls)} stalls of {sum(end - start for start, end in record.stalls):.2f} s in all; "
         f"a core had stopped for {sum(end - start for start, end in record.core_stalls):.2f} s, "
         "and for the rest the harness was late; the disk was slow for a further "
@@ -97,10 +110,10 @@ def run(options: argparse.Namespace, seed: int) -> tuple[Verdict, list[str]]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seeds", nargs="*", type=int, default=[2, 3, 4], help="they run side by side")
+    parser.add_argument("seeds", nargs="*", type=int, default=[4, 6], help="they run side by side")
     parser.add_argument("--program", type=Path, default=Path("build/framelock"))
     parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
-    parser.add_argument("--short", action="store_true", help="a few faults, in a minute")
+    parser.add_argument("--short", action="store_true", help="a few faults and no sound, in a minute")
     parser.add_argument("--again", action="store_true", help="judge the records that are there, and run nothing")
     options = parser.parse_args()
     with ProcessPoolExecutor(len(options.seeds)) as pool:

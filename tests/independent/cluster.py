@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from show import METRICS_PORT, ROLES, ROUTERS, Show
+from show import DESKS, METRICS_PORT, NODES, ROLES, ROUTERS, Show
 
 
 class Cluster:
@@ -23,23 +23,47 @@ class Cluster:
         self.command("secrets", "show.toml")
         self.command("check", "show.toml")
 
-    def command(self, *arguments: str) -> str:
-        return subprocess.check_output([self._program, *arguments], cwd=self._folder, text=True,
-                                       stderr=self._set_up_log).strip()
+    def command(self, *arguments: str, at: str = "") -> str:
+        """On a node's machine, or else on the one that makes the secrets."""
+        return subprocess.check_output([self._program, *arguments], cwd=self._machine(at) if at else self._folder,
+                                       text=True, stderr=self._set_up_log).strip()
+
+    def install(self) -> None:
+        """Each node has a folder of its own, so a token or a secret reaches it only as the docs say."""
+        for node in NODES:
+            (self._machine(node) / "secrets" / node).parent.mkdir(parents=True)
+            self._copy("show.toml", node)
+            self._copy(f"secrets/{node}.bundle", node)
+        for desk in DESKS:
+            self._copy("secrets/tokens.json", desk)
+
+    def renew_bundle(self, node: str) -> None:
+        self._copy(f"secrets/{node}.bundle", node)
+        self.signal([node], signal.SIGHUP)
+
+    def _copy(self, file: str, node: str) -> None:
+        shutil.copy(self._folder / file, self._machine(node) / file)
+
+    def _machine(self, node: str) -> Path:
+        return self._folder / "machines" / node
+
+    def _store(self, node: str) -> Path:
+        return self._machine(node) / "stores" / node
 
     def start(self, nodes: list[str]) -> None:
         for node in nodes:
             with open(self._folder / f"{node.replace('/', '-')}.log", "ab") as log:
                 self._running[node] = subprocess.Popen(
                     ["setpriv", "--pdeathsig", "KILL", self._program, ROLES[node], "show.toml", node],
-                    cwd=self._folder, stdout=log, stderr=log)
+                    cwd=self._machine(node), stdout=log, stderr=log)
 
     def signal(self, nodes: list[str], number: signal.Signals) -> None:
         for node in nodes:
             self._running[node].send_signal(number)
 
     def reload(self, text: str) -> None:
-        (self._folder / "show.toml").write_text(text)
+        for node in NODES:
+            (self._machine(node) / "show.toml").write_text(text)
         self.signal(list(self._running), signal.SIGHUP)
 
     def kill(self, nodes: list[str]) -> None:
@@ -53,11 +77,11 @@ class Cluster:
 
     def keep_old_disk(self, router: str) -> None:
         self.signal([router], signal.SIGSTOP)
-        shutil.copytree(self._folder / "stores" / router, self._folder / "old-stores" / router)
+        shutil.copytree(self._store(router), self._folder / "old-stores" / router)
         self.signal([router], signal.SIGCONT)
 
     def change_disk(self, router: str, disk: str) -> None:
-        store = self._folder / "stores" / router
+        store = self._store(router)
         if disk != "kept":
             shutil.rmtree(store)
             self.lost_disks += 1

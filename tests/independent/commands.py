@@ -1,10 +1,14 @@
 """The record's tries, gathered into commands, and what each command's answers oblige the outputs to do."""
 
+import itertools
 import json
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from record import FPS, Exchange, Json, Record, parent
+from record import FPS, PERIOD_S, Exchange, Json, Record, parent
+
+Cameras = tuple[str, ...]
 
 
 @dataclass
@@ -98,3 +102,32 @@ def possible_cuts(record: Record, commands: list[Command]) -> Iterator[tuple[Com
                 if ((*take.name, number) in logged or number > record.as_runs[-1].last
                         or any(number in frames for frames in unsaved)):
                     yield take, number
+
+
+class Track:
+    """What the answers allow on an output's layers ("changes") or sound levels ("sound"), frame after frame."""
+
+    def __init__(self, record: Record, commands: list[Command], output: str, key: str, initial: list[str]) -> None:
+        self.cuts = {take.frame: take.body[key][output] for take in certain_takes(commands)
+                     if output in take.body.get(key, {})}
+        self._maybe = defaultdict(list)
+        for take, number in possible_cuts(record, commands):
+            if output in take.body.get(key, {}):
+                self._maybe[number].append(take.body[key][output])
+        self._cold_starts = {int(fault.end / PERIOD_S) for fault in record.faults
+                             if fault.stopped and parent(output) in fault.excuses}
+        self.allowed = {tuple(initial)}
+        self._since_last_ack = set(self.allowed)
+
+    def advance(self, number: int) -> set[Cameras]:
+        if number in self.cuts:
+            self.allowed = {after(self.cuts[number], sources) for sources in self.allowed}
+            self._since_last_ack = set(self.allowed)
+        elif number in self._maybe:
+            self.allowed = self.allowed | set(itertools.starmap(after, itertools.product(self._maybe[number],
+                                                                                         self.allowed)))
+            self._since_last_ack |= self.allowed
+        # A take that was never acknowledged may be gone again after a cold start.
+        if number in self._cold_starts:
+            self.allowed = self.allowed | self._since_last_ack
+        return self.allowed

@@ -25,6 +25,8 @@ RECONNECT_S = 2  # from mending the network, to pictures
 HICCUP_PAIRS = 3
 HICCUP_S = 0.06
 HICCUP_GAP_S = 0.4
+SETTLE_S = 0.6
+REPLACING_STEPS = 3
 DESK_STOPPED_S = 1.5  # longer than a take's patience
 LOG_COPIED_S = 35  # routers compare their logs about twice a minute
 
@@ -40,6 +42,7 @@ class Gremlin:
         self._cold_cameras = {production: itertools.cycle([*COLD_CAMERAS, None]) for production in ROUTERS}
         self.faults: list[Fault] = []
         self.as_runs: list[AsRun] = []
+        self.replacing_secret: list[dict[str, str]] = []
 
     def play(self, short: bool) -> None:
         self._wait_for_votes(ALL_ROUTERS)
@@ -66,10 +69,12 @@ class Gremlin:
                       *(partial(self.sicken, self._one_of_each_pair(), how) for how in ("lossy", "slow"))]
         # The log must outlive one lost disk, so each export goes back to just after the last loss but one.
         log_starts = [frame_now() - FPS] * 2
+        # Faults fall between the steps of replacing the secrets, and after them.
+        replacing = random.Random(f"{self._gallery.show.seed}/secrets").sample(steps[:-1], REPLACING_STEPS)
         for step in steps:
             lost_disks = self._cluster.lost_disks
             step()
-            self._recover()
+            self._recover(replace_secrets=any(step is chosen for chosen in replacing))
             if self._cluster.lost_disks > lost_disks:
                 log_starts.append(frame_now() - FPS)
             self._export_as_run(log_starts[-2], list(ROUTERS))
@@ -241,14 +246,29 @@ class Gremlin:
     def _one_of_each_pair(self) -> list[str]:
         return [self._draw.choice(TWIN_GATEWAYS), self._draw.choice(TWIN_RECEIVERS)]
 
-    def _recover(self) -> None:
+    def _recover(self, replace_secrets: bool = False) -> None:
         """Waits until the show is whole, and takes any output that fell back to its own cameras again."""
         sleep_until(self.faults[-1].end + self.faults[-1].recover_s)
         operator = self._operator()
         for output in GUARDED:
             operator.insist("takes", operator.press(changes={output: INITIAL[output]}, patience_ms=5000))
-        time.sleep(0.6)
+        if replace_secrets:
+            self._take_step_of_replacing()
+        else:
+            time.sleep(SETTLE_S)
         self._wait_for_votes(ALL_ROUTERS)
+
+    def _take_step_of_replacing(self) -> None:
+        step = len(self.replacing_secret) + 1
+        draw = random.Random(f"{self._gallery.show.seed}/secrets/{step}")
+        self._cluster.command("secrets", "show.toml", "--replace", str(step))
+        for node in draw.sample(NODES, len(NODES)):
+            self._cluster.renew_bundle(node)
+            time.sleep(SETTLE_S / len(NODES))
+        time.sleep(SETTLE_S / 2)
+        _, status = self._gallery.call("viewer", draw.choice(DESKS), "status?metric=none")
+        self.replacing_secret.append({alarm["node"]: alarm["text"] for alarm in status["alarms"]
+                                      if alarm["kind"] == "replacing_secret"})
 
     def _damage(self, name: str, damages: list[Damage], excuses: list[str] | None = None,
                 unreachable: list[str] | None = None, for_s: float | None = None) -> None:

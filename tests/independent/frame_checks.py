@@ -6,11 +6,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from commands import after, certain_takes, commands_of, fallback_cuts, logged_cuts, possible_cuts
+from commands import Cameras, Track, commands_of, fallback_cuts, logged_cuts
 from record import PERIOD_S, RESTART_S, Fault, Frame, Record, parent
 from show import BLACK_STILL, GUARDED, twin_of
 
-Cameras = tuple[str, ...]
+Moment = tuple[str, int, set[Cameras], dict[str, Cameras]]
 WEAK_S = 0.1  # from a quick cut's answer, until the frames that it withdrew have been sent again
 
 
@@ -90,51 +90,35 @@ def twin_legs(record: Record) -> Iterator[str]:
             yield f"{_where(frame)} differs from its twin's"
 
 
-def lateness_s(record: Record, frame: Frame) -> float:
-    return frame.at - frame.number * PERIOD_S - record.playout_s[frame.output][frame.receiver]
+def is_late(record: Record, at: float, late_s: float) -> bool:
+    return abs(late_s) > PERIOD_S / 2 and abs(late_s) > PERIOD_S / 2 + record.stalled_s(at - late_s, at)
 
 
 def never_late(record: Record) -> Iterator[str]:
     """Each frame is played out within half a period of the time that the desk states."""
     for frame in record.frames:
-        late_s = lateness_s(record, frame)
-        if abs(late_s) > PERIOD_S / 2 and abs(late_s) > PERIOD_S / 2 + record.stalled_s(frame.at - late_s, frame.at):
+        late_s = frame.at - frame.number * PERIOD_S - record.playout_s[frame.output][frame.receiver]
+        if is_late(record, frame.at, late_s):
             yield f"{_where(frame)} was played out {late_s * 1000:+.1f} ms from its time"
 
 
-def follow(record: Record) -> Iterator[tuple[str, int, set[Cameras], dict[str, Cameras]]]:
+def follow(record: Record) -> Iterator[Moment]:
     """For each frame of each output, the cameras that the answers allow, and those that each receiver showed."""
     layers: dict[tuple[str, int], dict[str, dict[int, str]]] = defaultdict(lambda: defaultdict(dict))
     for frame in record.frames:
         if frame.intact and not frame.repeat:
             layers[frame.output, frame.number][frame.receiver][frame.layer] = frame.camera
     commands = commands_of(record)
-    cuts = {(output, take.frame): tuple(cameras) for take in certain_takes(commands)
-            for output, cameras in take.body["changes"].items()}
-    cuts |= {place: tuple(cut["cameras"]) for place, cut in fallback_cuts(record).items()}
-    maybe: dict[tuple[str, int], set[tuple[str | None, ...]]] = defaultdict(set)
-    for take, number in possible_cuts(record, commands):
-        for output, cameras in take.body["changes"].items():
-            maybe[output, number].add(tuple(cameras))
+    fallbacks = fallback_cuts(record)
     for output, initial in record.initial.items():
-        allowed = {tuple(initial)}
-        since_last_ack = set(allowed)
-        cold_starts = {int(fault.end / PERIOD_S) for fault in record.faults
-                       if fault.stopped and parent(output) in fault.excuses}
+        track = Track(record, commands, output, "changes", initial)
+        track.cuts |= {number: cut["cameras"] for (fallen, number), cut in fallbacks.items() if fallen == output}
         for number in range(record.first - 50, record.last):
-            if (output, number) in cuts:
-                allowed = {after(cuts[output, number], cameras) for cameras in allowed}
-                since_last_ack = set(allowed)
-            elif (output, number) in maybe:
-                allowed = allowed | {after(*pair) for pair in itertools.product(maybe[output, number], allowed)}
-                since_last_ack |= allowed
-            # A take that was never acknowledged may be gone again after a cold start.
-            if number in cold_starts:
-                allowed = allowed | since_last_ack
+            allowed = track.advance(number)
             shown = {receiver: tuple(camera for _, camera in sorted(by_layer.items()))
                      for receiver, by_layer in layers[output, number].items() if len(by_layer) == len(initial)}
             yield output, number, allowed, shown
-            allowed = allowed.intersection(shown.values()) or allowed
+            track.allowed = allowed.intersection(shown.values()) or allowed
 
 
 def exact_cuts(record: Record) -> Iterator[str]:
@@ -173,7 +157,7 @@ def restart_notices(record: Record) -> Iterator[str]:
 
 @dataclass
 class Gap:
-    """A frame that had no new picture."""
+    """A frame that had no new picture, or no sound."""
 
     receiver: str
     output: str
@@ -192,14 +176,19 @@ def _weak_moments(record: Record) -> list[tuple[str, Fault]]:
 
 def gaps(record: Record) -> Iterator[Gap]:
     sent = {(frame.receiver, frame.output, frame.number) for frame in record.frames}
+    return gaps_in(record, follow(record), sent, PERIOD_S)
+
+
+def gaps_in(record: Record, moments: Iterator[Moment], sent: set[tuple[str, str, int]],
+            sending_s: float) -> Iterator[Gap]:
     spent: dict[tuple[str, str, float], int] = defaultdict(int)
     weak_moments = _weak_moments(record)
-    for output, number, allowed, shown in follow(record):
+    for output, number, allowed, shown in moments:
         for receiver, playout_s in record.playout_s[output].items():
             if receiver in shown or number < record.first:
                 continue
             gap = Gap(receiver, output, number, (receiver, output, number) in sent, "")
-            start, end = number * PERIOD_S, number * PERIOD_S + playout_s + PERIOD_S
+            start, end = number * PERIOD_S, number * PERIOD_S + playout_s + sending_s
             cameras = set(itertools.chain(*allowed))
             names = {receiver, parent(output), *cameras, *map(parent, cameras)}
             # Whatever else fails, a running receiver owes a marked repeat, unless its twin sends it or is not heard.
@@ -223,11 +212,15 @@ def gaps(record: Record) -> Iterator[Gap]:
 
 def no_missing_frame(record: Record) -> Iterator[str]:
     """No single point and no drag: a frame is lost only where the docs allow it, and pictures come back in time."""
-    for gap in gaps(record):
+    return unexcused(record, gaps(record), "repeated")
+
+
+def unexcused(record: Record, found: Iterator[Gap], stopgap: str) -> Iterator[str]:
+    for gap in found:
         if not gap.excuse:
             at = gap.number * PERIOD_S
             fault = max((fault for fault in record.faults if fault.start < at + 0.5), key=lambda fault: fault.start,
                         default=None)
-            fate = "repeated" if gap.repeated else "not sent"
+            fate = stopgap if gap.repeated else "not sent"
             cause = fault and f"{at - fault.start:.2f} s after '{fault.name}' for {fault.end - fault.start:.2f} s"
             yield f"{gap.output} at {gap.receiver}, frame {gap.number} was {fate}, {cause or 'before any fault'}"

@@ -10,13 +10,23 @@ from contextlib import closing
 from functools import partial
 
 import websocket_client
-from record import FPS, Exchange, Json, frame_now, now, parent
-from show import CAMERAS, DELAY_MS, DESK_PORT, DESKS, INITIAL, Show
+from record import FPS, Exchange, Json, frame_now, now, parent, timecode
+from show import CAMERAS, COLD_CAMERAS, DELAY_MS, DESK_PORT, DESKS, FOLLOWS, INITIAL, SOUNDS, Show
 
 BUSY_OUTPUTS = [output for output in INITIAL if not output.endswith(("/quiet", "/guarded"))]
 LOCKED_OUTPUT = "home/clean"
+PANEL_OUTPUTS = ["world/split", "home/main"]  # Each is previewed by one operator, who so knows what stands there.
+# The record keeps what each of these words stands for, and the desk is not told.
+STANDS_FOR = {"salvo": {"changes", "sound"}, "preview": {"changes", "sound"}, "timecode": {"frame", "booking"}}
+PATIENCE_OVER_S = 1.5
+WARM_SOUNDS = [sound for sound in SOUNDS if sound.removesuffix("/sound") not in COLD_CAMERAS]
 TRIES = 6
 VOLLEY_TAKES = 6
+
+
+def worded(body: Json) -> Json:
+    untold = {key for word in STANDS_FOR.keys() & body for key in STANDS_FOR[word]}
+    return {key: value for key, value in body.items() if key not in untold}
 
 
 class Gallery:
@@ -58,7 +68,7 @@ class Gallery:
 
     def send(self, operator: str, desk: str, route: str, body: Json, due_status: int = 200) -> Json:
         sent = now()
-        status, answer = self.call(operator, desk, route, body)
+        status, answer = self.call(operator, desk, route, worded(body))
         self.exchanges.append(Exchange(operator, desk, route, body, sent, now(), status, answer, due_status))
         return answer
 
@@ -70,18 +80,20 @@ class Gallery:
             status, answer = self.call_on(connection, "anna", "takes", body)
         self.exchanges.append(Exchange("anna", desk, "takes", take, sent, now(), status, answer, held=True))
 
-    def send_volley(self, operator: str, desk: str, takes: list[Json]) -> None:
+    def send_volley(self, operator: str, desk: str, commands: list[tuple[str, Json]]) -> None:
         sent = now()
-        messages = [{**take, "type": "take", "id": take["sequence"]} for take in takes]
+        messages = [{**worded(body), "type": route.removesuffix("s"), "id": body["sequence"]}
+                    for route, body in commands]
         replies = {reply["id"]: (now(), reply.get("status", 200), reply) for reply in websocket_client.ask(
             (self.show.host(desk), DESK_PORT), self.tokens[operator], messages)}
-        self.exchanges += [Exchange(operator, desk, "takes", take, sent, *replies.get(take["sequence"], (now(), 0, {})),
-                                    in_volley=True) for take in takes]
+        self.exchanges += [Exchange(operator, desk, route, body, sent, *replies.get(body["sequence"], (now(), 0, {})),
+                                    in_volley=True) for route, body in commands]
 
 
 class Operator:
     def __init__(self, gallery: Gallery, name: str, sender: str) -> None:
         self._gallery = gallery
+        self._show = gallery.show
         self._name = name
         self._sender = sender
         self._draw = random.Random(f"{gallery.show.seed}/{name}/{sender}")
@@ -112,8 +124,9 @@ class Operator:
 
     def anything(self) -> None:
         steps: list[Callable[[], None]] = [self.take, self.salvo, self.exact, self.ranged, self.previewed,
-                                           self.twice_at_once, self.overtaken, self.reused_number, self.mistake]
-        self._draw.choices(steps, [5, 3, 4, 2, 2, 2, 1, 1, 1])[0]()
+                                           self.twice_at_once, self.overtaken, self.reused_number, self.mistake,
+                                           self.named_salvo, self.breakaway]
+        self._draw.choices(steps, [5, 3, 4, 2, 2, 2, 1, 1, 1, 2, 2 if self._show.with_sound else 0])[0]()
 
     def take(self, patience_ms: int | None = None) -> None:
         patience = {"patience_ms": patience_ms} if patience_ms else {}
@@ -122,6 +135,42 @@ class Operator:
     def salvo(self) -> None:
         production = self._draw.choice(list(DELAY_MS))
         self.insist("takes", self.press(changes=self.changes(*(o for o in BUSY_OUTPUTS if parent(o) == production))))
+
+    def named_salvo(self) -> None:
+        self.insist("takes", self.press(**self._any_named_salvo()))
+
+    def _any_named_salvo(self) -> Json:
+        name, salvo = self._draw.choice(list(self._show.salvos.items()))
+        return {"salvo": name, **salvo}
+
+    def breakaway(self) -> None:
+        """Half leave the picture as it is."""
+        output = self._draw.choice([output for output in self._show.with_sound if output in BUSY_OUTPUTS])
+        levels = self._draw.sample([self._draw.choice(WARM_SOUNDS), "follow", "follow", None], len(FOLLOWS))
+        changes = self._draw.choice([self.changes(output), {output: [None]}])
+        self.insist("takes", self.press(changes=changes, sound={output: levels}))
+
+    def take_of_preview(self, output: str) -> None:
+        """Half do not wait for the preview's answer. Each is retried once the preview has changed."""
+        empty = {output: [None] * len(INITIAL[output])}
+        what = {"changes": self.changes(output)}
+        if output in self._show.with_sound:
+            what["sound"] = {output: [None, self._draw.choice(WARM_SOUNDS)]}
+        elif not self._settles("previews", self.press(changes={output: []})) \
+                or not self._settles("takes", self.press(preview=[output], changes=empty), "refused"):
+            return
+        preview, take = self.press(**what), self.press(preview=[output], **what)
+        if self._draw.random() < 0.5:
+            self._gallery.send_volley(self._name, self._draw.choice(DESKS), [("previews", preview), ("takes", take)])
+        if self._settles("previews", preview) and self._settles("takes", take):
+            self._settles("previews", self.press(changes=self.changes(output)))
+            self.insist("takes", take)
+
+    def _settles(self, route: str, body: Json, result: str = "ack") -> bool:
+        """If it does not, waits until no take can still land on a later preview."""
+        if not (settled := self.insist(route, body).get("result") == result):
+            self._gallery.closing.wait(PATIENCE_OVER_S)
+        return settled
 
     def exact(self) -> None:
         # Even frames only, so that operators often want the same one.
@@ -134,7 +183,7 @@ class Operator:
                                         not_after=first + self._draw.randint(1, 10)))
 
     def previewed(self) -> None:
-        changes = self.changes()
+        changes = self.changes(self._draw.choice([output for output in BUSY_OUTPUTS if output not in PANEL_OUTPUTS]))
         self.insist("previews", self.press(changes=changes))
         self._gallery.closing.wait(self._draw.uniform(0, 0.8))
         self.insist("takes", self.press(changes=changes))
@@ -153,7 +202,7 @@ class Operator:
     def volley(self) -> None:
         output = self._draw.choice(BUSY_OUTPUTS)
         takes = [self.press(changes=self.changes(output), patience_ms=3000) for _ in range(VOLLEY_TAKES)]
-        self._gallery.send_volley(self._name, self._draw.choice(DESKS), takes)
+        self._gallery.send_volley(self._name, self._draw.choice(DESKS), [("takes", take) for take in takes])
         for take in takes:
             self.insist("takes", take)
 
@@ -176,14 +225,18 @@ class Operator:
         self._gallery.send(name, self._draw.choice(DESKS), "takes", self.press(**fields), status)
 
     def booking(self) -> None:
-        """Half are cancelled, some of those at the last moment."""
+        """Half are cancelled, some of those at the last moment. Half of each go by timecode, and some are salvos."""
         ahead_s = self._draw.uniform(0.6, 3)
-        changes = self.changes()
-        booked = self.insist("takes", self.press(changes=changes, frame=frame_now() + int(ahead_s * FPS)))
+        frame = frame_now() + int(ahead_s * FPS)
+        what = self._any_named_salvo() if self._draw.random() < 0.2 else {"changes": self.changes()}
+        output = next(iter(what["changes"]))
+        when: Json = self._draw.choice([{}, {"timecode": timecode(frame)}])
+        booked = self.insist("takes", self.press(**what, **when, frame=frame))
         if booked.get("result") == "ack" and self._draw.random() < 0.5:
             self._gallery.closing.wait(self._draw.uniform(0, ahead_s))
-            self.insist("cancels", self.press(production=parent(next(iter(changes))),
-                                              booking={key: booked[key] for key in ("sender", "sequence")}))
+            which: Json = self._draw.choice([{"production": parent(output)},
+                                             {"output": output, "timecode": timecode(frame)}])
+            self.insist("cancels", self.press(**which, booking={key: booked[key] for key in ("sender", "sequence")}))
 
     def lock_for_a_while(self) -> None:
         self.insist("locks", self.press(output=LOCKED_OUTPUT, locked=True))
@@ -195,14 +248,17 @@ class Operator:
     def echo(self) -> None:
         """Sends someone's command again, through any desk: a recent one, or one that may have been forgotten."""
         earlier = self._gallery.exchanges[-self._draw.choice([20, 200, 3000]):]
-        if earlier and (old := self._draw.choice(earlier)).due_status == 200:
+        # A guest's token may have ended, and a take of the preview may never have been sent with its preview.
+        if earlier and (old := self._draw.choice(earlier)).due_status == 200 \
+                and not old.operator.startswith("guest") and "preview" not in old.body:
             self._gallery.send(old.operator, self._draw.choice(DESKS), old.route, old.body)
 
 
 def open_gallery(gallery: Gallery) -> None:
     posts: list[tuple[str, Callable[[Operator], object], float, int]] = [
         ("anna", Operator.anything, 0.5, 8), ("bob", Operator.booking, 0.7, 3), ("bob", Operator.echo, 0.3, 2),
-        ("director", Operator.lock_for_a_while, 6, 1), ("bob", Operator.volley, 1, 1)]
+        ("director", Operator.lock_for_a_while, 6, 1), ("bob", Operator.volley, 1, 1),
+        *(("bob", partial(Operator.take_of_preview, output=output), 0.5, 1) for output in PANEL_OUTPUTS)]
     for post, (name, step, mean_gap_s, count) in enumerate(posts):
         for seat in range(count):
             gallery.spawn(partial(Operator(gallery, name, f"post{post}-{seat}").work, step, mean_gap_s))

@@ -8,8 +8,10 @@ from typing import Any, TypeVar
 import answer_checks
 import fallback_checks
 import frame_checks
+import secret_checks
+import sound_checks
 from commands import Command, certain_takes, commands_of, logged_cuts
-from record import FPS, PERIOD_S, AsRun, Exchange, Fault, Frame, Json, Record
+from record import FPS, PERIOD_S, SILENCE, AsRun, Exchange, Fault, Frame, Guest, Json, Record, Sound
 from show import CAMERAS, COLD_CAMERAS, FALLBACKS, INITIAL, TWIN_GATEWAYS, TWIN_RECEIVERS
 
 Check = Callable[[Record], Iterator[str]]
@@ -28,6 +30,9 @@ def plants(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield from _in_layers(record)
     yield from _in_fallbacks(record)
     yield from _in_notices(record)
+    yield from _in_sound(record) if record.with_sound else []
+    yield from _in_words(record)
+    yield from _in_secrets(record)
 
 
 def _in_frames(record: Record) -> Iterator[tuple[str, Check, Record]]:
@@ -181,6 +186,72 @@ def _in_notices(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "a notice with no restart", frame_checks.restart_notices, replace(record, faults=[])
 
 
+def _in_sound(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    mix = [sound for sound in record.sounds if (sound.receiver, sound.output, sound.level)
+           == ("london/receiver", "home/main", 1)]
+    broken_away = {take.frame for take in certain_takes(commands_of(record))
+                   if "home/main" in take.body.get("sound", {})}
+    logged = logged_cuts(record)
+    before, cut = _first(pair for pair in itertools.pairwise(mix) if pair[1].number in broken_away
+                         and (pair[1].output, pair[1].number) in logged and _calm(record, pair[1])
+                         and len({pair[0].source, pair[1].source, SILENCE}) == 3)
+    steady = _first(sound for sound in mix if not sound.faded and sound.source != SILENCE and _calm(record, sound))
+
+    def changed(sound: Sound, **fields: Any) -> Record:
+        return replace(record, sounds=[replace(one, **fields) if one is sound else one for one in record.sounds])
+
+    yield "a sound cut one frame late", sound_checks.exact_sound, changed(cut, source=before.source)
+    yield "a sound cut one frame early", sound_checks.exact_sound, changed(before, source=cut.source)
+    yield "sound of another instant", sound_checks.exact_sound, changed(steady, captured=steady.number - 1)
+    yield "damaged samples", sound_checks.exact_sound, changed(steady, source="")
+    yield "a click", sound_checks.fades, changed(cut, faded=False)
+    yield "a fade with no cut", sound_checks.fades, changed(steady, faded=True)
+    yield "legs whose sound differs", sound_checks.twin_sound, replace(
+        record, sounds=[replace(steady, receiver=twin, digest=digest) for digest, twin in enumerate(TWIN_RECEIVERS)])
+    yield "late sound", sound_checks.sound_in_time, changed(steady, at=steady.at + PERIOD_S)
+    yield "a log that has the wrong sound", sound_checks.log_matches_sound, changed(cut, source=before.source)
+    yield "silence with no cause", sound_checks.no_missing_sound, changed(steady, source=SILENCE)
+
+
+def _in_words(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    """Takes that name a salvo, a preview or a timecode, in place of cameras or a frame."""
+    shown = {frame.number: frame for frame in frame_checks.streams(record)["paris/receiver", "world/split", 1]
+             if not frame.repeat}
+    takes = [take for take in certain_takes(commands_of(record)) if take.frame in shown
+             and take.body["changes"].get("world/split", [None, None])[1] and _calm(record, shown[take.frame])]
+
+    def meaning(take: Command, **fields: Any) -> Record:
+        return replace(record, exchanges=[replace(one, body=one.body | fields) for one in take.tries]
+                       + [one for one in record.exchanges if one.body != take.body])
+
+    def other_camera(take: Command) -> Record:
+        return meaning(take, changes=take.body["changes"] | {"world/split": [None, COLD_CAMERAS[0]]})
+
+    salvo, preview = (_first(take for take in takes if word in take.body) for word in ("salvo", "preview"))
+    booking = _first(take for take in certain_takes(commands_of(record)) if "timecode" in take.body)
+    yield "a salvo that is not the file's", frame_checks.exact_cuts, other_camera(salvo)
+    yield "a take of another preview", frame_checks.exact_cuts, other_camera(preview)
+    yield "a take of an empty preview", answer_checks.empty_previews, meaning(preview, changes={"world/split": [None]})
+    yield "a timecode one frame out", answer_checks.honest_frames, meaning(booking, frame=booking.frame + 1)
+
+
+def _in_secrets(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    ack = _first(take.settled for take in certain_takes(commands_of(record)))
+
+    def guest(ended_s_ago: float, expires: bool, **fields: Any) -> Record:
+        return replace(record, faults=[], waits=[], exchanges=[replace(ack, **fields)],
+                       guests=[Guest(ack.operator, ack.desk, ack.sent - 3, ack.sent - ended_s_ago,
+                                     ack.sent - ended_s_ago, expires)])
+
+    yield "a withdrawn token obeyed", secret_checks.dead_tokens, guest(2.1, False)
+    yield "an expired token obeyed", secret_checks.dead_tokens, guest(1.1, True)
+    yield "a new token that did not spread", secret_checks.live_tokens, guest(-60, False, status=401)
+    first, second, _ = record.replacing_secret
+    yield "nodes a step behind", secret_checks.replaced_secrets, replace(record, replacing_secret=[first, first])
+    yield "an old secret kept", secret_checks.replaced_secrets, replace(
+        record, replacing_secret=[first, second, second])
+
+
 def _calm_picture(record: Record, receiver: str, output: str) -> Frame:
     return _first(frame for frame in frame_checks.streams(record)[receiver, output, 0]
                   if not frame.repeat and _calm(record, frame))
@@ -192,7 +263,7 @@ def _first(places: Iterator[Place]) -> Place:
     raise NoCalm
 
 
-def _calm(record: Record, frame: Frame) -> bool:
+def _calm(record: Record, frame: Frame | Sound) -> bool:
     """Nothing excuses anything near this frame."""
     return (record.first < frame.number < record.last and not record.stalled_s(frame.at - 0.6, frame.at + 0.1)
             and not any(fault.start - 2 < frame.at < fault.end + fault.recover_s + 1 for fault in record.faults

@@ -9,9 +9,11 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+import audio
 import video
 from cluster import Cluster
 from faults import Gremlin
+from guests import Doorman
 from operators import Gallery, open_gallery
 from record import Record, frame_now
 from relay import RELAY_SHARES, Relay
@@ -36,15 +38,18 @@ def finish(helper: Connection) -> Any:
 
 def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     outrank_other_programs()
-    show = Show(seed)
+    show = Show(seed, short)
     cluster = Cluster(program, folder, show)
     gallery = Gallery(show, {name: cluster.command("token", "add", name, scope) for name, scope in SCOPES.items()})
+    cluster.install()
     relay = Relay(show)
     network = [start(relay.run, share) for share in range(RELAY_SHARES)]
     cameras, monitors = start(video.cameras, show), start(video.monitors, show)
+    speakers = start(audio.speakers, show)
     watchers = [start(watch_core, core) for core in os.sched_getaffinity(0)]
     disk_watcher = start(watch_disk, folder / "disk-probe")
     gremlin = Gremlin(cluster, gallery, network, cameras)
+    doorman = Doorman(cluster, gallery)
     try:
         cluster.start(NODES)
         if not monitors.poll(30):
@@ -54,6 +59,8 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
         _, stated = gallery.call("viewer", DESKS[0], "show")
         first = frame_now()
         open_gallery(gallery)
+        gallery.spawn(doorman.admit_guests)
+        gallery.spawn(doorman.try_tokens)
         gremlin.play(short)
         gallery.close()
         last = frame_now()
@@ -68,4 +75,5 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     return Record(first, last, INITIAL, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
                   finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
                   merged(stalls + finish(disk_watcher)), merged([*itertools.chain(*late_notes)]), cluster.deaths,
-                  {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000)
+                  {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000,
+                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret)

@@ -11,6 +11,7 @@ Json = dict[str, Any]
 FPS = 50
 PERIOD_S = 1 / FPS
 TAI_AHEAD_S = 37
+SILENCE = "silence"
 RESTART_S = 3.5  # from restarting a venue, a receiver or several routers, to capture: within 4 s to playout
 
 
@@ -20,6 +21,11 @@ def now() -> float:
 
 def frame_now() -> int:
     return int(now() * FPS)
+
+
+def timecode(frame: int) -> str:
+    second, place = divmod(frame, FPS)
+    return time.strftime(f"%T:{place:02}", time.gmtime(second - TAI_AHEAD_S))
 
 
 def sleep_until(instant: float) -> None:
@@ -46,13 +52,40 @@ class Frame:
 
 
 @dataclass
+class Sound:
+    """One level of one frame, as a receiver sent it over RTP."""
+
+    receiver: str
+    output: str
+    level: int
+    number: int  # from the RTP timestamp
+    at: float  # the kernel's stamp on its last packet
+    source: str  # from the samples, and empty if they are damaged
+    captured: int  # from the samples
+    faded: bool  # its first 4 ms are not the source's
+    digest: int  # of its packets, headers included
+
+
+@dataclass
+class Guest:
+    """An operator whose token is soon withdrawn, or expires."""
+
+    name: str
+    desk: str  # on whose machine it was added and withdrawn
+    added: float
+    ending: float  # it ended between these two
+    ended: float
+    expires: bool
+
+
+@dataclass
 class Exchange:
     """One try of one command. The status is 0 if no answer came."""
 
     operator: str
     desk: str
     route: str
-    body: Json
+    body: Json  # with what it stands for, if it names a salvo, a preview or a timecode
     sent: float
     answered: float
     status: int
@@ -108,6 +141,10 @@ class Record:
     deaths: list[str]  # nodes that exited unasked
     cold_ways_s: dict[str, float]  # from each cold camera to the production "home"
     slack_s: float  # by which that production's cuts are decided earlier
+    with_sound: list[str]  # outputs
+    sounds: list[Sound]
+    guests: list[Guest]
+    replacing_secret: list[dict[str, str]]  # after each step, each node's alarm
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(self, default=vars))
@@ -115,7 +152,8 @@ class Record:
     @staticmethod
     def load(path: Path) -> "Record":
         fields = json.loads(path.read_text())
-        for name, kind in {"frames": Frame, "exchanges": Exchange, "faults": Fault, "as_runs": AsRun}.items():
+        for name, kind in {"frames": Frame, "exchanges": Exchange, "faults": Fault, "as_runs": AsRun,
+                           "sounds": Sound, "guests": Guest}.items():
             fields[name] = [kind(**row) for row in fields[name]]
         return Record(**fields)
 

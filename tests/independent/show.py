@@ -4,7 +4,7 @@ import itertools
 import random
 import socket
 
-from record import parent
+from record import Json, parent
 
 PATHS = 4
 FIRST_PORT = 7000
@@ -55,6 +55,22 @@ GUARDED = [output for output in INITIAL if output.endswith("/guarded")]
 STREAMS = [(receiver, output, layer) for output, cameras in INITIAL.items()
            for receiver in RECEIVERS[parent(output)] for layer in range(len(cameras))]
 
+# Each camera has a sound, and each venue a mix. An output's first level follows the picture, and its second the venue.
+SOUND_FORMAT = 'format = "L16/48000/1"'
+SOUNDS = [f"{camera}/sound" for camera in ALL_CAMERAS] + [f"{venue}/mix" for venue in VENUES]
+FOLLOWS = ["picture", "venue"]
+WITH_SOUND = ["world/main", "home/main", "home/quiet"]
+SOUND_STREAMS = [(receiver, output, level) for output in WITH_SOUND for receiver in RECEIVERS[parent(output)]
+                 for level in range(len(FOLLOWS))]
+
+SALVOS: dict[str, Json] = {
+    "world/Half time": {"changes": {"world/main": ["turin/cam1"], "world/split": [None, "porto/cam3"]},
+                        "sound": {"world/main": [None, "porto/mix"]}},
+    "world/Kick-off": {"changes": {"world/main": ["porto/cam2"], "world/split": ["turin/cam3", "turin/cam2"]},
+                       "sound": {"world/main": ["follow", "follow"]}},
+    "home/Studio": {"changes": {"home/main": ["turin/cam2"], "home/clean": ["porto/cam1"]}},
+}
+
 Address = tuple[str, int]
 
 
@@ -69,8 +85,12 @@ def twin_of(receiver: str) -> str | None:
 class Show:
     """A seed's delays, protection and pictures, on a loopback subnet that this run has to itself."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, short: bool) -> None:
         self.seed = seed
+        # A short run must fit on two cores, and sound would take a third.
+        self.with_sound = [] if short else WITH_SOUND
+        self.sounds = [] if short else SOUNDS
+        self.salvos = {name: {"changes": salvo["changes"]} if short else salvo for name, salvo in SALVOS.items()}
         self.protection = "duplicate" if seed % 3 == 0 else "coded"
         self.width = LIGHT_WIDTH if seed % 4 == 0 else WIDTH
         self.leases = seed % 4 != 2
@@ -92,12 +112,18 @@ class Show:
     def camera_inputs(self, camera: str) -> list[Address]:
         return [(self.host(gateway), 5000 + 2 * ALL_CAMERAS.index(camera)) for gateway in nodes_at(parent(camera))]
 
+    def sound_inputs(self, sound: str) -> list[Address]:
+        return [(self.host(gateway), 6000 + 2 * SOUNDS.index(sound)) for gateway in nodes_at(parent(sound))]
+
     def way_s(self, camera: str) -> float:
         """From its venue to London, by the second quickest path."""
         return sorted(self.delays_ms[frozenset((parent(camera), "london"))])[1] / 1000
 
     def monitor_input(self, stream: tuple[str, str, int]) -> Address:
         return f"{self._subnet}.200", 5000 + 2 * STREAMS.index(stream)
+
+    def speaker_input(self, stream: tuple[str, str, int]) -> Address:
+        return f"{self._subnet}.200", 6000 + 2 * SOUND_STREAMS.index(stream)
 
     def text(self, spare_output: bool = False) -> str:
         picture_format = f'format = "raw {self.width}x{LINES} 4:2:2 8-bit"'
@@ -123,6 +149,8 @@ class Show:
                 lines.append(f"slack_ms = {SLACK_MS}")
             for output in (output for output in INITIAL if parent(output) == production):
                 lines += self._output(output)
+            for name, salvo in self.salvos.items():
+                lines += _salvo(name, salvo) if parent(name) == production else []
             if spare_output and production == parent(SPARE_OUTPUT):
                 lines += ["[[production.output]]", _name(SPARE_OUTPUT), f"initial = {CAMERAS[-1:]}"]
         return "\n".join(lines) + "\n"
@@ -132,8 +160,11 @@ class Show:
         for gateway in (gateway for gateway in TWIN_GATEWAYS if parent(gateway) == venue):
             lines += ["[[venue.gateway]]", _name(gateway), f'rtp_bind = "{self.host(gateway)}"', *self._node(gateway)]
         for camera in (camera for camera in ALL_CAMERAS if parent(camera) == venue):
-            host, port = self.camera_inputs(camera)[0]
-            lines += ["[[venue.camera]]", _name(camera), f'rtp = "{host if venue in NODES else "0.0.0.0"}:{port}"']
+            lines += ["[[venue.camera]]", _name(camera), _rtp_in(self.camera_inputs(camera))]
+            if (sound := f"{camera}/sound") in self.sounds:
+                lines += ["[venue.camera.sound]", _rtp_in(self.sound_inputs(sound)), SOUND_FORMAT]
+        if (mix := f"{venue}/mix") in self.sounds:
+            lines += ["[[venue.sound]]", _name(mix), _rtp_in(self.sound_inputs(mix)), SOUND_FORMAT]
         return lines
 
     def _node(self, node: str) -> list[str]:
@@ -142,16 +173,40 @@ class Show:
 
     def _output(self, output: str) -> list[str]:
         layers = range(len(INITIAL[output]))
-        monitors = {receiver: [_joined(self.monitor_input((receiver, output, layer))) for layer in layers]
-                    for receiver in RECEIVERS[parent(output)]}
-        second_leg = monitors.pop(TWIN_RECEIVERS[1], None)
-        tables = [f'{{ receiver = "{receiver}", to = {to}'
-                  + (f", twin = {{ to = {second_leg} }} }}" if twin_of(receiver) else " }")
-                  for receiver, to in monitors.items()]
+        receivers = RECEIVERS[parent(output)]
+        monitors = {receiver: [self.monitor_input((receiver, output, layer)) for layer in layers]
+                    for receiver in receivers}
+        levels = []
+        for level, follow in enumerate(FOLLOWS if output in self.with_sound else []):
+            speakers = {receiver: [self.speaker_input((receiver, output, level))] for receiver in receivers}
+            levels += ["[[production.output.sound]]", SOUND_FORMAT, f'follow = "{follow}"', _rtp_out(speakers)]
         fallbacks = [f"fallback = {[source.removeprefix('still/') for source in FALLBACKS]}",
                      f"fallback_after_ms = {FALLBACK_AFTER_MS}"] if output in GUARDED else []
         return ["[[production.output]]", _name(output), f"layers = {len(layers)}", f"initial = {INITIAL[output]}",
-                f"rtp = [{', '.join(tables)}]", *fallbacks]
+                _rtp_out(monitors), *fallbacks, *levels]
+
+
+def _rtp_in(gateways: list[Address]) -> str:
+    host, port = gateways[0]
+    return f'rtp = "{host if len(gateways) == 1 else "0.0.0.0"}:{port}"'
+
+
+def _rtp_out(devices: dict[str, list[Address]]) -> str:
+    to = {receiver: list(map(_joined, addresses)) for receiver, addresses in devices.items()}
+    second_leg = to.pop(TWIN_RECEIVERS[1], None)
+    tables = [f'{{ receiver = "{receiver}", to = {to[receiver]}'
+              + (f", twin = {{ to = {second_leg} }} }}" if twin_of(receiver) else " }") for receiver in to]
+    return f"rtp = [{', '.join(tables)}]"
+
+
+def _salvo(name: str, salvo: Json) -> list[str]:
+    lines = ["[[production.salvo]]", _name(name)]
+    for output, cameras in salvo["changes"].items():
+        lines += ["[[production.salvo.cuts]]", f'output = "{output.split("/")[1]}"',
+                  f"camera = {[camera or 'keep' for camera in cameras]}"]
+        if sounds := salvo.get("sound", {}).get(output):
+            lines.append(f"sound = {[sound or 'keep' for sound in sounds]}")
+    return lines
 
 
 def _name(full_name: str) -> str:

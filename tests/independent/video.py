@@ -8,18 +8,17 @@ import struct
 import zlib
 from multiprocessing.connection import Connection
 
+import audio
 from record import FPS, PERIOD_S, Frame, frame_now, sleep_until
 from show import ALL_CAMERAS, BLACK_STILL, LINES, STREAMS, Show
 from stalls import Span, note_lateness, outrank_the_show
-from udp import listen, receive
+from udp import HEADER, LABEL, instant_of, listen, receive
 
 PIXEL_BYTES = 2
 LINES_A_PACKET = 4
 TICKS_A_FRAME = 90000 // FPS
-LABEL = struct.Struct("!BQ")
 REPEAT_MARK = bytes([0xBE, 0xDE, 0, 1, 0x10, 1, 0, 0])  # RFC 8285's one-byte form, with element 1 alone.
 BLACK = bytes([128, 16])  # The still, and what a receiver repeats before it has had a picture.
-HEADER = struct.Struct("!BBHII")
 SEGMENT = struct.Struct("!HHH")
 
 
@@ -43,7 +42,7 @@ def packets_of(camera: int, number: int, line_bytes: int) -> list[bytes]:
 
 
 def cameras(orders: Connection, show: Show) -> None:
-    """Each order is the list of cameras that are switched off, or None to end."""
+    """And microphones. Each order is the list of cameras that are switched off, or None to end."""
     outrank_the_show()
     way_out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     stalls: list[Span] = []
@@ -58,6 +57,10 @@ def cameras(orders: Connection, show: Show) -> None:
             if camera not in off:
                 for packet, gateway in itertools.product(packets_of(index, number, show.width * PIXEL_BYTES),
                                                          show.camera_inputs(camera)):
+                    way_out.sendto(packet, gateway)
+        for index, sound in enumerate(show.sounds):
+            if sound.removesuffix("/sound") not in off:
+                for packet, gateway in itertools.product(audio.packets_of(index, number - 1), show.sound_inputs(sound)):
                     way_out.sendto(packet, gateway)
         note_lateness(stalls, number * PERIOD_S)
 
@@ -83,8 +86,7 @@ def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes], li
             pixels[start:start + length] = packet[place:place + length]
             place += length
     camera, captured = LABEL.unpack_from(pixels)
-    age = (int(at * 90000) - timestamp + 2**31) % 2**32 - 2**31
-    number, off_grid = divmod(int(at * 90000) - age, TICKS_A_FRAME)
+    number, off_grid = divmod(instant_of(timestamp, at, 90000), TICKS_A_FRAME)
     is_black = pixels == BLACK * (len(pixels) // len(BLACK))
     is_cameras = not is_black and pixels == picture(camera, captured, line_bytes)
     intact = in_sequence and not off_grid and marks in ({False}, {True}) and (is_black or is_cameras)
