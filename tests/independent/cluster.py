@@ -101,4 +101,4 @@ class Cluster:
         finally:
             connection.close()
         voting = re.findall(r"^framelock_schedule_votes\{.*\} 1$", metrics, re.MULTILINE)
-        return len(voting) == sum(router in routers for routers in ROUTERS.values())
+        return len(voting) == sum(router in ROUTERS[production] for production in self._show.productions)

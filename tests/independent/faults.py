@@ -13,11 +13,12 @@ from cluster import Cluster
 from operators import Gallery, Operator
 from record import FPS, RESTART_S, AsRun, Fault, frame_now, now, sleep_until
 from relay import Damage
-from show import (CAMERAS, COLD_CAMERAS, DESKS, GUARDED, HUBS, INITIAL, NODES, PATHS, RECEIVERS, ROLES, ROUTERS,
-                  SLACK_MS, SPARE_OUTPUT, TWIN_GATEWAYS, TWIN_RECEIVERS, VENUES, nodes_at)
+from show import (CAMERAS, COLD_CAMERAS, DESKS, GUARDED, HUBS, INITIAL, NODES, PATHS, QUIET, RECEIVERS, ROLES,
+                  ROUTERS, SLACK_MS, SPARE_OUTPUT, TWIN_GATEWAYS, TWIN_RECEIVERS, VENUES, nodes_at)
 
 ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
 REPLICAS = [*ROUTERS["home"], "paris/r1"]
+IN_LONDON = ["home", "national"]
 CALM_S = 5  # before the first fault, so that the record has somewhere to plant faults
 BURST_TAKES = 40
 BURST_S = 0.5
@@ -39,7 +40,7 @@ class Gremlin:
         self._cameras = cameras
         self._draw = random.Random(gallery.show.seed)
         self._serial = itertools.count()
-        self._cold_cameras = {production: itertools.cycle([*COLD_CAMERAS, None]) for production in ROUTERS}
+        self._cold_cameras = {quiet: itertools.cycle([*COLD_CAMERAS, None]) for quiet in QUIET}
         self.faults: list[Fault] = []
         self.as_runs: list[AsRun] = []
         self.replacing_secret: list[dict[str, str]] = []
@@ -77,7 +78,7 @@ class Gremlin:
             self._recover(replace_secrets=any(step is chosen for chosen in replacing))
             if self._cluster.lost_disks > lost_disks:
                 log_starts.append(frame_now() - FPS)
-            self._export_as_run(log_starts[-2], list(ROUTERS))
+            self._export_as_run(log_starts[-2], self._gallery.show.productions)
         if not short:
             sleep_until(log_starts[-1] / FPS + LOG_COPIED_S)
             for router in ALL_ROUTERS:
@@ -94,11 +95,11 @@ class Gremlin:
 
     def hiccups(self) -> None:
         """Stops that are within the slack: of all three routers of a hub, and of its LAN, in turn."""
-        weak = ["home"] if self._gallery.show.leases else []
+        weak = IN_LONDON if self._gallery.show.leases else ["national"]
         for _ in range(HICCUP_PAIRS):
             start = now()
             self._stop_for(ROUTERS["home"], HICCUP_S)
-            overslept = ["home"] if now() - start > SLACK_MS / 1000 else []
+            overslept = IN_LONDON if now() - start > SLACK_MS / 1000 else []
             self.faults.append(Fault("a hiccup of the routers", start, now(), overslept, weak_after_take=weak))
             start = now() + HICCUP_GAP_S
             end = start + HICCUP_S
@@ -145,8 +146,8 @@ class Gremlin:
                 self._gallery.call_on(connection, "anna", "clock")
             self._cluster.signal([desk], signal.SIGSTOP)
             time.sleep(0.05)
-            for (dated, connection), production in zip(connections.items(), self._draw.sample(list(ROUTERS), 2)):
-                take = operator.press(changes=operator.changes(f"{production}/quiet"))
+            for (dated, connection), quiet in zip(connections.items(), self._draw.sample(QUIET, 2)):
+                take = operator.press(changes=operator.changes(quiet))
                 self._gallery.spawn(partial(self._gallery.send_held, connection, desk, take, dated))
             time.sleep(DESK_STOPPED_S)
             self._cluster.signal([desk], signal.SIGCONT)
@@ -323,11 +324,10 @@ class Gremlin:
         for _ in range(BURST_TAKES):
             self._gallery.spawn(partial(_take_after, self._operator(), self._draw.uniform(0, BURST_S)))
         operator = self._operator()
-        for production in self._draw.sample(list(ROUTERS), len(ROUTERS)):
+        for quiet in self._draw.sample(QUIET, len(QUIET)):
             # Some are bookings, which fall due during the fault or just after it.
             booking = {"frame": frame_now() + self._draw.randint(FPS, 3 * FPS)} if self._draw.random() < 0.4 else {}
-            quiet = f"{production}/quiet"
-            changes = {quiet: [cold]} if (cold := next(self._cold_cameras[production])) else operator.changes(quiet)
+            changes = {quiet: [cold]} if (cold := next(self._cold_cameras[quiet])) else operator.changes(quiet)
             operator.insist("takes", operator.press(changes=changes, **booking))
 
     def _operator(self) -> Operator:

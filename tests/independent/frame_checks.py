@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from commands import Cameras, Track, commands_of, fallback_cuts, logged_cuts
 from record import PERIOD_S, RESTART_S, Fault, Frame, Record, parent
-from show import BLACK_STILL, GUARDED, twin_of
+from show import BLACK_STILL, CASCADES, GUARDED, twin_of
 
 Moment = tuple[str, int, set[Cameras], dict[str, Cameras]]
 WEAK_S = 0.1  # from a quick cut's answer, until the frames that it withdrew have been sent again
@@ -103,22 +103,33 @@ def never_late(record: Record) -> Iterator[str]:
 
 
 def follow(record: Record) -> Iterator[Moment]:
-    """For each frame of each output, the cameras that the answers allow, and those that each receiver showed."""
+    """For each frame of each output, the sources that the answers allow, and those that each receiver showed.
+
+    A cascade counts as shown if the picture is of the camera that its output had on that frame."""
     layers: dict[tuple[str, int], dict[str, dict[int, str]]] = defaultdict(lambda: defaultdict(dict))
     for frame in record.frames:
         if frame.intact and not frame.repeat:
             layers[frame.output, frame.number][frame.receiver][frame.layer] = frame.camera
     commands = commands_of(record)
     fallbacks = fallback_cuts(record)
+    logged = logged_cuts(record)
+    upstream: dict[tuple[str, int], set[Cameras]] = {}
     for output, initial in record.initial.items():
         track = Track(record, commands, output, "changes", initial)
         track.cuts |= {number: cut["cameras"] for (fallen, number), cut in fallbacks.items() if fallen == output}
         for number in range(record.first - 50, record.last):
             allowed = track.advance(number)
-            shown = {receiver: tuple(camera for _, camera in sorted(by_layer.items()))
-                     for receiver, by_layer in layers[output, number].items() if len(by_layer) == len(initial)}
+            shown, fitting = {}, set()
+            for receiver, by_layer in layers[output, number].items():
+                if len(seen := tuple(camera for _, camera in sorted(by_layer.items()))) == len(initial):
+                    fits = {one for one in allowed if seen in upstream.get((one[0], number), {one})}
+                    said = tuple(logged.get((output, number), {}).get("cameras", ()))
+                    shown[receiver] = said if said in fits else min(fits, default=seen)
+                    fitting |= fits
             yield output, number, allowed, shown
-            track.allowed = allowed.intersection(shown.values()) or allowed
+            track.allowed = fitting or allowed
+            if output in CASCADES:
+                upstream[output, number] = track.allowed
 
 
 def exact_cuts(record: Record) -> Iterator[str]:
@@ -183,7 +194,10 @@ def gaps_in(record: Record, moments: Iterator[Moment], sent: set[tuple[str, str,
             sending_s: float) -> Iterator[Gap]:
     spent: dict[tuple[str, str, float], int] = defaultdict(int)
     weak_moments = _weak_moments(record)
+    lacking_upstream = set()
     for output, number, allowed, shown in moments:
+        if output in CASCADES and shown.keys().isdisjoint(CASCADES[output]):
+            lacking_upstream.add((output, number))
         for receiver, playout_s in record.playout_s[output].items():
             if receiver in shown or number < record.first:
                 continue
@@ -198,7 +212,8 @@ def gaps_in(record: Record, moments: Iterator[Moment], sent: set[tuple[str, str,
             may_be_silent = restarting or twin_of(receiver) and (
                 (twin_of(receiver), output, number) in sent or record.notes_were_late(start + playout_s)
                 or any(receiver in fault.deafened for fault in weak))
-            if (weak or record.excused(names, start, end)) and (gap.repeated or may_be_silent):
+            inherited = any((camera, number) in lacking_upstream for camera in cameras)
+            if (weak or inherited or record.excused(names, start, end)) and (gap.repeated or may_be_silent):
                 gap.excuse = "fault"
             for since, to in record.stalls if not gap.excuse else []:
                 # A stall holds up frames twice: as they leave the routers, and as they leave the receiver.

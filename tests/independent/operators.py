@@ -11,9 +11,8 @@ from functools import partial
 
 import websocket_client
 from record import FPS, Exchange, Json, frame_now, now, parent, timecode
-from show import CAMERAS, COLD_CAMERAS, DELAY_MS, DESK_PORT, DESKS, FOLLOWS, INITIAL, SOUNDS, Show
+from show import CAMERAS, CASCADES, COLD_CAMERAS, DESK_PORT, DESKS, DOWNSTREAM, FOLLOWS, INITIAL, SOUNDS, Show
 
-BUSY_OUTPUTS = [output for output in INITIAL if not output.endswith(("/quiet", "/guarded"))]
 LOCKED_OUTPUT = "home/clean"
 PANEL_OUTPUTS = ["world/split", "home/main"]  # Each is previewed by one operator, who so knows what stands there.
 # The record keeps what each of these words stands for, and the desk is not told.
@@ -94,6 +93,7 @@ class Operator:
     def __init__(self, gallery: Gallery, name: str, sender: str) -> None:
         self._gallery = gallery
         self._show = gallery.show
+        self._busy = [output for output in self._show.initial if not output.endswith(("/quiet", "/guarded"))]
         self._name = name
         self._sender = sender
         self._draw = random.Random(f"{gallery.show.seed}/{name}/{sender}")
@@ -115,12 +115,14 @@ class Operator:
         return answer
 
     def changes(self, *outputs: str) -> Json:
-        return {output: self._layers(len(INITIAL[output])) for output in outputs or [self._draw.choice(BUSY_OUTPUTS)]}
+        return {output: self._layers(output) for output in outputs or [self._draw.choice(self._busy)]}
 
-    def _layers(self, count: int) -> list[str | None]:
+    def _layers(self, output: str) -> list[str | None]:
         """Half the takes of a split screen leave one layer as it is."""
+        count = len(INITIAL[output])
+        sources = [*CASCADES, CAMERAS[0]] if output == DOWNSTREAM else CAMERAS
         kept = self._draw.randrange(2 * count) if count > 1 else None
-        return [None if layer == kept else self._draw.choice(CAMERAS) for layer in range(count)]
+        return [None if layer == kept else self._draw.choice(sources) for layer in range(count)]
 
     def anything(self) -> None:
         steps: list[Callable[[], None]] = [self.take, self.salvo, self.exact, self.ranged, self.previewed,
@@ -133,8 +135,8 @@ class Operator:
         self.insist("takes", self.press(changes=self.changes(), **patience))
 
     def salvo(self) -> None:
-        production = self._draw.choice(list(DELAY_MS))
-        self.insist("takes", self.press(changes=self.changes(*(o for o in BUSY_OUTPUTS if parent(o) == production))))
+        production = self._draw.choice(self._show.productions)
+        self.insist("takes", self.press(changes=self.changes(*(o for o in self._busy if parent(o) == production))))
 
     def named_salvo(self) -> None:
         self.insist("takes", self.press(**self._any_named_salvo()))
@@ -145,7 +147,7 @@ class Operator:
 
     def breakaway(self) -> None:
         """Half leave the picture as it is."""
-        output = self._draw.choice([output for output in self._show.with_sound if output in BUSY_OUTPUTS])
+        output = self._draw.choice([output for output in self._show.with_sound if output in self._busy])
         levels = self._draw.sample([self._draw.choice(WARM_SOUNDS), "follow", "follow", None], len(FOLLOWS))
         changes = self._draw.choice([self.changes(output), {output: [None]}])
         self.insist("takes", self.press(changes=changes, sound={output: levels}))
@@ -183,7 +185,7 @@ class Operator:
                                         not_after=first + self._draw.randint(1, 10)))
 
     def previewed(self) -> None:
-        changes = self.changes(self._draw.choice([output for output in BUSY_OUTPUTS if output not in PANEL_OUTPUTS]))
+        changes = self.changes(self._draw.choice([output for output in self._busy if output not in PANEL_OUTPUTS]))
         self.insist("previews", self.press(changes=changes))
         self._gallery.closing.wait(self._draw.uniform(0, 0.8))
         self.insist("takes", self.press(changes=changes))
@@ -194,13 +196,13 @@ class Operator:
         self.insist("takes", body)
 
     def overtaken(self) -> None:
-        output = self._draw.choice(BUSY_OUTPUTS)
+        output = self._draw.choice(self._busy)
         earlier, later = (self.press(changes=self.changes(output), patience_ms=3000) for _ in range(2))
         self.insist("takes", later)
         self.insist("takes", earlier)
 
     def volley(self) -> None:
-        output = self._draw.choice(BUSY_OUTPUTS)
+        output = self._draw.choice(self._busy)
         takes = [self.press(changes=self.changes(output), patience_ms=3000) for _ in range(VOLLEY_TAKES)]
         self._gallery.send_volley(self._name, self._draw.choice(DESKS), [("takes", take) for take in takes])
         for take in takes:

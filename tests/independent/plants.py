@@ -12,7 +12,7 @@ import secret_checks
 import sound_checks
 from commands import Command, certain_takes, commands_of, logged_cuts
 from record import FPS, PERIOD_S, SILENCE, AsRun, Exchange, Fault, Frame, Guest, Json, Record, Sound
-from show import CAMERAS, COLD_CAMERAS, FALLBACKS, INITIAL, TWIN_GATEWAYS, TWIN_RECEIVERS
+from show import CAMERAS, CASCADES, COLD_CAMERAS, DOWNSTREAM, FALLBACKS, INITIAL, TWIN_GATEWAYS, TWIN_RECEIVERS
 
 Check = Callable[[Record], Iterator[str]]
 Place = TypeVar("Place")
@@ -33,6 +33,7 @@ def plants(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield from _in_sound(record) if record.with_sound else []
     yield from _in_words(record)
     yield from _in_secrets(record)
+    yield from _in_cascades(record) if DOWNSTREAM in record.initial else []
 
 
 def _in_frames(record: Record) -> Iterator[tuple[str, Check, Record]]:
@@ -250,6 +251,26 @@ def _in_secrets(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "nodes a step behind", secret_checks.replaced_secrets, replace(record, replacing_secret=[first, first])
     yield "an old secret kept", secret_checks.replaced_secrets, replace(
         record, replacing_secret=[first, second, second])
+
+
+def _in_cascades(record: Record) -> Iterator[tuple[str, Check, Record]]:
+    cascaded = {number for output, number, allowed, _ in frame_checks.follow(record)
+                if output == DOWNSTREAM and all(sources[0] in CASCADES for sources in allowed)}
+    cuts = logged_cuts(record)
+    before, frame = _first(pair for pair in itertools.pairwise(
+        frame_checks.streams(record)[TWIN_RECEIVERS[0], DOWNSTREAM, 0])
+        if pair[1].number in cascaded and (DOWNSTREAM, pair[1].number) not in cuts and _calm(record, pair[1])
+        and not pair[0].repeat and not pair[1].repeat and pair[0].camera != pair[1].camera)
+
+    def changed(**fields: Any) -> Record:
+        return replace(record, frames=[replace(one, **fields) if one is frame else one for one in record.frames])
+
+    yield "a cut upstream that is late downstream", frame_checks.exact_cuts, changed(camera=before.camera)
+    yield "a cascade of another instant", frame_checks.one_instant, changed(captured=before.captured)
+    yield "a frame lost between productions", frame_checks.no_missing_frame, changed(repeat=True)
+    yield "a cascade with the wrong sound", sound_checks.exact_sound, replace(record, sounds=[
+        replace(sound, source=f"{COLD_CAMERAS[0]}/sound") if (sound.output, sound.number) == (DOWNSTREAM, frame.number)
+        else sound for sound in record.sounds])
 
 
 def _calm_picture(record: Record, receiver: str, output: str) -> Frame:

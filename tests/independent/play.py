@@ -17,7 +17,7 @@ from guests import Doorman
 from operators import Gallery, open_gallery
 from record import Record, frame_now
 from relay import RELAY_SHARES, Relay
-from show import COLD_CAMERAS, DELAY_MS, DESKS, INITIAL, NODES, SLACK_MS, Show
+from show import COLD_CAMERAS, DELAY_MS, DESKS, NODES, SLACK_MS, Show
 from stalls import merged, outrank_other_programs, watch_core, watch_disk
 
 SCOPES = {"anna": "--production=*", "bob": "--production=*", "director": "--production=*",
@@ -72,7 +72,7 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     core_stalls = merged([stall for watcher in watchers for stall in finish(watcher)])
     relay_stalls, late_notes = zip(*map(finish, network))
     stalls = merged([*core_stalls, *finish(cameras), *itertools.chain(*relay_stalls)])
-    return Record(first, last, INITIAL, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
+    return Record(first, last, show.initial, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
                   finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
                   merged(stalls + finish(disk_watcher)), merged([*itertools.chain(*late_notes)]), cluster.deaths,
                   {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000,

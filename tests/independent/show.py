@@ -1,4 +1,4 @@
-"""The show under test, and its file: two venues, three hubs, and a production of each kind."""
+"""The show under test, and its file: two venues, three hubs, and a production of each kind, with one downstream."""
 
 import itertools
 import random
@@ -23,8 +23,12 @@ HUBS = ["london", "paris", "oslo"]
 CAMERAS = [f"{venue}/cam{number}" for venue in VENUES for number in (1, 2, 3)]
 COLD_CAMERAS = [f"{venue}/cam4" for venue in VENUES]  # Nobody previews them, and only "quiet" takes them.
 ALL_CAMERAS = CAMERAS + COLD_CAMERAS
-ROUTERS = {"world": ["london/r1", "paris/r1", "oslo/r1"], "home": ["london/r1", "london/r2", "london/r3"]}
-RECEIVERS = {"world": ["london/receiver", "paris/receiver"], "home": ["london/receiver", *TWIN_RECEIVERS]}
+ROUTERS = {"world": ["london/r1", "paris/r1", "oslo/r1"], "home": ["london/r1", "london/r2", "london/r3"],
+           "national": ["london/r1", "london/r2", "london/r3"]}
+RECEIVERS = {"world": ["london/receiver", "paris/receiver"], "home": ["london/receiver", *TWIN_RECEIVERS],
+             "national": TWIN_RECEIVERS}
+CASCADES = {"world/main": RECEIVERS["world"], "home/main": TWIN_RECEIVERS}  # with the receivers that send each on
+DOWNSTREAM = "national/main"
 DESKS = [f"{hub}/desk" for hub in HUBS]
 ROLES = {
     **dict.fromkeys(["porto", *TWIN_GATEWAYS], "venue"),
@@ -33,7 +37,7 @@ ROLES = {
     **dict.fromkeys(DESKS, "desk"),
 }
 NODES = list(ROLES)
-DELAY_MS = {"world": 300, "home": 200}
+DELAY_MS = {"world": 300, "home": 200, "national": 580}
 SLACK_MS = 80
 BLACK_STILL = "still/black"
 FALLBACKS = ["turin/cam3", BLACK_STILL]
@@ -50,7 +54,9 @@ INITIAL = {
     "home/clean": ["turin/cam3"],
     "home/quiet": ["porto/cam1"],
     "home/guarded": ["porto/cam2"],
+    DOWNSTREAM: ["world/main"],
 }
+QUIET = [output for output in INITIAL if output.endswith("/quiet")]
 GUARDED = [output for output in INITIAL if output.endswith("/guarded")]
 STREAMS = [(receiver, output, layer) for output, cameras in INITIAL.items()
            for receiver in RECEIVERS[parent(output)] for layer in range(len(cameras))]
@@ -59,7 +65,7 @@ STREAMS = [(receiver, output, layer) for output, cameras in INITIAL.items()
 SOUND_FORMAT = 'format = "L16/48000/1"'
 SOUNDS = [f"{camera}/sound" for camera in ALL_CAMERAS] + [f"{venue}/mix" for venue in VENUES]
 FOLLOWS = ["picture", "venue"]
-WITH_SOUND = ["world/main", "home/main", "home/quiet"]
+WITH_SOUND = ["world/main", "home/main", "home/quiet", DOWNSTREAM]
 SOUND_STREAMS = [(receiver, output, level) for output in WITH_SOUND for receiver in RECEIVERS[parent(output)]
                  for level in range(len(FOLLOWS))]
 
@@ -87,7 +93,9 @@ class Show:
 
     def __init__(self, seed: int, short: bool) -> None:
         self.seed = seed
-        # A short run must fit on two cores, and sound would take a third.
+        # A short run must fit on two cores, and sound and a third production would take two more.
+        self.productions = [name for name in ROUTERS if not short or name != parent(DOWNSTREAM)]
+        self.initial = {output: INITIAL[output] for output in INITIAL if parent(output) in self.productions}
         self.with_sound = [] if short else WITH_SOUND
         self.sounds = [] if short else SOUNDS
         self.salvos = {name: {"changes": salvo["changes"]} if short else salvo for name, salvo in SALVOS.items()}
@@ -141,12 +149,15 @@ class Show:
                     lines.append(f'listen = "{self.host(node)}:{DESK_PORT}"')
                 if node == TWIN_RECEIVERS[1]:
                     lines.append(f'twin_of = "{TWIN_RECEIVERS[0].split("/")[1]}"')
-        for production, survive in (("world", "hub"), ("home", "router")):
+        for production in self.productions:
+            survive = "hub" if production == "world" else "router"
             lines += ["[[production]]", f'name = "{production}"', 'hub = "london"', f'survive = "{survive}"',
                       f"delay_ms = {DELAY_MS[production]}", f"deliver = {RECEIVERS[production]}",
                       f"routers = {ROUTERS[production]}", picture_format]
             if production == "home" and not self.leases:
                 lines.append(f"slack_ms = {SLACK_MS}")
+            if production == parent(DOWNSTREAM):
+                lines.append(f"cascade = {list(CASCADES)}")
             for output in (output for output in INITIAL if parent(output) == production):
                 lines += self._output(output)
             for name, salvo in self.salvos.items():

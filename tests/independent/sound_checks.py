@@ -7,7 +7,9 @@ from collections.abc import Iterator
 from commands import Cameras, Track, commands_of, logged_cuts
 from frame_checks import Gap, Moment, follow, gaps_in, is_late, unexcused
 from record import PERIOD_S, SILENCE, Record, Sound, parent
-from show import FOLLOWS, twin_of
+from show import CASCADES, DOWNSTREAM, FOLLOWS, twin_of
+
+Carried = dict[tuple[str, int], set[Cameras]]
 
 
 def _where(sound: Sound) -> str:
@@ -15,18 +17,34 @@ def _where(sound: Sound) -> str:
 
 
 def _carried(cameras: Cameras, settings: Cameras) -> Cameras:
-    followed = {"picture": f"{cameras[0]}/sound", "venue": f"{parent(cameras[0])}/mix"}
-    return tuple(followed[follows] if setting == "follow" else setting for follows, setting in zip(FOLLOWS, settings))
+    def followed(level: int) -> str:
+        if cameras[0] in CASCADES:
+            return f"{cameras[0]}/sound{level + 1}"
+        return f"{cameras[0]}/sound" if FOLLOWS[level] == "picture" else f"{parent(cameras[0])}/mix"
+
+    return tuple(followed(level) if setting == "follow" else setting for level, setting in enumerate(settings))
 
 
-def due(record: Record) -> dict[tuple[str, int], set[Cameras]]:
+def due(record: Record) -> Carried:
     """For each frame of each output, what its levels may carry, by the answers and the picture that was shown."""
     commands = commands_of(record)
     tracks = {output: Track(record, commands, output, "sound", ["follow"] * len(FOLLOWS))
               for output in record.with_sound}
-    return {(output, number): set(itertools.starmap(_carried, itertools.product(
-        allowed.intersection(shown.values()) or allowed, tracks[output].advance(number))))
-        for output, number, allowed, shown in follow(record) if output in tracks}
+    carried = {}
+    for output, number, allowed, shown in follow(record):
+        if output in tracks:
+            # Downstream, two sources may have the same picture.
+            pictures = output != DOWNSTREAM and allowed.intersection(shown.values()) or allowed
+            carried[output, number] = {_carried(*pair)
+                                       for pair in itertools.product(pictures, tracks[output].advance(number))}
+    return carried
+
+
+def _microphones(carried: Carried, source: str, number: int) -> set[str]:
+    output, _, level = source.partition("/sound")
+    if output not in CASCADES:
+        return {source}
+    return {levels[int(level) - 1] for levels in carried[output, number]}
 
 
 def exact_sound(record: Record) -> Iterator[str]:
@@ -38,15 +56,19 @@ def exact_sound(record: Record) -> Iterator[str]:
                 yield f"{_where(sound)} is damaged"
             elif sound.captured != sound.number:
                 yield f"{_where(sound)} has the samples of frame {sound.captured}"
-            elif sound.source not in (sources := {levels[sound.level] for levels in allowed}):
+            elif sound.source not in (sources := {source for levels in allowed for source in _microphones(
+                    carried, levels[sound.level], sound.number)}):
                 yield f"{_where(sound)} is {sound.source}, where the answers allow {sources}"
 
 
 def fades(record: Record) -> Iterator[str]:
     """A frame begins with a fade if its sound is not that of the frame before, and otherwise is exact throughout."""
     played = {(sound.receiver, sound.output, sound.level, sound.number): sound.source for sound in record.sounds}
+    logged = logged_cuts(record)
     for sound in record.sounds:
         before = played.get((sound.receiver, sound.output, sound.level, sound.number - 1))
+        if before == sound.source and sound.output == DOWNSTREAM and (DOWNSTREAM, sound.number) in logged:
+            continue  # The cut may be between two ways to one microphone.
         if before and sound.source and sound.faded != (before != sound.source):
             yield f"{_where(sound)} is {sound.source} after {before}, with {'a' if sound.faded else 'no'} fade"
 
@@ -70,10 +92,11 @@ def sound_in_time(record: Record) -> Iterator[str]:
 
 def log_matches_sound(record: Record) -> Iterator[str]:
     """The as-run log has what each level carried from each cut on."""
-    logged = logged_cuts(record)
+    logged, carried = logged_cuts(record), due(record)
     for sound in record.sounds:
-        if sound.source not in ("", SILENCE) and (cut := logged.get((sound.output, sound.number))) \
-                and cut["heard"][sound.level] != sound.source:
+        place = sound.output, sound.number
+        if sound.source not in ("", SILENCE) and place in carried and (cut := logged.get(place)) \
+                and sound.source not in _microphones(carried, cut["heard"][sound.level] or "", sound.number):
             yield f"the log has {cut}, but {_where(sound)} is {sound.source}"
 
 
@@ -87,7 +110,7 @@ def silences(record: Record) -> Iterator[Gap]:
             for receiver in filter(None, (sound.receiver, twin_of(sound.receiver))):
                 heard[sound.output, sound.number][receiver] = (sound.source,)
         moments: Iterator[Moment] = (
-            (*place, {(levels[level].removesuffix("/sound"),) for levels in allowed}, heard[place])
+            (*place, {(levels[level].partition("/sound")[0],) for levels in allowed}, heard[place])
             for place, allowed in carried.items())
         yield from gaps_in(record, moments, {(sound.receiver, sound.output, sound.number) for sound in sounds},
                            2 * PERIOD_S)
