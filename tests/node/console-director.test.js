@@ -125,6 +125,7 @@ describe("the director's page", () => {
     await page.click("text=Gallery");
     await anna.reload();
     await showsTiles(page, picked);
+    assert.ok(!page.url().includes(tokens.anna));
     assert.deepEqual((await show.call("/v1/pages", undefined, tokens.ben)).body.pages, {});
 
     const elsewhere = await newTab();
@@ -162,6 +163,11 @@ describe("the director's page", () => {
       assert.deepEqual(await names(), Object.fromEntries(kept.map((name) => [name, [camera(2, 2)]])));
       await show.call("/v1/page-edits", { pages: { [kept[0]]: [] } }, tokens.anna);
     }
+    // A link that was cut short neither stops the console nor makes a page.
+    await anna.page.goto("about:blank");
+    await anna.open(bookmark.slice(0, -9));
+    assert.equal(await anna.page.locator("#pages button").count(), VENUES.length);
+    assert.deepEqual(await names(), {});
   });
 
   test("it says who set a preview, which can be made one's own and is then back after a reload", async () => {

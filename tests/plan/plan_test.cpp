@@ -118,10 +118,10 @@ TEST(Findings, AnOffsetThatLeavesTooLittleOfTheDelayIsAMistake) {
         R"(camera = { name = "a", rtp = "239.1.1.1:5004", format = "jpeg 320x180", )" + keys + " }";
     return examine(*parse_show(replaced(small_show(), "cameras = 4", camera))).mistakes;
   };
-  const auto needs_263_ms =
+  const auto needs_261_ms =
       Contains(HasSubstr("offset_ms of 150, frames from v1/a need a delay of at least 261 ms"));
-  EXPECT_THAT(mistakes(R"(timing = "arrival", offset_ms = 150)"), needs_263_ms);
-  EXPECT_THAT(mistakes("offset_ms = 150"), needs_263_ms);
+  EXPECT_THAT(mistakes(R"(timing = "arrival", offset_ms = 150)"), needs_261_ms);
+  EXPECT_THAT(mistakes("offset_ms = 150"), needs_261_ms);
   for (const char* harmless : {"offset_ms = 82", "offset_ms = -37000", "offset_ms = 37000"})
     EXPECT_TRUE(mistakes(harmless).empty());
 }
