@@ -40,10 +40,10 @@ def each_seen(record: Record) -> Iterator[str]:
 
 
 def senders_order(record: Record) -> Iterator[str]:
-    """A sender's takes on one output land in the order of their numbers, exact ones apart."""
+    """A sender's takes on one output land in the order of their numbers, bookings apart."""
     takes = defaultdict(list)
     for take in certain_takes(commands_of(record)):
-        for output in take.body["changes"] if not take.exact else []:
+        for output in take.body["changes"] if not take.is_booking(record) else []:
             takes[take.name[0], output].append(take)
     for queue in takes.values():
         for earlier, later in itertools.pairwise(sorted(queue, key=lambda take: take.name)):

@@ -9,6 +9,7 @@ from multiprocessing.connection import Connection
 
 from record import FPS, PERIOD_S, SILENCE, Sound
 from show import SOUND_STREAMS, SOUNDS, Show
+from stalls import outrank_the_show
 from udp import HEADER, LABEL, instant_of, listen, receive
 
 RATE = 48000
@@ -46,6 +47,7 @@ def read_sound(stream: tuple[str, str, int], number: int, at: float, packets: li
 
 def speakers(orders: Connection, show: Show) -> None:
     """Hands over every whole frame of sound at the first order. One that was cut short is a gap."""
+    outrank_the_show(2)
     inputs = {listen(show.speaker_input(stream)): stream for stream in SOUND_STREAMS}
     sounds: list[Sound] = []
     begun: dict[socket.socket, tuple[int, list[bytes]]] = dict.fromkeys(inputs, (0, []))

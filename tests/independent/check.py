@@ -2,15 +2,19 @@
 """Checks the promises of docs/promises.md from outside, as a user would. It shares no code with the product."""
 
 import argparse
+import gc
 import itertools
 import math
+import os
 import shutil
 import sys
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from enum import IntEnum
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import answer_checks
 import fallback_checks
@@ -34,6 +38,7 @@ CHECKS: list[Check] = [
     sound_checks.log_matches_sound, sound_checks.no_missing_sound, answer_checks.empty_previews,
     secret_checks.live_tokens, secret_checks.dead_tokens, secret_checks.replaced_secrets]
 SHOWN_BREACHES = 5
+MOST_JUDGES = 4  # for each seed
 MOST_STALLED_SHARE = 0.01
 
 
@@ -72,18 +77,39 @@ def figures(record: Record) -> list[str]:
         f"and pictures were captured again {dark_s:.1f} s after a power cut"]
 
 
+_jobs: list[Callable[[], Any]] = []
+
+
+def _do(index: int) -> Any:
+    return _jobs[index]()
+
+
+def side_by_side(jobs: list[Callable[[], Any]]) -> list[Any]:
+    """The workers inherit the jobs, whose records would take longer to send than to judge."""
+    _jobs[:] = jobs
+    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_JUDGES)) as pool:
+        return list(pool.map(_do, range(len(jobs))))
+
+
+def catches(check: Check, planted: Record, known: list[str]) -> bool:
+    old = set(known)
+    return any(breach not in old for breach in check(planted))
+
+
 def judge(record: Record) -> tuple[Verdict, list[str]]:
     lines = figures(record)
-    breaches = {check: list(check(record)) for check in CHECKS}
+    breaches = dict(zip(CHECKS, side_by_side([partial(list, check(record)) for check in CHECKS])))
     for check, found in breaches.items():
         if found:
             lines.append(f"BROKEN {check.__name__}, {len(found)} times: {check.__doc__}")
             lines += [f"    {breach}" for breach in itertools.islice(found, SHOWN_BREACHES)]
     try:
-        caught = {name: bool(set(check(planted)) - set(breaches[check])) for name, check, planted in plants(record)}
+        planted = list(plants(record))
     except NoCalm:
         lines.append("the machine was too busy: there was no calm moment in which to plant faults")
         return Verdict.FAILED if any(breaches.values()) else Verdict.INCONCLUSIVE, lines
+    caught = dict(zip((name for name, _, _ in planted),
+                      side_by_side([partial(catches, check, faulty, breaches[check]) for _, check, faulty in planted])))
     lines += [f"BLIND to {name}" for name in caught if not caught[name]]
     lines.append(f"{sum(not found for found in breaches.values())} of {len(CHECKS)} checks hold, "
                  f"and {sum(caught.values())} of {len(caught)} planted faults are caught")
@@ -105,12 +131,13 @@ def run(options: argparse.Namespace, seed: int) -> tuple[Verdict, list[str]]:
             play(options.program.resolve(), folder, seed, options.short).save(folder / "record.json")
         except TimeoutError as error:
             return Verdict.FAILED, [f"BROKEN: {error}"]
+    gc.disable()  # A record is millions of objects, and no cycle.
     return judge(Record.load(folder / "record.json"))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seeds", nargs="*", type=int, default=[4, 6], help="they run side by side")
+    parser.add_argument("seeds", nargs="*", type=int, default=[2, 3, 4], help="they run side by side")
     parser.add_argument("--program", type=Path, default=Path("build/framelock"))
     parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
     parser.add_argument("--short", action="store_true", help="a few faults, in a minute, with no sound or cascade")

@@ -51,6 +51,11 @@ class Command:
         patience = self.body.get("patience_ms", 1000) * FPS // 1000
         return range(first, self.body.get("frame", self.body.get("not_after", leaving_at_press + patience + 1)) + 1)
 
+    def is_booking(self, record: Record) -> bool:
+        """Exact, or with a first frame that leaves a second or more after the press."""
+        ahead_s = (self.body.get("not_before", 0) - self.body["pressed_frame"]) * PERIOD_S
+        return self.exact or ahead_s + record.delay_s[self.production] > 1 - PERIOD_S / 2
+
     def __str__(self) -> str:
         return f"{self.route} {json.dumps(self.body)} by {self.tries[0].operator}"
 
@@ -108,12 +113,11 @@ class Track:
     """What the answers allow on an output's layers ("changes") or sound levels ("sound"), frame after frame."""
 
     def __init__(self, record: Record, commands: list[Command], output: str, key: str, initial: list[str]) -> None:
-        self.cuts = {take.frame: take.body[key][output] for take in certain_takes(commands)
-                     if output in take.body.get(key, {})}
+        commands = [take for take in commands if output in take.body.get(key, {})]
+        self.cuts = {take.frame: take.body[key][output] for take in certain_takes(commands)}
         self._maybe = defaultdict(list)
         for take, number in possible_cuts(record, commands):
-            if output in take.body.get(key, {}):
-                self._maybe[number].append(take.body[key][output])
+            self._maybe[number].append(take.body[key][output])
         self._cold_starts = {int(fault.end / PERIOD_S) for fault in record.faults
                              if fault.stopped and parent(output) in fault.excuses}
         self.allowed = {tuple(initial)}

@@ -90,7 +90,8 @@ class Gremlin:
         others = [other for other in ALL_ROUTERS if other != router]
         with self._fault(f"all routers but {router} paused", list(ROUTERS), RECONNECT_S, prelude=False):
             self._cluster.signal(others, signal.SIGSTOP)
-            self._export_as_run(first, [production for production in ROUTERS if router in ROUTERS[production]], router)
+            self._export_as_run(first, [production for production in self._gallery.show.productions
+                                        if router in ROUTERS[production]], router)
             self._cluster.signal(others, signal.SIGCONT)
 
     def hiccups(self) -> None:

@@ -66,9 +66,9 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     commands = commands_of(record)
     shown = {frame.number: frame for frame in frame_checks.streams(record)["paris/receiver", "world/main", 0]
              if not frame.repeat}
-    take = _first(take for take in certain_takes(commands) if "world/main" in take.body["changes"] and not take.exact
-                  and {take.frame - 1, take.frame} <= shown.keys() and _calm(record, shown[take.frame])
-                  and shown[take.frame - 1].camera != shown[take.frame].camera)
+    take = _first(take for take in certain_takes(commands) if "world/main" in take.body["changes"]
+                  and not take.is_booking(record) and {take.frame - 1, take.frame} <= shown.keys()
+                  and _calm(record, shown[take.frame]) and shown[take.frame - 1].camera != shown[take.frame].camera)
     ack = take.settled
 
     def answered(*takes: Command, **fields: Any) -> Record:

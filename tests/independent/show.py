@@ -93,12 +93,13 @@ class Show:
 
     def __init__(self, seed: int, short: bool) -> None:
         self.seed = seed
-        # A short run must fit on two cores, and sound and a third production would take two more.
-        self.productions = [name for name in ROUTERS if not short or name != parent(DOWNSTREAM)]
+        # Sound and a third production take a seed from two cores to nearly four, and a short run must fit on two.
+        plain = short or seed % 5 > 2
+        self.productions = [name for name in ROUTERS if not plain or name != parent(DOWNSTREAM)]
         self.initial = {output: INITIAL[output] for output in INITIAL if parent(output) in self.productions}
-        self.with_sound = [] if short else WITH_SOUND
-        self.sounds = [] if short else SOUNDS
-        self.salvos = {name: {"changes": salvo["changes"]} if short else salvo for name, salvo in SALVOS.items()}
+        self.with_sound = [] if plain else WITH_SOUND
+        self.sounds = [] if plain else SOUNDS
+        self.salvos = {name: {"changes": salvo["changes"]} if plain else salvo for name, salvo in SALVOS.items()}
         self.protection = "duplicate" if seed % 3 == 0 else "coded"
         self.width = LIGHT_WIDTH if seed % 4 == 0 else WIDTH
         self.leases = seed % 4 != 2

@@ -97,6 +97,7 @@ def read_frame(stream: tuple[str, str, int], at: float, packets: list[bytes], li
 
 def monitors(orders: Connection, show: Show) -> None:
     """Says when every stream has begun, and hands over all their frames at the first order."""
+    outrank_the_show(2)
     inputs = {listen(show.monitor_input(stream)): stream for stream in STREAMS if stream[1] in show.initial}
     frames: list[Frame] = []
     begun: dict[socket.socket, tuple[float, list[bytes]]] = {}
