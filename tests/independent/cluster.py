@@ -9,6 +9,8 @@ from pathlib import Path
 
 from show import DESKS, METRICS_PORT, NODES, ROLES, ROUTERS, Show
 
+GOOD_SHOW = "good.toml"  # for the command line at a desk, whose show.toml is sometimes bad on purpose
+
 
 class Cluster:
     def __init__(self, program: Path, folder: Path, show: Show) -> None:
@@ -36,13 +38,15 @@ class Cluster:
             self._copy(f"secrets/{node}.bundle", node)
         for desk in DESKS:
             self._copy("secrets/tokens.json", desk)
+            shutil.copy(self._folder / "show.toml", self._machine(desk) / GOOD_SHOW)
 
     def renew_bundle(self, node: str) -> None:
         self._copy(f"secrets/{node}.bundle", node)
         self.signal([node], signal.SIGHUP)
 
     def _copy(self, file: str, node: str) -> None:
-        shutil.copy(self._folder / file, self._machine(node) / file)
+        """In one step, since something may be reading the old one."""
+        Path(shutil.copy(self._folder / file, self._machine(node) / "copying")).replace(self._machine(node) / file)
 
     def _machine(self, node: str) -> Path:
         return self._folder / "machines" / node

@@ -5,7 +5,7 @@ import math
 import random
 from functools import partial
 
-from cluster import Cluster
+from cluster import GOOD_SHOW, Cluster
 from operators import Gallery, Operator
 from record import Exchange, Guest, now
 from show import DESKS
@@ -27,13 +27,13 @@ class Doorman:
             name, desk, expires = f"guest{number}", draw.choice(DESKS), number % 3 == 1
             days = [f"--days={STAY_S / DAY_S:.9f}"] if expires else []
             asked, stay_s = now(), STAY_S if expires else math.inf
-            self._gallery.tokens[name] = self._cluster.command("token", "add", name, "--production=*", *days, at=desk)
+            self._gallery.tokens[name] = self._token(desk, "add", name, "--production=*", *days)
             self.guests.append(guest := Guest(name, desk, now(), asked + stay_s, now() + stay_s, expires))
             if self._gallery.closing.wait(STAY_S):
                 break
             if not expires:
                 guest.ending = now()
-                self._cluster.command("token", "withdraw", name, at=desk)
+                self._token(desk, "withdraw", name)
                 guest.ended = now()
 
     def try_tokens(self) -> None:
@@ -45,6 +45,9 @@ class Doorman:
             if self.guests:
                 name = draw.choice(self.guests[-draw.choice([2, 2, 1000]):]).name
                 self._gallery.spawn(partial(self._try, name, draw.choice(DESKS), f"try{number}"))
+
+    def _token(self, desk: str, *words: str) -> str:
+        return self._cluster.command("token", *words, f"--show={GOOD_SHOW}", at=desk)
 
     def _try(self, name: str, desk: str, sender: str) -> None:
         """Either status may be right, so the checks of tokens judge it."""

@@ -37,16 +37,26 @@ class Gallery:
         self.exchanges: list[Exchange] = []
         self.closing = threading.Event()
         self._threads: list[threading.Thread] = []
+        self._accidents: list[Exception] = []
 
     def spawn(self, work: Callable[[], object]) -> None:
-        thread = threading.Thread(target=work, daemon=True)
+        def watched() -> None:
+            try:
+                work()
+            except Exception as accident:
+                self._accidents.append(accident)
+
+        thread = threading.Thread(target=watched, daemon=True)
         thread.start()
         self._threads.append(thread)
 
     def close(self) -> None:
+        """A run in which an operator fell out has not checked all that it claims."""
         self.closing.set()
         for thread in self._threads:
             thread.join()
+        if self._accidents:
+            raise self._accidents[0]
 
     def connect(self, desk: str) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(self.show.host(desk), DESK_PORT, timeout=10)
