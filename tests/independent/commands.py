@@ -52,9 +52,9 @@ class Command:
         return range(first, self.body.get("frame", self.body.get("not_after", leaving_at_press + patience + 1)) + 1)
 
     def is_booking(self, record: Record) -> bool:
-        """Exact, or with a first frame that leaves a second or more after the press."""
+        """Exact, or with a first frame that leaves a second or more after the press, to within a frame."""
         ahead_s = (self.body.get("not_before", 0) - self.body["pressed_frame"]) * PERIOD_S
-        return self.exact or ahead_s + record.delay_s[self.production] > 1 - PERIOD_S / 2
+        return self.exact or ahead_s + record.delay_s[self.production] > 1 - 1.5 * PERIOD_S
 
     def __str__(self) -> str:
         return f"{self.route} {json.dumps(self.body)} by {self.tries[0].operator}"

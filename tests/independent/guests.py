@@ -11,7 +11,7 @@ from record import Exchange, Guest, now
 from show import DESKS
 
 STAY_S = 5
-TRY_GAP_S = 0.1
+TRY_GAP_S = 0.25
 DAY_S = 86400
 
 

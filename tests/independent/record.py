@@ -11,6 +11,7 @@ Json = dict[str, Any]
 FPS = 50
 PERIOD_S = 1 / FPS
 TAI_AHEAD_S = 37
+ROUNDING_S = 1  # of a token's expiry
 SILENCE = "silence"
 RESTART_S = 3.5  # from restarting a venue, a receiver or several routers, to capture: within 4 s to playout
 

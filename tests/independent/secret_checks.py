@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
-from record import RESTART_S, Exchange, Guest, Record
+from record import RESTART_S, ROUNDING_S, Exchange, Guest, Record
 from show import NODES, ROUTERS
 
 SPREAD_S = 2
-ROUNDING_S = 1  # of a token's expiry
 
 
 def _spread_by(record: Record, desk: str, since: float) -> float:
