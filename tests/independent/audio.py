@@ -4,13 +4,11 @@ import hashlib
 import socket
 import zlib
 from collections.abc import Iterator
-from contextlib import suppress
 from multiprocessing.connection import Connection
 
-from record import FPS, PERIOD_S, SILENCE, Sound
+from record import FPS, SILENCE, Sound
 from show import SOUND_STREAMS, SOUNDS, Show
-from stalls import outrank_the_show
-from udp import HEADER, LABEL, instant_of, listen, receive
+from udp import HEADER, LABEL, arrivals, instant_of, listen
 
 RATE = 48000
 SAMPLE_BYTES = 2
@@ -47,22 +45,14 @@ def read_sound(stream: tuple[str, str, int], number: int, at: float, packets: li
 
 def speakers(orders: Connection, show: Show) -> None:
     """Hands over every whole frame of sound at the first order. One that was cut short is a gap."""
-    outrank_the_show(2)
     inputs = {listen(show.speaker_input(stream)): stream for stream in SOUND_STREAMS}
     sounds: list[Sound] = []
     begun: dict[socket.socket, tuple[int, list[bytes]]] = dict.fromkeys(inputs, (0, []))
-    for way_in in inputs:
-        way_in.setblocking(False)
-    # Waking for each packet would cost more than reading it.
-    while not orders.poll(2 * PERIOD_S):
-        for way_in, stream in inputs.items():
-            with suppress(BlockingIOError):
-                while True:
-                    packet, _, arrived = receive(way_in)
-                    number = instant_of(HEADER.unpack_from(packet)[3], arrived, RATE) // SAMPLES_A_FRAME
-                    if number != begun[way_in][0]:
-                        begun[way_in] = (number, [])
-                    (packets := begun[way_in][1]).append(packet)
-                    if len(packets) == PACKETS_A_FRAME_OUT:
-                        sounds.append(read_sound(stream, number, arrived, packets))
+    for way_in, packet, arrived in arrivals(inputs, orders):
+        number = instant_of(HEADER.unpack_from(packet)[3], arrived, RATE) // SAMPLES_A_FRAME
+        if number != begun[way_in][0]:
+            begun[way_in] = (number, [])
+        (packets := begun[way_in][1]).append(packet)
+        if len(packets) == PACKETS_A_FRAME_OUT:
+            sounds.append(read_sound(inputs[way_in], number, arrived, packets))
     orders.send(sounds)

@@ -266,11 +266,11 @@ class Operator:
             self._gallery.send(old.operator, self._draw.choice(DESKS), old.route, old.body)
 
 
-def open_gallery(gallery: Gallery) -> None:
+def open_gallery(gallery: Gallery, panel_outputs: list[str]) -> None:
     posts: list[tuple[str, Callable[[Operator], object], float, int]] = [
         ("anna", Operator.anything, 0.5, 8), ("bob", Operator.booking, 0.7, 3), ("bob", Operator.echo, 0.3, 2),
         ("director", Operator.lock_for_a_while, 6, 1), ("bob", Operator.volley, 1, 1),
-        *(("bob", partial(Operator.take_of_preview, output=output), 0.5, 1) for output in PANEL_OUTPUTS)]
+        *(("bob", partial(Operator.take_of_preview, output=output), 0.5, 1) for output in panel_outputs)]
     for post, (name, step, mean_gap_s, count) in enumerate(posts):
         for seat in range(count):
             gallery.spawn(partial(Operator(gallery, name, f"post{post}-{seat}").work, step, mean_gap_s))

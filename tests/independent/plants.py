@@ -228,12 +228,14 @@ def _in_words(record: Record) -> Iterator[tuple[str, Check, Record]]:
     def other_camera(take: Command) -> Record:
         return meaning(take, changes=take.body["changes"] | {"world/split": [None, COLD_CAMERAS[0]]})
 
-    salvo, preview = (_first(take for take in takes if word in take.body) for word in ("salvo", "preview"))
+    salvo = _first(take for take in takes if "salvo" in take.body)
     booking = _first(take for take in certain_takes(commands_of(record)) if "timecode" in take.body)
     yield "a salvo that is not the file's", frame_checks.exact_cuts, other_camera(salvo)
-    yield "a take of another preview", frame_checks.exact_cuts, other_camera(preview)
-    yield "a take of an empty preview", answer_checks.empty_previews, meaning(preview, changes={"world/split": [None]})
     yield "a timecode one frame out", answer_checks.honest_frames, meaning(booking, frame=booking.frame + 1)
+    if any("preview" in one.body for one in record.exchanges):
+        preview = _first(take for take in takes if "preview" in take.body)
+        yield "a take of another preview", frame_checks.exact_cuts, other_camera(preview)
+        yield "a take of no preview", answer_checks.empty_previews, meaning(preview, changes={"world/split": [None]})
 
 
 def _in_secrets(record: Record) -> Iterator[tuple[str, Check, Record]]:

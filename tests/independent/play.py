@@ -14,7 +14,7 @@ import video
 from cluster import Cluster
 from faults import Gremlin
 from guests import Doorman
-from operators import Gallery, open_gallery
+from operators import PANEL_OUTPUTS, Gallery, open_gallery
 from record import Record, frame_now
 from relay import RELAY_SHARES, Relay
 from show import COLD_CAMERAS, DELAY_MS, DESKS, NODES, SLACK_MS, Show
@@ -58,9 +58,10 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
         time.sleep(1)
         _, stated = gallery.call("viewer", DESKS[0], "show")
         first = frame_now()
-        open_gallery(gallery)
-        gallery.spawn(doorman.admit_guests)
-        gallery.spawn(doorman.try_tokens)
+        open_gallery(gallery, [] if short else PANEL_OUTPUTS)
+        if not short:
+            gallery.spawn(doorman.admit_guests)
+            gallery.spawn(doorman.try_tokens)
         gremlin.play(short)
         gallery.close()
         last = frame_now()
