@@ -17,6 +17,8 @@ SLOWER_S = 0.2  # what a dead router may add to an answer, and half the delay th
 LEAD_S = 0.05  # a warm take in one hub, from press to air
 BACKLOG_S = 0.08
 LITTLE_LATER_S = 0.1
+BURST_COMMANDS = 12
+BURST_S = 0.375
 ENOUGH_COLD_CUTS = 6  # for a median
 
 
@@ -119,11 +121,15 @@ def cold_cuts(record: Record) -> Iterator[str]:
     """In one hub a cold cut usually takes a round trip, 80 ms and the lead, and at most one way and the delay."""
     delay_s = record.delay_s["home"]
     beyond_usual_s = []
-    for take in certain_takes(commands_of(record)):
+    commands = commands_of(record)
+    presses = [command.sent for command in commands if command.production == "home"]
+    for take in certain_takes(commands):
         if not take.exact and (way_s := record.cold_ways_s.get(take.body["changes"].get("home/quiet", [""])[0])):
             airs = take.frame * PERIOD_S + delay_s
             took_s = airs - take.sent - record.stalled_s(take.sent, airs) - record.slack_s - LEAD_S
-            beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
+            # In a burst it fetches no backlog. A later press from a nearer desk may reach the routers first.
+            if sum(take.sent - BURST_S <= at <= take.sent + LEAD_S for at in presses) <= BURST_COMMANDS:
+                beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
             if took_s > way_s + delay_s + LITTLE_LATER_S:
                 yield f"{take} aired {airs - take.sent:.2f} s after its press"
     if len(beyond_usual_s) >= ENOUGH_COLD_CUTS and (median_s := statistics.median(beyond_usual_s)) > 0:
