@@ -54,3 +54,21 @@ Seeds 701 to 712 ran once each at 2048b28, each on an 8-core machine of its own:
 1.3 or 1.1 s after that had ended. The simulator does the same if the second fault comes within 1.3 s, and not from 1.4 s on; `slack_ms = 80` does not help. So does 5b4627a, with hubs 1 ms apart.
 The likely cause is that a path's jitter is taken from its last 32 round trips, so a healed router still measures slow, and ballots wait by that measure. It is not mended.
 Seeds 713 to 715 then ran once each at 830ecae, after the last mends to the nodes, and all three passed.
+
+## Sound, cascades, previews and secrets
+The check knew nothing of sound, an output as a source, named salvos, takes of the preview, timecodes, ended tokens or new secrets.
+It found no wrong frame, sound, cut or row in them. It found two ways to lose frames under one fault, and both were older than these features' checks.
+
+| finding | evidence | now |
+| --- | --- | --- |
+| With `slack_ms = 80`, a LAN that stopped for 60 ms across a cut cost both twin receivers two frames of sound. | Three times in two runs, while a lone receiver lost none. The simulator repeats it. | Mended, in "Let twins play a whole cut in sound without a word". |
+| Under leases, one router that is 40 to 70 ms slower each way costs a receiver one to three frames. | In three runs of seed 4. Twenty such faults in a row cost the receivers 24 frames in all, and 7 at b4eebdc. 52 simulated runs lost none. | The cause is not known. A take of that output was mostly under way. |
+
+| first try | what showed it | now |
+| --- | --- | --- |
+| Sound in every run. | A seed took three cores in place of two. Three filled the machine, and the monitors lost packets. | Three seeds in five have sound, two seeds run at a time, and monitors outrank the show. |
+| One process judged. | Two seeds took over 7 minutes. | Four do, and each stops at its planted fault: 42 s of judging. |
+| Only exact takes stood apart from their sender's order. | With a delay of 580 ms, a range can be distant enough to be a booking. | It follows the manual. The product's second is 49 frames, so the manual now says "to within a frame". |
+| Every cold cut counted towards the median. | The manual now says that 13 commands in 375 ms make a burst, which fetches no backlog. | Those count only for the upper bound. |
+| All nodes shared one folder. | A token would have reached every desk without spreading. | Each has its own. |
+| The guests' thread could die unnoticed. | `token withdraw` fails while `show.toml` is broken. | That fails the run, and the guests name a good file. |
