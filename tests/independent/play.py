@@ -9,13 +9,15 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+import audio
 import video
 from cluster import Cluster
 from faults import Gremlin
-from operators import Gallery, open_gallery
+from guests import Doorman
+from operators import PANEL_OUTPUTS, Gallery, open_gallery
 from record import Record, frame_now
 from relay import RELAY_SHARES, Relay
-from show import COLD_CAMERAS, DELAY_MS, DESKS, INITIAL, NODES, SLACK_MS, Show
+from show import COLD_CAMERAS, DELAY_MS, DESKS, NODES, SLACK_MS, Show
 from stalls import merged, outrank_other_programs, watch_core, watch_disk
 
 SCOPES = {"anna": "--production=*", "bob": "--production=*", "director": "--production=*",
@@ -36,15 +38,18 @@ def finish(helper: Connection) -> Any:
 
 def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     outrank_other_programs()
-    show = Show(seed)
+    show = Show(seed, short)
     cluster = Cluster(program, folder, show)
     gallery = Gallery(show, {name: cluster.command("token", "add", name, scope) for name, scope in SCOPES.items()})
+    cluster.install()
     relay = Relay(show)
     network = [start(relay.run, share) for share in range(RELAY_SHARES)]
     cameras, monitors = start(video.cameras, show), start(video.monitors, show)
+    speakers = start(audio.speakers, show)
     watchers = [start(watch_core, core) for core in os.sched_getaffinity(0)]
     disk_watcher = start(watch_disk, folder / "disk-probe")
     gremlin = Gremlin(cluster, gallery, network, cameras)
+    doorman = Doorman(cluster, gallery)
     try:
         cluster.start(NODES)
         if not monitors.poll(30):
@@ -53,7 +58,10 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
         time.sleep(1)
         _, stated = gallery.call("viewer", DESKS[0], "show")
         first = frame_now()
-        open_gallery(gallery)
+        open_gallery(gallery, [] if short else PANEL_OUTPUTS)
+        if not short:
+            gallery.spawn(doorman.admit_guests)
+            gallery.spawn(doorman.try_tokens)
         gremlin.play(short)
         gallery.close()
         last = frame_now()
@@ -65,7 +73,8 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     core_stalls = merged([stall for watcher in watchers for stall in finish(watcher)])
     relay_stalls, late_notes = zip(*map(finish, network))
     stalls = merged([*core_stalls, *finish(cameras), *itertools.chain(*relay_stalls)])
-    return Record(first, last, INITIAL, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
+    return Record(first, last, show.initial, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
                   finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
                   merged(stalls + finish(disk_watcher)), merged([*itertools.chain(*late_notes)]), cluster.deaths,
-                  {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000)
+                  {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000,
+                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret)
