@@ -1,4 +1,4 @@
-// Every instant of a frame's life. Nodes, `framelock check` and the judge all read them here.
+// The deadlines of a frame, for nodes, `framelock check` and the judge. Its arrival is in show/crossing.h.
 //
 //   capture ── intake ── venue pacing ── path ──► arrival ... slack ... due ── window ──► playout
 #pragma once
