@@ -48,6 +48,8 @@ The last column names what a later entry has replaced.
 | [levels](levels.md) | Takes that leave other layers alone, and why old stores keep their own rules. | |
 | [fallback](fallback.md) | A cut that routers make for a dead source, and stills in every format. | What becomes of the sound, by [fallback-sound](fallback-sound.md). |
 | [fallback-sound](fallback-sound.md) | How a fallback leaves a healthy sound on air. | |
+| [cascades](cascades.md) | Who sends an output on to other productions, and why it is a camera to the rest of the program. | |
+| [back-to-the-venue](back-to-the-venue.md) | Returns through NAT, who works out a venue's tally, and fallbacks by venue and for a sound. | |
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | |
@@ -61,6 +63,8 @@ The last column names what a later entry has replaced.
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
+| [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
+| [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
@@ -87,6 +91,7 @@ The last column names what a later entry has replaced.
 | [free-running-sound](free-running-sound.md) | Resampling so that twin gateways make the same bytes. | Who lays the course, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
+| [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |

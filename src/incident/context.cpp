@@ -35,15 +35,19 @@ std::vector<Id> receivers_of(const Show& show, const Production& production) {
   return receivers;
 }
 
+bool sends_to(const NodeConfig& node, const Production& production) {
+  return std::ranges::any_of(node.venues, [&](Id venue) { return has(production.venues, venue); });
+}
+
 bool serves(const Show& show, const NodeConfig& node, const Production& production) {
-  return node.role == Role::kDesk || has(production.venues, node.site) || has(production.routers, node.id) ||
+  return node.role == Role::kDesk || sends_to(node, production) || has(production.routers, node.id) ||
          (node.role == Role::kReceiver && has(receivers_of(show, production), node.id));
 }
 
 /// Every site has links to a hub, but only the routers that use a venue keep theirs to it.
 bool has_onlookers(const Show& show, const NodeConfig& node, Id other_site) {
   return node.role != Role::kVenue || std::ranges::any_of(show.productions, [&](const auto& production) {
-           return has(production.second.venues, node.site) &&
+           return sends_to(node, production.second) &&
                   std::ranges::any_of(production.second.routers,
                                       [&](Id router) { return show.nodes.at(router).site != other_site; });
          });
@@ -57,17 +61,21 @@ void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig
   for (const Id id : show.node_order) {
     const NodeConfig& other = show.nodes.at(id);
     if (other.role == node.role) peers.push_back(id);
-    if (other.role == node.role && other.site == node.site) ++context.fellows;
+    const bool is_alongside =
+        node.role == Role::kVenue ? other.venues == node.venues : other.site == node.site;
+    if (other.role == node.role && is_alongside) ++context.fellows;
   }
   if (node.role == Role::kVenue) {
-    context.teams = {team_of(show, show.sites.at(node.site).gateways)};
+    context.teams = {team_of(show, show.sites.at(node.venue()).gateways)};
   } else if (node.role == Role::kDesk) {
     context.teams = {team_of(show, peers)};
   } else if (node.role == Role::kReceiver) {
-    // A receiver that only a desk cannot reach is still on air.
+    // A receiver that only a desk cannot reach is still on air, and one at a venue has no viewers.
     std::vector<Id> outputs;
     for (const auto& [id, output] : show.outputs) {
-      if (has(output.replicas, witness.id) && output.delivery_to(node.id) != nullptr) outputs.push_back(id);
+      if (!show.is_at_venue(node.id) && has(output.replicas, witness.id) &&
+          output.delivery_to(node.id) != nullptr)
+        outputs.push_back(id);
     }
     context.teams = {team_of(show, node.with_twin(), outputs)};
   } else {
@@ -96,7 +104,8 @@ void add_suspects(const Show& show, const Fact& fact, const Production* producti
     if (trouble == Trouble::kSchedule) add_names(show, receivers_of(show, *production), suspects);
     if (trouble == Trouble::kSilence) add_names(show, production->venues, suspects);
   }
-  if (trouble == Trouble::kRepeats) suspects.push_back(first_part(fact.witness));
+  if (trouble == Trouble::kRepeats || fact.kind == "tally_stale")
+    suspects.push_back(first_part(fact.witness));
   if (trouble == Trouble::kClock || trouble == Trouble::kTokens)
     add_names(show, fact_keepers(show), suspects);
 }

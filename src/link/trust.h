@@ -19,6 +19,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kStatus:
     case Topic::kFacts:
     case Topic::kHistory:
+    case Topic::kCameraUse:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -38,6 +39,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kView:
     case Topic::kLease:
     case Topic::kTwinNews:
+    case Topic::kTally:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:
@@ -51,9 +53,9 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:
       return role == Role::kRouter || role == Role::kDesk;
-    case Topic::kCameraUse:
-      return role != Role::kReceiver;
     case Topic::kSourceStatus:
+      return role == Role::kVenue || role == Role::kReceiver;
+    case Topic::kTallyRequest:
       return role == Role::kVenue;
     case Topic::kReceiverReport:
       return role != Role::kVenue;

@@ -30,7 +30,8 @@ std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& ga
     for (std::size_t leg = 0; leg < input.legs(); ++leg)
       streams.push_back({flow, as_taken_by(gateway, input.on_leg(leg)).listen});
   };
-  const Site& site = show.sites.at(gateway.site);
+  if (gateway.role != Role::kVenue) return streams;
+  const Site& site = show.sites.at(gateway.venue());
   for (const Id id : site.cameras) {
     const Camera& camera = show.cameras.at(id);
     if (const auto* source = std::get_if<RtpSource>(&camera.source)) {
@@ -50,7 +51,7 @@ std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node) {
   add_paths(node, uses);
   for (const auto& [purpose, address] :
        {std::pair("api", node.api.listen), std::pair("panels", node.api.panels.listen),
-        std::pair("metrics", node.metrics)}) {
+        std::pair("metrics", node.metrics), std::pair("nmos", node.nmos.listen)}) {
     if (address.is_set()) uses.push_back({purpose, address, 1, "tcp"});
   }
   for (const TallyConfig& tally : node.api.tally) uses.push_back({"tally", tally.to, 1, "udp", true});

@@ -52,6 +52,8 @@ double expected_bytes(const Show& show, Id receiver) {
 
 Receiver::Receiver(NodeSetup setup)
     : Node(std::move(setup)), workers_(*this, expected_bytes(show(), self().id), shared_) {
+  for (const auto& worker : workers_.workers)
+    threads_.emplace_back(*worker, shared_.cascades, static_cast<int>(threads_.size()));
   publish_plan();
 }
 
@@ -79,7 +81,12 @@ void Receiver::on_show(MonoTime now) {
     for (const Id flow : output.flows()) counts_[flow] = old[flow];
     for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
   }
+  // A desk cannot call a receiver that is behind NAT.
+  for (const auto& [id, node] : show().nodes) {
+    if (node.role == Role::kDesk && show().is_at_venue(self().id)) keep(now, id, Attention::kIdle);
+  }
   publish_plan();
+  shared_.cascades.on_show(now, *this);
   next_telling_ = now;
   workers_.wake();
 }
@@ -88,6 +95,7 @@ void Receiver::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kAirRequest) return report_air(now, message);
   if (message.topic == Topic::kSoundRequest)
     return taps_.on_request(now, message.from, decode<SoundRequest>(message.body).value_or(SoundRequest{}));
+  shared_.cascades.on_message(now, message);
   auto body = message.topic == Topic::kLease ? decode<LeaseMessage>(message.body) : std::nullopt;
   const Production* production = body ? lookup(show().productions, body->production) : nullptr;
   if (production == nullptr || std::ranges::count(production->routers, message.from) == 0) return;
@@ -106,7 +114,16 @@ MonoTime Receiver::on_poll(MonoTime now) {
   count_handed(now);
   for (const auto& [desk, report] : taps_.poll(now)) send(now, desk, Topic::kSound, report, Haste::kRoutine);
   shared_.is_sound_wanted = taps_.is_wanted();
-  return std::min({reporter_.poll(now), tell_placement(now), beat_after(now)});
+  keep_calling(now);
+  return std::min({reporter_.poll(now), tell_placement(now), shared_.cascades.poll(now), beat_after(now)});
+}
+
+/// A replica that has restarted, or lost its way through a NAT, can only wait to be called.
+void Receiver::keep_calling(MonoTime now) {
+  if (!show().is_at_venue(self().id)) return;
+  for (const auto plan = shared_.plan.get(); const auto& [id, worker] : plan->workers) {
+    for (const Id replica : show().outputs.at(id).replicas) keep(now, replica, Attention::kActive);
+  }
 }
 
 void Receiver::count_handed(MonoTime now) {
@@ -177,13 +194,15 @@ void Receiver::report_level(MonoTime now, Id id, const Counts& counts, Status& s
   if (now < counts.unfit_until)
     status.alarm("sound_format", show().name_of(id), "Silence is on air: " + counts.unfit + ".");
   const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).silence;
-  if (now < counts.trouble_until && cause != nullptr)
-    status.alarm("sound_missing", show().name_of(id), cause);
+  if (now >= counts.trouble_until || cause == nullptr) return;
+  if (show().is_at_venue(self().id)) return status.alarm("return_gaps", show().name_of(id), cause);
+  status.alarm("sound_missing", show().name_of(id), cause);
 }
 
 void Receiver::on_status(MonoTime now, Status& status) {
   count_handed(now);
   workers_.report(status);
+  shared_.cascades.report(now, status);
   if (self().has_twin() && now < misses_twin_until_) {
     const std::string twin = show().name_of(self().twin);
     status.alarm("twin_silent", twin,
@@ -208,6 +227,8 @@ void Receiver::on_status(MonoTime now, Status& status) {
       const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).cause;
       if (counts.last_trouble == PlayoutResult::kLeftToTwin) {
         status.alarm("leg_silent", output.name, cause);
+      } else if (show().is_at_venue(self().id)) {  // No viewer sees these.
+        status.alarm("return_gaps", output.name, counts.lacked_room ? kNoRoom : cause);
       } else {
         status.alarm("repeats", output.name, counts.lacked_room ? kNoRoom : cause,
                      kWordings.at(static_cast<std::size_t>(counts.last_trouble)).label);

@@ -84,6 +84,12 @@ void Productions::on_message(MonoTime now, const Message& message) {
     good = pass_on<InHandMessage>(members_, message, [&](ProductionMember& member, InHandMessage body) {
       return member.on_in_hand(message.from, std::move(body));
     });
+  } else if (message.topic == Topic::kTallyRequest) {
+    good =
+        pass_on<TallyRequest>(members_, message, [&](ProductionMember& member, const TallyRequest& request) {
+          member.on_tally_request(now, message.from, request);
+          return true;
+        });
   } else if (message.topic == Topic::kAsRun) {
     good = as_run_.on_message(message);
   } else {
@@ -100,10 +106,10 @@ bool Productions::answer_camera_use(MonoTime now, const Message& message) {
   auto* query = body ? std::get_if<CameraUseQuery>(&body->what) : nullptr;
   if (query == nullptr) return false;
   const NodeConfig& asker = node_.show().nodes.at(message.from);
-  if (asker.role == Role::kVenue) {  // It may know only of its own.
+  if (asker.key() != kRootKey) {  // It may know only of its own.
     std::erase_if(query->sources, [&](Id id) {
       const Flow* flow = lookup(node_.show().flows, id);
-      return flow == nullptr || flow->site != asker.site;
+      return flow == nullptr || !asker.sends(*flow);
     });
   }
   CameraUses uses;

@@ -11,6 +11,7 @@
 #include "node/channel.h"
 #include "router/cut_list.h"
 #include "router/frame_cache.h"
+#include "router/nat_bindings.h"
 #include "router/receipt_book.h"
 
 namespace framelock {
@@ -49,6 +50,7 @@ struct Arrival {
   /// The same for the last packet that each path brought to this router. Zero if it brought none.
   std::array<Duration, kMaxPaths + 1> by_path{};
   Fate fate = Fate::kCame;
+  std::array<Duration, kMaxPaths + 1> transit_by{};  ///< How long each of those packets was on its way.
 };
 
 /// A frame of a backlog.
@@ -105,6 +107,7 @@ struct RouterShared {
   std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
   Mailbox<Nack> resends;                     ///< For the control thread to send to venues.
   Mailbox<SendOutcome> aired;
+  Mailbox<NatBinding> bindings;
   Mailbox<Arrival> arrivals;
   Mailbox<WholeFrame> gathered;
 };

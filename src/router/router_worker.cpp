@@ -66,6 +66,7 @@ void RouterWorker::refresh(MonoTime now) {
 }
 
 void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
+  if (!plan_ || plan_->show != plan->show) kit_.decryptor.set_show(*plan->show);
   plan_ = std::move(plan);
   kit_.observer->on_show(plan_->show);
   std::vector<Id> outputs;
@@ -106,6 +107,7 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
   } else {
     if (packet.path != kLan) slot->transit = std::max(slot->transit, transit);
     slot->reached_by[packet.path] = reached_hub;
+    slot->transit_by[packet.path] = transit;
     slot->was_sent_again |=
         static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
   }
@@ -123,6 +125,11 @@ void RouterWorker::note_if_too_late(MonoTime now, const Packet& packet) {
     return;
   slot->last_arrival = now;
   slot->reached_hub = kit_.timebase.show(now);
+}
+
+void RouterWorker::on_keepalive(MonoTime now, const Packet& packet, const Address& from) {
+  const auto keepalive = open_keepalive(kit_, *plan_->show, packet, kit_.timebase.show(now));
+  keepalive ? shared_.bindings.post({*keepalive, from}) : kit_.counters.add(Count::kForged);
 }
 
 void RouterWorker::publish(Id flow, const FrameSlot& slot) {

@@ -13,6 +13,7 @@ std::uint64_t digest_of(const Show& show) {
   add(show.name, show.rate.to_string(), show.paths, show.mtu, static_cast<int>(show.protection));
   for (const auto& [id, node] : show.nodes) {
     add(node.name, role_name(node.role), node.workers, node.timekeeper, node.twin);
+    if (node.role == Role::kVenue && node.site != node.venue()) add(node.site);
     for (const Endpoint& endpoint : node.paths) add(endpoint.address.to_string());
   }
   const auto text_of = [](const std::optional<VideoFormat>& format) {
@@ -25,10 +26,11 @@ std::uint64_t digest_of(const Show& show) {
   }
   for (const auto& [id, output] : show.outputs) {
     for (const SoundLevel& level : output.sound)
-      add(level.format.to_string(), static_cast<int>(level.follow), level.layer, level.mixes, level.initial);
+      add(level.format.to_string(), static_cast<int>(level.follow), level.layer, level.mixes, level.initial,
+          level.fallback);
     if (output.data) add(output.data->flow);
     add(output.name, output.initial, output.replicas, text_of(output.format));
-    add(output.fallback.sources, output.fallback.after.count());
+    add(output.fallback.sources, output.fallback.by_venue, output.fallback.after.count(), output.is_on_air);
     for (const Delivery& delivery : output.deliveries) add(delivery.receiver, delivery.window.count());
   }
   for (const auto& [id, production] : show.productions) {

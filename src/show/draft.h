@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "show/sent_stream.h"
 #include "show/setting.h"
 #include "show/show.h"
 
@@ -26,22 +27,13 @@ struct NamedEntry {
 std::vector<NamedEntry> read_entries(const std::string& owner, const Setting& listed, const Setting& tables,
                                      std::string_view prefix, int most);
 
-/// One address to which a receiver sends.
-struct SentStream {
-  Address to;
-  std::optional<Address> from;
-  Id receiver{};
-  std::string name;  ///< "world/out1/sound1", or "layer 2 of world/out1".
-  std::filesystem::path sdp;
-  Setting place;
-};
-
 struct Draft {
   Show show;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
+  bool is_on_air_by_default = true;
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
-  std::vector<SentStream> sent_streams;
+  std::vector<std::pair<SentStream, Setting>> sent_streams;
   /// Sounds with neither `rtp` nor `test_tone`, by name, but for those of synthetic cameras.
   std::vector<std::pair<std::string, Setting>> unasked_tones;
 
@@ -73,15 +65,22 @@ const T& named(const std::map<Id, T>& things, const Setting& name, const std::st
 }
 
 void read_venues(Draft& draft, const Setting& file);
+/// Reads each `receiver` of a hub's or a venue's table, and pairs the twins.
+void read_receivers(Draft& draft, const Setting& table, const std::string& first_name, Site& site);
 void read_hubs(Draft& draft, const Setting& file);
+/// Moves the gateways of each venue that has a `hub` there.
+void read_venue_hubs(Draft& draft, const Setting& file);
 void read_network(Draft& draft, const Setting& file);
+/// Gives a venue whose gateways stand in hubs the usual delays of those hubs: on each path, the longer.
+void borrow_usual_delays(Show& show, const Site& venue);
 void read_productions(Draft& draft, const Setting& file);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output);
 /// Part of reading a production, once it has its outputs.
 std::vector<Salvo> read_salvos(const Show& show, const Production& production, const Setting& tables);
-void read_apis(Draft& draft);
+void read_apis(Draft& draft, const Setting& file);
+void read_nmos(Draft& draft, const Setting& file);
 /// Comes late, because a node's ports follow from its workers, and those from its load.
 void read_endpoints(Draft& draft);
 /// Gives the endpoints their marks.

@@ -75,6 +75,7 @@ class EndpointReader {
       check(node, path, entry ? entry : table["address"]);
     }
     take_tcp(node, node.metrics, "metrics", table);
+    if (node.nmos.listen.is_set()) take_tcp(node, node.nmos.listen, "nmos", table);
     if (node.role == Role::kDesk) take_tcp(node, node.api.listen, "listen", table);
     take_tcp(node, node.api.panels.listen, "swp08", table);
   }
@@ -84,7 +85,9 @@ class EndpointReader {
     const Endpoint& endpoint = node.paths[path];
     const std::string user =
         path == kLan ? node.name + " on its LAN" : fmt::format("{} on path {}", node.name, path);
-    if (node.role != Role::kVenue && !endpoint.address.is_set()) place.fail(user + " needs an address");
+    if (!show_.is_at_venue(node.id) && !endpoint.address.is_set()) place.fail(user + " needs an address");
+    if (path == kLan && node.has_twin() && !endpoint.address.is_set())
+      place.fail(node.name + " needs a `lan` address, at which its twin can reach it");
     if (path != kLan && !endpoint.bind.is_set())
       place.fail(user + " needs an address, or a bind if it is behind NAT");
     if (!endpoint.bind.is_set()) return;

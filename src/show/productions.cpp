@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "show/cascade.h"
 #include "show/draft.h"
 #include "show/placement.h"
 
@@ -17,24 +18,26 @@ void add_once(std::vector<Id>& ids, Id id) {
   if (std::ranges::count(ids, id) == 0) ids.push_back(id);
 }
 
-std::vector<Id> read_receivers(const Draft& draft, const Setting& deliver, const Site& home) {
+std::vector<Id> read_deliver(const Draft& draft, const Setting& deliver, const Site& home) {
   const Show& show = draft.show;
   std::vector<Id> receivers;
-  const auto add_hub = [&](const Site& hub, const Setting& place) {
-    if (hub.receivers.empty()) place.fail(fmt::format("{} has no [[hub.receiver]] to deliver to", hub.name));
-    for (const Id receiver : hub.receivers) add_once(receivers, receiver);
+  const auto add_site = [&](const Site& site, const Setting& place) {
+    if (site.receivers.empty())
+      place.fail(fmt::format("{} has no [[{}.receiver]] to deliver to", site.name,
+                             site.gateways.empty() ? "hub" : "venue"));
+    for (const Id receiver : site.receivers) add_once(receivers, receiver);
   };
-  if (!deliver) add_hub(home, deliver);
+  if (!deliver) add_site(home, deliver);
   for (const Setting& name : deliver.list()) {
     if (name.text().find('/') == std::string::npos) {
-      add_hub(draft.hub(name), name);
+      add_site(named(show.sites, name, "hub or venue"), name);
     } else if (const NodeConfig& node = named(show.nodes, name, "receiver"); node.role == Role::kReceiver) {
       for (const Id receiver : node.with_twin()) add_once(receivers, receiver);
     } else {
       name.fail(fmt::format("\"{}\" is a {}, not a receiver", node.name, role_name(node.role)));
     }
   }
-  if (receivers.empty()) deliver.fail("must name a hub or a receiver");
+  if (receivers.empty()) deliver.fail("must name a hub, a venue or a receiver");
   return receivers;
 }
 
@@ -47,9 +50,7 @@ std::vector<Id> read_venue_list(const Draft& draft, const Setting& names) {
 
 Id read_usable_camera(const Show& show, const Production& production, const Setting& name) {
   const Camera& camera = named(show.cameras, name, "camera");
-  if (std::ranges::count(production.venues, camera.venue) == 0) {
-    name.fail(fmt::format("\"{}\" is not at one of the venues of {}", camera.name, production.name));
-  }
+  if (const auto bar = why_unusable(show, production, camera)) name.fail(*bar);
   return camera.id;
 }
 
@@ -166,7 +167,9 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
         fmt::format("\"{}\" is not one of the three routers of {}", show.name_of(replica), production.name));
   }
 
-  for (const Id receiver : receivers) {
+  output.is_on_air = table["on_air"].flag(shared["on_air"].flag(draft.is_on_air_by_default));
+  for (const Id receiver :
+       table["deliver"] ? read_deliver(draft, table["deliver"], show.sites.at(production.hub)) : receivers) {
     output.deliveries.push_back(
         {.receiver = receiver,
          .window = read_window(show, shared["window_ms"], output, show.nodes.at(receiver).site)});
@@ -184,7 +187,14 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
   return output;
 }
 
-void read_production(Draft& draft, const Setting& table, RouterPlacement& placement) {
+/// A production that has its routers, and has yet to get its sources and outputs.
+struct Placed {
+  Id production{};
+  Survive survive{};
+  std::vector<Id> receivers;
+};
+
+Placed place_production(Draft& draft, const Setting& table, RouterPlacement& placement) {
   Show& show = draft.show;
   // A production may share the name of its hub, so its id is checked against other productions alone.
   const std::string name = table["name"].name();
@@ -202,18 +212,28 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
     production.delay_change = {.frame = change["frame"].integer(0, kForever),
                                .delay = change["delay_ms"].milliseconds(kLeastDelay, kMaxDelay)};
   }
+  Placed placed{.production = production.id, .receivers = read_deliver(draft, table["deliver"], home)};
+  placed.survive = read_placement(show, table, placed.receivers, placement, production);
+  show.production_order.push_back(production.id);
+  show.productions.emplace(placed.production, std::move(production));
+  return placed;
+}
+
+void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
+  Show& show = draft.show;
+  Production& production = show.productions.at(placed.production);
+  const std::string& name = production.name;
   production.venues = read_venue_list(draft, table["venues"]);
+  read_cascades(draft, table, production);
   if (std::ranges::all_of(production.venues,
                           [&](Id venue) { return show.sites.at(venue).cameras.empty(); })) {
     table["venues"].fail(fmt::format("{} has no camera to use", name));
   }
   production.carried = read_carried(draft, production, table["carry"]);
 
-  const std::vector<Id> receivers = read_receivers(draft, table["deliver"], home);
-  const Survive survive = read_placement(show, table, receivers, placement, production);
   for (const NamedEntry& entry :
        read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
-    Output output = read_output(draft, entry, table, production, survive, receivers);
+    Output output = read_output(draft, entry, table, production, placed.survive, placed.receivers);
     draft.add_label(entry.name, entry.table);
     read_fallback(draft, entry.table, table, production, output);
     production.outputs.push_back(output.id);
@@ -223,8 +243,13 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
   if (std::ssize(show.outputs) > kMaxOutputs)
     table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));
   production.salvos = read_salvos(show, production, table["salvo"]);
-  show.production_order.push_back(production.id);
-  show.productions.emplace(show.production_order.back(), std::move(production));
+  check_cascade_delays(show, table, production);
+}
+
+/// A file that puts no output on air by name means all of them.
+bool names_output_on_air(const Setting& production) {
+  const auto is_on_air = [](const Setting& table) { return table["on_air"].flag(false); };
+  return is_on_air(production) || std::ranges::any_of(production["output"].list(), is_on_air);
 }
 
 }  // namespace
@@ -232,8 +257,13 @@ void read_production(Draft& draft, const Setting& table, RouterPlacement& placem
 void read_productions(Draft& draft, const Setting& file) {
   const auto tables = file["production"].list();
   if (tables.empty()) file["production"].fail("a show needs at least one [[production]]");
+  draft.is_on_air_by_default = std::ranges::none_of(tables, names_output_on_air);
   RouterPlacement placement(draft.show);
-  for (const Setting& table : tables) read_production(draft, table, placement);
+  // Routers are dealt in the file's order, so that a new cascade moves none.
+  std::vector<Placed> placed;
+  placed.reserve(tables.size());
+  for (const Setting& table : tables) placed.push_back(place_production(draft, table, placement));
+  for (const std::size_t place : upstream_first(tables)) fill_production(draft, tables[place], placed[place]);
   choose_initial_cameras(draft.show);
 }
 

@@ -1,6 +1,7 @@
 // A show file, checked, with every default worked out.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <filesystem>
@@ -14,6 +15,7 @@
 #include "show/api_config.h"
 #include "show/fallback.h"
 #include "show/levels.h"
+#include "show/nmos_config.h"
 #include "show/rtp.h"
 #include "show/sound.h"
 #include "show/timeline.h"
@@ -69,7 +71,8 @@ struct Flow {
   Essence essence = Essence::kPicture;
   Id site{};  ///< Whose gateways send it.
   double mbps = 0;
-  Duration intake{};  ///< From a frame's capture until its gateway has all of it.
+  Duration intake{};         ///< From a frame's capture until its gateway has all of it.
+  bool is_cascaded = false;  ///< It is an output's (show/cascade.h).
 };
 
 /// An output goes to its receivers as several flows, so that no level waits for another. Its picture layers
@@ -84,7 +87,9 @@ struct NodeConfig {
   Id id{};
   std::string name;  ///< "v1", "v1/g2", "london/r1", "london/receiver" or "london/desk".
   Role role = Role::kVenue;
-  Id site{};
+  Id site{};  ///< Where it stands.
+  /// Whose sources it sends. A gateway has one, and a receiver one for each cascade that it sends on.
+  std::vector<Id> venues;
   std::vector<Endpoint> paths;  ///< Indexed by Path, so the first is the site's own network.
   int workers = 1;              ///< Media threads.
   ClockSource clock = ClockSource::kProbes;
@@ -92,18 +97,23 @@ struct NodeConfig {
   Address metrics;                  ///< Where it serves /metrics and /health, if set.
   std::filesystem::path store;      ///< A router's or a desk's directory.
   std::optional<Address> rtp_bind;  ///< A gateway's own address, for cameras whose `rtp` is a wildcard.
-  ApiConfig api;                    ///< A desk's.
+  ApiConfig api;                    ///< A desk's. A gateway has only its tally.
   Id twin{};  ///< The receiver that sends the other leg of this one's outputs (ST 2022-7).
   bool is_second_twin = false;
+  NmosConfig nmos;  ///< A gateway's or a receiver's.
 
   bool has_twin() const { return twin != Id{}; }
+  /// Whether others can reach it on that path only where they have heard it from, as through NAT.
+  bool dials_out(Path path) const { return path != kLan && !paths[path].address.is_set(); }
   /// This node and its twin, if it has one, in the order of their legs.
   std::vector<Id> with_twin() const;
   /// Twin receivers are trusted as one, and share the first's.
   KeyId key() const {
     return role == Role::kRouter || role == Role::kDesk ? kRootKey : edge_key(is_second_twin ? twin : id);
   }
-  bool sends(const Flow& flow) const { return role == Role::kVenue && site == flow.site; }
+  /// A gateway's.
+  Id venue() const { return venues.at(0); }
+  bool sends(const Flow& flow) const { return std::ranges::count(venues, flow.site) > 0; }
 };
 
 struct Site {
@@ -114,7 +124,8 @@ struct Site {
   std::vector<Id> gateways;  ///< The nodes that send its cameras: one, or two twins.
   std::vector<Id> receivers;
   std::vector<Id> desks;
-  std::vector<Id> sounds;  ///< Its cameras', and then those that stand alone.
+  std::vector<Id> sounds;   ///< Its cameras', and then those that stand alone.
+  bool is_cascade = false;  ///< Its one camera is an output, and its gateways are receivers (show/cascade.h).
 };
 
 /// A test signal whose frames carry their camera, number, capture time and a checksum.
@@ -124,13 +135,18 @@ struct SyntheticSource {
   bool scans = false;  ///< It delivers each frame over a period, as a real camera does.
 };
 
+/// An output of the show, which has this camera's id (show/cascade.h).
+struct OutputSource {
+  std::optional<VideoFormat> format;
+};
+
 struct Camera {
   Id id{};
   std::string name;  ///< "v1/cam1".
   Id venue{};
-  Id proxy{};  ///< The stream of its small pictures.
+  Id proxy{};  ///< The stream of its small pictures. A cascade has none of its own.
   double mbps = 0;
-  std::variant<SyntheticSource, RtpSource> source;
+  std::variant<SyntheticSource, RtpSource, OutputSource> source;
   Id sound{};  ///< None if it has no sound.
   std::optional<CameraData> data;
 };
@@ -154,6 +170,7 @@ struct Output {
   std::optional<DataLevel> data;
   Fallback fallback;
   std::string first_name;  ///< `name` as it was before any rename.
+  bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;
@@ -234,7 +251,9 @@ struct Show {
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }
   /// The slowest path's usual delay: zero inside a site, and a cautious guess where the file gives none.
   Duration usual_delay(Id from_site, Id to_site) const;
-  /// The other gateway of its venue, if there is one.
+  /// Whether the node stands at a venue, and not in a hub.
+  bool is_at_venue(Id node) const { return !sites.at(nodes.at(node).site).gateways.empty(); }
+  /// The other gateway of its venue, if there is one. Receivers that send a cascade on work apart.
   std::optional<Id> twin_of(Id gateway) const;
   /// The name of anything in the show, or the id in hex if there is no such thing.
   std::string name_of(Id id) const;
@@ -242,6 +261,9 @@ struct Show {
 
 /// Those of the production's routers that stand in that hub.
 std::vector<Id> routers_at(const Show& show, const Production& production, Id hub);
+
+/// Why the production may not use the camera.
+std::optional<std::string> why_unusable(const Show& show, const Production& production, const Camera& camera);
 
 /// The sound with that name, or that of the camera with that name. Null if there is none.
 const Sound* find_sound(const Show& show, std::string_view name);

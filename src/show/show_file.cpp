@@ -18,9 +18,11 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   draft.show.is_as_run_life_set = static_cast<bool>(file["as_run_days"]);
   read_venues(draft, file);
   read_hubs(draft, file);
+  read_venue_hubs(draft, file);
   read_network(draft, file);
   read_productions(draft, file);
-  read_apis(draft);
+  read_apis(draft, file);
+  read_nmos(draft, file);
   read_endpoints(draft);
   read_dscp(draft.show, file["network"]);
   check_sent_streams(draft);

@@ -9,9 +9,6 @@
 namespace framelock {
 namespace {
 
-/// Captions, timecode and cues come to far less.
-constexpr double kDataMbps = 0.2;
-
 SoundFormat read_format(const Setting& setting) {
   try {
     return SoundFormat::parse(setting.text());
@@ -74,6 +71,35 @@ void read_mixes(const Show& show, const Setting& table, const std::vector<Id>& v
     table["mix"].fail(fmt::format(R"(none of its venues has a [[venue.sound]] named "{}")", name));
 }
 
+/// Levels pass through a cascade by their numbers. One that it lacks takes its first.
+void follow_cascades(const Show& show, const std::vector<Id>& venues, std::size_t index, SoundLevel& level) {
+  for (const Id venue : venues) {
+    const Site& site = show.sites.at(venue);
+    if (site.is_cascade && !site.sounds.empty() && level.follow != Follow::kNothing)
+      level.mixes.emplace_back(venue, site.sounds[index < site.sounds.size() ? index : 0]);
+  }
+}
+
+Id read_usable_sound(const Show& show, const Setting& name, const std::vector<Id>& venues,
+                     const SoundLevel& level) {
+  const Sound* sound = find_sound(show, name.text());
+  if (sound == nullptr || std::ranges::count(venues, sound->venue) == 0)
+    name.fail(fmt::format(R"(its venues have no sound "{}")", name.text()));
+  require_format(name, *sound, level);
+  return sound->id;
+}
+
+void read_spares(const Show& show, const Setting& names, const std::vector<Id>& venues, SoundLevel& level) {
+  if (names.list().size() > kMaxFallbacks)
+    names.fail(fmt::format("may list at most {} sounds", kMaxFallbacks));
+  for (const Setting& name : names.list()) {
+    const Id sound = read_usable_sound(show, name, venues, level);
+    if (std::ranges::count(level.fallback, sound) > 0)
+      name.fail(fmt::format("\"{}\" is named twice", name.text()));
+    level.fallback.push_back(sound);
+  }
+}
+
 SoundLevel read_level(const Draft& draft, const Setting& table, const std::vector<Id>& venues,
                       const Output& output) {
   const Show& show = draft.show;
@@ -81,12 +107,9 @@ SoundLevel read_level(const Draft& draft, const Setting& table, const std::vecto
   level.follow = table["follow"].choice<Follow>(
       {{"picture", Follow::kPicture}, {"venue", Follow::kVenue}, {"nothing", Follow::kNothing}},
       table["initial"] ? Follow::kNothing : Follow::kPicture);
+  read_spares(show, table["fallback"], venues, level);
   if (level.follow == Follow::kNothing) {
-    const Sound* sound = find_sound(show, table["initial"].text());
-    if (sound == nullptr || std::ranges::count(venues, sound->venue) == 0)
-      table["initial"].fail(fmt::format(R"(its venues have no sound "{}")", table["initial"].text()));
-    require_format(table["initial"], *sound, level);
-    level.initial = sound->id;
+    level.initial = read_usable_sound(show, table["initial"], venues, level);
     return level;
   }
   if (table["initial"])
@@ -151,6 +174,7 @@ void read_output_sound(Draft& draft, const Setting& table, const Setting& produc
     SoundLevel& level = output.sound[index];
     const std::string part = fmt::format("/sound{}", index + 1);
     level.flow = add_flow(part, sound, Essence::kSound, index);
+    follow_cascades(draft.show, venues, index, level);
     if (sound)
       read_rtp_destinations(draft, tables[index]["rtp"],
                             {.flow = level.flow,

@@ -69,6 +69,7 @@ void read_gateways(Draft& draft, const Setting& venue, Site& site) {
     }
     site.gateways.push_back(id);
   }
+  for (const Id id : site.gateways) draft.show.nodes.at(id).venues = {site.id};
 }
 
 void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
@@ -79,6 +80,7 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
   show.venue_order.push_back(id);
   draft.add_label(name, table);
   read_gateways(draft, table, site);
+  read_receivers(draft, table, first_name_of(table), site);
 
   defaults.mbps = read_mbps(table["mbps"], show.rate, defaults);
   for (const NamedEntry& entry :
@@ -114,6 +116,16 @@ void read_venues(Draft& draft, const Setting& file) {
     tables[kMaxVenues].fail(fmt::format("a show may have at most {} venues", kMaxVenues));
   for (const Setting& table : tables) read_venue(draft, table, defaults);
   check_test_tones(draft);
+}
+
+void read_venue_hubs(Draft& draft, const Setting& file) {
+  for (const Setting& table : file["venue"].list()) {
+    if (!table["hub"]) continue;
+    if (table["receiver"])
+      table["receiver"].fail("this venue stands in a hub, so make it a [[hub.receiver]]");
+    for (const Id gateway : draft.venue(table["name"]).gateways)
+      draft.show.nodes.at(gateway).site = draft.hub(table["hub"]).id;
+  }
 }
 
 }  // namespace framelock

@@ -2,12 +2,11 @@
 
 import itertools
 import statistics
-import time
 from collections import defaultdict
 from collections.abc import Iterator
 
 from commands import Command, after, certain_takes, commands_of
-from record import FPS, PERIOD_S, RESTART_S, TAI_AHEAD_S, AsRun, Exchange, Record
+from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, timecode
 from show import ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
@@ -18,6 +17,8 @@ SLOWER_S = 0.2  # what a dead router may add to an answer, and half the delay th
 LEAD_S = 0.05  # a warm take in one hub, from press to air
 BACKLOG_S = 0.08
 LITTLE_LATER_S = 0.1
+BURST_COMMANDS = 12
+BURST_S = 0.375
 ENOUGH_COLD_CUTS = 6  # for a median
 
 
@@ -27,8 +28,7 @@ def honest_frames(record: Record) -> Iterator[str]:
         if take.route == "takes" and take.result == "ack":
             if take.frame not in take.accepted_frames(record):
                 yield f"{take} was given frame {take.frame}"
-            second, place = divmod(take.frame, FPS)
-            if take.settled.answer["timecode"] != time.strftime(f"%T:{place:02}", time.gmtime(second - TAI_AHEAD_S)):
+            if take.settled.answer["timecode"] != timecode(take.frame):
                 yield f"{take} has the wrong timecode"
 
 
@@ -42,10 +42,10 @@ def each_seen(record: Record) -> Iterator[str]:
 
 
 def senders_order(record: Record) -> Iterator[str]:
-    """A sender's takes on one output land in the order of their numbers, exact ones apart."""
+    """A sender's takes on one output land in the order of their numbers, bookings apart."""
     takes = defaultdict(list)
     for take in certain_takes(commands_of(record)):
-        for output in take.body["changes"] if not take.exact else []:
+        for output in take.body["changes"] if not take.is_booking(record) else []:
             takes[take.name[0], output].append(take)
     for queue in takes.values():
         for earlier, later in itertools.pairwise(sorted(queue, key=lambda take: take.name)):
@@ -70,7 +70,9 @@ def _owed_an_answer(record: Record, command: Command, exchange: Exchange) -> boo
     end = min(exchange.answered, exchange.sent + ANSWER_S)
     desk_out = any(exchange.desk in fault.stopped + fault.unreachable and fault.start <= end
                    and exchange.sent <= fault.end + RESTART_S for fault in record.faults)
-    return (exchange.due_status == 200 and not desk_out and exchange.answered - pressed < REMEMBERED_S
+    # A desk drops a command whose token ends while it is on its way.
+    shut_out = any(guest.name == exchange.operator and guest.ending - ROUNDING_S < end for guest in record.guests)
+    return (exchange.due_status == 200 and not desk_out and not shut_out and exchange.answered - pressed < REMEMBERED_S
             and not record.excused({command.production}, pressed, end))
 
 
@@ -119,11 +121,15 @@ def cold_cuts(record: Record) -> Iterator[str]:
     """In one hub a cold cut usually takes a round trip, 80 ms and the lead, and at most one way and the delay."""
     delay_s = record.delay_s["home"]
     beyond_usual_s = []
-    for take in certain_takes(commands_of(record)):
+    commands = commands_of(record)
+    presses = [command.sent for command in commands if command.production == "home"]
+    for take in certain_takes(commands):
         if not take.exact and (way_s := record.cold_ways_s.get(take.body["changes"].get("home/quiet", [""])[0])):
             airs = take.frame * PERIOD_S + delay_s
             took_s = airs - take.sent - record.stalled_s(take.sent, airs) - record.slack_s - LEAD_S
-            beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
+            # In a burst it fetches no backlog. A later press from a nearer desk may reach the routers first.
+            if sum(take.sent - BURST_S <= at <= take.sent + LEAD_S for at in presses) <= BURST_COMMANDS:
+                beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
             if took_s > way_s + delay_s + LITTLE_LATER_S:
                 yield f"{take} aired {airs - take.sent:.2f} s after its press"
     if len(beyond_usual_s) >= ENOUGH_COLD_CUTS and (median_s := statistics.median(beyond_usual_s)) > 0:
@@ -135,6 +141,13 @@ def held_takes(record: Record) -> Iterator[str]:
     for exchange in record.exchanges:
         if exchange.held and exchange.answer.get("result") != "refused":
             yield f"{exchange.body} waited for {exchange.desk}, and got {exchange.status} {exchange.answer}"
+
+
+def empty_previews(record: Record) -> Iterator[str]:
+    """A take of an empty preview is refused. What any other take of a preview airs is part of exact cuts."""
+    for take in certain_takes(commands_of(record)):
+        if "preview" in take.body and not any(itertools.chain(*take.body["changes"].values())):
+            yield f"{take} was acknowledged"
 
 
 def locks(record: Record) -> Iterator[str]:

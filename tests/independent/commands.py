@@ -1,10 +1,14 @@
 """The record's tries, gathered into commands, and what each command's answers oblige the outputs to do."""
 
+import itertools
 import json
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from record import FPS, Exchange, Json, Record, parent
+from record import FPS, PERIOD_S, Exchange, Json, Record, parent
+
+Cameras = tuple[str, ...]
 
 
 @dataclass
@@ -46,6 +50,11 @@ class Command:
         first = max(leaving_at_press, self.body.get("frame", self.body.get("not_before", 0)))
         patience = self.body.get("patience_ms", 1000) * FPS // 1000
         return range(first, self.body.get("frame", self.body.get("not_after", leaving_at_press + patience + 1)) + 1)
+
+    def is_booking(self, record: Record) -> bool:
+        """Exact, or with a first frame that leaves a second or more after the press, to within a frame."""
+        ahead_s = (self.body.get("not_before", 0) - self.body["pressed_frame"]) * PERIOD_S
+        return self.exact or ahead_s + record.delay_s[self.production] > 1 - 1.5 * PERIOD_S
 
     def __str__(self) -> str:
         return f"{self.route} {json.dumps(self.body)} by {self.tries[0].operator}"
@@ -98,3 +107,31 @@ def possible_cuts(record: Record, commands: list[Command]) -> Iterator[tuple[Com
                 if ((*take.name, number) in logged or number > record.as_runs[-1].last
                         or any(number in frames for frames in unsaved)):
                     yield take, number
+
+
+class Track:
+    """What the answers allow on an output's layers ("changes") or sound levels ("sound"), frame after frame."""
+
+    def __init__(self, record: Record, commands: list[Command], output: str, key: str, initial: list[str]) -> None:
+        commands = [take for take in commands if output in take.body.get(key, {})]
+        self.cuts = {take.frame: take.body[key][output] for take in certain_takes(commands)}
+        self._maybe = defaultdict(list)
+        for take, number in possible_cuts(record, commands):
+            self._maybe[number].append(take.body[key][output])
+        self._cold_starts = {int(fault.end / PERIOD_S) for fault in record.faults
+                             if fault.stopped and parent(output) in fault.excuses}
+        self.allowed = {tuple(initial)}
+        self._since_last_ack = set(self.allowed)
+
+    def advance(self, number: int) -> set[Cameras]:
+        if number in self.cuts:
+            self.allowed = {after(self.cuts[number], sources) for sources in self.allowed}
+            self._since_last_ack = set(self.allowed)
+        elif number in self._maybe:
+            self.allowed = self.allowed | set(itertools.starmap(after, itertools.product(self._maybe[number],
+                                                                                         self.allowed)))
+            self._since_last_ack |= self.allowed
+        # A take that was never acknowledged may be gone again after a cold start.
+        if number in self._cold_starts:
+            self.allowed = self.allowed | self._since_last_ack
+        return self.allowed

@@ -13,11 +13,12 @@ from cluster import Cluster
 from operators import Gallery, Operator
 from record import FPS, RESTART_S, AsRun, Fault, frame_now, now, sleep_until
 from relay import Damage
-from show import (CAMERAS, COLD_CAMERAS, DESKS, GUARDED, HUBS, INITIAL, NODES, PATHS, RECEIVERS, ROLES, ROUTERS,
-                  SLACK_MS, SPARE_OUTPUT, TWIN_GATEWAYS, TWIN_RECEIVERS, VENUES, nodes_at)
+from show import (CAMERAS, COLD_CAMERAS, DESKS, GUARDED, HUBS, INITIAL, NODES, PATHS, QUIET, RECEIVERS, ROLES,
+                  ROUTERS, SLACK_MS, SPARE_OUTPUT, TWIN_GATEWAYS, TWIN_RECEIVERS, VENUES, nodes_at)
 
 ALL_ROUTERS = [node for node in NODES if ROLES[node] == "router"]
 REPLICAS = [*ROUTERS["home"], "paris/r1"]
+IN_LONDON = ["home", "national"]
 CALM_S = 5  # before the first fault, so that the record has somewhere to plant faults
 BURST_TAKES = 40
 BURST_S = 0.5
@@ -25,6 +26,8 @@ RECONNECT_S = 2  # from mending the network, to pictures
 HICCUP_PAIRS = 3
 HICCUP_S = 0.06
 HICCUP_GAP_S = 0.4
+SETTLE_S = 0.6
+REPLACING_STEPS = 3
 DESK_STOPPED_S = 1.5  # longer than a take's patience
 LOG_COPIED_S = 35  # routers compare their logs about twice a minute
 
@@ -37,9 +40,10 @@ class Gremlin:
         self._cameras = cameras
         self._draw = random.Random(gallery.show.seed)
         self._serial = itertools.count()
-        self._cold_cameras = {production: itertools.cycle([*COLD_CAMERAS, None]) for production in ROUTERS}
+        self._cold_cameras = {quiet: itertools.cycle([*COLD_CAMERAS, None]) for quiet in QUIET}
         self.faults: list[Fault] = []
         self.as_runs: list[AsRun] = []
+        self.replacing_secret: list[dict[str, str]] = []
 
     def play(self, short: bool) -> None:
         self._wait_for_votes(ALL_ROUTERS)
@@ -66,13 +70,15 @@ class Gremlin:
                       *(partial(self.sicken, self._one_of_each_pair(), how) for how in ("lossy", "slow"))]
         # The log must outlive one lost disk, so each export goes back to just after the last loss but one.
         log_starts = [frame_now() - FPS] * 2
+        # Faults fall between the steps of replacing the secrets, and after them.
+        replacing = random.Random(f"{self._gallery.show.seed}/secrets").sample(steps[:-1], REPLACING_STEPS)
         for step in steps:
             lost_disks = self._cluster.lost_disks
             step()
-            self._recover()
+            self._recover(replace_secrets=any(step is chosen for chosen in replacing))
             if self._cluster.lost_disks > lost_disks:
                 log_starts.append(frame_now() - FPS)
-            self._export_as_run(log_starts[-2], list(ROUTERS))
+            self._export_as_run(log_starts[-2], self._gallery.show.productions)
         if not short:
             sleep_until(log_starts[-1] / FPS + LOG_COPIED_S)
             for router in ALL_ROUTERS:
@@ -84,16 +90,17 @@ class Gremlin:
         others = [other for other in ALL_ROUTERS if other != router]
         with self._fault(f"all routers but {router} paused", list(ROUTERS), RECONNECT_S, prelude=False):
             self._cluster.signal(others, signal.SIGSTOP)
-            self._export_as_run(first, [production for production in ROUTERS if router in ROUTERS[production]], router)
+            self._export_as_run(first, [production for production in self._gallery.show.productions
+                                        if router in ROUTERS[production]], router)
             self._cluster.signal(others, signal.SIGCONT)
 
     def hiccups(self) -> None:
         """Stops that are within the slack: of all three routers of a hub, and of its LAN, in turn."""
-        weak = ["home"] if self._gallery.show.leases else []
+        weak = IN_LONDON if self._gallery.show.leases else ["national"]
         for _ in range(HICCUP_PAIRS):
             start = now()
             self._stop_for(ROUTERS["home"], HICCUP_S)
-            overslept = ["home"] if now() - start > SLACK_MS / 1000 else []
+            overslept = IN_LONDON if now() - start > SLACK_MS / 1000 else []
             self.faults.append(Fault("a hiccup of the routers", start, now(), overslept, weak_after_take=weak))
             start = now() + HICCUP_GAP_S
             end = start + HICCUP_S
@@ -140,8 +147,8 @@ class Gremlin:
                 self._gallery.call_on(connection, "anna", "clock")
             self._cluster.signal([desk], signal.SIGSTOP)
             time.sleep(0.05)
-            for (dated, connection), production in zip(connections.items(), self._draw.sample(list(ROUTERS), 2)):
-                take = operator.press(changes=operator.changes(f"{production}/quiet"))
+            for (dated, connection), quiet in zip(connections.items(), self._draw.sample(QUIET, 2)):
+                take = operator.press(changes=operator.changes(quiet))
                 self._gallery.spawn(partial(self._gallery.send_held, connection, desk, take, dated))
             time.sleep(DESK_STOPPED_S)
             self._cluster.signal([desk], signal.SIGCONT)
@@ -241,14 +248,29 @@ class Gremlin:
     def _one_of_each_pair(self) -> list[str]:
         return [self._draw.choice(TWIN_GATEWAYS), self._draw.choice(TWIN_RECEIVERS)]
 
-    def _recover(self) -> None:
+    def _recover(self, replace_secrets: bool = False) -> None:
         """Waits until the show is whole, and takes any output that fell back to its own cameras again."""
         sleep_until(self.faults[-1].end + self.faults[-1].recover_s)
         operator = self._operator()
         for output in GUARDED:
             operator.insist("takes", operator.press(changes={output: INITIAL[output]}, patience_ms=5000))
-        time.sleep(0.6)
+        if replace_secrets:
+            self._take_step_of_replacing()
+        else:
+            time.sleep(SETTLE_S)
         self._wait_for_votes(ALL_ROUTERS)
+
+    def _take_step_of_replacing(self) -> None:
+        step = len(self.replacing_secret) + 1
+        draw = random.Random(f"{self._gallery.show.seed}/secrets/{step}")
+        self._cluster.command("secrets", "show.toml", "--replace", str(step))
+        for node in draw.sample(NODES, len(NODES)):
+            self._cluster.renew_bundle(node)
+            time.sleep(SETTLE_S / len(NODES))
+        time.sleep(SETTLE_S / 2)
+        _, status = self._gallery.call("viewer", draw.choice(DESKS), "status?metric=none")
+        self.replacing_secret.append({alarm["node"]: alarm["text"] for alarm in status["alarms"]
+                                      if alarm["kind"] == "replacing_secret"})
 
     def _damage(self, name: str, damages: list[Damage], excuses: list[str] | None = None,
                 unreachable: list[str] | None = None, for_s: float | None = None) -> None:
@@ -303,11 +325,10 @@ class Gremlin:
         for _ in range(BURST_TAKES):
             self._gallery.spawn(partial(_take_after, self._operator(), self._draw.uniform(0, BURST_S)))
         operator = self._operator()
-        for production in self._draw.sample(list(ROUTERS), len(ROUTERS)):
+        for quiet in self._draw.sample(QUIET, len(QUIET)):
             # Some are bookings, which fall due during the fault or just after it.
             booking = {"frame": frame_now() + self._draw.randint(FPS, 3 * FPS)} if self._draw.random() < 0.4 else {}
-            quiet = f"{production}/quiet"
-            changes = {quiet: [cold]} if (cold := next(self._cold_cameras[production])) else operator.changes(quiet)
+            changes = {quiet: [cold]} if (cold := next(self._cold_cameras[quiet])) else operator.changes(quiet)
             operator.insist("takes", operator.press(changes=changes, **booking))
 
     def _operator(self) -> Operator:

@@ -33,6 +33,8 @@ SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
                 .clock_drift_ppm = table["clock_drift_ppm"].number(-1e5, 1e5, 0),
                 .host_clock = table["clock"].choice<bool>({{"probes", false}, {"host", true}}, false),
                 .workers = table["workers"].count(1, kMaxWorkers, 0)};
+  site.receivers = table["receivers"].count(1, 2, 1);
+  site.receiver_workers = table["receiver_workers"].count(1, kMaxWorkers, 0);
   if (find_named(drill.venues, site.name) != nullptr || find_named(drill.hubs, site.name) != nullptr) {
     table["name"].fail(fmt::format("there is already a site called \"{}\"", site.name));
   }
@@ -51,8 +53,6 @@ void read_sites(const Setting& file, Drill& drill) {
   for (const Setting& table : file["hub"].list()) {
     drill.hubs.push_back(read_site_spec(table, drill));
     drill.hubs.back().routers = table["routers"].count(0, kMaxRouters, 3);
-    drill.hubs.back().receivers = table["receivers"].count(1, 2, 1);
-    drill.hubs.back().receiver_workers = table["receiver_workers"].count(1, kMaxWorkers, 0);
   }
 }
 
@@ -61,6 +61,29 @@ std::string read_name_of(const Setting& setting, const std::vector<SiteSpec>& si
   if (find_named(sites, name) == nullptr)
     setting.fail(fmt::format("there is no {} called \"{}\"", kind, name));
   return name;
+}
+
+void read_venue_hubs(const Setting& file, Drill& drill) {
+  for (const Setting& table : file["venue"].list()) {
+    if (const Setting hub = table["hub"])
+      find_named(drill.venues, table["name"].text())->hub = read_name_of(hub, drill.hubs, "hub");
+  }
+}
+
+/// The show file that the drill writes is what finds loops, and delays that are too short.
+void read_cascades(const Setting& file, Drill& drill) {
+  std::set<std::string> outputs;
+  for (const ProductionSpec& spec : drill.productions) {
+    for (int number = 1; number <= spec.outputs && spec.layers == 1; ++number)
+      outputs.insert(numbered(spec.name, "out", number));
+  }
+  for (const Setting& table : file["production"].list()) {
+    for (const Setting& name : table["cascade"].list()) {
+      if (!outputs.contains(name.text()))
+        name.fail(R"(must name an output of one layer, such as "world/out1")");
+      find_named(drill.productions, table["name"].text())->cascade.push_back(name.text());
+    }
+  }
 }
 
 std::vector<std::string> read_names_of(const Setting& setting, const std::vector<SiteSpec>& sites,
@@ -122,6 +145,19 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
   spec.carry_all = table["carry"].choice<bool>({{"needed", false}, {"all", true}}, false);
   read_fallback(table, drill, spec);
   return spec;
+}
+
+void read_returns(const Setting& table, Drill& drill) {
+  std::set<std::string> unused;
+  for (const ProductionSpec& production : drill.productions) {
+    for (int number = 1; number <= production.outputs; ++number)
+      unused.insert(numbered(production.name, "out", number));
+  }
+  for (const Setting& name : table["returns"].list()) {
+    if (unused.erase(name.text()) == 0)
+      name.fail(R"(must be different outputs of the drill, such as "world/out1")");
+    find_named(drill.venues, table["name"].text())->returns.push_back(name.text());
+  }
 }
 
 Recurrence read_recurrence(const Setting& per_minute, const Setting& size, const Recurrence& usual) {
@@ -204,7 +240,10 @@ Expect read_expect(const Setting& table) {
 std::string read_site(const Setting& setting, const Drill& drill) {
   std::string name = setting.text();
   if (name == kAnySite || find_named(drill.hubs, name) != nullptr) return name;
-  return read_name_of(setting, drill.venues, "venue or hub");
+  read_name_of(setting, drill.venues, "venue or hub");
+  if (const std::string place = drill.place_of(name); place != name)
+    setting.fail(fmt::format("{} stands in {}, and has no links of its own", name, place));
+  return name;
 }
 
 std::vector<int> read_paths(const Setting& table, const Drill& drill) {
@@ -233,11 +272,14 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   read_sites(file, drill);
   if (drill.venues.empty()) file["venue"].fail("is missing: a drill needs a [[venue]]");
   if (drill.hubs.empty()) file["hub"].fail("is missing: a drill needs a [[hub]]");
+  read_venue_hubs(file, drill);
   for (const Setting& table : file["production"].list()) {
     drill.productions.push_back(read_production(table, drill));
     if (overrides.delay_ms) drill.productions.back().delay = from_ms(*overrides.delay_ms);
   }
   if (drill.productions.empty()) file["production"].fail("is missing: a drill needs a [[production]]");
+  read_cascades(file, drill);
+  for (const Setting& table : file["venue"].list()) read_returns(table, drill);
   drill.network = read_network(file["network"]);
   for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
   drill.operators = read_operators(file["operators"], drill.duration);

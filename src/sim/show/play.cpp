@@ -27,7 +27,7 @@ bool is_on_air(const Show& show, const drill::Record& record, bool from_both_rep
 }
 
 bool is_wide_area_media(const NodeConfig& sender, const Address& from, Path path) {
-  return path != kLan && from != sender.paths.at(path).address;
+  return path != kLan && sender.role != Role::kReceiver && from != sender.paths.at(path).address;
 }
 
 Duration dark_after(const drill::Terms& terms, const drill::Record& record) {
@@ -120,7 +120,7 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
       }
       return true;
     };
-    world.run_until(part.end + kRunOut);
+    world.run_until(part.end + kRunOut + drill.longest_overstay());
     world.run_until([&] { return operators->all_answered(); }, kAnswerTimeout);
     if (part.end == whole.end) operators->audit();
     record.fallbacks = operators->fallbacks();
