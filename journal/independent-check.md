@@ -72,3 +72,14 @@ It found no wrong frame, sound, cut or row in them. It found two ways to lose fr
 | Every cold cut counted towards the median. | The manual now says that 13 commands in 375 ms make a burst, which fetches no backlog. | Those count only for the upper bound. |
 | All nodes shared one folder. | A token would have reached every desk without spreading. | Each has its own. |
 | The guests' thread could die unnoticed. | `token withdraw` fails while `show.toml` is broken. | That fails the run, and the guests name a good file. |
+
+Four fresh seeds then ran once each at 404fcb5, two at a time on 8 cores: 1,105,867 frames, 645,537 frames of sound and 204 faults.
+No frame, sound, cut or row was wrong, and every planted fault was caught. **None of the four passed.**
+
+| seeds | broke | as far as the records show |
+| --- | --- | --- |
+| 820, 822, 824 | `cold_cuts` | Five cuts took 0.44 to 0.65 s, and in two seeds the median was 89 and 100 ms over. The cause was not traced. A strained router's slow cuts would add 80 ms, and the check does not allow for a far desk's way to the routers. |
+| 822, 825 | `no_missing_sound` | Receivers dropped single frames of sound at one instant in each seed, under `rtp_out_late`. The check sees no stall, since its watchers outrank them. |
+| 820 | `no_missing_frame` | One twin sent nothing for one frame of four outputs, while a router in another hub was lossy. The other twin sent it. |
+
+Twenty slow routers in a row cost 47 frames there, though the machine was also judging for the first of them.
