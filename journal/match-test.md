@@ -33,6 +33,25 @@ Every refusal was of an exact take, some of which ask for a frame that has alrea
 | network | A tunnel in user space, with an MTU of 1500. Sites were 20 to 80 ms apart, with 5 ms of jitter and 0.5% loss each way |
 | clocks | chrony held them to one more machine. After the start it logged no correction over 1 ms |
 
+## Again, after the speed work
+
+The standby, frames dealt by deadline, cold cuts and the new rules for twins had never run on separate machines. Three more hours ran side by side
+at `16c75a0`, on machines of the same kind. That build lacks the OCB cipher, cascades, NMOS and the last mends. **Two passed and one failed.**
+
+| | seed 4 | seed 5 | seed 6 |
+| --- | --- | --- | --- |
+| bad frames of 7,200,000 | **1 repeat** | 0 | 0 |
+| counted apart | 0 | 0 | 0 |
+| takes acknowledged, refused | 23,182, 546 | 23,415, 550 | 23,801, 522 |
+| stalls over 10 ms; the longest | 225; 47 ms | 294; 33 ms | 217; 42 ms |
+
+The repeat was on one output in Madrid, at both twins, 0.28 s after a killed router of that hub was started again. No stall or late beacon
+lies beside it. It was not traced. A [simulated seed](failing-seeds.md) has a repeat at the same moment, most likely because a router that has
+just started answers probes, and so is given a share, before it can take media.
+
+Two trials came first, with a fault every 8 s, on a build from before that speed work was merged. Seed 201 ran for 10 minutes and seed 202 for 40.
+Their 375 faults cost no frame.
+
 ## The trials before them
 
 Each fault came 8 s after the last, and `slack_ms` was 80. **Three of the four failed.**
