@@ -23,11 +23,16 @@ void LoadMeter::begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrive
 }
 
 std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
-  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size())))
+  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) {
     batch.taken = std::max(batch.taken, now - InterruptModerator::kUsualHoldoff);
+    if (batch.path == kLan)
+      newest_due_ = std::clamp(newest_due_, std::min(batch.sent + usual_way(batch), now), now);
+  }
   const Batch* last = batches_.empty() || batches_.back().path != kLan ? nullptr : &batches_.back();
   last_wait_ = last != nullptr ? last->taken - last->sent - usual_way(*last) : 0ns;
-  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue;
+  // One that was overtaken shows a slow router, and holding back the standby is the worst answer to that.
+  const bool is_sudden =
+      !was_long_ && last_wait_ > kSuddenQueue && last->taken - last_wait_ + kSuddenQueue > newest_due_;
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;

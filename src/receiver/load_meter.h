@@ -64,6 +64,7 @@ class LoadMeter {
   std::vector<Batch> batches_;
   std::size_t read_ = 0;
   ShowTime last_taken_;  ///< Before `batches_`.
+  ShowTime newest_due_;  ///< When the newest batch from this hub would have come, had it not waited.
   Duration last_wait_{};
   ShowTime period_ends_;
   bool was_long_ = false;  ///< A wait in the last period.
