@@ -62,7 +62,7 @@ It found no wrong frame, sound, cut or row in them. It found two ways to lose fr
 | finding | evidence | now |
 | --- | --- | --- |
 | With `slack_ms = 80`, a LAN that stopped for 60 ms across a cut cost both twin receivers two frames of sound. | Three times in two runs, while a lone receiver lost none. The simulator repeats it. | Mended, in "Let twins play a whole cut in sound without a word". |
-| Under leases, one router that is 40 to 70 ms slower each way costs a receiver one to three frames. | In three runs of seed 4. Twenty such faults in a row cost the receivers 24 frames in all, and 7 at b4eebdc. 52 simulated runs lost none. | The cause is not known. A take of that output was mostly under way. |
+| Under leases, one router that is 40 to 70 ms slower each way costs a receiver one to three frames. | In three runs of seed 4. Twenty such faults in a row cost the receivers 24 frames in all, and 7 at b4eebdc. 52 simulated runs lost none. | A take of that output was mostly under way. The last section has the cause. |
 
 | first try | what showed it | now |
 | --- | --- | --- |
@@ -83,3 +83,21 @@ No frame, sound, cut or row was wrong, and every planted fault was caught. **Non
 | 820 | `no_missing_frame` | One twin sent nothing for one frame of four outputs, while a router in another hub was lossy. The other twin sent it. |
 
 Twenty slow routers in a row cost 47 frames there, though the machine was also judging for the first of them.
+
+## A slow router, taken for a queue
+Twenty slow routers in a row cost 7 frames at b4eebdc and 47 to 53 after the work on overload. Parts of that work were turned off one at a time, with one run each:
+
+| turned off | frames missing |
+| --- | --- |
+| the routers' watch on their LAN, which was the first guess | 69 |
+| strain, and the allowance for present jitter | 77 |
+| all of the receiver's allowances | 5 |
+| only the answer to a sudden queue | 4 |
+| only the limit on the standby | 0 |
+
+A receiver that sees one long wait cuts its measuring period short and holds back the standby. That is right for a queue at its own port. When the first replica is slow, it stops the only sound copy.
+A queue keeps its order, so the meter now asks whether the late batch was overtaken by one that left 8 ms or more after it. If so, it is no sudden queue.
+
+Six runs side by side on one busy machine lost 139, 98 and 120 frames without that rule, and 16, 10 and 16 with it. Three earlier runs with it lost 13, 0 and 26.
+So it is a part of the mend. The rest is probably a period in which the slow router alone is heard, which still looks like a queue; that was not traced.
+The figures in [performance](../docs/performance.md) were taken before this rule.
