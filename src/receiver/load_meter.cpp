@@ -31,8 +31,8 @@ std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
   const Batch* last = batches_.empty() || batches_.back().path != kLan ? nullptr : &batches_.back();
   last_wait_ = last != nullptr ? last->taken - last->sent - usual_way(*last) : 0ns;
   // One that was overtaken shows a slow router, and holding back the standby is the worst answer to that.
-  const bool is_sudden =
-      !was_long_ && last_wait_ > kSuddenQueue && last->taken - last_wait_ + kSuddenQueue > newest_due_;
+  const bool is_in_order = last != nullptr && last->sent + usual_way(*last) + kSuddenQueue > newest_due_;
+  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue && is_in_order;
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;
