@@ -75,8 +75,11 @@ RC_GTEST_PROP(Crossing, NoRowIsSpentOnALatePathWhileAnyIsInTime, ()) {
   const auto all = taken(plan_crossing(Supply::whole(kRate), ways, time_left), ways);
   RC_ASSERT(all > 0);
   RC_ASSERT(in_time(ways, time_left, 0ns) == 0 || in_time(ways, time_left, 0ns) == all);
-  // Only the spare path may leave a router less than its usual time.
-  RC_ASSERT(all <= 2 || in_time(ways, time_left) == all);
+  // Only the spare path may leave a router less than its usual time. Paths that tie with it are spares too.
+  std::vector<Duration> sorted = ways;
+  std::ranges::sort(sorted);
+  const bool ends_with_spare = all <= 2 || sorted.at(static_cast<std::size_t>(all - 1)) == sorted.at(1);
+  RC_ASSERT(ends_with_spare || in_time(ways, time_left) == all);
 }
 
 RC_GTEST_PROP(Crossing, TheLeastTimeIsJustEnoughForASparePath, ()) {
