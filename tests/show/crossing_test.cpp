@@ -75,11 +75,27 @@ RC_GTEST_PROP(Crossing, NoRowIsSpentOnALatePathWhileAnyIsInTime, ()) {
   const auto all = taken(plan_crossing(Supply::whole(kRate), ways, time_left), ways);
   RC_ASSERT(all > 0);
   RC_ASSERT(in_time(ways, time_left, 0ns) == 0 || in_time(ways, time_left, 0ns) == all);
-  // Only the spare path may leave a router less than its usual time. Paths that tie with it are spares too.
   std::vector<Duration> sorted = ways;
   std::ranges::sort(sorted);
-  const bool ends_with_spare = all <= 2 || sorted.at(static_cast<std::size_t>(all - 1)) == sorted.at(1);
-  RC_ASSERT(ends_with_spare || in_time(ways, time_left) == all);
+  const Duration spare = sorted.at(std::min<std::size_t>(1, sorted.size() - 1));
+  if (sorted.front() + FrameTimeline::hurried_pacing(kRate) > time_left) {
+    // With none in time it tries the two quickest, and any other whose first packets can still arrive.
+    const auto is_tried = [&](Duration way) { return way <= spare || way <= time_left; };
+    RC_ASSERT(all == std::ranges::count_if(ways, is_tried));
+    return;
+  }
+  // Only the spare path, or one that ties with it, may leave a router less than its usual time.
+  const Duration slowest = sorted.at(static_cast<std::size_t>(all - 1));
+  RC_ASSERT(slowest <= spare || in_time(ways, time_left) == all);
+}
+
+TEST(Crossing, WithNoPathInTimeItTriesThoseThatTieOrCanBegin) {
+  for (const auto& [ways, time_left, paths] :
+       std::vector<std::tuple<std::vector<Duration>, Duration, int>>{{{10ms, 42ms, 42ms}, 0ms, 3},
+                                                                     {{10ms, 42ms, 43ms}, 0ms, 2},
+                                                                     {{10ms, 11ms, 12ms}, 12ms, 3},
+                                                                     {{10ms, 11ms, 13ms}, 12ms, 2}})
+    EXPECT_EQ(taken(plan_crossing(Supply::whole(kRate), ways, time_left), ways), paths);
 }
 
 RC_GTEST_PROP(Crossing, TheLeastTimeIsJustEnoughForASparePath, ()) {
