@@ -97,8 +97,11 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
       const int missing = -episodes.spares(team, time);
       std::vector<const Episode*> lost = episodes.lost(team, time);
       if (missing <= 0 || std::ssize(lost) < missing) continue;
+      // The team worked until its last spare went.
+      std::ranges::sort(lost, std::greater(), &Episode::start);
+      const ShowTime stop = std::max(lost[missing - 1]->start, outage.start);
       std::ranges::sort(lost, {}, &Episode::end);
-      const Duration stopped = std::min(lost[missing - 1]->end, outage.end) - outage.start;
+      const Duration stopped = std::min(lost[missing - 1]->end, outage.end) - stop;
       const auto frames_in = [&](Duration span) {
         return static_cast<std::int64_t>(to_seconds(span) * fact->context.frames_per_second);
       };

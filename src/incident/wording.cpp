@@ -42,7 +42,7 @@ Causes still_wrong(const Causes& all) {
 std::set<std::string> things_of(const Causes& causes) {
   std::set<std::string> things;
   for (const Episode* cause : causes) {
-    if (cause->trouble == kLateness) {
+    if (cause->trouble == kLateness && !cause->detail.empty()) {
       things.insert(cause->detail);
     } else {
       things.insert(cause->things.begin(), cause->things.end());
@@ -108,8 +108,12 @@ class Writer {
  private:
   static std::string sentence(const std::string& text) { return text.ends_with('.') ? text : text + '.'; }
 
-  static std::string title_of(const Fact& fact) {
-    return fmt::format(fmt::runtime(kind_of(fact.kind).title), fact.subject);
+  /// Of the one of these that has the fact.
+  static std::string title_of(const Causes& effects, const Fact& fact) {
+    const Episode* effect = *std::ranges::find_if(effects, [&](const Episode* each) {
+      return std::ranges::count(each->facts, &fact, &FactPtr::get) > 0;
+    });
+    return fmt::format(fmt::runtime(kind_of(fact.kind).title), in_words(things_of({effect})));
   }
 
   /// Long names would crowd a title.
@@ -139,7 +143,7 @@ class Writer {
                          : fmt::format("No answer on any path at {}, from nodes that are up.", names),
         witnesses_of(causes_));
     incident_.remedy = "Check the network and the firewalls between them.";
-    if (std::ranges::count(story_.effects, kLateness, &Episode::trouble) > 0)
+    if (!incident_.costs.empty() && std::ranges::count(story_.effects, kLateness, &Episode::trouble) > 0)
       incident_.remedy.insert(0, "Cut the outputs that it hit to another venue. ");
   }
 
@@ -248,7 +252,7 @@ class Writer {
     if (effects.empty()) return;
     const Fact& left = leading_fact(effects, episodes_.now());
     incident_.cause += fmt::format(" That was over after {:.0f} s. The rest of the time: {}.",
-                                   to_seconds(over - incident_.start), title_of(left));
+                                   to_seconds(over - incident_.start), title_of(effects, left));
   }
 
   /// An incident may stand when a part or all of its cause is over.
@@ -265,7 +269,7 @@ class Writer {
       return;
     }
     const Fact& left = leading_fact(effects, episodes_.now());
-    incident_.title = fmt::format("{}. Before that: {}", title_of(left), incident_.title);
+    incident_.title = fmt::format("{}. Before that: {}", title_of(effects, left), incident_.title);
     incident_.cause += " That is over. " + sentence(left.text);
     incident_.remedy = kind_of(left.kind).remedy;
     incident_.protection.clear();
