@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "show/show.h"
+
 namespace framelock {
 namespace {
 
@@ -33,6 +35,16 @@ std::map<Labels, PathFigures> path_figures(const Status& status) {
     } else if (name == "path_loss_ratio") {
       paths[labels].loss = value;
     }
+  }
+  // Media's counts outlast the link, and must not make a path that is no longer probed seem down.
+  for (const auto& [name, labels, value] : status.metrics) {
+    PathFigures* path = lookup(paths, labels);
+    if (path == nullptr) continue;
+    if (name == "path_probes_received_total" || name == "path_probes_lost_total")
+      path->probes_in.all += value;
+    if (name == "path_probes_lost_total") path->probes_in.lost = value;
+    if (name == "media_path_packets_total") path->media_out.all = value;
+    if (name == "media_path_lost_total") path->media_out.lost = value;
   }
   return paths;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "incident/loss_watch.h"
 #include "node/status.h"
 #include "time/time.h"
 
@@ -13,6 +14,8 @@ struct PathFigures {
   double delay_ms = 0;
   double jitter_ms = 0;
   double loss = 0;
+  PacketCount probes_in;
+  PacketCount media_out;
 };
 
 bool is_path_figure(std::string_view metric);

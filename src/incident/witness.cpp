@@ -16,17 +16,10 @@ constexpr Duration kRepeatsHeld = 3s;
 constexpr std::uint64_t kFirstFact = 1;
 constexpr std::size_t kMaxMisdated = 1000;
 
-constexpr double kPoorLoss = 0.03;
-/// The estimate of loss takes minutes to forget a single burst, so there must also have been three in this
-/// time.
-constexpr Duration kLossWindow = 1min;
-constexpr Duration kLongestBurst = 5s;
-/// For each status. On a busy link the estimate itself passes kPoorLoss with every burst.
-constexpr double kMeanLossGain = 0.1;
 /// Beyond the slowest path that the show file gives for the two sites.
 constexpr Duration kPoorExtraDelay = 30ms;
 constexpr Duration kPoorAfter = 3s;
-constexpr Duration kPoorHeld = 20s;
+constexpr Duration kSlowSyncHeld = 20s;
 constexpr Duration kSlowSync = 500ms;
 
 double value_of(const Status& status, std::string_view name, const Labels& labels = {}) {
@@ -131,28 +124,28 @@ void Witness::judge_paths(const Show& show, const Status& status) {
   for (const auto& [labels, path] : path_figures(status)) {
     const NodeConfig* peer = lookup_named(show.nodes, labels.at("peer"));
     if (peer == nullptr || !path.up) continue;
-    PathTrend& trend = paths_[labels] = before.try_emplace(labels, PathTrend{.good_at = now_}).first->second;
-    if (path.loss > std::exchange(trend.loss, path.loss) && trend.losses[2] < now_ - kLongestBurst)
-      trend.losses = {trend.losses[1], trend.losses[2], now_};
-    trend.mean_loss += kMeanLossGain * (path.loss - trend.mean_loss);
+    PathTrend& trend = paths_[labels] = before.try_emplace(labels, PathTrend{.quick_at = now_}).first->second;
+    const std::string& number = labels.at("path");
     const Duration usual = std::max(show.usual_delay(site, peer->site), show.usual_delay(peer->site, site));
-    const bool is_lossy = trend.mean_loss >= kPoorLoss && trend.losses[0] > now_ - kLossWindow;
-    const bool is_slow = from_ms(path.delay_ms) > usual + kPoorExtraDelay;
-    // The estimate is already falling by the time that a spell of loss is last seen.
-    trend.worst_loss = is_lossy ? std::max(trend.worst_loss, path.loss) : 0;
-    if (!is_lossy && !is_slow) trend.good_at = now_;
-    if (now_ - trend.good_at < kPoorAfter) continue;
+    if (from_ms(path.delay_ms) <= usual + kPoorExtraDelay) trend.quick_at = now_;
+    const bool is_slow = now_ - trend.quick_at >= kPoorAfter;
+    // Most links have only two probes a second, so media shows a loss far sooner. But what a slow path brings
+    // late is counted as lost too, and a LAN's losses are those of a node that is short of cores.
+    const auto outward = trend.media_out.follow(now_, path.media_out);
+    const auto inward = trend.probes_in.follow(now_, path.probes_in);
+    const bool is_outward = outward && trend.quick_at == now_ && peer->site != site;
+    const auto& spell = is_outward ? outward : inward;
+    if (!is_slow && !spell) continue;
     std::vector<std::string> faults;
     if (is_slow)
       faults.push_back(
           fmt::format("takes {:.0f} ms, where the show file allows {:.0f}", path.delay_ms, to_ms(usual)));
-    if (is_lossy)
-      faults.push_back(fmt::format("has lost up to {:.1f}% of its packets", 100 * trend.worst_loss));
-    see(show,
-        {"path_poor", peer->name,
-         fmt::format("Path {} to {} {}.", labels.at("path"), peer->name, fmt::join(faults, ", and ")),
-         labels.at("path"), now_ - trend.good_at},
-        is_lossy ? kPoorHeld : 0s);
+    if (spell) faults.push_back(fmt::format("loses {:.0f}% of its packets", 100 * spell->loss));
+    Open& open = see(show, {"path_poor", peer->name,
+                            fmt::format("Path {} {} {} {}.", number, spell && !is_outward ? "from" : "to",
+                                        peer->name, fmt::join(faults, ", and ")),
+                            number, now_ - (is_slow ? trend.quick_at : spell->start)});
+    if (!is_slow) open.end = spell->end;
   }
 }
 
@@ -163,7 +156,7 @@ void Witness::judge_disk(const Show& show, const Status& status) {
   see(show,
       {"store_slow", show.name_of(next_id_.node), fmt::format("A save took {:.0f} ms.", to_ms(took)), "",
        took},
-      kPoorHeld);
+      kSlowSyncHeld);
 }
 
 std::vector<Fact> Witness::take_changes(const Timebase& time) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <tuple>
 
 #include "incident/fact.h"
+#include "incident/loss_watch.h"
 #include "node/status.h"
 #include "time/timebase.h"
 
@@ -32,11 +32,9 @@ class Witness {
     bool has_changed = true;
   };
   struct PathTrend {
-    double loss = 0;
-    double mean_loss = 0;
-    double worst_loss = 0;  ///< Of this spell of loss.
-    std::array<MonoTime, 3> losses{MonoTime::min(), MonoTime::min(), MonoTime::min()};  ///< The oldest first.
-    MonoTime good_at;
+    LossWatch probes_in;
+    LossWatch media_out;
+    MonoTime quick_at;
   };
 
   Open& see(const Show& show, const Alarm& alarm, Duration held = {});

@@ -165,28 +165,56 @@ TEST_F(OneFault, APathIsDownAtTheSiteThatItsLinksShare) {
 
 TEST_F(OneFault, APathIsPoorWhileItIsSlowOrKeepsLosingButNotAfterOneBurst) {
   script("v1", [](int second, Status& status) {
-    const auto add = [&](const char* path, double delay, double loss) {
+    const auto add = [&](const char* path, double delay, int lost) {
       const Labels labels{{"peer", "london/r1"}, {"path", path}};
       status.add("path_up", labels, 1);
       status.add("path_delay_seconds", labels, delay);
-      status.add("path_loss_ratio", labels, loss);
+      status.add("path_probes_received_total", labels, 25 * second - lost);
+      status.add("path_probes_lost_total", labels, lost);
     };
     add("1", 0.142, 0);
-    add("2", 0.02, second % 4 == 0 ? 0.045 : 0.04);
-    add("3", 0.02, second < 10 ? 0 : 0.2 - second / 1000.0);
-    add("4", 0.08, second % 4 == 0 ? 0.012 : 0.01);
+    add("2", 0.02, second);
+    add("3", 0.02, second < 10 ? 0 : 20);
+    add("4", 0.08, second / 4);
   });
   EXPECT_THAT(titles(60), UnorderedElementsAre("Path 1 between london and v1 is slow or lossy",
                                                "Path 2 between london and v1 is slow or lossy"));
 }
 
-TEST_F(OneFault, ASpellOfLossIsToldByItsWorst) {
+TEST_F(OneFault, ASpellOfLossIsSoonToldWithItsOwnTimesAndLoss) {
   script("v1", [](int second, Status& status) {
     const Labels labels{{"peer", "london/r1"}, {"path", "2"}};
     status.add("path_up", labels, 1);
-    status.add("path_loss_ratio", labels, second > 40 ? 0.008 : second % 4 == 0 ? 0.1 : 0.09);
+    status.add("media_path_packets_total", labels, 1000 * second);
+    status.add("media_path_lost_total", labels, 5 * second + 95 * std::clamp(second - 20, 0, 12));
   });
-  EXPECT_THAT(only(100).cause, HasSubstr("Path 2 to london/r1 has lost up to 10.0% of its packets."));
+  EXPECT_EQ(only(24).start, kDawn + 20s);
+  EXPECT_EQ(only(38).end, kDawn + 32s);
+  EXPECT_THAT(only(100).cause, HasSubstr("Path 2 to london/r1 loses 10% of its packets."));
+}
+
+TEST_F(OneFault, DarkTallyNamesItsVenue) {
+  raise("v1", 10, 90, {"tally_stale", "world", "No router says."});
+  EXPECT_EQ(only(20).title, "Tally is dark at v1");
+}
+
+TEST_F(OneFault, WhatOutlastsItsCauseIsNamedAsItWouldBeAlone) {
+  raise("v1", 10, 20, {"no_signal", "v1/cam1", "None."});
+  raise("london/r1", 11, 80, {"camera_late", "world/out1", "They were late.", "v1/cam1"});
+  EXPECT_EQ(only(60).title, "Late frames from v1/cam1. Before that: No signal from v1/cam1");
+}
+
+TEST_F(OneFault, ALostLinkThatHitsNoOutputCallsForNoCut) {
+  use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"hub\""));
+  part({"v1"}, {"london/r1", "london/r2"}, 10, 60);
+  raise("london/r1", 11, 60, {"camera_late", "world/out1", "They were late.", "v1/cam1"});
+  EXPECT_EQ(only(30).remedy, "Check the network and the firewalls between them.");
+}
+
+TEST_F(TwoFaults, FramesAreLostOnlyFromWhenTheLastSpareGoes) {
+  kill({"london/r1"}, 10, 30);
+  miss(all_but({"london/r1", "london/r2"}), {"london/r2"}, 14, 30);
+  EXPECT_EQ(cost_in_words(only(60)), "about 2400 frames on 3 outputs");
 }
 
 TEST_F(OneFault, CamerasThatDieTogetherAreOneIncidentNamedForThoseStillDead) {
