@@ -8,25 +8,32 @@ import { splitName } from "./names.js";
 /** The worst first. */
 const WORDS = { absent: "OFF AIR", frozen: "FROZEN", silent: "SILENT", unheard: "NO REPORT" };
 
-/** What viewers lack, in a word. Empty if they lack nothing, or nothing is known. @param {Output} output */
-export const troubleOf = ({ air }) => (air && air.state !== "on_air" ? WORDS[air.state] : "");
+const IN_PART = " IN PART";
+const TROUBLES = Object.values(WORDS).flatMap((word) => [word, word + IN_PART]);
 
-/** Whether viewers get no moving picture, or nobody can say that they do. @param {Output} output */
-export const isStopped = ({ air }) => ["frozen", "absent", "unheard"].includes(air?.state ?? "");
+/** What viewers lack, in a word. Empty if they lack nothing, or nothing is known. @param {Output} output */
+export const troubleOf = ({ air }) =>
+  air && air.state !== "on_air" ? WORDS[air.state] + (air.partial ? IN_PART : "") : "";
+
+/** Whether no viewer gets a moving picture, or nobody can say that any does. @param {Output} output */
+export const isStopped = ({ air }) =>
+  !air?.partial && ["frozen", "absent", "unheard"].includes(air?.state ?? "");
 
 /** Fills the cover of an output's monitor with its trouble and the cause. @param {HTMLElement} cover @param {Output} [output] */
 export function showAir(cover, output) {
   const [trouble, cause] = [output ? troubleOf(output) : "", output?.air?.cause ?? ""];
   refill(cover, [trouble, cause], () => {
-    cover.dataset.state = output?.air?.state ?? "";
+    cover.classList.toggle("over-picture", Boolean(output && !isStopped(output)));
     return trouble ? [make("b", {}, trouble), cause] : [];
   });
 }
 
 /** Such as "2 of 30 outputs FROZEN, 1 SILENT". @param {Output[]} outputs */
 export function countTroubles(outputs) {
-  return Object.values(WORDS)
-    .map((word) => ({ word, count: outputs.filter((output) => troubleOf(output) === word).length }))
+  return TROUBLES.map((word) => ({
+    word,
+    count: outputs.filter((output) => troubleOf(output) === word).length,
+  }))
     .filter(({ count }) => count > 0)
     .map(({ word, count }, at) => `${count} ${at === 0 ? `of ${outputs.length} outputs ` : ""}${word}`)
     .join(", ");
@@ -64,7 +71,7 @@ export class Troubles {
     /** @param {Output} output */
     const fallbackOf = ({ lost }) =>
       lost.length > 0 ? `FALLBACK for ${lost.filter(Boolean).join(" + ")}` : "";
-    const items = [...group(troubleOf, "off-air", Object.values(WORDS)), ...group(fallbackOf, "fallback")];
+    const items = [...group(troubleOf, "off-air", TROUBLES), ...group(fallbackOf, "fallback")];
     refill(byId("troubles"), items, () => items.map((item) => make("mark", item, item.title)));
     this.#remember(production, outputs);
   }

@@ -49,7 +49,7 @@ export interface Output {
   production: string;
   live: boolean;
   /** Null until its receivers have been asked. */
-  air: { state: "on_air" | "unheard" | "silent" | "frozen" | "absent"; cause: string | null; frozen_on: number | null } | null;
+  air: { state: "on_air" | "unheard" | "silent" | "frozen" | "absent"; cause: string | null; frozen_on: number | null; partial: boolean } | null;
   program: string[];
   /** For each sound level, "follow" or the sound that it is broken away to. */
   sound?: Shot;

@@ -39,7 +39,7 @@ std::string trouble_of(const json& output) {
   if (air.is_null() || air["state"] == "on_air") return "";
   static const std::map<std::string, std::string> kWords{
       {"absent", "OFF AIR"}, {"frozen", "FROZEN"}, {"silent", "SILENT"}, {"unheard", "NO REPORT"}};
-  return kWords.at(air["state"]);
+  return kWords.at(air["state"]) + (air["partial"] ? " IN PART" : "");
 }
 
 std::string state_of(const json& output) {
@@ -101,7 +101,7 @@ void print_clocks(const json& status) {
   std::vector<Row> rows{{"NODE", "ROLE", "STATE", "CLOCK"}};
   for (const json& node : status["nodes"]) {
     const json& clock = node["clock"];
-    rows.push_back({text(node["name"]), text(node["role"]), node["up"] ? "up" : "SILENT",
+    rows.push_back({text(node["name"]), text(node["role"]), node["up"] ? "up" : "NO ANSWER",
                     clock["locked"] ? fmt::format("locked, within {:.3f} ms", clock.value("error_ms", 0.0))
                                     : text(node["up"] ? json("NOT LOCKED") : json())});
   }

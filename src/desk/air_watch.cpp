@@ -1,5 +1,7 @@
 #include "desk/air_watch.h"
 
+#include <fmt/format.h>
+
 namespace framelock {
 namespace {
 
@@ -8,13 +10,14 @@ constexpr Duration kAskEvery = 150ms;
 constexpr Duration kLookEvery = 50ms;
 /// Counted from when the desk asked, so it covers a round trip as well as a lost request or two.
 constexpr Duration kTrueFor = 750ms;
-/// The links to its hub are then watched closely, so that they are seen to be down when its report is too
-/// old.
-constexpr Duration kOverdueAfter = 2 * kAskEvery + kLookEvery;
+/// Others are then asked about its site, so that their answers are there when its report is too old.
+constexpr Duration kOverdueAfter = kAskEvery + kLookEvery;
 /// The link may have to be made first.
 constexpr Duration kFirstAnswerWithin = 1s;
 
 }  // namespace
+
+AirWatch::AirWatch(Node& node) : node_(node), reach_(node, kTrueFor) {}
 
 void AirWatch::watch(MonoTime now, Id production) {
   const Production* config = lookup(node_.show().productions, production);
@@ -38,59 +41,87 @@ bool AirWatch::on_report(MonoTime now, const Message& message) {
   return true;
 }
 
-const Site& AirWatch::hub_of(Id receiver) const {
-  return node_.show().sites.at(node_.show().nodes.at(receiver).site);
+Air AirWatch::air_without_report(MonoTime now, Id receiver, const Output& output) const {
+  const std::string site = node_.show().name_of(node_.show().nodes.at(receiver).site);
+  switch (reach_.find(now, receiver, output)) {
+    case ReachWatch::Finding::kSiteAnswers:
+      return {Air::State::kAbsent, node_.show().name_of(receiver) + " does not answer this desk"};
+    case ReachWatch::Finding::kSiteIsLost:
+      return {Air::State::kAbsent, site + " is down, or cut off from all that feed it"};
+    case ReachWatch::Finding::kUnknown:
+      break;
+  }
+  return {Air::State::kUnheard, site + " is down, or only cut off from this desk and still on air"};
 }
 
-/// The routers beside a receiver tell whether it is down, or only the way to it may be.
-Air AirWatch::air_without_report(MonoTime now, Id receiver) const {
-  const Site& hub = hub_of(receiver);
-  if (std::ranges::any_of(hub.routers, [&](Id router) { return node_.link(now, router).up; }))
-    return {Air::State::kAbsent, node_.show().name_of(receiver) + " does not answer this desk"};
-  return {Air::State::kUnheard, hub.name + " is down, or only cut off from this desk and still on air"};
-}
-
-std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, Id output) const {
+std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, const Output& output) const {
   const Following* following = lookup(receivers_, receiver);
   if (following == nullptr || (!following->report && now < following->since + kFirstAnswerWithin))
     return std::nullopt;
   if (!following->report || now >= following->report->asked + kTrueFor)
-    return air_without_report(now, receiver);
-  if (const Air* air = lookup(following->report->outputs, output)) return *air;
+    return air_without_report(now, receiver, output);
+  if (const Air* air = lookup(following->report->outputs, output.id)) return *air;
   return Air{Air::State::kAbsent,
              node_.show().name_of(receiver) + " does not have this output in its show file"};
 }
 
-/// Each receiver has viewers of its own, so the worst counts. Twins share theirs, and the better serves them.
-/// A venue has none, so its receiver speaks only for an output that goes nowhere else.
+/// Twins share their viewers, and the better serves them.
+std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Output& output) const {
+  auto air = air_at(now, receiver, output);
+  const NodeConfig& config = node_.show().nodes.at(receiver);
+  auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
+  if (!air || !twin) return std::nullopt;
+  const bool is_twin_better = twin->state < air->state && twin->state != Air::State::kUnheard;
+  return air->state == Air::State::kUnheard || is_twin_better ? twin : air;
+}
+
+/// Each receiver has viewers of its own, so the worst counts, and the cause tells of any that differ. A venue
+/// has none, so its receiver speaks only for an output that goes nowhere else.
 std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
   const auto is_return = [&](const Delivery& delivery) {
     return node_.show().is_at_venue(delivery.receiver);
   };
   const bool has_viewers = !std::ranges::all_of(output.deliveries, is_return);
   Air worst;
+  std::map<Air::State, std::vector<std::string>> receivers;
   for (const Delivery& delivery : output.deliveries) {
     if (has_viewers && is_return(delivery)) continue;
-    auto air = air_at(now, delivery.receiver, output.id);
-    const NodeConfig& receiver = node_.show().nodes.at(delivery.receiver);
-    const auto twin = receiver.has_twin() ? air_at(now, receiver.twin, output.id) : air;
-    if (!air || !twin) return std::nullopt;
-    if (air->state == Air::State::kUnheard ||
-        (twin->state < air->state && twin->state != Air::State::kUnheard))
-      air = twin;
+    const auto air = air_of_twins(now, delivery.receiver, output);
+    if (!air) return std::nullopt;
+    receivers[air->state].push_back(node_.show().name_of(delivery.receiver));
     if (air->state > worst.state) worst = *air;
   }
-  return output.deliveries.empty() ? Air{Air::State::kAbsent, "no receiver takes it"} : worst;
+  if (receivers.empty()) return Air{Air::State::kAbsent, "no receiver takes it"};
+  if (receivers.size() == 1) return worst;
+  constexpr std::array kWords{"On air at", "No report from", "Silent at", "Frozen at"};
+  worst.cause =
+      fmt::format("at {}: {}", fmt::join(receivers.extract(worst.state).mapped(), ", "), worst.cause);
+  for (const auto& [state, names] : receivers)
+    worst.cause += fmt::format(". {} {}", kWords.at(static_cast<std::size_t>(state)), fmt::join(names, ", "));
+  worst.is_partial = receivers.contains(Air::State::kOnAir) || receivers.contains(Air::State::kSilent);
+  return worst;
 }
 
 Id AirWatch::best_receiver(MonoTime now, const Output& output) const {
   const auto rank = [&](const Delivery& delivery) {
-    const auto air = air_at(now, delivery.receiver, output.id);
+    const auto air = air_at(now, delivery.receiver, output);
     return std::tuple(node_.show().is_at_venue(delivery.receiver),
                       air && (air->state == Air::State::kAbsent || air->state == Air::State::kUnheard),
                       node_.show().nodes.at(delivery.receiver).site != node_.self().site);
   };
   return std::ranges::min_element(output.deliveries, {}, rank)->receiver;
+}
+
+void AirWatch::ask_about_overdue(MonoTime now) {
+  std::vector<std::pair<Id, const Output*>> overdue;
+  for (const auto& [id, output] : node_.show().outputs) {
+    for (const Delivery& delivery : output.deliveries) {
+      const Following* following = lookup(receivers_, delivery.receiver);
+      if (following != nullptr && now >= following->heard + kOverdueAfter)
+        overdue.emplace_back(delivery.receiver, &output);
+    }
+  }
+  reach_.ask(now, overdue);
 }
 
 MonoTime AirWatch::poll(MonoTime now) {
@@ -100,13 +131,13 @@ MonoTime AirWatch::poll(MonoTime now) {
     return now >= receiver.second.until || !node_.show().nodes.contains(receiver.first);
   });
   const bool asks = now >= next_ask_;
-  if (asks) next_ask_ = now + kAskEvery;
+  if (asks) {
+    next_ask_ = now + kAskEvery;
+    ask_about_overdue(now);
+  }
   bool is_settled = true;
   for (const auto& [id, following] : receivers_) {
     is_settled = is_settled && (following.report || now >= following.since + kFirstAnswerWithin);
-    if (now >= following.heard + kOverdueAfter) {
-      for (const Id router : hub_of(id).routers) node_.keep(now, router, Attention::kActive);
-    }
     if (!asks && following.report) continue;
     node_.keep(now, id, Attention::kIdle);
     node_.send(now, id, Topic::kAirRequest, now);

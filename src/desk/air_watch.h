@@ -1,5 +1,6 @@
 #pragma once
 
+#include "desk/reach_watch.h"
 #include "node/air.h"
 #include "node/node.h"
 
@@ -8,7 +9,7 @@ namespace framelock {
 /// Asks receivers what they are handing on, for as long as someone is looking.
 class AirWatch {
  public:
-  explicit AirWatch(Node& node) : node_(node) {}
+  explicit AirWatch(Node& node);
 
   /// Follows a production's receivers for the next minute.
   void watch(MonoTime now, Id production);
@@ -16,6 +17,7 @@ class AirWatch {
   void when_settled(std::function<void()> done) { waiting_.push_back(std::move(done)); }
   /// False if it makes no sense.
   bool on_report(MonoTime now, const Message& message);
+  bool on_reach(MonoTime now, const Message& message) { return reach_.on_answer(now, message); }
   MonoTime poll(MonoTime now);
 
   /// A receiver that hands the output on, if any does, and if possible one in this hub.
@@ -32,13 +34,15 @@ class AirWatch {
     std::optional<AirReport> report;
   };
 
-  const Site& hub_of(Id receiver) const;
-  Air air_without_report(MonoTime now, Id receiver) const;
+  Air air_without_report(MonoTime now, Id receiver, const Output& output) const;
   /// Nothing, if it is too soon to say.
-  std::optional<Air> air_at(MonoTime now, Id receiver, Id output) const;
+  std::optional<Air> air_at(MonoTime now, Id receiver, const Output& output) const;
+  std::optional<Air> air_of_twins(MonoTime now, Id receiver, const Output& output) const;
   std::optional<Air> air_of(MonoTime now, const Output& output) const;
+  void ask_about_overdue(MonoTime now);
 
   Node& node_;
+  ReachWatch reach_;
   std::map<Id, Following> receivers_;
   MonoTime next_ask_ = MonoTime::min();
   MonoTime next_look_ = MonoTime::min();

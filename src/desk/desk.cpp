@@ -33,6 +33,8 @@ struct Desk::Parts {
       views.on_pulse(now, bulletin->production, std::move(bulletin->heartbeat));
     } else if (message.topic == Topic::kAir) {
       return air.on_report(now, message);
+    } else if (message.topic == Topic::kReach) {
+      return air.on_reach(now, message);
     } else if (message.topic == Topic::kSound) {
       return sound.on_message(message);
     } else if (message.topic == Topic::kPages) {

@@ -40,6 +40,8 @@ enum class Topic : std::uint8_t {
   kPages,           ///< Desk to router, and back.
   kTallyRequest,    ///< Venue to router.
   kTally,           ///< Router to venue.
+  kReachRequest,    ///< Desk to router or venue.
+  kReach,           ///< Router or venue to desk.
 };
 
 /// From the most paths to the fewest.

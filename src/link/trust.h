@@ -28,6 +28,7 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kDesk || role == Role::kRouter;
     case Topic::kStatusRequest:
     case Topic::kAirRequest:
+    case Topic::kReachRequest:
     case Topic::kHistoryRequest:
     case Topic::kSoundRequest:
     case Topic::kWatch:
@@ -55,6 +56,8 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kRouter || role == Role::kDesk;
     case Topic::kSourceStatus:
       return role == Role::kVenue || role == Role::kReceiver;
+    case Topic::kReach:
+      return role == Role::kRouter || role == Role::kVenue;
     case Topic::kTallyRequest:
       return role == Role::kVenue;
     case Topic::kReceiverReport:

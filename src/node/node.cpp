@@ -2,6 +2,7 @@
 
 #include "node/camera_use.h"
 #include "node/own_status.h"
+#include "node/reach.h"
 
 namespace framelock {
 
@@ -31,12 +32,28 @@ struct Node::Parts final : Mesh::Owner {
   void deliver(MonoTime now, const Message& message) override {
     if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
+    } else if (message.topic == Topic::kReachRequest) {
+      if (const auto request = decode<ReachRequest>(message.body))
+        node.send(now, message.from, Topic::kReach, Reach{*request, reaches(now, request->site)});
     } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
                              message.topic == Topic::kHistory)) {
       historian(now, message);
     } else if (message.topic != Topic::kCameraUse || !take_camera_use(message)) {
       node.on_message(now, message);
     }
+  }
+
+  /// Links that still seem to be up are watched closely, so that a later answer is soon sure. None is made.
+  bool reaches(MonoTime now, Id site) {
+    if (site == node.self().site) return true;
+    bool is_reached = false;
+    for (const auto& [id, peer] : mesh.peers()) {
+      if (peer.config == nullptr || peer.config->site != site || peer.config->role == Role::kDesk) continue;
+      if (!mesh.health(now, id).up) continue;
+      mesh.keep(now, id, Attention::kActive);
+      is_reached = true;
+    }
+    return is_reached;
   }
 
   /// False if it is for the role. A router that has yet to choose its own file has nothing to say of others'.

@@ -9,6 +9,7 @@
 #include "node/air.h"
 #include "node/camera_use.h"
 #include "node/heard.h"
+#include "node/reach.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
 #include "schedule/as_run.h"
@@ -47,6 +48,8 @@ void fuzz(Draws draws) {
         form<InHandMessage>(Topic::kInHand),
         form<MonoTime>(Topic::kAirRequest),
         form<AirReport>(Topic::kAir),
+        form<ReachRequest>(Topic::kReachRequest),
+        form<Reach>(Topic::kReach),
         form<SoundRequest>(Topic::kSoundRequest),
         form<SoundReport>(Topic::kSound),
     });

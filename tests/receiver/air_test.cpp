@@ -87,28 +87,88 @@ TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {
   EXPECT_EQ(state_after(400ms), kUnheard);
 }
 
-TEST(AirWatch, ASilentReceiverIsOffAirOnlyIfTheDeskReachesItsHub) {
-  Rig rig(three_hub_show());
-  const Output& output = rig.show->outputs.at(id_of(kOutput));
-  const Id receiver = output.deliveries.at(0).receiver;
-  ASSERT_EQ(rig.show->name_of(receiver), "london/receiver");
-  AirWatch watch(rig.start("madrid/desk"));
-  rig.start("london/r2");
-  const auto state_after = [&](Duration span, bool answers) {
+/// A desk in Madrid watches an output that London makes and hands on.
+class AirFromAfar : public testing::Test {
+ protected:
+  void start(const std::string& text) {
+    rig.emplace(text);
+    for (const char* venue : {"v1", "v2"}) rig->start(venue).idle = {id_of("london/r1"), id_of("london/r2")};
+    rig->start("london/r1");
+    rig->start("london/r2");
+    watch_.emplace(rig->start("madrid/desk"));
+    EXPECT_THAT(states(5s, true), testing::ElementsAre(kOnAir));
+  }
+  /// Those that it goes through.
+  std::vector<Air::State> states(Duration span, bool answers = false) {
+    std::vector<Air::State> states;
     for (Duration passed{}; passed < span; passed += 10ms) {
-      rig.world.run_for(10ms);
-      const MonoTime now = rig.machine("madrid/desk").now();
-      watch.watch(now, output.production);
-      if (answers) watch.on_report(now, {receiver, Topic::kAir, encode(AirReport{now, {{output.id, {}}}})});
-      watch.poll(now);
+      rig->world.run_for(10ms);
+      const MonoTime now = rig->machine("madrid/desk").now();
+      watch_->watch(now, id_of("world"));
+      const AirReport report{now - 300ms, {{id_of(kOutput), {}}}};
+      if (answers) watch_->on_report(now, {id_of("london/receiver"), Topic::kAir, encode(report)});
+      for (const Message& message : std::exchange(rig->node("madrid/desk").inbox, {}))
+        EXPECT_TRUE(watch_->on_reach(now, message));
+      watch_->poll(now);
+      const Air* air = lookup(*watch_->shared().get(), id_of(kOutput));
+      if (air != nullptr && (states.empty() || states.back() != air->state)) states.push_back(air->state);
     }
-    return watch.shared().get()->at(output.id).state;
+    return states;
+  }
+  void cut_london_from(const char* site) {
+    rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london"), .other = id_of(site)});
+  }
+  static std::string show_at(int delay_ms) {
+    return replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"router\"") +
+           "[network]\ndelay_ms = " + std::to_string(delay_ms);
+  }
+
+  std::optional<Rig> rig;
+
+ private:
+  std::optional<AirWatch> watch_;
+};
+
+TEST_F(AirFromAfar, ASilentReceiverIsOffAirIfItsHubAnswers) {
+  start(show_at(20));
+  EXPECT_THAT(states(800ms), testing::ElementsAre(kOnAir, kAbsent));
+}
+
+TEST_F(AirFromAfar, AHubThatOnlyTheDeskHasLostIsNeverOffAir) {
+  start(show_at(150));
+  cut_london_from("madrid");
+  EXPECT_THAT(states(800ms), testing::ElementsAre(kOnAir, kUnheard));
+  cut_london_from("v1");
+  EXPECT_THAT(states(15s), testing::ElementsAre(kUnheard));
+  rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("v2"), .other = id_of("madrid")});
+  EXPECT_THAT(states(15s), testing::ElementsAre(kUnheard));
+}
+
+TEST_F(AirFromAfar, AHubThatItsVenuesHaveLostTooIsOffAirWithinASecond) {
+  start(show_at(20));
+  rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london")});
+  EXPECT_EQ(states(1s).back(), kAbsent);
+  EXPECT_THAT(states(15s), testing::ElementsAre(kAbsent));
+}
+
+TEST(AirInTwoHubs, IsPartialOnlyWhileOneHasThePicture) {
+  Rig rig(replaced(three_hub_show(), "outputs = 3",
+                   R"(output = [{ name = "out1", deliver = ["london", "madrid"] }])"));
+  AirWatch watch(rig.start("london/desk"));
+  MonoTime now = rig.machine("london/desk").now();
+  watch.watch(now, id_of("world"));
+  const auto air_with = [&](Air::State london, Air::State madrid) {
+    now += 100ms;
+    for (const auto& [name, state] : {std::pair{"london/receiver", london}, {"madrid/receiver", madrid}})
+      watch.on_report(now,
+                      {id_of(name), Topic::kAir, encode(AirReport{now, {{id_of(kOutput), {state, "why"}}}})});
+    watch.poll(now);
+    return watch.shared().get()->at(id_of(kOutput));
   };
-  EXPECT_EQ(state_after(5s, true), kOnAir);
-  EXPECT_EQ(state_after(800ms, false), kAbsent);
-  EXPECT_EQ(state_after(5s, true), kOnAir);
-  rig.world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london"), .other = id_of("madrid")});
-  EXPECT_EQ(state_after(800ms, false), kUnheard);
+  EXPECT_EQ(air_with(kOnAir, kAbsent),
+            (Air{kAbsent, "at madrid/receiver: why. On air at london/receiver", 0, true}));
+  EXPECT_EQ(air_with(kFrozen, kAbsent), (Air{kAbsent, "at madrid/receiver: why. Frozen at london/receiver"}));
+  EXPECT_EQ(air_with(kFrozen, kFrozen), (Air{kFrozen, "why"}));
 }
 
 TEST(AirOfAReturn, CountsOnlyForAnOutputThatGoesNowhereElse) {

@@ -75,9 +75,9 @@ Sources lost_sources(const Output& output, const Switch& cut) {
 std::string report_air(const Air* air) {
   if (air == nullptr) return "null";
   constexpr std::array kStates{"on_air", "unheard", "silent", "frozen", "absent"};
-  return fmt::format(R"({{"state":"{}","cause":{},"frozen_on":{}}})",
+  return fmt::format(R"({{"state":"{}","cause":{},"frozen_on":{},"partial":{}}})",
                      kStates.at(static_cast<std::size_t>(air->state)), text_or_null(air->cause),
-                     air->frozen_on == 0 ? "null" : std::to_string(air->frozen_on));
+                     air->frozen_on == 0 ? "null" : std::to_string(air->frozen_on), air->is_partial);
 }
 
 Json describe_output(const Show& show, const Output& output) {

@@ -1,0 +1,61 @@
+#include "desk/reach_watch.h"
+
+namespace framelock {
+
+const Site& ReachWatch::site_of(Id receiver) const {
+  return node_.show().sites.at(node_.show().nodes.at(receiver).site);
+}
+
+std::vector<Id> ReachWatch::feeders_of(const Site& site, const Output& output) const {
+  const Show& show = node_.show();
+  const auto is_there = [&](Id node) { return show.nodes.at(node).site == site.id; };
+  std::vector<Id> feeders(output.replicas.begin(), output.replicas.end());
+  if (std::ranges::any_of(output.replicas, is_there)) {
+    for (const Id venue : show.productions.at(output.production).venues)
+      std::ranges::copy(show.sites.at(venue).gateways, std::back_inserter(feeders));
+  }
+  // A receiver that feeds a cascade is itself one of those that are asked about.
+  std::erase_if(feeders,
+                [&](Id node) { return is_there(node) || show.nodes.at(node).role == Role::kReceiver; });
+  return feeders;
+}
+
+void ReachWatch::ask(MonoTime now, const std::vector<std::pair<Id, const Output*>>& overdue) {
+  auto before = std::exchange(answers_, {});
+  for (const auto& [receiver, output] : overdue) {
+    const Site& site = site_of(receiver);
+    std::vector<Id> witnesses = feeders_of(site, *output);
+    std::ranges::copy(site.routers, std::back_inserter(witnesses));
+    for (const Id witness : witnesses) {
+      if (!answers_.try_emplace({site.id, witness}, before[{site.id, witness}]).second) continue;
+      node_.keep(now, witness, Attention::kIdle);
+      node_.send(now, witness, Topic::kReachRequest, ReachRequest{now, site.id});
+    }
+  }
+}
+
+bool ReachWatch::on_answer(MonoTime now, const Message& message) {
+  const auto reach = decode<Reach>(message.body);
+  if (!reach || reach->request.asked > now) return false;
+  std::optional<Reach>* held = lookup(answers_, std::pair(reach->request.site, message.from));
+  if (held != nullptr && (!*held || reach->request.asked > (*held)->request.asked)) *held = reach;
+  return true;
+}
+
+ReachWatch::Finding ReachWatch::find(MonoTime now, Id receiver, const Output& output) const {
+  const Site& site = site_of(receiver);
+  const auto count = [&](const std::vector<Id>& witnesses, bool is_reached) {
+    return std::ranges::count_if(witnesses, [&](Id witness) {
+      const std::optional<Reach>* held = lookup(answers_, std::pair(site.id, witness));
+      return held != nullptr && *held && (*held)->request.asked > now - true_for_ &&
+             (*held)->is_reached == is_reached;
+    });
+  };
+  if (count(site.routers, true) > 0) return Finding::kSiteAnswers;
+  // A desk that is cut off may still hear a few who are cut off with it, so most must agree.
+  const std::vector<Id> feeders = feeders_of(site, output);
+  const bool is_lost = count(feeders, true) == 0 && 2 * count(feeders, false) > std::ssize(feeders);
+  return is_lost ? Finding::kSiteIsLost : Finding::kUnknown;
+}
+
+}  // namespace framelock
