@@ -1,8 +1,9 @@
 // The engineer's page. It asks for the whole show's status, and only while it is open.
 
 /** @import {Desk} from "./desk.js" */
-/** @import {LoggedCut, Status} from "./types.js" */
-import { byId, make, setText, styled } from "./dom.js";
+/** @import {Status} from "./types.js" */
+import { AsRun } from "./as-run.js";
+import { byId, make, styled } from "./dom.js";
 import { Incidents } from "./incidents.js";
 import { Paths } from "./paths.js";
 import { fillTable } from "./tables.js";
@@ -35,6 +36,7 @@ const REPEAT_CAUSES = {
 
 export class Engineer {
   #desk;
+  #asRun;
   #incidents;
   #paths;
   #updatedAt = -Infinity;
@@ -46,27 +48,7 @@ export class Engineer {
     this.#desk = desk;
     this.#incidents = new Incidents(desk);
     this.#paths = new Paths(desk);
-    byId("download").onclick = () => this.#download();
-  }
-
-  async #download() {
-    const button = byId("download", HTMLButtonElement);
-    /** @param {string} className @param {string} text */
-    const say = (className, text) => byId("downloaded").replaceChildren(styled(className, text));
-    button.disabled = true;
-    try {
-      const { file, headers } = await this.#desk.download("/v1/as-run.csv?partial=1", (bytes) =>
-        say("note", `${(bytes / 1e6).toFixed(1)} MB so far`),
-      );
-      const link = make("a", { href: URL.createObjectURL(file), download: "as-run.csv" });
-      link.click();
-      URL.revokeObjectURL(link.href);
-      if (headers.has("as-run-missing")) say("warning", "Saved, but incomplete: see its last row.");
-      else say("note", "Saved.");
-    } catch (error) {
-      say("bad", `The download failed: ${error instanceof Error ? error.message : error}`);
-    }
-    button.disabled = false;
+    this.#asRun = new AsRun(desk);
   }
 
   async update() {
@@ -120,27 +102,9 @@ export class Engineer {
   }
 
   async #listAsRun() {
-    try {
-      /** @type {{cuts: LoggedCut[], missing: string[], next: string | null}} */
-      const { cuts, missing, next } = await (await this.#desk.get("/v1/as-run?limit=50&partial=1")).json();
-      setText(
-        "as-run-gap",
-        missing.length > 0 ? `Without ${missing.join(", ")}: no router of it answers.` : "",
-      );
-      if (missing.length === 0 || cuts.length > 0) this.#incidents.addCuts(cuts, !next);
-      const rows = cuts
-        .reverse()
-        .map(({ timecode, frame, output, cameras, operator, notice }) => [
-          this.#desk.timeOf({ frame, timecode }),
-          String(frame),
-          output,
-          cameras.join(" + "),
-          operator ?? `(${notice?.replace("_", " ")})`,
-        ]);
-      fillTable("as-run", ["Timecode", "Frame", "Output", "Cameras", "Operator"], rows);
-    } catch (error) {
-      byId("as-run").replaceChildren(styled("warning", String(error)));
-    }
+    const page = await this.#asRun.update();
+    if (page && (page.missing.length === 0 || page.cuts.length > 0))
+      this.#incidents.addCuts(page.cuts, !page.next);
   }
 }
 

@@ -30,6 +30,16 @@ export function nameCamera(camera) {
   return [oneLine(own), make("small", { title: venue }, venue)];
 }
 
+/** Layers that share a line have no room for venues, so like-named cameras end with theirs. @param {string[]} cameras */
+export function nameLayers(cameras) {
+  return cameras.flatMap((camera) => {
+    const [venue, own] = splitName(camera);
+    const [name, place] = nameCamera(camera);
+    const hasNamesake = cameras.some((other) => other !== camera && splitName(other)[1] === own);
+    return [hasNamesake ? oneLine(`${own} · ${venue}`) : name, place];
+  });
+}
+
 /** @param {{format: string}} level */
 export const channelsOf = ({ format }) => Number(format.split("/")[2]);
 /** AM824 may hold Dolby E, which is no signal to meter or hear. @param {{format: string}} level */

@@ -5,7 +5,7 @@
 import { troubleOf } from "./air.js";
 import { button, onPress, RowOrder } from "./controls.js";
 import { byId, make, refill, styled } from "./dom.js";
-import { nameCamera, oneLine, splitName } from "./names.js";
+import { nameLayers, oneLine, splitName } from "./names.js";
 
 /** The operator's own change of production moves no row unawares. */
 let listed = { production: "", order: new RowOrder() };
@@ -60,13 +60,13 @@ export function listOutputs(switcher) {
         ...(trouble ? [make("strong", { className: "off-air" }, trouble)] : []),
         ...(isAway ? [styled("breakaway", "BREAKAWAY")] : []),
       ),
-      make("p", { className: "bad" }, ...markFallback(lost), ...program.flatMap(nameCamera)),
+      make("p", { className: "bad" }, ...markFallback(lost), ...nameLayers(program)),
       make(
         "p",
         { className: setter ? "note" : "good" },
         ...(holder ? [styled("warning", `locked by ${holder}`)] : []),
         ...(setter ? [styled("setter", `${setter}:`)] : []),
-        ...preview.flatMap(nameCamera),
+        ...nameLayers(preview),
       ),
     ]);
   });

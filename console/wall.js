@@ -8,7 +8,7 @@ import { frozenOn, isStopped, showAir } from "./air.js";
 import { byId, make, oncePerRefresh, refill } from "./dom.js";
 import { Meter } from "./meter.js";
 import { paint } from "./multiviewer.js";
-import { nameCamera, oneLine, splitName } from "./names.js";
+import { nameLayers, oneLine, splitName } from "./names.js";
 import { Pictures } from "./pictures.js";
 import { programAt } from "./switcher.js";
 
@@ -115,7 +115,7 @@ class Monitor {
     const cameras = isStopped(output) ? frozenOn(output) : programAt(output, instant?.frame);
     // Viewers may well have the picture: a proxy takes a moment to come after a cut.
     paint(this.#canvas, instant, isStopped(output) ? [] : cameras, "NO PROXY");
-    refill(this.#source, cameras, () => cameras.flatMap(nameCamera));
+    refill(this.#source, cameras, () => nameLayers(cameras));
     for (const meter of this.#meters) meter.draw();
   }
 }

@@ -40,17 +40,17 @@ The worst comes first. Findings 1 to 3, 6, 7 and 9, and the cause in 4, were tri
 | 9 | A hub died. | "None: no twin receiver", under a production that was still on air elsewhere. | It names the receiver. |
 | 10 | An output was locked and broken away, on a tablet. | Its row's name shrank to "l c". | The name keeps half its line, and the lock is on the preview's. |
 
-NO REPORT has a price: from another hub, one that is really dead no longer reads OFF AIR. The desk cannot tell the two apart within a second, and the incident does
-a few seconds later. Asking a third hub's routers would, but needs a new message, and a show of two hubs has nobody to ask. The header is red either way.
+NO REPORT had a price: from another hub, one that was really dead no longer read OFF AIR. [What the trial left](console-trial-left.md) mends that, and the rest
+of this list but for its first line.
 
-## What is left
+## What was left
 
 - An output that is cut to a camera with no sound is SILENT on the console, and is no incident. An alarm would also fail `/health` for silence that is meant. The manual now says so.
-- A split screen's row and its caption on the wall have no room for venues, so like-named cameras of two venues read the same. The monitors name both.
-- A lossy path becomes an incident about 10 s late, and stands for over 25 s after it is mended, since the estimate of loss is slow.
-- An output with receivers in two hubs counts as OFF AIR when one is down. The cause names which.
-- In `framelock status`, SILENT is also the word for a node that does not answer.
-- Far from a hub, OFF AIR may show for a moment before NO REPORT, while the links are still being probed. This was not measured.
+- A split screen's row and its caption on the wall had no room for venues, so like-named cameras of two venues read the same.
+- A lossy path became an incident about 10 s late, and stood for over 25 s after it was mended.
+- An output with receivers in two hubs counted as OFF AIR when one was down.
+- In `framelock status`, SILENT was also the word for a node that does not answer.
+- Far from a hub, OFF AIR might show for a moment before NO REPORT, while the links were still being probed.
 
 ## The plan against the bytes
 

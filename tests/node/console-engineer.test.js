@@ -17,6 +17,7 @@ const CAMERAS = Array.from({ length: 24 }, (_, at) => `Super slow motion touchli
 const OUTPUTS = Array.from({ length: 15 }, (_, at) => `International clean feed ${at + 1}`);
 const [WORLD, HOST] = ["World feed", "Host broadcaster"];
 const FAR_HUB = ["r1", "r2", "r3", "receiver"].map((node) => `Frankfurt am Main/${node}`);
+const IN_TWO_HUBS = `${HOST}/${OUTPUTS[0]}`;
 const DESK = "london/desk";
 /** Few, so that a small machine can run it all. */
 const FPS = 10;
@@ -87,9 +88,10 @@ describe("the engineer's page", () => {
   before(async () => {
     /** @param {string} name @param {string} hub @param {string[]} venues */
     const production = (name, hub, venues) => {
-      const outputs = OUTPUTS.map(
-        (output, at) => `{ name = "${output}", initial = "${venues[at % venues.length]}/${CAMERAS[0]}" }`,
-      );
+      const outputs = OUTPUTS.map((output, at) => {
+        const hubs = `${name}/${output}` === IN_TWO_HUBS ? ["london", "Frankfurt am Main"] : [hub];
+        return `{ name = "${output}", initial = "${venues[at % venues.length]}/${CAMERAS[0]}", deliver = ${JSON.stringify(hubs)} }`;
+      });
       return `[[production]]\nname = "${name}"\nhub = "${hub}"\ndelay_ms = 600\nvenues = ${JSON.stringify(venues)}\noutput = [${outputs}]`;
     };
     const farHub = FAR_HUB.map(
@@ -196,9 +198,79 @@ describe("the engineer's page", () => {
     );
   });
 
+  test("the as-run log is searched by output, camera, operator and time, and the download follows", async () => {
+    const output = `${HOST}/${OUTPUTS[4]}`;
+    const [first, second] = [1, 2].map((place) => `${VENUES[6]}/${CAMERAS[place]}`);
+    await show.take(output, [first], {}, hostToken);
+    await sleep(1100);
+    const between = new Date().toISOString().slice(0, 19).replace(/:00$/, "");
+    // A cut is dated by its frame's capture, which may be a whole delay before the take.
+    await sleep(1000);
+    await show.take(output, [second]);
+    await tab.says("#as-run", second);
+    /** @param {Record<string, string>} fields */
+    const search = async (fields) => {
+      await tab.page.click("#as-run-search [type=reset]");
+      for (const [name, value] of Object.entries(fields))
+        await tab.page.fill(`#as-run-search [name=${name}]`, value);
+      await tab.page.click("#as-run-search >> text=Search");
+    };
+    /** @param {Record<string, string>} fields @param {string[]} cameras */
+    const finds = async (fields, cameras) => {
+      await search(fields);
+      const found = () => tab.page.locator("#as-run td:nth-child(4)").allInnerTexts();
+      await eventually(async () => String(await found()) === String(cameras));
+    };
+    await finds({ output }, [second, first]);
+    await finds({ camera: second }, [second]);
+    await finds({ output, until: between }, [first]);
+    await finds({ output, since: between }, [second]);
+    await search({ operator: "hots" });
+    await tab.says("#as-run .warning", "hots");
+    await finds({ operator: "host" }, [first]);
+    const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.page.click("#download")]);
+    const lines = fs
+      .readFileSync(await download.path(), "utf8")
+      .trimEnd()
+      .split("\n");
+    assert.match(lines[0], /^\uFEFFframe,/);
+    assert.deepEqual([lines.length, lines[1].includes(`"${first}"`)], [2, true]);
+    await screenshot("as-run");
+    await tab.page.click("#as-run-search [type=reset]");
+    await tab.says("#as-run", second);
+  });
+
+  test("a dead hub is off air, in part where another hub has the output, and its log is said to be missing", async () => {
+    const wall = new Tab(await browser.newPage({ viewport: { width: 1366, height: 900 } }));
+    await wall.page.goto(`${show.url}/#token=${show.token}&wall`);
+    await wall.says("#state", /^Live$/);
+    const monitor = `#wall figure[aria-label="${IN_TWO_HUBS}"]`;
+    await show.stop(FAR_HUB[3]);
+    await wall.says("#state", /^14 of 30 outputs OFF AIR, 1 OFF AIR IN PART$/);
+    await wall.says(`${monitor} .over-picture`, /OFF AIR IN PART.*at Frankfurt.*On air at london/);
+    await wall.says(`${monitor} p.note`, CAMERAS[0]);
+    await eventually(() => new RegExp(`${IN_TWO_HUBS} +OFF AIR IN PART`).test(show.succeed("status")));
+    if (process.env.FRAMELOCK_SCREENSHOTS)
+      await wall.page.screenshot({ path: path.join(process.env.FRAMELOCK_SCREENSHOTS, "in-part.png") });
+
+    await Promise.all(FAR_HUB.map((name) => show.stop(name)));
+    await wall.says(
+      `${monitor} .air:not(.over-picture)`,
+      /OFF AIR.*cut off from all that feed it.*Frozen at/,
+    );
+    await wall.says("#state", /^15 of 30 outputs OFF AIR$/);
+    await tab.says("#as-run-gap", `Without ${HOST}`);
+    await tab.page.click("#download");
+    await tab.says("#downloaded", "incomplete");
+    for (const name of FAR_HUB) show.start(name);
+    await wall.says("#state", /^Live$/);
+    await wall.page.close();
+    assert.deepEqual(wall.errors, []);
+  });
+
   test("a token sees only the incidents of its productions", async () => {
     const seen = JSON.stringify(await incidentsSince("2020-01-01T00:00:00Z", hostToken));
-    assert.doesNotMatch(seen, /Lisboa|World feed|london\/r/);
+    assert.doesNotMatch(seen, /Lisboa|World feed|london\/r\d/);
     for (const target of [`/v1/incidents?production=World%20feed`, `/v1/history?node=london/r1&peer=${DESK}`])
       assert.equal((await show.call(target, undefined, hostToken)).status, 403);
   });

@@ -50,7 +50,8 @@ function production(name, at) {
     const levels = [`{ ${STEREO} }`, ...(place === 1 ? [`{ ${SURROUND}, follow = "venue" }`] : [])];
     const isSplit = place === 3;
     const initial = JSON.stringify([camera(at, place % 4), ...(isSplit ? [camera(7, 0)] : [])]);
-    return `{ name = "${output}", layers = ${isSplit ? 2 : 1}, initial = ${initial}, sound = [${levels}] }`;
+    const fallback = place === 9 ? `, fallback = "bars"` : "";
+    return `{ name = "${output}", layers = ${isSplit ? 2 : 1}, initial = ${initial}, sound = [${levels}]${fallback} }`;
   });
   return `[[production]]\nname = "${name}"\ndelay_ms = 500\noutput = [${outputs}]
     [[production.salvo]]
@@ -156,6 +157,37 @@ describe("a match", () => {
     await tab.page.tap("#sounds [value=follow]");
     await tab.row(CLEAN).getByText("BREAKAWAY").waitFor({ state: "detached" });
     assert.ok(Number(name?.width) >= 100, `${name?.width} px`);
+  });
+
+  test("a split screen of like-named cameras tells their venues apart, on its row and on the wall", async () => {
+    const tab = await openTab();
+    await show.take(SCREEN, [camera(0, 0), camera(1, 0)]);
+    /** The ends of the names, which are never cut short. @param {string} line */
+    const endings = (line) => tab.page.locator(`${line} > .one-line > :last-child`).allInnerTexts();
+    const areVenues = async (/** @type {string} */ line) =>
+      /Madrid,.*Lisboa$/.test(String(await endings(line)));
+    await eventually(() => areVenues(`#outputs li[aria-label="${SCREEN}"] p.bad`));
+    await tab.page.click("nav >> text=Wall");
+    await eventually(() => areVenues(`${onWall(SCREEN)} p.note`));
+  });
+
+  test("a frozen output says so on its monitor, its row, the header and in status, and a fallback is in sight", async () => {
+    const tab = await openTab();
+    const last = `World feed/${OUTPUTS[9]}`;
+    for (const output of [CLEAN, last]) await show.take(output, [camera(6, 0)]);
+    await tab.says("#state", /^Live$/);
+    await show.stop(VENUES[6]);
+    try {
+      await tab.says("#state", /^1 of 10 outputs FROZEN/);
+      await tab.says("#troubles", `FALLBACK for ${camera(6, 0)}: ${OUTPUTS[9]}`);
+      await tab.says("#air", /FROZEN.*its source does not reach/);
+      await tab.row(CLEAN).getByText("FROZEN").waitFor();
+      await eventually(() => new RegExp(`${CLEAN} +FROZEN`).test(show.succeed("status")));
+    } finally {
+      show.start(VENUES[6]);
+    }
+    for (const output of [CLEAN, last]) await show.take(output, [camera(0, 0)]);
+    await tab.says("#state", /^Live$/);
   });
 
   test("the wall has every output with its picture and meters, and fits a laptop and a tablet", async () => {

@@ -1,0 +1,105 @@
+// The as-run log on the engineer's page: its newest cuts, a search, and the download.
+
+/** @import {Desk} from "./desk.js" */
+/** @import {LoggedCut} from "./types.js" */
+import { byId, make, refill, setText, styled } from "./dom.js";
+import { fillTable, MAX_ROWS } from "./tables.js";
+
+const NEWEST = 50;
+
+/** @typedef {{cuts: LoggedCut[], missing: string[], next: string | null}} LogPage */
+
+export class AsRun {
+  /** The search whose cuts are shown. Empty while the newest are. */
+  #search = new URLSearchParams();
+  #desk;
+
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.#desk = desk;
+    const form = byId("as-run-search", HTMLFormElement);
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      this.#search = new URLSearchParams();
+      for (const { name, type, value } of form.querySelectorAll("input")) {
+        if (value.trim()) this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
+      }
+      setText("download", this.#search.size > 0 ? "Download these as CSV" : "Download CSV");
+      byId("as-run").replaceChildren(styled("note", "Searching…"));
+      this.#list(this.#search, this.#search.size > 0 ? MAX_ROWS : NEWEST);
+    };
+    form.onreset = () => setTimeout(() => form.requestSubmit());
+    byId("download").onclick = () => this.#download();
+  }
+
+  /** The newest cuts, whatever is searched for. A search may read a month, so it is not made again unasked. */
+  update() {
+    const { show } = this.#desk;
+    const names = { output: show?.productions.flatMap(({ outputs }) => outputs), camera: show?.cameras };
+    for (const [kind, all = []] of Object.entries(names)) {
+      const values = all.map(({ name }) => name);
+      refill(byId(`${kind}-names`), values, () => values.map((value) => make("option", { value })));
+    }
+    return this.#list(new URLSearchParams(), NEWEST);
+  }
+
+  /** @param {URLSearchParams} search @param {number} limit */
+  async #list(search, limit) {
+    const isWanted = () => String(search) === String(this.#search);
+    try {
+      /** @type {LogPage} */
+      const page = await (await this.#desk.get(target("as-run", search, { limit: String(limit) }))).json();
+      if (isWanted()) this.#show(page);
+      return page;
+    } catch (error) {
+      if (isWanted()) byId("as-run").replaceChildren(styled("warning", String(error)));
+      return null;
+    }
+  }
+
+  /** @param {LogPage} page */
+  #show({ cuts, missing, next }) {
+    const notes = [
+      missing.length > 0 ? `Without ${missing.join(", ")}: no router of it answers.` : "",
+      next && this.#search.size > 0 ? `These are the newest ${cuts.length}. The download has all.` : "",
+    ];
+    setText("as-run-gap", notes.join(" ").trim());
+    const rows = cuts.map(({ timecode, frame, output, cameras, operator, notice }) => [
+      this.#desk.timeOf({ frame, timecode }),
+      String(frame),
+      output,
+      cameras.join(" + "),
+      operator ?? `(${notice?.replace("_", " ")})`,
+    ]);
+    fillTable("as-run", ["Timecode", "Frame", "Output", "Cameras", "Operator"], rows.reverse());
+  }
+
+  async #download() {
+    const button = byId("download", HTMLButtonElement);
+    /** @param {string} className @param {string} text */
+    const say = (className, text) => byId("downloaded").replaceChildren(styled(className, text));
+    button.disabled = true;
+    try {
+      const { file, headers } = await this.#desk.download(target("as-run.csv", this.#search), (bytes) =>
+        say("note", `${(bytes / 1e6).toFixed(1)} MB so far`),
+      );
+      const link = make("a", { href: URL.createObjectURL(file), download: "as-run.csv" });
+      link.click();
+      URL.revokeObjectURL(link.href);
+      if (headers.has("as-run-missing")) say("warning", "Saved, but incomplete: see its last row.");
+      else say("note", "Saved.");
+    } catch (error) {
+      say("bad", `The download failed: ${error instanceof Error ? error.message : error}`);
+    }
+    button.disabled = false;
+  }
+}
+
+/** A field for a time has no zone, and every time on the page is in UTC. @param {string} value */
+const inUtc = (value) => new Date(`${value}Z`).toISOString();
+
+/** @param {string} route @param {URLSearchParams} search @param {Record<string, string>} more */
+function target(route, search, more = {}) {
+  const parameters = [...search, ...Object.entries({ ...more, partial: "1" })];
+  return `/v1/${route}?${parameters.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
+}

@@ -1,0 +1,46 @@
+# What the console's trial left
+
+[The trial](console-trial.md) left a list of things that misled. Two needed a decision. A second reading of `src/incident` found four more.
+
+## A dead hub, or only a cut-off desk?
+
+A desk that reaches nothing of a hub cannot tell, and said NO REPORT of a hub that had lost its power. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Use the incidents that the desk already has. | An alarm needs a second, and is looked for and sent once a second. And facts are only accusations: a node that still reaches the hub says nothing. |
+| Ask a third hub's routers. | A show of two hubs has none. A hub that has lost the other hubs may also still be on air. |
+| Ask those who feed the hub. | Chosen. |
+
+The feeders are the output's replicas elsewhere and, if a replica is in that hub, the production's gateways. They have links to it already. If none reaches it,
+it has nothing live to air, whether it is down or not. Most must answer, since a desk may be cut off together with a few of them.
+
+The hub's own routers are asked too, and only their answer now shows that the desk reaches the hub. Before, that was the state of the link, which far away
+goes down later than a report grows old. In the simulator, a dead hub 20 ms away is OFF AIR within a second, and a cut at 150 ms is never OFF AIR.
+
+## When is a path lossy?
+
+The link's estimate follows the last 128 probes, and the incident smoothed that again. It is now a cumulative sum of the packets lost beyond 3%, to which one
+second adds or takes at most 1.5. A spell needs 5, so four bad seconds. It is dated from when the sum left zero to its last bad second.
+
+The first try counted only probes. Simulated, with 20 seeds, on a link with 25 probes a second that lost 10% for 12 s:
+
+| told after | seen to be over after | start and end wrong by | false spells in 10 hours on four paths, at 0.5% in bursts |
+| --- | --- | --- | --- |
+| 4 to 9 s | 5 to 7 s | at most 1 s | 0 |
+
+That was no mend, since most links of a venue have two probes a second. There, 10% took 16 to 62 s in eight runs. So the sender's own counts of media are
+used too, and come first. They are not used on a slow path, where late packets count as lost. Nor are they on a LAN, where a node that is short of cores loses them.
+
+One live drill, at 0.2 Mbit/s with 0.5% of background loss, lost 10% on a path for 11 s. The incident said 11% and 14 s. Another path lost 40%, and it said 37%.
+
+## The second reading
+
+| it said | the mend |
+| --- | --- |
+| "Tally is dark at ", with no venue | Lateness is named by its camera only if it has one. |
+| "Late frames from world/out1", once the cause was over | An effect is named as it would be alone, by its camera or its witness. |
+| "Cut the outputs that it hit", when it had hit none | Only if there is a cost. |
+| 20 s of frames, when the second router died 4 s after the first and both were back at 20 s | Frames are lost from when the last spare goes. |
+
+The engineer's page also had no search of the as-run log, which only the API and the command line had.
