@@ -43,4 +43,11 @@ One live drill, at 0.2 Mbit/s with 0.5% of background loss, lost 10% on a path f
 | "Cut the outputs that it hit", when it had hit none | Only if there is a cost. |
 | 20 s of frames, when the second router died 4 s after the first and both were back at 20 s | Frames are lost from when the last spare goes. |
 
+Two more came from reading the incidents of drills, whose paths have real delays, as the trial's had not.
+
+| drill | it said | the mend |
+| --- | --- | --- |
+| `hard-day`, a cut between two hubs | No link, and four paths down, since they came back one by one. | A lost link explains its own paths. |
+| `slow-router`, a second's delay at one hub | Eight incidents, two of which blamed the routers of the sound hubs. | Like troubles of one link's paths are one, and a slow path explains a slow router. |
+
 The engineer's page also had no search of the as-run log, which only the API and the command line had.

@@ -40,7 +40,8 @@ std::set<std::string> places_of(const Episode& episode) {
     case kLink:
       return {episode.things.begin(), episode.things.end()};
     case kPath:
-      return {site + "/" + episode.detail, episode.things.back() + "/" + episode.detail};
+      return {site + "/" + episode.detail, episode.things.back() + "/" + episode.detail,
+              site + "/" + episode.things.back() + "/" + fact.kind};
     case kCongestion:
       return {fact.subject};
     case kLateness:
@@ -78,6 +79,7 @@ class Detective {
 
   /// Null if nothing explains it.
   const Episode* cause_of(const Episode& effect) const {
+    if (const Episode* cause = cause_on_its_way(effect)) return cause;
     const Episode* best = nullptr;
     Likelihood best_likelihood;
     int place = 0;
@@ -104,6 +106,23 @@ class Detective {
 
  private:
   using Likelihood = std::tuple<bool, bool, bool, int>;
+
+  /// A trouble between two sites has no one suspect. A lost link takes its paths, and a slow path its
+  /// routers.
+  const Episode* cause_on_its_way(const Episode& effect) const {
+    const auto explains = [&](const Episode& like) {
+      const Episode* cause = episodes_.at(like, effect.start, kAtOnce);
+      return cause != nullptr && fits_in_time(*cause, effect) ? cause : nullptr;
+    };
+    if (effect.trouble == kPath) return explains({kLink, effect.things});
+    if (effect.trouble != kSlowRouter) return nullptr;
+    const std::set sites{first_part(effect.facts[0]->witness), first_part(effect.facts[0]->subject)};
+    for (int path = 1; path <= kMaxPaths; ++path) {
+      const Episode* cause = explains({kPath, {sites.begin(), sites.end()}, std::to_string(path)});
+      if (cause != nullptr && is_at_once(cause->start, effect.start)) return cause;
+    }
+    return nullptr;
+  }
 
   static std::vector<std::string> suspects_of(const Episode& effect) {
     if (effect.trouble == kCutOff || effect.trouble == kCrash)

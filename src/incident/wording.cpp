@@ -215,16 +215,19 @@ class Writer {
   void write_path() {
     // The carrier has failed at the site that all the links share.
     std::set<std::string> shared = things_;
+    std::set<std::string> numbers;
     std::int64_t fewest = fact_.context.fellows;
     for (const Episode* cause : causes_) {
+      numbers.insert(cause->detail);
       std::erase_if(shared,
                     [&](const std::string& site) { return std::ranges::count(cause->things, site) == 0; });
       fewest = std::min(fewest, sound_paths(*cause));
     }
     if (shared.empty()) shared = things_;
     incident_.subjects = {shared.begin(), shared.end()};
-    const std::string name = fact_.about == "0" ? "The LAN" : "Path " + fact_.about;
-    const bool is_one_link = causes_.size() == 1 && shared.size() == 2;
+    std::string name = fact_.about == "0" ? "The LAN" : "Path " + fact_.about;
+    if (numbers.size() > 1) name = fmt::format("Each of paths {}", fmt::join(numbers, ", "));
+    const bool is_one_link = shared.size() == 2 && things_.size() == 2;
     incident_.title =
         fmt::format(fmt::runtime(kind_.title),
                     fmt::format("{} {} {}", name, is_one_link ? "between" : "at", in_words(shared)));

@@ -177,8 +177,7 @@ TEST_F(OneFault, APathIsPoorWhileItIsSlowOrKeepsLosingButNotAfterOneBurst) {
     add("3", 0.02, second < 10 ? 0 : 20);
     add("4", 0.08, second / 4);
   });
-  EXPECT_THAT(titles(60), UnorderedElementsAre("Path 1 between london and v1 is slow or lossy",
-                                               "Path 2 between london and v1 is slow or lossy"));
+  EXPECT_EQ(only(60).title, "Each of paths 1, 2 between london and v1 is slow or lossy");
 }
 
 TEST_F(OneFault, ASpellOfLossIsSoonToldWithItsOwnTimesAndLoss) {
@@ -191,6 +190,24 @@ TEST_F(OneFault, ASpellOfLossIsSoonToldWithItsOwnTimesAndLoss) {
   EXPECT_EQ(only(24).start, kDawn + 20s);
   EXPECT_EQ(only(38).end, kDawn + 32s);
   EXPECT_THAT(only(100).cause, HasSubstr("Path 2 to london/r1 loses 10% of its packets."));
+}
+
+TEST_F(OneFault, PathsThatComeBackOneByOneArePartOfTheirLostLink) {
+  use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nsurvive = \"hub\""));
+  part(kLondon, {"madrid/r1", "madrid/r2", "madrid/r3"}, 10, 30);
+  raise("london/desk", 31, 32, {"path_down", "madrid/r2", "It is down.", "2", 21s});
+  EXPECT_THAT(titles(40), ElementsAre("No link between london and madrid"));
+}
+
+TEST_F(OneFault, AHubWhosePathsAreAllSlowIsOneIncidentThatBlamesNoOtherRouter) {
+  for (const char* far : {"london/r1", "madrid/r1"}) {
+    for (const char* path : {"1", "2", "3", "4"})
+      raise(far, 10, 60, {"path_poor", "oslo/r1", "It is slow.", path});
+    raise(far, 11, 60, {"router_slow", "oslo/r1", "It is slow."});
+    raise("oslo/r1", 11, 60, {"router_slow", far, "It is slow."});
+  }
+  EXPECT_EQ(only(30).title, "Each of paths 1, 2, 3, 4 at oslo is slow or lossy");
+  EXPECT_THAT(only(30).protection, ElementsAre("0 of 4 paths sound, and no spare."));
 }
 
 TEST_F(OneFault, DarkTallyNamesItsVenue) {
