@@ -12,7 +12,6 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::UnorderedElementsAre;
 
 const std::vector<std::string> kLondon{"london/r1", "london/r2", "london/r3", "london/receiver",
                                        "london/desk"};

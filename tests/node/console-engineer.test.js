@@ -1,12 +1,13 @@
 // The engineer's page and the incidents behind it, on a show of 192 cameras and 30 outputs with long names.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import path from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, Tab } from "./browser.js";
-import { eventually, ROUTERS, Show } from "./show.js";
+import { eventually, PROGRAM, ROUTERS, Show } from "./show.js";
 
 /** @import {Incident} from "../../console/types.js" */
 
@@ -370,5 +371,15 @@ describe("the engineer's page", () => {
     );
     await screenshot("tablet");
     fs.writeFileSync(show.file, good);
+  });
+
+  test("a show file that `framelock up` refuses shows too", async () => {
+    await Promise.all([...show.processes.keys()].map((name) => show.stop(name)));
+    const up = spawn("setpriv", ["--pdeathsig", "TERM", PROGRAM, "up", show.file], { stdio: "ignore" });
+    show.processes.set("up", up);
+    await show.live();
+    fs.appendFileSync(show.file, "\n[nonsense_under_up]");
+    show.signal("up", "SIGHUP");
+    await tab.says("#incidents article.stands", /The new show file is refused.*nonsense_under_up/s);
   });
 });
