@@ -32,14 +32,19 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
     meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
     Flow& flow = flows_[header.flow];
-    flow.replicas = replicas;
+    flow.first.id = replicas.first;
+    flow.standby.id = replicas.standby;
     flow.heard = last_arrival_ = arrived;
-    flow.has_read_first |= header.sender == replicas.first;
-    batch_cost_ = header.sender == replicas.first ? &flow.of_first : &flow.of_standby;
+    flow.of(header.sender).was_read = true;
+    batch_cost_ = &flow.of(header.sender).cost;
     batch_cost_->on_batch(packet);
   }
   batch_cost_->bytes_since += static_cast<double>(packet.payload_bytes());
   meter_.add_bytes(packet.payload_bytes());
+}
+
+void LoadControl::on_whole_frame(const PacketHeader& header) {
+  if (Flow* flow = lookup(flows_, header.flow)) flow->of(header.sender).has_delivered = true;
 }
 
 void LoadControl::Cost::on_batch(const Packet& first) {
@@ -55,9 +60,9 @@ void LoadControl::Cost::on_batch(const Packet& first) {
 void LoadControl::on_broken_frame(Id id, FrameNumber frame) {
   budget_.on_broken_frame();
   const Flow* flow = lookup(flows_, id);
-  if (flow == nullptr || budget_.is_open() || flow->of_standby.newest < frame) return;
-  if (++frames_not_saved_[flow->replicas.standby] >= kMostFramesNotSaved)
-    limited_.insert(flow->replicas.standby);
+  if (flow == nullptr || budget_.is_open() || flow->second().cost.newest < frame) return;
+  if (++frames_not_saved_[flow->second().id] >= kMostFramesNotSaved)
+    limited_.insert(flow->second().id);
 }
 
 std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
@@ -82,10 +87,15 @@ std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
 bool LoadControl::follow_silences(ShowTime now, Duration period) {
   const Duration patience = scaled(period, 1.5 / std::min(budget_.copies(), 1.0)) + queue_;
   for (auto& [id, flow] : flows_) {
-    if (!std::exchange(flow.has_read_first, false)) continue;
-    Router& router = routers_[flow.replicas.first];
-    if (now - router.read > patience) router.back = now;
-    flow.first_read = router.read = now;
+    for (Replica* replica : {&flow.first, &flow.standby}) {
+      if (!std::exchange(replica->was_read, false)) continue;
+      replica->read = now;
+      if (std::exchange(replica->has_delivered, false)) replica->delivered = now;
+      if (replica != &flow.lead()) continue;
+      Router& router = routers_[replica->id];
+      if (now - router.read > patience) router.back = now;
+      router.read = now;
+    }
   }
   const bool has_stop = std::ranges::any_of(routers_, [&](const auto& entry) {
     return now - entry.second.read > patience && now - entry.second.read < kCatchUpTime;
@@ -93,11 +103,24 @@ bool LoadControl::follow_silences(ShowTime now, Duration period) {
   bool has_changed = has_stop && now >= catching_up_until_;
   if (has_stop) catching_up_until_ = now + kCatchUpTime;
   for (auto& [id, flow] : flows_) {
-    const Router* standby = lookup(routers_, flow.replicas.standby);
-    const bool has_stopped_too = standby != nullptr && now - standby->read < Allowance::kLife &&
-                                 (now - standby->read > period || now - standby->back < period);
-    const bool is_needed = now - flow.first_read > patience && (flow.is_standby_needed || !has_stopped_too);
-    has_changed |= std::exchange(flow.is_standby_needed, is_needed) != is_needed;
+    const Replica& lead = flow.lead();
+    const Router* second = lookup(routers_, flow.second().id);
+    const bool has_stopped_too = second != nullptr && now - second->read < Allowance::kLife &&
+                                 (now - second->read > period || now - second->back < period);
+    const bool is_failing = now - (budget_.is_overloaded() ? lead.read : lead.delivered) > patience ||
+                            (meter_.is_slow(now, lead.id) && !meter_.is_slow(now, flow.second().id));
+    const bool is_needed = is_failing && (flow.second_needed_since || !has_stopped_too);
+    if (is_needed != flow.second_needed_since.has_value()) {
+      flow.second_needed_since = is_needed ? std::optional(now) : std::nullopt;
+      has_changed = true;
+    } else if (is_needed && flow.second().delivered > *flow.second_needed_since && !getenv("NOSWAP")) {
+      flow.standby_leads_since = flow.standby_leads_since ? std::nullopt : std::optional(now);
+      flow.second_needed_since.reset();
+      has_changed = true;
+    } else if (flow.standby_leads_since && now - *flow.standby_leads_since > kLongSilence && flow.first.read == now && !meter_.is_slow(now, flow.first.id)) {
+      flow.standby_leads_since.reset();
+      has_changed = true;
+    }
   }
   return has_changed;
 }
@@ -149,17 +172,22 @@ std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
   const bool is_catching_up = copies < kRoomForTwo && now < catching_up_until_;
   std::map<Id, Allowances> allowances;
   for (const auto& [id, flow] : flows_) {
-    const auto [first, standby] = flow.replicas;
-    if (limited_.contains(first))
-      allowances[first].push_back({id, now, pace, queue(now), false, flow.shed_turns});
-    if (!limited_.contains(standby)) continue;
-    const double dearer = std::max(flow.of_standby.mean / std::max(flow.frame_bytes(), 1.0), 1.0);
-    const double left = (flow.is_standby_needed ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
-    const bool is_spare = !flow.is_standby_needed && (left < 1 || is_catching_up);
-    // Half of what is left over is kept for the first replica's resends, and all while it catches up.
-    const double spare = is_catching_up || budget_.is_overloaded() ? 0 : left / 2;
-    allowances[standby].push_back({id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns});
+    for (const Replica* replica : {&flow.first, &flow.standby}) {
+      if (!limited_.contains(replica->id)) continue;
+      const bool has_pace = replica == &flow.lead() || flow.second_needed_since;
+      const double dearer = std::max(replica->cost.mean / std::max(flow.frame_bytes(), 1.0), 1.0);
+      const double left = (has_pace ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
+      const bool is_spare = !has_pace && (left < 1 || is_catching_up);
+      // Half of what is left over is kept for the lead's resends, and all while it catches up.
+      const double spare = is_catching_up || budget_.is_overloaded() ? 0 : left / 2;
+      allowances[replica->id].push_back({id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns});
+    }
   }
+  if (getenv("DBG")) { //DBG
+    printf("%.3f c=%.2f %s q=%.1f cu=%d", fmod(to_seconds(now.time_since_epoch()), 100), copies, budget_.is_overloaded() ? "OVER" : "", to_seconds(queue(now)) * 1e3, is_catching_up); //DBG
+    for (const auto& [id, f] : flows_) printf(" [%02x%s%s>%02x%s%s%s]", unsigned(f.lead().id) & 255, meter_.is_slow(now, f.lead().id) ? "s" : "", limited_.contains(f.lead().id) ? "" : "!", unsigned(f.second().id) & 255, meter_.is_slow(now, f.second().id) ? "s" : "", limited_.contains(f.second().id) ? "" : "!", f.second_needed_since ? " N" : ""); //DBG
+    puts(""); //DBG
+  } //DBG
   return allowances;
 }
 

@@ -18,6 +18,8 @@ class LoadControl {
 
   /// Any packet of a picture from one of its replicas, which may yet be forged.
   void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas);
+  /// That packet was the last that its frame needed.
+  void on_whole_frame(const PacketHeader& header);
   /// A frame of that flow was repeated, though part of it had come.
   void on_broken_frame(Id id, FrameNumber frame);
   /// Returns what to tell each replica. Call it after reading packets, and at least once a period.
@@ -38,17 +40,26 @@ class LoadControl {
 
     void on_batch(const Packet& first);
   };
+  struct Replica {
+    Id id{};
+    Cost cost;
+    bool was_read = false;  ///< Since the last poll.
+    bool has_delivered = false;
+    ShowTime read;
+    ShowTime delivered;  ///< When it last made a frame whole.
+  };
   struct Flow {
-    Replicas replicas;
-    Cost of_first;
-    Cost of_standby;
+    Replica first;
+    Replica standby;
     ShowTime heard;  ///< When a packet last arrived.
-    bool has_read_first = false;
-    ShowTime first_read;  ///< When one of the first replica's was last read.
-    bool is_standby_needed = false;
+    std::optional<ShowTime> standby_leads_since;
+    std::optional<ShowTime> second_needed_since;
     std::uint32_t shed_turns = 0;  ///< As in Allowance.
 
-    double frame_bytes() const { return of_first.mean > 0 ? of_first.mean : of_standby.mean; }
+    Replica& of(Id sender) { return sender == first.id ? first : standby; }
+    const Replica& lead() const { return standby_leads_since ? standby : first; }
+    const Replica& second() const { return standby_leads_since ? first : standby; }
+    double frame_bytes() const { return first.cost.mean > 0 ? first.cost.mean : standby.cost.mean; }
   };
   /// A router that is the first replica of some output here, and so should be heard in every period.
   struct Router {

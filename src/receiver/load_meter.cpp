@@ -14,6 +14,10 @@ constexpr Duration kUsualSpell = 5s;
 constexpr Duration kFarJitter = 6ms;
 /// A queue that comes from nothing to this would be far longer by the end of the period.
 constexpr Duration kSuddenQueue = 8ms;
+/// No queue lets one batch pass another. By less than this, it may be the senders' own doing.
+constexpr Duration kOvertaken = 5ms;
+/// A sender that was overtaken has a slow way of its own, so its waits say nothing of the queue for this long.
+constexpr Duration kSlowFor = 250ms;
 constexpr double kBoundless = std::numeric_limits<double>::infinity();
 
 }  // namespace
@@ -23,16 +27,13 @@ void LoadMeter::begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrive
 }
 
 std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
-  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) {
-    batch.taken = std::max(batch.taken, now - InterruptModerator::kUsualHoldoff);
-    if (batch.path == kLan)
-      newest_due_ = std::clamp(newest_due_, std::min(batch.sent + usual_way(batch), now), now);
+  if (now >= spell_ends_) {
+    spell_ends_ = now + kUsualSpell;
+    for (auto& [sender, usual] : usual_) usual = {.before = usual.current};
   }
-  const Batch* last = batches_.empty() || batches_.back().path != kLan ? nullptr : &batches_.back();
-  last_wait_ = last != nullptr ? last->taken - last->sent - usual_way(*last) : 0ns;
-  // One that was overtaken shows a slow router, and holding back the standby is the worst answer to that.
-  const bool is_in_order = last != nullptr && last->sent + usual_way(*last) + kSuddenQueue > newest_due_;
-  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue && is_in_order;
+  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) time(now, batch);
+  last_wait_ = !batches_.empty() && is_near(now, batches_.back()) ? batches_.back().wait() : 0ns;
+  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue;
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;
@@ -45,40 +46,43 @@ std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
   return load;
 }
 
-Duration LoadMeter::usual_way(const Batch& batch) const {
-  const auto known = usual_.find({batch.sender, batch.path});
-  const Usual usual = known != usual_.end() ? known->second : Usual{};
-  return std::min({usual.current, usual.before, batch.taken - batch.sent});
+/// A queue keeps its order. So a batch that was overtaken was held up elsewhere, until the other had left.
+void LoadMeter::time(ShowTime now, Batch& batch) {
+  batch.taken = std::max(batch.taken, now - InterruptModerator::kUsualHoldoff);
+  Usual& usual = usual_[{batch.sender, batch.path}];
+  usual.current = std::min(usual.current, batch.taken - batch.sent);
+  batch.way = std::min(usual.current, usual.before);
+  const bool is_far = batch.path != kLan;
+  batch.queued = std::max(std::min(newest_due_, now), batch.sent + batch.way + (is_far ? kFarJitter : 0ns));
+  if (is_far) return;
+  newest_due_ = batch.queued;
+  newest_sent_ = std::max(std::min(newest_sent_, now), batch.sent);
+  if (newest_sent_ - batch.sent >= kOvertaken) overtaken_[batch.sender] = now;
+}
+
+bool LoadMeter::is_slow(ShowTime now, Id sender) const {
+  const auto overtaken = overtaken_.find(sender);
+  return overtaken != overtaken_.end() && std::chrono::abs(now - overtaken->second) < kSlowFor;
+}
+
+bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
+  return batch.path == kLan && !is_slow(now, batch.sender);
 }
 
 LoadSample LoadMeter::sum_up(ShowTime now) {
-  if (now >= spell_ends_) {
-    spell_ends_ = now + kUsualSpell;
-    for (auto& [sender, usual] : usual_) usual = {.before = usual.current};
-  }
-  for (const Batch& batch : batches_) {
-    Duration& least = usual_[{batch.sender, batch.path}].current;
-    least = std::min(least, batch.taken - batch.sent);
-  }
-
   LoadSample load{.standing = Duration::max()};
   std::map<Id, Duration> longest;
   // Packets from another hub are timed only if there are none from this one, which show a queue far better.
-  const bool has_near = std::ranges::count(batches_, kLan, &Batch::path) > 0;
+  const bool has_near = std::ranges::any_of(batches_, [&](const Batch& batch) { return is_near(now, batch); });
   std::map<Id, bool> have_all_waited;  // For each of the others.
-  ShowTime newest;
   for (Batch& batch : batches_) {
-    const bool is_far = batch.path != kLan;
-    const Duration way = usual_way(batch);
-    // A queue keeps its order. So one that was overtaken was held up elsewhere, until the other had left.
-    batch.sent = std::max(newest, batch.sent + way + (is_far ? kFarJitter : 0ns));
-    const Duration wait = std::max(batch.taken - batch.sent, 0ns);
-    if (is_far && has_near) {
+    const Duration wait = batch.wait();
+    if (has_near ? !is_near(now, batch) : batch.path == kLan) {
       have_all_waited.try_emplace(batch.sender, true).first->second &= wait > kNoise;
+      if (batch.path == kLan) batch.queued = std::max(batch.queued, batch.taken - load.last);
       continue;
     }
-    newest = batch.sent;
-    if (is_far) load.way = std::max(load.way, way);
+    if (batch.path != kLan) load.way = std::max(load.way, batch.way);
     load.standing = std::min(load.standing, wait);
     load.last = wait;
     load.longest = std::max(load.longest, wait);
@@ -89,7 +93,7 @@ LoadSample LoadMeter::sum_up(ShowTime now) {
     if (have_waited) load.senders.insert(sender);
   }
   // A queue here holds up every sender. If one is spared, the trouble is the others' own.
-  if (std::ranges::any_of(longest, [](const auto& entry) { return entry.second <= kNoise; }))
+  if (longest.empty() || std::ranges::any_of(longest, [](const auto& entry) { return entry.second <= kNoise; }))
     return {.burst_rate = kBoundless, .rate = kBoundless};
   load.burst_rate = rate_beyond(load.standing);
   load.rate = rate_beyond(0ns);
@@ -102,8 +106,8 @@ double LoadMeter::rate_beyond(Duration wait) const {
   ShowTime last = last_taken_;
   for (const Batch& batch : batches_) {
     bytes += static_cast<double>(batch.bytes);
-    if (batch.taken - batch.sent <= wait + kNoise) continue;
-    busy += std::max(batch.taken - std::max(last, batch.sent + wait), 0ns);
+    if (batch.wait() <= wait + kNoise) continue;
+    busy += std::max(batch.taken - std::max(last, batch.queued + wait), 0ns);
     last = std::max(last, batch.taken);
   }
   return busy > 0ns ? bytes / to_seconds(busy) : kBoundless;

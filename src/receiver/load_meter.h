@@ -40,6 +40,8 @@ class LoadMeter {
   std::optional<LoadSample> poll(ShowTime now, Duration period);
   /// Of the batch that was last read, if that came over the LAN in this period.
   Duration last_wait() const { return last_wait_; }
+  /// Whether a sender in this hub has lately been overtaken, as no queue at this end would allow.
+  bool is_slow(ShowTime now, Id sender) const;
   /// The standing wait has proved to be a longer way, and no queue.
   void forget_usual_delays() { usual_.clear(); }
 
@@ -50,6 +52,10 @@ class LoadMeter {
     ShowTime sent;
     ShowTime taken;  ///< Its arrival, or later if the thread was behind.
     std::size_t bytes = 0;
+    Duration way{};   ///< What it usually takes.
+    ShowTime queued;  ///< The soonest that it can have joined the queue.
+
+    Duration wait() const { return std::max(taken - queued, 0ns); }
   };
   /// The least delay in this spell and the one before, which includes the difference between the clocks.
   struct Usual {
@@ -57,14 +63,17 @@ class LoadMeter {
     Duration before = Duration::max();
   };
 
-  Duration usual_way(const Batch& batch) const;
+  void time(ShowTime now, Batch& batch);
+  bool is_near(ShowTime now, const Batch& batch) const;
   LoadSample sum_up(ShowTime now);
   double rate_beyond(Duration wait) const;
 
   std::vector<Batch> batches_;
   std::size_t read_ = 0;
   ShowTime last_taken_;  ///< Before `batches_`.
-  ShowTime newest_due_;  ///< When the newest batch from this hub would have come, had it not waited.
+  ShowTime newest_due_;  ///< When the newest batch would have come, had it not waited.
+  ShowTime newest_sent_;
+  std::map<Id, ShowTime> overtaken_;  ///< When each sender in this hub last was.
   Duration last_wait_{};
   ShowTime period_ends_;
   bool was_long_ = false;  ///< A wait in the last period.

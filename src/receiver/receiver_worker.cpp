@@ -94,6 +94,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
       kit_.counters.add(Count::kUntimely);
     } else if (const FrameSlot* slot = merger_.take(now, packet, window_)) {
       if (header.scan == 0) seen.taken_by = &*slot->assembly;
+      if (slot->assembly->has_enough()) load_.on_whole_frame(header);
       const ShowTime time = kit_.timebase.show(now);
       feed->nacks.on_packet(time, header.frame());
       next_asking_ = std::min(next_asking_, feed->next_asking = time);
