@@ -23,7 +23,8 @@ The last column names what a later entry has replaced.
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. | One of its signs, by [congestion-machine](congestion-machine.md). |
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
-| [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | |
+| [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
+| [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
 
 | twins | | replaced |
@@ -64,6 +65,7 @@ The last column names what a later entry has replaced.
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
+| [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |

@@ -99,5 +99,4 @@ A receiver that sees one long wait cuts its measuring period short and holds bac
 A queue keeps its order, so the meter now asks whether the late batch was overtaken by one that left 8 ms or more after it. If so, it is no sudden queue.
 
 Six runs side by side on one busy machine lost 139, 98 and 120 frames without that rule, and 16, 10 and 16 with it. Three earlier runs with it lost 13, 0 and 26.
-So it is a part of the mend. The rest is probably a period in which the slow router alone is heard, which still looks like a queue; that was not traced.
-The figures in [performance](../docs/performance.md) were taken before this rule.
+So it is a part of the mend. The rest is probably a period in which the slow router alone is heard, which still looks like a queue. [sick-replica](sick-replica.md) has the whole cause, and the rest of the mend.

@@ -29,6 +29,8 @@ struct Allowance {
   /// Goes up when it is this output's turn to shed a frame that cannot wait for the pace. Outputs that all
   /// shed at once would leave the port idle.
   std::uint32_t shed_turns = 0;
+  /// Bursts have overflowed the receiver's queue, so every frame is spread out at the pace.
+  bool is_smooth = false;
 };
 
 /// Topic::kAllowances.

@@ -18,8 +18,8 @@ struct Air {
   State state = State::kOnAir;
   std::string cause;
   FrameNumber frozen_on = 0;  ///< The frame that is being repeated, if that is known.
-  bool is_partial =
-      false;  ///< A desk's finding: viewers at another receiver fare better, and have the picture.
+  /// A desk's finding: viewers at another receiver fare better, and have the picture.
+  bool is_partial = false;
 
   bool operator==(const Air&) const = default;
 };

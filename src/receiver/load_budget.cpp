@@ -35,6 +35,9 @@ bool LoadBudget::update(const LoadSample& load, double one_copy) {
   const bool has_overrun = has_broken_frame_ && std::max(latest.standing, recent_[1].standing) <= kKeptQueue;
   overrun_ = std::max(scaled(overrun_, kOverrunKept),
                       has_overrun ? std::min(load.longest - Allowance::kInWindow, kMostOverrun) : 0ns);
+  const bool has_overflowed = std::exchange(may_have_overflowed_, false) && load.longest > kKeptQueue;
+  periods_since_overflow_ = has_overflowed ? 0 : std::min(periods_since_overflow_ + 1, kSmoothPeriods);
+  const double before = copies_;
   const bool is_harmful = std::exchange(has_broken_frame_, false) && latest.standing > LoadMeter::kNoise;
   if (!steady_ && (is_growing || is_harmful)) {
     steady_ = latest;
@@ -56,6 +59,8 @@ bool LoadBudget::update(const LoadSample& load, double one_copy) {
   steady_ ? drain(load.way) : follow_bursts();
   // It may only be a hiccup, so at first only the standby is held back.
   if (load.is_sudden) copies_ = std::min(copies_, std::max(latest.burst_copies, Allowance::kCatchingUp));
+  // Smooth frames wait nowhere, which would soon pass for room.
+  if (is_smooth()) copies_ = std::min(copies_, std::max(before, Allowance::kCatchingUp));
   copies_ = std::clamp(copies_, kLeastCopies, kOpen);
   return !is_no_queue;
 }

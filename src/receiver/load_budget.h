@@ -16,14 +16,22 @@ class LoadBudget {
 
   /// `one_copy` is in bytes a second. Returns false if the standing wait has proved to be no queue.
   [[nodiscard]] bool update(const LoadSample& load, double one_copy);
-  /// Part of a frame never came, or came too late.
-  void on_broken_frame() { has_broken_frame_ = true; }
+  /// Part of a frame never came, or came too late. `may_be_overflow` is false if its sender is to blame.
+  void on_broken_frame(bool may_be_overflow) {
+    has_broken_frame_ = true;
+    may_have_overflowed_ |= may_be_overflow;
+  }
 
   double copies() const { return copies_; }
   bool is_overloaded() const { return steady_.has_value(); }
+  /// Bursts have lately overflowed the queue, so frames must be spread out.
+  bool is_smooth() const { return periods_since_overflow_ < kSmoothPeriods; }
   bool is_open() const { return copies_ >= kOpen; }
 
  private:
+  /// Only a burst can show whether the queue has room again, and each such trial may cost two periods.
+  static constexpr int kSmoothPeriods = 50;
+
   struct Period {
     double burst_copies = kOpen;
     double copies = kOpen;
@@ -37,10 +45,12 @@ class LoadBudget {
   double copies_ = kOpen;
   std::array<Period, 3> recent_;  ///< The newest first.
   bool has_broken_frame_ = false;
+  bool may_have_overflowed_ = false;
   /// Set while overloaded: the first period in which the queue was as long as it is now.
   std::optional<Period> steady_;
   double capacity_ = kOpen;  ///< While overloaded.
   Duration overrun_{};       ///< Of the window, by a burst. It is drained as a queue would be.
+  int periods_since_overflow_ = kSmoothPeriods;
   unsigned periods_drained_ = 0;
   double step_ = 0;  ///< By which share it last grew.
 };

@@ -7,7 +7,8 @@ namespace {
 constexpr Duration kGone = 300ms;
 /// A port that lets short bursts through looks quicker than it is, so this is well over two.
 constexpr double kRoomForTwo = 3;
-constexpr Duration kCatchUpTime = 300ms;
+/// What is left for the second replica at a port with room for just two copies.
+constexpr double kLeastSecondPace = 2 - Allowance::kCatchingUp;
 constexpr Duration kLongLag = 10ms;
 /// A thread that is behind reads again within this.
 constexpr Duration kNextRead = 1ms;
@@ -32,19 +33,14 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
     meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
     Flow& flow = flows_[header.flow];
-    flow.first.id = replicas.first;
-    flow.standby.id = replicas.standby;
+    flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
-    flow.of(header.sender).was_read = true;
-    batch_cost_ = &flow.of(header.sender).cost;
+    replicas_.on_batch(header.flow, replicas, header.sender);
+    batch_cost_ = header.sender == replicas.first ? &flow.of_first : &flow.of_standby;
     batch_cost_->on_batch(packet);
   }
   batch_cost_->bytes_since += static_cast<double>(packet.payload_bytes());
   meter_.add_bytes(packet.payload_bytes());
-}
-
-void LoadControl::on_whole_frame(const PacketHeader& header) {
-  if (Flow* flow = lookup(flows_, header.flow)) flow->of(header.sender).has_delivered = true;
 }
 
 void LoadControl::Cost::on_batch(const Packet& first) {
@@ -58,11 +54,12 @@ void LoadControl::Cost::on_batch(const Packet& first) {
 /// A short queue hides in the jitter of a standby in another hub. But if its copies do not save the frames
 /// either, it is no sounder than the first replica.
 void LoadControl::on_broken_frame(Id id, FrameNumber frame) {
-  budget_.on_broken_frame();
+  replicas_.on_broken_frame(id);
+  budget_.on_broken_frame(!replicas_.breaks_only_one_router());
   const Flow* flow = lookup(flows_, id);
-  if (flow == nullptr || budget_.is_open() || flow->second().cost.newest < frame) return;
-  if (++frames_not_saved_[flow->second().id] >= kMostFramesNotSaved)
-    limited_.insert(flow->second().id);
+  if (flow == nullptr || budget_.is_open() || flow->of_standby.newest < frame) return;
+  if (++frames_not_saved_[flow->replicas.standby] >= kMostFramesNotSaved)
+    limited_.insert(flow->replicas.standby);
 }
 
 std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
@@ -77,56 +74,24 @@ std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
   const bool is_silent =
       !limited_.empty() && (has_emptied || now - told_ > 2 * period) && now - measured_ < kLongSilence;
   if (has_emptied || (is_silent && !load)) queue_ = {};
-  if (!follow_silences(now, period) && !load && !is_silent) return {};
+  if (!watch_replicas(now, period) && !load && !is_silent) return {};
   told_ = now;
   return share_out(now);
 }
 
-/// A standby takes the first replica's part while that is silent. If both have stopped, the first gets time
-/// to come back too, since two copies of all that is late would not fit.
-bool LoadControl::follow_silences(ShowTime now, Duration period) {
+bool LoadControl::watch_replicas(ShowTime now, Duration period) {
+  using enum ReplicaWatch::Proof;
   const Duration patience = scaled(period, 1.5 / std::min(budget_.copies(), 1.0)) + queue_;
-  for (auto& [id, flow] : flows_) {
-    for (Replica* replica : {&flow.first, &flow.standby}) {
-      if (!std::exchange(replica->was_read, false)) continue;
-      replica->read = now;
-      if (std::exchange(replica->has_delivered, false)) replica->delivered = now;
-      if (replica != &flow.lead()) continue;
-      Router& router = routers_[replica->id];
-      if (now - router.read > patience) router.back = now;
-      router.read = now;
-    }
-  }
-  const bool has_stop = std::ranges::any_of(routers_, [&](const auto& entry) {
-    return now - entry.second.read > patience && now - entry.second.read < kCatchUpTime;
-  });
-  bool has_changed = has_stop && now >= catching_up_until_;
-  if (has_stop) catching_up_until_ = now + kCatchUpTime;
-  for (auto& [id, flow] : flows_) {
-    const Replica& lead = flow.lead();
-    const Router* second = lookup(routers_, flow.second().id);
-    const bool has_stopped_too = second != nullptr && now - second->read < Allowance::kLife &&
-                                 (now - second->read > period || now - second->back < period);
-    const bool is_failing = now - (budget_.is_overloaded() ? lead.read : lead.delivered) > patience ||
-                            (meter_.is_slow(now, lead.id) && !meter_.is_slow(now, flow.second().id));
-    const bool is_needed = is_failing && (flow.second_needed_since || !has_stopped_too);
-    if (is_needed != flow.second_needed_since.has_value()) {
-      flow.second_needed_since = is_needed ? std::optional(now) : std::nullopt;
-      has_changed = true;
-    } else if (is_needed && flow.second().delivered > *flow.second_needed_since && !getenv("NOSWAP")) {
-      flow.standby_leads_since = flow.standby_leads_since ? std::nullopt : std::optional(now);
-      flow.second_needed_since.reset();
-      has_changed = true;
-    } else if (flow.standby_leads_since && now - *flow.standby_leads_since > kLongSilence && flow.first.read == now && !meter_.is_slow(now, flow.first.id)) {
-      flow.standby_leads_since.reset();
-      has_changed = true;
-    }
-  }
-  return has_changed;
+  const bool is_port_at_fault = budget_.is_overloaded() || budget_.is_smooth() || lacks_room();
+  return replicas_.poll(now, period, patience, is_port_at_fault ? kAnyPacket : kWholeFrame);
 }
 
 void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load) {
-  std::erase_if(flows_, [&](const auto& entry) { return last_arrival_ - entry.second.heard > kForgotten; });
+  std::erase_if(flows_, [&](const auto& entry) {
+    const bool is_forgotten = last_arrival_ - entry.second.heard > kForgotten;
+    if (is_forgotten) replicas_.forget(entry.first);
+    return is_forgotten;
+  });
   if (!budget_.update(load, one_copy(period))) meter_.forget_usual_delays();
   // One that is growing fast is already longer than any packet has yet shown.
   const Duration growth = std::max(load.last - std::exchange(last_wait_, load.last), 0ns);
@@ -169,25 +134,24 @@ double LoadControl::one_copy(Duration period) const {
 std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
   const double copies = budget_.copies();
   const double pace = std::max(std::min(copies, Allowance::kCatchingUp), copies / 2);
-  const bool is_catching_up = copies < kRoomForTwo && now < catching_up_until_;
+  const bool is_catching_up = copies < kRoomForTwo && replicas_.is_catching_up(now);
   std::map<Id, Allowances> allowances;
   for (const auto& [id, flow] : flows_) {
-    for (const Replica* replica : {&flow.first, &flow.standby}) {
-      if (!limited_.contains(replica->id)) continue;
-      const bool has_pace = replica == &flow.lead() || flow.second_needed_since;
-      const double dearer = std::max(replica->cost.mean / std::max(flow.frame_bytes(), 1.0), 1.0);
+    const auto [first, standby] = flow.replicas;
+    // A slow replica still fills the port, so the two change places, if the standby can then keep up.
+    const bool is_first_slow = meter_.is_slow(now, first) && pace >= flow.standby_dearer();
+    const auto allow = [&](Id replica, bool has_pace, double dearer) {
+      if (!limited_.contains(replica)) return;
       const double left = (has_pace ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
-      const bool is_spare = !has_pace && (left < 1 || is_catching_up);
-      // Half of what is left over is kept for the lead's resends, and all while it catches up.
-      const double spare = is_catching_up || budget_.is_overloaded() ? 0 : left / 2;
-      allowances[replica->id].push_back({id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns});
-    }
+      const bool is_spare = !has_pace && (left < kLeastSecondPace || is_catching_up);
+      // Half of what is left over is kept for the other's resends, and all while it catches up.
+      const double spare = is_catching_up || budget_.is_overloaded() || budget_.is_smooth() ? 0 : left / 2;
+      allowances[replica].push_back(
+          {id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns, budget_.is_smooth()});
+    };
+    allow(first, !is_first_slow, 1);
+    allow(standby, replicas_.is_standby_needed(id) || is_first_slow, flow.standby_dearer());
   }
-  if (getenv("DBG")) { //DBG
-    printf("%.3f c=%.2f %s q=%.1f cu=%d", fmod(to_seconds(now.time_since_epoch()), 100), copies, budget_.is_overloaded() ? "OVER" : "", to_seconds(queue(now)) * 1e3, is_catching_up); //DBG
-    for (const auto& [id, f] : flows_) printf(" [%02x%s%s>%02x%s%s%s]", unsigned(f.lead().id) & 255, meter_.is_slow(now, f.lead().id) ? "s" : "", limited_.contains(f.lead().id) ? "" : "!", unsigned(f.second().id) & 255, meter_.is_slow(now, f.second().id) ? "s" : "", limited_.contains(f.second().id) ? "" : "!", f.second_needed_since ? " N" : ""); //DBG
-    puts(""); //DBG
-  } //DBG
   return allowances;
 }
 

@@ -4,22 +4,20 @@
 
 #include "media/decryptor.h"
 #include "receiver/load_budget.h"
+#include "receiver/replica_watch.h"
 
 namespace framelock {
 
 class LoadControl {
  public:
-  struct Replicas {
-    Id first{};
-    Id standby{};
-  };
+  using Replicas = ReplicaWatch::Replicas;
 
   explicit LoadControl(Decryptor& decryptor) : decryptor_(decryptor) {}
 
   /// Any packet of a picture from one of its replicas, which may yet be forged.
   void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas);
   /// That packet was the last that its frame needed.
-  void on_whole_frame(const PacketHeader& header);
+  void on_whole_frame(const PacketHeader& header) { replicas_.on_whole_frame(header.flow, header.sender); }
   /// A frame of that flow was repeated, though part of it had come.
   void on_broken_frame(Id id, FrameNumber frame);
   /// Returns what to tell each replica. Call it after reading packets, and at least once a period.
@@ -40,35 +38,20 @@ class LoadControl {
 
     void on_batch(const Packet& first);
   };
-  struct Replica {
-    Id id{};
-    Cost cost;
-    bool was_read = false;  ///< Since the last poll.
-    bool has_delivered = false;
-    ShowTime read;
-    ShowTime delivered;  ///< When it last made a frame whole.
-  };
   struct Flow {
-    Replica first;
-    Replica standby;
-    ShowTime heard;  ///< When a packet last arrived.
-    std::optional<ShowTime> standby_leads_since;
-    std::optional<ShowTime> second_needed_since;
+    Replicas replicas;
+    Cost of_first;
+    Cost of_standby;
+    ShowTime heard;                ///< When a packet last arrived.
     std::uint32_t shed_turns = 0;  ///< As in Allowance.
 
-    Replica& of(Id sender) { return sender == first.id ? first : standby; }
-    const Replica& lead() const { return standby_leads_since ? standby : first; }
-    const Replica& second() const { return standby_leads_since ? first : standby; }
-    double frame_bytes() const { return first.cost.mean > 0 ? first.cost.mean : standby.cost.mean; }
-  };
-  /// A router that is the first replica of some output here, and so should be heard in every period.
-  struct Router {
-    ShowTime read;
-    ShowTime back;  ///< From its last silence.
+    double frame_bytes() const { return of_first.mean > 0 ? of_first.mean : of_standby.mean; }
+    /// The bytes of the standby's copy, in frames. From another hub it has parity too.
+    double standby_dearer() const { return std::max(of_standby.mean / std::max(frame_bytes(), 1.0), 1.0); }
   };
 
   void on_load(ShowTime now, Duration period, const LoadSample& load);
-  bool follow_silences(ShowTime now, Duration period);
+  bool watch_replicas(ShowTime now, Duration period);
   void deal_shed_turns(Duration period);
   bool is_in_load(const Flow& flow) const;
   double one_copy(Duration period) const;
@@ -78,8 +61,8 @@ class LoadControl {
   Decryptor& decryptor_;
   LoadMeter meter_;
   LoadBudget budget_;
+  ReplicaWatch replicas_;
   std::map<Id, Flow> flows_;
-  std::map<Id, Router> routers_;
   /// Of the batch that is being read: its sender, flow, stamp and arrival.
   std::tuple<Id, Id, std::uint32_t, ShowTime> batch_;
   Cost* batch_cost_ = nullptr;  ///< What that batch adds to.
@@ -94,7 +77,6 @@ class LoadControl {
   Duration queue_{};
   Duration last_wait_{};  ///< At the end of the period before.
   ShowTime measured_;
-  ShowTime catching_up_until_;
   ShowTime told_;
   ShowTime tell_until_;
 };

@@ -14,9 +14,10 @@ constexpr Duration kUsualSpell = 5s;
 constexpr Duration kFarJitter = 6ms;
 /// A queue that comes from nothing to this would be far longer by the end of the period.
 constexpr Duration kSuddenQueue = 8ms;
-/// No queue lets one batch pass another. By less than this, it may be the senders' own doing.
+/// No queue lets one sender's batch pass another's. By less than this, it may be an error of their clocks.
 constexpr Duration kOvertaken = 5ms;
-/// A sender that was overtaken has a slow way of its own, so its waits say nothing of the queue for this long.
+/// A sender that was overtaken has a slow way of its own, so its waits say nothing of the queue for this
+/// long.
 constexpr Duration kSlowFor = 250ms;
 constexpr double kBoundless = std::numeric_limits<double>::infinity();
 
@@ -54,15 +55,18 @@ void LoadMeter::time(ShowTime now, Batch& batch) {
   batch.way = std::min(usual.current, usual.before);
   const bool is_far = batch.path != kLan;
   batch.queued = std::max(std::min(newest_due_, now), batch.sent + batch.way + (is_far ? kFarJitter : 0ns));
+  if (batch.sent > newest_.sent || newest_.sent > now) newest_ = batch;
   if (is_far) return;
   newest_due_ = batch.queued;
-  newest_sent_ = std::max(std::min(newest_sent_, now), batch.sent);
-  if (newest_sent_ - batch.sent >= kOvertaken) overtaken_[batch.sender] = now;
+  if (newest_.sender != batch.sender && newest_.sent - batch.sent >= kOvertaken)
+    overtaken_[batch.sender] = now;
 }
 
 bool LoadMeter::is_slow(ShowTime now, Id sender) const {
-  const auto overtaken = overtaken_.find(sender);
-  return overtaken != overtaken_.end() && std::chrono::abs(now - overtaken->second) < kSlowFor;
+  const auto is_recent = [&](const auto& entry) { return std::chrono::abs(now - entry.second) < kSlowFor; };
+  const auto recent = std::ranges::find_if(overtaken_, is_recent);
+  return recent != overtaken_.end() && recent->first == sender &&
+         std::ranges::count_if(overtaken_, is_recent) == 1;
 }
 
 bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
@@ -72,13 +76,15 @@ bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
 LoadSample LoadMeter::sum_up(ShowTime now) {
   LoadSample load{.standing = Duration::max()};
   std::map<Id, Duration> longest;
-  // Packets from another hub are timed only if there are none from this one, which show a queue far better.
-  const bool has_near = std::ranges::any_of(batches_, [&](const Batch& batch) { return is_near(now, batch); });
+  // Packets from another hub are timed only if no near ones came, which show a queue far better.
+  const bool has_near =
+      std::ranges::any_of(batches_, [&](const Batch& batch) { return is_near(now, batch); });
   std::map<Id, bool> have_all_waited;  // For each of the others.
   for (Batch& batch : batches_) {
     const Duration wait = batch.wait();
     if (has_near ? !is_near(now, batch) : batch.path == kLan) {
       have_all_waited.try_emplace(batch.sender, true).first->second &= wait > kNoise;
+      // A slow sender's bytes fill the queue, but it has waited there no longer than the batch before.
       if (batch.path == kLan) batch.queued = std::max(batch.queued, batch.taken - load.last);
       continue;
     }
@@ -93,7 +99,8 @@ LoadSample LoadMeter::sum_up(ShowTime now) {
     if (have_waited) load.senders.insert(sender);
   }
   // A queue here holds up every sender. If one is spared, the trouble is the others' own.
-  if (longest.empty() || std::ranges::any_of(longest, [](const auto& entry) { return entry.second <= kNoise; }))
+  if (longest.empty() ||
+      std::ranges::any_of(longest, [](const auto& entry) { return entry.second <= kNoise; }))
     return {.burst_rate = kBoundless, .rate = kBoundless};
   load.burst_rate = rate_beyond(load.standing);
   load.rate = rate_beyond(0ns);

@@ -38,9 +38,11 @@ class LoadMeter {
   void add_bytes(std::size_t bytes) { batches_.back().bytes += bytes; }
   /// The thread has read all batches so far. Returns a result once in each period that brought any.
   std::optional<LoadSample> poll(ShowTime now, Duration period);
-  /// Of the batch that was last read, if that came over the LAN in this period.
+  /// Of the batch that was last read, if that is near and came in this period.
   Duration last_wait() const { return last_wait_; }
-  /// Whether a sender in this hub has lately been overtaken, as no queue at this end would allow.
+  /// Whether a sender in this hub has lately been overtaken, as no queue at this end would allow, and no
+  /// other has. Several that are slow have full ports of their own, which a budget relieves as it does this
+  /// one.
   bool is_slow(ShowTime now, Id sender) const;
   /// The standing wait has proved to be a longer way, and no queue.
   void forget_usual_delays() { usual_.clear(); }
@@ -64,6 +66,7 @@ class LoadMeter {
   };
 
   void time(ShowTime now, Batch& batch);
+  /// From this hub, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
   LoadSample sum_up(ShowTime now);
   double rate_beyond(Duration wait) const;
@@ -71,8 +74,8 @@ class LoadMeter {
   std::vector<Batch> batches_;
   std::size_t read_ = 0;
   ShowTime last_taken_;  ///< Before `batches_`.
-  ShowTime newest_due_;  ///< When the newest batch would have come, had it not waited.
-  ShowTime newest_sent_;
+  ShowTime newest_due_;  ///< When the newest batch from this hub would have come, had it not waited.
+  Batch newest_;         ///< The one that left last.
   std::map<Id, ShowTime> overtaken_;  ///< When each sender in this hub last was.
   Duration last_wait_{};
   ShowTime period_ends_;

@@ -9,8 +9,8 @@ constexpr Duration kInHand = 4ms;
 constexpr Duration kNackTime = 8ms;
 /// So much of a frame is worth sending out of turn, since it saves the rest.
 constexpr double kSmallRepair = 0.5;
-/// In frames.
-constexpr int kLongestLine = 3;
+/// Of frames that wait their turn. It is less than the reach of a lease.
+constexpr Duration kLongestLine = 60ms;
 constexpr double kMostDebt = 1.5;
 constexpr int kMostIdleSheds = 2;
 constexpr std::size_t kBatchesInFrame = 10;
@@ -119,6 +119,7 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
   }
   std::erase_if(ration.settled, [&](const auto& entry) { return entry.second <= now; });
   const Duration period = kit_.rate.period();
+  const FrameNumber longest_line = std::max<FrameNumber>(kLongestLine / period, 1);
   const double pace = ration.allowance.pace;
   const Duration queue = std::max(ration.allowance.queue - (now - ration.given), 0ns);
   // A shorter one is over within the window, even for a frame that leaves as late as it may.
@@ -151,8 +152,8 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
     const MonoTime last_start = transmission.deadline + (may_hurry ? 0ns : Allowance::kInWindow - needs);
     // Below a pace of one, some must be. Doing it early leaves the later frames time for a resend.
     const bool gives_way = pace < 1 && !is_repair && start <= now + kEarly &&
-                           ration.waiting.rbegin()->first >= frame + kLongestLine &&
-                           now > transmission.deadline - kLongestLine * period;
+                           ration.waiting.rbegin()->first >= frame + longest_line &&
+                           now > transmission.deadline - kLongestLine;
     // An allowance is renewed every period. After a stop, whatever was spare is needed for catching up.
     const bool is_spare = ration.allowance.is_spare;
     const bool has_no_room = is_spare && (ration.debt > 0 || pace == 0 || now - ration.given > 2 * period);
@@ -168,7 +169,7 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
     }
     if (start > now + kEarly) return std::min({start, last_start + 1ns, ration.lapses});
     // While all is well a frame keeps its usual pace. That is what shows the receiver how much room there is.
-    if (pace < Allowance::kCatchingUp || now < ration.behind_until) {
+    if (pace < Allowance::kCatchingUp || now < ration.behind_until || ration.allowance.is_smooth) {
       const MonoTime paced = std::min(now + time_for(size, kSmallRepair), transmission.deadline - kInHand);
       transmission.finish_by = std::max(transmission.finish_by, paced);
       split_batches(transmission);

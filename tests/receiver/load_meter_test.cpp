@@ -6,6 +6,7 @@ namespace framelock {
 namespace {
 
 constexpr Duration kPeriod = 20ms;
+constexpr ShowTime kStart = ShowTime{} + 1h;
 constexpr Id kFirst{1};
 constexpr Id kStandby{2};
 
@@ -18,10 +19,9 @@ class LoadMeterTest : public testing::Test {
   }
 
   std::optional<LoadSample> take(Id sender, Duration sent, Duration arrived) {
-    const ShowTime start = ShowTime{} + 1h;
-    meter_.begin_batch(sender, kLan, start + sent, start + arrived);
+    meter_.begin_batch(sender, kLan, kStart + sent, kStart + arrived);
     meter_.add_bytes(1000);
-    return meter_.poll(start + arrived, kPeriod);
+    return meter_.poll(kStart + arrived, kPeriod);
   }
 
   LoadMeter meter_;
@@ -33,6 +33,16 @@ TEST_F(LoadMeterTest, ALongWaitInOrderIsASuddenQueue) {
 
 TEST_F(LoadMeterTest, ABatchThatWasOvertakenIsNoSuddenQueue) {
   EXPECT_FALSE(take(kFirst, 62ms, 112ms).has_value());
+}
+
+TEST_F(LoadMeterTest, ASenderThatWasOvertakenIsNotTimedEvenWhenItAloneIsHeard) {
+  take(kFirst, 62ms, 112ms);
+  take(kStandby, 121ms, 121ms);
+  const std::optional<LoadSample> load = take(kFirst, 122ms, 150ms);
+  EXPECT_GT(load.value_or(LoadSample{}).rate, 1e12);
+  EXPECT_TRUE(meter_.is_slow(kStart + 150ms, kFirst));
+  EXPECT_FALSE(meter_.is_slow(kStart + 150ms, kStandby));
+  EXPECT_FALSE(meter_.is_slow(kStart + 500ms, kFirst));
 }
 
 }  // namespace

@@ -82,12 +82,13 @@ INSTANTIATE_TEST_SUITE_P(Receiver, TenthTooMuch,
                                          R"(do = "slow_threads", extra_us = 60)"));
 
 /// Four cameras and outputs of 30 Mbit/s. The events last for 400 frames, and each leaves a port a tenth
-/// short of its usual load, or with no slack of one copy.
+/// short of its usual load, which with no slack is two copies. NoSlack is a tenth short of even one.
 struct Overload {
   std::string name;
   std::string production;
   std::vector<std::string> events;
   std::string hubs = R"({ name = "a", workers = 1 })";
+  std::string fps = "50";
 };
 void PrintTo(const Overload& overload, std::ostream* out) { *out << overload.name; }
 
@@ -99,10 +100,10 @@ void expect_to_cost_at_most(int repeats, const Overload& overload) {
   spdlog::set_level(spdlog::level::off);
   std::string events;
   for (const std::string& event : overload.events) events += "{ at_s = 0.5, for_s = 2, " + event + " },";
-  const Outcome outcome =
-      play(drill::parse_drill(fmt::format(R"(
+  const Outcome outcome = play(
+      drill::parse_drill(fmt::format(R"(
       duration_s = 3
-      video = {{ mbps = 30 }}
+      video = {{ mbps = 30, fps = "{}" }}
       venue = [{{ name = "v1", cameras = 4 }}]
       hub = [{}]
       network = {{ delay_ms = [25, 50] }}
@@ -110,7 +111,7 @@ void expect_to_cost_at_most(int repeats, const Overload& overload) {
       expect = {{ max_repeats = {} }}
       production = [{{ name = "home", outputs = 4, {} }}]
       event = [{}])",
-                                          overload.hubs, repeats, overload.production, events)));
+                                     overload.fps, overload.hubs, repeats, overload.production, events)));
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
   EXPECT_LT(outcome.dark_after_events, 200ms);
 }
@@ -125,6 +126,7 @@ INSTANTIATE_TEST_SUITE_P(
     Ports, TenthTooMuchInAnyLayout,
     testing::Values(
         Overload{"NoSlack", "slack_ms = 0", {limit("a/receiver", 120)}},
+        Overload{"ShortDelayAndShortQueue", "delay_ms = 90", {limit("a/receiver", 238) + ", queue_ms = 5"}},
         Overload{"FarStandby",
                  R"(delay_ms = 300, hub = "a", survive = "hub", deliver = ["a"])",
                  {limit("a/receiver", 125)},
@@ -137,6 +139,13 @@ INSTANTIATE_TEST_SUITE_P(
                  "delay_ms = 200",
                  {limit("a/r1", 109), limit("a/r2", 120), limit("a/r3", 109)}}),
     testing::PrintToStringParamName());
+
+// A lease then has only two frames, so a replica cannot wait for a line of three before it sheds one.
+TEST(TenthTooMuchAt30FramesASecond, CostsUnder15PercentOfFramesBehindAShortQueue) {
+  expect_to_cost_at_most(
+      35,
+      {.production = "delay_ms = 200", .events = {limit("a/receiver", 119) + ", queue_ms = 5"}, .fps = "30"});
+}
 
 // Shares for its neighbours take up to two fifths of what a router sends, so its outputs lack more than a
 // tenth.
@@ -182,6 +191,40 @@ INSTANTIATE_TEST_SUITE_P(
                     R"(do = "jitter", node = "a/receiver", inbound = true, extra_ms = 15)",
                     R"(do = "loss", node = "a/receiver", inbound = true, loss = 0.05)",
                     R"(do = "limit", node = "a/r1", one_way = true, mbps = 40)"));
+
+/// A fault of each router in turn, each amid a burst of warm takes, while the receiver's budget is not open.
+class SickRouter : public testing::TestWithParam<std::tuple<std::string, std::vector<std::string>>> {};
+
+TEST_P(SickRouter, CostsNoFrameThoughTheReceiverLimitsItsReplicas) {
+  spdlog::set_level(spdlog::level::off);
+  const auto& [port, faults] = GetParam();
+  std::string events = fmt::format(R"({{ at_s = 0, node = "a/receiver", inbound = true, {} }})", port);
+  for (int router = 1; router <= 3; ++router) {
+    const double at_s = 2.2 * router - 1.5;
+    events += fmt::format(R"(, {{ at_s = {}, for_s = 0.5, do = "burst", switches = 20 }})", at_s - 0.1);
+    for (const std::string& fault : faults)
+      events += fmt::format(R"(, {{ at_s = {}, for_s = 0.7, node = "a/r{}", {} }})", at_s, router, fault);
+  }
+  const Outcome outcome = play(drill::parse_drill(fmt::format(R"(
+      duration_s = 6.2
+      video = {{ mbps = 10 }}
+      venue = [{{ name = "v1", cameras = 4 }}]
+      hub = [{{ name = "a", workers = 1 }}]
+      operators = {{ count = 6 }}
+      production = [{{ name = "home", outputs = 4, carry = "all" }}]
+      event = [{}])",
+                                                              events)));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
+// A LAN that jitters looks like a port with little room. The real port has room for 3.2 copies.
+INSTANTIATE_TEST_SUITE_P(
+    Ports, SickRouter,
+    testing::Combine(testing::Values(R"(do = "jitter", extra_ms = 3)",
+                                     R"(do = "limit", mbps = 140, queue_ms = 20)"),
+                     testing::Values(std::vector<std::string>{R"(do = "delay", extra_ms = 40)",
+                                                              R"(do = "jitter", extra_ms = 30)"},
+                                     std::vector<std::string>{R"(do = "loss", loss = 0.3)"})));
 
 TEST(OverloadedRouters, KeepMostFrames) {
   const Outcome outcome =
