@@ -68,6 +68,15 @@ class Jury {
     for (auto* tally : {&of_node_, &of_site_}) {
       for (auto& [key, accusers] : *tally) accusers.sum_up();
     }
+    for (const FactPtr& fact : facts) {
+      if (!fact->context.has_onlookers || fact->context.role > Role::kRouter || !is_unanswered(*fact))
+        continue;
+      unanswered_[first_part(fact->witness)][first_part(fact->subject)].add(fact->start,
+                                                                            end_of(*fact, now) + 1ms);
+    }
+    for (auto& [near, sites] : unanswered_) {
+      for (auto& [far, accusers] : sites) accusers.sum_up();
+    }
   }
 
   Episode judge(const Fact& fact) const {
@@ -78,19 +87,23 @@ class Jury {
       return count(of_node_, node, kAnywhere, fact) -
              (by_onlookers ? count(of_node_, node, other_end, fact) : 0);
     };
-    const double subject = against(fact.subject, near);
-    double witness = against(fact.witness, far);
     // Few miss a receiver or desk whose whole hub is cut off, so its routers stand for it.
-    if (const Hub* hub = lookup(hubs_, near);
-        hub != nullptr && near != far && hub->size > 0 && hub->routers.size() >= hub->size) {
+    const auto with_its_hub = [&](const std::string& node, const std::string& other_end) {
+      const Hub* hub = lookup(hubs_, first_part(node));
+      if (hub == nullptr || near == far || hub->size == 0 || hub->routers.size() < hub->size)
+        return against(node, other_end);
       std::vector<double> counts;
-      for (const std::string& router : hub->routers) counts.push_back(against(router, far));
+      for (const std::string& router : hub->routers) counts.push_back(against(router, other_end));
       std::ranges::sort(counts, std::greater());
-      witness = std::max(witness, counts[hub->size - 1]);
-    }
+      return std::max(against(node, other_end), counts[hub->size - 1]);
+    };
+    const double subject = with_its_hub(fact.subject, near);
+    const double witness = with_its_hub(fact.witness, far);
     if (witness > subject + kHalf) return {Trouble::kCutOff, {fact.witness}};
     if (by_onlookers && subject < kHalf && count(of_site_, near, far, fact) > kHalf) return link(near, far);
     if (!by_onlookers && subject < 1 + kHalf && witness > kHalf) return link(fact.witness, fact.subject);
+    if (hears_no_others(fact) && (near == far ? subject < 1 + kHalf : is_unanswered(fact)))
+      return {Trouble::kCutOff, {fact.witness}};
     return {Trouble::kNode, {fact.subject}};
   }
 
@@ -109,6 +122,20 @@ class Jury {
   static Episode link(const std::string& one, const std::string& other) {
     return {Trouble::kLink, {std::min(one, other), std::max(one, other)}};
   }
+  /// No other site misses the subject, and nor has the subject's site told its side.
+  bool is_unanswered(const Fact& fact) const {
+    const std::string near = first_part(fact.witness);
+    return count(of_node_, fact.subject, kAnywhere, fact) - count(of_node_, fact.subject, near, fact) <
+               kHalf &&
+           count(of_site_, near, first_part(fact.subject), fact) < kHalf;
+  }
+  /// A desk that is cut off has only its own side's facts. If two sites had gone, others would say so too.
+  bool hears_no_others(const Fact& fact) const {
+    const auto* sites = lookup(unanswered_, first_part(fact.witness));
+    return sites != nullptr && std::ranges::count_if(*sites, [&](const auto& site) {
+                                 return site.second.mean(fact.start, end_of(fact, now_) + 1ms) > kHalf;
+                               }) > 1;
+  }
   double count(const Tally& tally, const std::string& accused, const std::string& site,
                const Fact& during) const {
     const Accusers* accusers = lookup(tally, std::pair(accused, site));
@@ -119,6 +146,8 @@ class Jury {
   Tally of_node_;
   Tally of_site_;
   std::map<std::string, Hub> hubs_;
+  /// By the site of the accusers, and that of a router or gateway that onlookers should have missed too.
+  std::map<std::string, std::map<std::string, Accusers>> unanswered_;
 };
 
 /// Ends what a node's earlier runs left standing, and leaves out the facts that only say so.
@@ -152,7 +181,8 @@ Episode episode_of(const Fact& fact, const Jury& jury) {
   // Matters of set-up have nothing to do with each other.
   return {kind.trouble,
           {kind.blame == Blame::kWitness ? fact.witness : fact.subject},
-          kind.trouble == Trouble::kSetup ? fact.kind : fact.about};
+          kind.trouble == Trouble::kSetup ? fact.kind : fact.about,
+          fact.about == "skipped" ? fact.witness : ""};
 }
 
 }  // namespace
@@ -160,13 +190,13 @@ Episode episode_of(const Fact& fact, const Jury& jury) {
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   const Facts facts = settle_restarts(reported);
   const Jury jury(facts, now);
-  std::map<std::tuple<Trouble, std::vector<std::string>, std::string>, Facts> alike;
+  std::map<std::tuple<Trouble, std::vector<std::string>, std::string, std::string>, Facts> alike;
   for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);
   for (auto& [key, own] : alike) {
     std::ranges::sort(own, {}, [](const FactPtr& fact) { return std::pair(fact->start, fact->id); });
     for (const FactPtr& fact : own) {
       if (fact == own.front() || fact->start > all_.back().end + kLeastPause)
-        all_.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), fact->start});
+        all_.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), std::get<3>(key), fact->start});
       Episode& episode = all_.back();
       episode.end = std::max(episode.end, end_of(*fact, now));
       episode.stands = episode.stands || stands_at(*fact, now);

@@ -14,13 +14,14 @@ struct Episode {
   Trouble trouble{};
   /// A node, a source, an output or a production. A path has two sites, and a link two sites or two nodes.
   std::vector<std::string> things;
-  std::string detail;  ///< A path's number, a late camera, or a kind of repeat.
+  std::string detail;   ///< A path's number, a late camera, or a kind of repeat.
+  std::string held_up;  ///< Of skipped frames, the receiver, since no other shares that trouble.
   ShowTime start;
   ShowTime end;  ///< Now, if it stands.
   bool stands = false;
   Facts facts;
 
-  auto key() const { return std::tie(trouble, things, detail); }
+  auto key() const { return std::tie(trouble, things, detail, held_up); }
   /// Soon after its start, when all that began with it has been noticed.
   ShowTime under_way() const { return start + std::min(kAtOnce, (end - start) / 2); }
 };

@@ -142,6 +142,9 @@ class Detective {
     if (cause.trouble == kDisk || cause.trouble == kShowFile || cause.trouble == kSetup) return false;
     if (cause.trouble == kHostClock) return effect.trouble == kClock || effect.trouble >= kSchedule;
     if (cause.trouble == kSchedule || cause.trouble == kCamera) return is_serious(cause);
+    // A gateway sends a receiver nothing.
+    if (cause.trouble == kNode && effect.trouble == kCongestion)
+      return cause.facts.front()->context.role != Role::kReceiver;
     // A marker that stands for a missing frame may itself be lost.
     if (cause.trouble == kLateness && effect.trouble == kRepeats)
       return effect.detail == "marked" || (effect.detail != "skipped" && effect.end <= cause.end);
@@ -151,7 +154,11 @@ class Detective {
 
   static bool fits_in_time(const Episode& cause, const Episode& effect) {
     const bool is_dated_back = cause.trouble == kNode || cause.trouble == kLink || cause.trouble == kPath;
-    if (effect.start < cause.start - (is_dated_back ? kEarliestEffect / 2 : kEarliestEffect)) return false;
+    // A node that has gone deaf is heard for a while longer.
+    const Duration earliest = effect.trouble == kCutOff ? kAtOnce
+                              : is_dated_back           ? kEarliestEffect / 2
+                                                        : kEarliestEffect;
+    if (effect.start < cause.start - earliest) return false;
     // What is on an output stays with its cause, as a fallback must.
     return effect.trouble >= kLateness ||
            effect.end <= cause.end + (effect.trouble == kPath ? kPathsReturn : kLongestAftermath);

@@ -136,14 +136,18 @@ class Writer {
   void write_parting(Trouble trouble) {
     const std::string names = in_words(things_);
     incident_.severity = std::max(incident_.severity, Severity::kAtRisk);
-    incident_.title = trouble == kLink ? "No link between " + names : names + " is cut off";
+    incident_.title = trouble == kLink ? "No link between " + names
+                                       : names + (things_.size() > 1 ? " are" : " is") + " cut off";
     incident_.cause = fmt::format(
         "{} Seen by {}.",
-        trouble == kLink ? fmt::format("No answer on any path between {}, though neither end is down.", names)
-                         : fmt::format("No answer on any path at {}, from nodes that are up.", names),
+        trouble == kLink
+            ? fmt::format("No answer on any path between {}, though neither end is down.", names)
+            : fmt::format("No answer on any path at {}, from nodes that no other site is known to miss.",
+                          names),
         witnesses_of(causes_));
     incident_.remedy = "Check the network and the firewalls between them.";
-    if (!incident_.costs.empty() && std::ranges::count(story_.effects, kLateness, &Episode::trouble) > 0)
+    if (trouble == kLink && !incident_.costs.empty() &&
+        std::ranges::count(story_.effects, kLateness, &Episode::trouble) > 0)
       incident_.remedy.insert(0, "Cut the outputs that it hit to another venue. ");
   }
 

@@ -67,6 +67,44 @@ TEST_F(OneFault, AHubThatIsCutOffIsOneIncident) {
   EXPECT_EQ(cost_in_words(incident), "3000 frames on 3 outputs");
 }
 
+TEST_F(OneFault, AHubThatWakesIsNotALostLinkThoughOnlyOneSiteMissedItsReceiver) {
+  use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"hub\""));
+  part(all_but(kLondon), {"london/r1", "london/r2", "london/r3"}, 10, 30);
+  const Id far = show->outputs.at(id_of("world/out1")).replicas.at(1);
+  part({show->name_of(far)}, {"london/receiver"}, 10, 30);
+  const Incident incident = only(100);
+  EXPECT_EQ(incident.title, "All routers down: london");
+  EXPECT_EQ(incident.severity, Severity::kOnAir);
+  EXPECT_EQ(cost_in_words(incident), "about 3000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, AHubThatHearsOnlyItselfSaysThatItIsCutOffAndNotThatAllElseIsDown) {
+  use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"hub\""));
+  miss({"london/r1", "london/desk"}, {"v1", "v2", "madrid/r1", "madrid/receiver", "oslo/r1"}, 10, 30);
+  starve("world/out1", "v1/cam1", 10, 30);
+  EXPECT_EQ(only(20).title, "london/desk and london/r1 are cut off");
+  EXPECT_EQ(cost_in_words(only(20)), "500 frames on 1 output");
+  EXPECT_THAT(only(20).remedy, testing::Not(HasSubstr("another venue")));
+}
+
+TEST_F(OneFault, ADeskThatHearsNobodyDoesNotSayThatItsHubIsDown) {
+  miss({"london/desk"}, {"london/r1", "london/r2", "london/r3", "madrid/r1", "oslo/r1"}, 10, 30);
+  EXPECT_EQ(only(20).title, "london/desk is cut off");
+  EXPECT_THAT(only(20).costs, IsEmpty());
+}
+
+TEST_F(OneFault, ADeafDeskIsOneIncidentThoughOthersMissItLater) {
+  miss({"london/desk"}, {"london/r1", "london/r2", "london/r3"}, 10, 30);
+  kill({"london/desk"}, 13, 30);
+  EXPECT_EQ(only(60).title, "Desk down: london/desk");
+}
+
+TEST_F(TwoFaults, AReceiverDoesNotFillAVenuesPaths) {
+  kill({"london/receiver"}, 10, 15);
+  raise("v1", 18, 28, {"congested", "london", "They are full."});
+  EXPECT_THAT(titles(26), ElementsAre("Full paths from v1", "Receiver down: london/receiver"));
+}
+
 TEST_F(OneFault, WhatADeadHubCostIsWorkedOutFromTheTime) {
   kill(kLondon, 10, 30);
   EXPECT_EQ(only(20).title, "All routers down: london");
@@ -302,6 +340,21 @@ TEST_F(OneFault, ATwinReceiverThatIsHeldUpCostsNoFrame) {
   repeat("world/out1", "skipped", 10, 11);
   EXPECT_EQ(only(30).title, "One twin's leg is silent on world/out1");
   EXPECT_THAT(only(30).costs, IsEmpty());
+}
+
+TEST_F(TwoFaults, TheSecondTwinToBeHeldUpCostsTheFramesOnce) {
+  use(replaced(small_show(), "receiver = { address = \"10.2.1.100:7000\" }",
+               "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
+               "\"receiver\" }]"));
+  const Names routers{"london/r1", "london/r2", "london/r3"};
+  miss(routers, {"london/receiver"}, 10, 30);
+  repeat("world/out1", "skipped", 10, 30);
+  raise("london/receiver2", 10, 30, {"twin_silent", "london/receiver", "It is silent."});
+  miss(routers, {"london/receiver2"}, 20, 30);
+  repeat("world/out1", "skipped", 20, 30, "london/receiver2");
+  EXPECT_THAT(titles(60), ElementsAre("Receiver down: london/receiver2", "Receiver down: london/receiver"));
+  EXPECT_EQ(at(60).at(0).costs.at("world/out1").frames, 500);
+  EXPECT_THAT(at(60).at(1).costs, IsEmpty());
 }
 
 TEST_F(OneFault, AVenueCutOffFromItsOnlyHubIsToBlame) {
