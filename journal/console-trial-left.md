@@ -51,3 +51,33 @@ Two more came from reading the incidents of drills, whose paths have real delays
 | `slow-router`, a second's delay at one hub | Eight incidents, two of which blamed the routers of the sound hubs. | Like troubles of one link's paths are one, and a slow path explains a slow router. |
 
 The engineer's page also had no search of the as-run log, which only the API and the command line had.
+
+## The second trial
+
+It was worked from the manual alone, in Chromium, on a show smaller than Kestrel's: four venues of 24 cameras at 25 frames a second and 0.2 Mbit/s, three hubs,
+21 nodes and eight outputs. It had sound, twin gateways, twin receivers, and four outputs in two hubs. Nodes and hubs were killed and paused. Paths were cut one way and both ways,
+slowed and made lossy. A camera died and a reload was refused. The truth was the time of each fault, not a record of frames. Touch, Firefox, listening and personal pages were not tried.
+
+The gallery, the wall and the outputs' states in `framelock status` said nothing false, but see the last two rows of what is left. Incidents did. The trial's facts were kept, and told again after the mends.
+
+| fault | it said | the mend |
+| --- | --- | --- |
+| A hub paused for 5 s | "Nothing on air", and a lost link as a second incident. Only one other site talks to its receivers, so their silence was put down to the link. | A hub's routers already stood for its other nodes as witnesses. Now they do for the accused too. It says about 488 frames, of some 530. |
+| Both twin receivers paused for 1 s | "Nothing on air". Each took it that the other had carried on. | Their stalls are compared, and what overlaps is repeats. |
+| A hub cut off, at its own desk | Five incidents: every venue and both other hubs down, with 416 frames lost at a hub that lost none. A deaf desk likewise said that its own routers were down. | A site that alone misses two others is the one that is cut off. One is not enough, since the first report of any death comes from one site. |
+| One twin paused, and later the other | The same four seconds in both incidents. | Skipped frames are a trouble of one receiver, and no longer merge with another's. |
+| A deaf desk, afterwards | Two incidents, since others missed it 2 s after it missed them. | Being cut off may come 5 s before its cause. |
+| A venue's full paths, just after a receiver came back | One incident that hit air. | A receiver does not explain them. |
+
+What is left, worst first:
+
+| fault | it says | why it is left |
+| --- | --- | --- |
+| Both of a venue's paths 500 ms slower | The frames go to "Full paths", whose text ends "The others make up for it". The slow paths cost "nothing on air". | A gateway cannot tell a longer route from a queue. Letting a poor path explain full paths would hide real congestion, which makes paths poor too. |
+| A hub cut off, seen from elsewhere | "All routers down", and about 217 frames on an output that repeated 25 and then showed bars. | Others cannot tell a dead hub from a cut-off one, and the estimate outranks a far smaller count. |
+| Both twins held up for under half a second | "Nothing on air". | Nodes look once a second. It needs the frames' numbers in the facts. |
+| A second fault 9 s after a paused hub woke | One of its silences was put to the first. | Alarms linger for 5 s, and a lingering effect can explain a new one. |
+| A hub paused for 5 s | It lasted 10 s. | A twin's `leg_silent` lingers, and is taken as exact. |
+| Every router of a hub cut from its receiver | "Receiver down", though it answers the desk. The cost and the remedy are right. | Facts are only accusations. |
+| A hub cut off, on a busy machine | NO REPORT at 2 s, and OFF AIR at the next look, at 6 s. | The header was red. The wait was not traced. |
+| The desk paused with its hub | The line over the cuts gave 1 s of a 5 s outage. | It keeps what the tab saw, and the tab said that it was not live. |

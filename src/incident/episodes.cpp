@@ -8,6 +8,8 @@ namespace {
 
 /// A trouble that comes back sooner than this never went away.
 constexpr Duration kLeastPause = 3s;
+/// Nodes look once a second, so two shorter stalls in one second may not have met.
+constexpr Duration kLeastSharedStall = 500ms;
 
 ShowTime end_of(const Fact& fact, ShowTime now) {
   return stands_at(fact, now) ? std::max(now, fact.end) : fact.end;
@@ -171,6 +173,31 @@ Facts settle_restarts(const Facts& reported) {
   return facts;
 }
 
+/// A twin that was held up takes it that the other carried on. If both were, viewers lost those frames.
+Facts settle_twins(Facts facts) {
+  std::vector<FactPtr*> stalls;
+  for (FactPtr& fact : facts) {
+    if (fact->kind == "leg_silent" && fact->about == "skipped" && !fact->context.teams.empty())
+      stalls.push_back(&fact);
+  }
+  std::ranges::sort(stalls, {}, [](const FactPtr* fact) { return std::pair((*fact)->start, (*fact)->id); });
+  std::map<std::pair<std::string, std::string>, ShowTime> ends;  // By output and receiver.
+  for (FactPtr* stall : stalls) {
+    Fact fact = **stall;
+    Duration together{};
+    for (const std::string& twin : fact.context.teams.front().members) {
+      if (twin != fact.witness) together = std::min(fact.end, ends[{fact.subject, twin}]) - fact.start;
+    }
+    ends[{fact.subject, fact.witness}] = fact.end;
+    if (together < kLeastSharedStall) continue;
+    fact.kind = "repeats";
+    fact.text = "Frames were skipped: both twins were held up at once.";
+    fact.frames = static_cast<std::uint32_t>(to_seconds(together) * fact.context.frames_per_second);
+    *stall = std::make_shared<const Fact>(std::move(fact));
+  }
+  return facts;
+}
+
 Episode episode_of(const Fact& fact, const Jury& jury) {
   const Kind& kind = kind_of(fact.kind);
   if (kind.trouble == Trouble::kNode) return jury.judge(fact);
@@ -188,7 +215,7 @@ Episode episode_of(const Fact& fact, const Jury& jury) {
 }  // namespace
 
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
-  const Facts facts = settle_restarts(reported);
+  const Facts facts = settle_twins(settle_restarts(reported));
   const Jury jury(facts, now);
   std::map<std::tuple<Trouble, std::vector<std::string>, std::string, std::string>, Facts> alike;
   for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);

@@ -21,6 +21,11 @@ class OneFault : public Scene {
   void SetUp() override {
     use(replaced(three_hub_show(), "outputs = 3", "outputs = 3\nhub = \"london\"\nsurvive = \"router\""));
   }
+  void use_twin_receivers() {
+    use(replaced(small_show(), "receiver = { address = \"10.2.1.100:7000\" }",
+                 "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
+                 "\"receiver\" }]"));
+  }
   void lose_path(const std::string& one, const std::string& other, const char* path, int from, int to) {
     raise(one, from, to, {"path_down", other, "It is down.", path});
     raise(other, from, to, {"path_down", one, "It is down.", path});
@@ -334,18 +339,25 @@ TEST_F(TwoFaults, WhatComesJustBeforeOrAfterAnOutageIsNotPartOfIt) {
 }
 
 TEST_F(OneFault, ATwinReceiverThatIsHeldUpCostsNoFrame) {
-  use(replaced(small_show(), "receiver = { address = \"10.2.1.100:7000\" }",
-               "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
-               "\"receiver\" }]"));
+  use_twin_receivers();
   repeat("world/out1", "skipped", 10, 11);
   EXPECT_EQ(only(30).title, "One twin's leg is silent on world/out1");
   EXPECT_THAT(only(30).costs, IsEmpty());
 }
 
+TEST_F(TwoFaults, TwinsThatAreHeldUpTogetherCostFramesButNotInTurn) {
+  use_twin_receivers();
+  repeat("world/out1", "skipped", 10, 11);
+  repeat("world/out1", "skipped", 11, 12, "london/receiver2");
+  EXPECT_THAT(only(30).costs, IsEmpty());
+  for (const char* twin : {"london/receiver", "london/receiver2"})
+    repeat("world/out1", "skipped", 40, 41, twin);
+  EXPECT_EQ(at(60).at(0).title, "Repeats on world/out1");
+  EXPECT_EQ(cost_in_words(at(60).at(0)), "50 frames on 1 output");
+}
+
 TEST_F(TwoFaults, TheSecondTwinToBeHeldUpCostsTheFramesOnce) {
-  use(replaced(small_show(), "receiver = { address = \"10.2.1.100:7000\" }",
-               "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
-               "\"receiver\" }]"));
+  use_twin_receivers();
   const Names routers{"london/r1", "london/r2", "london/r3"};
   miss(routers, {"london/receiver"}, 10, 30);
   repeat("world/out1", "skipped", 10, 30);
