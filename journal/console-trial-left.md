@@ -62,10 +62,11 @@ The gallery, the wall and the outputs' states in `framelock status` said nothing
 
 | fault | it said | the mend |
 | --- | --- | --- |
-| A hub paused for 5 s | "Nothing on air", and a lost link as a second incident. Only one other site talks to its receivers, so their silence was put down to the link. | A hub's routers already stood for its other nodes as witnesses. Now they do for the accused too. It says about 488 frames, of some 530. |
+| A hub paused for 5 s | "Nothing on air", and a lost link as a second incident. Only one other site talks to its receivers, so their silence was put down to the link. | A hub's routers already stood for its other nodes as witnesses. Now they do for the accused too. Live, 5 s on four outputs is now 500 frames. |
 | Both twin receivers paused for 1 s | "Nothing on air". Each took it that the other had carried on. | Their stalls are compared, and what overlaps is repeats. |
 | A hub cut off, at its own desk | Five incidents: every venue and both other hubs down, with 416 frames lost at a hub that lost none. A deaf desk likewise said that its own routers were down. | A site that alone misses two others is the one that is cut off. One is not enough, since the first report of any death comes from one site. |
 | One twin paused, and later the other | The same four seconds in both incidents. | Skipped frames are a trouble of one receiver, and no longer merge with another's. |
+| A twin paused for 1 s | It lasted 6 s, since `leg_silent` lingers. | Only repeats that were counted date an incident. |
 | A deaf desk, afterwards | Two incidents, since others missed it 2 s after it missed them. | Being cut off may come 5 s before its cause. |
 | A venue's full paths, just after a receiver came back | One incident that hit air. | A receiver does not explain them. |
 
@@ -77,7 +78,6 @@ What is left, worst first:
 | A hub cut off, seen from elsewhere | "All routers down", and about 217 frames on an output that repeated 25 and then showed bars. | Others cannot tell a dead hub from a cut-off one, and the estimate outranks a far smaller count. |
 | Both twins held up for under half a second | "Nothing on air". | Nodes look once a second. It needs the frames' numbers in the facts. |
 | A second fault 9 s after a paused hub woke | One of its silences was put to the first. | Alarms linger for 5 s, and a lingering effect can explain a new one. |
-| A hub paused for 5 s | It lasted 10 s. | A twin's `leg_silent` lingers, and is taken as exact. |
 | Every router of a hub cut from its receiver | "Receiver down", though it answers the desk. The cost and the remedy are right. | Facts are only accusations. |
 | A hub cut off, on a busy machine | NO REPORT at 2 s, and OFF AIR at the next look, at 6 s. | The header was red. The wait was not traced. |
 | The desk paused with its hub | The line over the cuts gave 1 s of a 5 s outage. | It keeps what the tab saw, and the tab said that it was not live. |

@@ -45,7 +45,9 @@ void date(const Story& story, Incident& incident) {
   bool stands = false;
   for (const auto* episodes : {&story.causes, &story.effects}) {
     for (const Episode* episode : *episodes) {
-      const bool is_exact = episodes == &story.causes || episode->trouble == Trouble::kRepeats;
+      // Repeats of a known kind are dated from their count. The other alarms linger.
+      const bool is_exact =
+          episodes == &story.causes || (episode->trouble == Trouble::kRepeats && !episode->detail.empty());
       if (is_exact) incident.start = std::min(incident.start, episode->start);
       if (!is_exact && !story.is_prolonged_by(*episode)) continue;
       end = std::max(end, episode->end);

@@ -345,6 +345,13 @@ TEST_F(OneFault, ATwinReceiverThatIsHeldUpCostsNoFrame) {
   EXPECT_THAT(only(30).costs, IsEmpty());
 }
 
+TEST_F(OneFault, ATwinsOutageDoesNotLastAsLongAsItsAlarmLingers) {
+  use_twin_receivers();
+  kill({"london/receiver"}, 10, 12);
+  raise("london/receiver", 12, 17, {"leg_silent", "world/out1", "It was silent."});
+  EXPECT_EQ(only(30).end, kDawn + 12s);
+}
+
 TEST_F(TwoFaults, TwinsThatAreHeldUpTogetherCostFramesButNotInTurn) {
   use_twin_receivers();
   repeat("world/out1", "skipped", 10, 11);
