@@ -192,6 +192,7 @@ Facts settle_twins(Facts facts) {
     if (together < kLeastSharedStall) continue;
     fact.kind = "repeats";
     fact.text = "Frames were skipped: both twins were held up at once.";
+    together = std::min<Duration>(together, kFactLife);  // So that the count fits.
     fact.frames = static_cast<std::uint32_t>(to_seconds(together) * fact.context.frames_per_second);
     *stall = std::make_shared<const Fact>(std::move(fact));
   }
