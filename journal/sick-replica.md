@@ -51,7 +51,8 @@ stood and the budget saw room. Now a broken frame, with a wait beside it, makes 
 On fresh seeds, 28 layouts with no slack cost 0 to 9%. They cover 25, 30, 50 and 60 frames a second, queues of 5, 20 and 100 ms, one output and four, and a slow thread.
 
 With slack, a replica shed its oldest frame once three were waiting. At 25 and 30 frames a second a lease never has three, so frames went out of turn. The line is now 60 ms.
-That took a 5 ms queue from 37 to 21% at 25 frames a second, and from 27 to 12% at 30. Half of the 21% is the first 240 ms of the 2 s. Smaller batches gained nothing.
+That took a 5 ms queue from 37 to 21% at 25 frames a second, and from 27 to 12% at 30. Half of the 21% is the first 240 ms of the 2 s. Believing two slow periods in place of three, where they last 60 ms, took it to 19%.
+At 30 frames a second that left the mean alone, and one seed of ten went from 15 to 13%. Smaller batches gained nothing.
 
 ## Where the limit lies
 A port that is a tenth short of even *one* copy has, with no slack, more than twice the load that it can take. That costs 13 to 17% at 50 frames a second, 35 to 52% at 25, and half or more behind a 5 ms queue.

@@ -1,6 +1,7 @@
 #include "receiver/load_budget.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace framelock {
@@ -21,11 +22,13 @@ constexpr double kEmptying = 0.85;
 constexpr double kMuch = 1.3;
 /// Something must still come, to show when there is room again.
 constexpr double kLeastCopies = 0.15;
+/// Slow periods that have lasted this long show the port's own rate.
+constexpr Duration kLongestHiccup = 60ms;
 constexpr double kFirstStep = 0.04;
 
 }  // namespace
 
-bool LoadBudget::update(const LoadSample& load, double one_copy) {
+bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period) {
   std::shift_right(recent_.begin(), recent_.end(), 1);
   const Period& latest = recent_[0] = {load.burst_rate / one_copy, load.rate / one_copy, load.standing};
   // A longer way comes in one step, and a queue grows.
@@ -56,7 +59,7 @@ bool LoadBudget::update(const LoadSample& load, double one_copy) {
   if (is_no_queue || has_room || is_lifted) steady_.reset();
   if (is_lifted) copies_ = std::max(copies_, Allowance::kCatchingUp);
 
-  steady_ ? drain(load.way) : follow_bursts();
+  steady_ ? drain(load.way) : follow_bursts(period);
   // It may only be a hiccup, so at first only the standby is held back.
   if (load.is_sudden) copies_ = std::min(copies_, std::max(latest.burst_copies, Allowance::kCatchingUp));
   // Smooth frames wait nowhere, which would soon pass for room.
@@ -87,9 +90,10 @@ void LoadBudget::drain(Duration way) {
 
 /// One slow period may be a hiccup, so the best of a few counts. A budget that fits leaves nothing waiting,
 /// and so hides the limit: it grows by steps, which double while they meet none.
-void LoadBudget::follow_bursts() {
+void LoadBudget::follow_bursts(Duration period) {
   step_ = std::clamp(2 * step_, kFirstStep, 1.0);
-  const double seen = std::ranges::max(recent_, {}, &Period::burst_copies).burst_copies;
+  const auto lately = std::span(recent_).first(2 * period > kLongestHiccup ? 2 : 3);
+  const double seen = std::ranges::max(lately, {}, &Period::burst_copies).burst_copies;
   const double wanted = copies_ * (1 + step_);
   if (recent_[0].burst_copies < wanted * (1 + step_)) step_ = 0;
   copies_ = std::min(seen, copies_ * (1 + std::max(step_, kFirstStep / 2)));

@@ -15,7 +15,7 @@ class LoadBudget {
   static constexpr double kOpen = 2 * Allowance::kOpen;
 
   /// `one_copy` is in bytes a second. Returns false if the standing wait has proved to be no queue.
-  [[nodiscard]] bool update(const LoadSample& load, double one_copy);
+  [[nodiscard]] bool update(const LoadSample& load, double one_copy, Duration period);
   /// Part of a frame never came, or came too late. `may_be_overflow` is false if its sender is to blame.
   void on_broken_frame(bool may_be_overflow) {
     has_broken_frame_ = true;
@@ -40,7 +40,7 @@ class LoadBudget {
 
   double usual_copies() const;
   void drain(Duration way);
-  void follow_bursts();
+  void follow_bursts(Duration period);
 
   double copies_ = kOpen;
   std::array<Period, 3> recent_;  ///< The newest first.

@@ -92,7 +92,7 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
     if (is_forgotten) replicas_.forget(entry.first);
     return is_forgotten;
   });
-  if (!budget_.update(load, one_copy(period))) meter_.forget_usual_delays();
+  if (!budget_.update(load, one_copy(period), period)) meter_.forget_usual_delays();
   // One that is growing fast is already longer than any packet has yet shown.
   const Duration growth = std::max(load.last - std::exchange(last_wait_, load.last), 0ns);
   queue_ = std::min(load.longest, load.last + period / 2) + (growth > kFastGrowth ? growth : 0ns);
