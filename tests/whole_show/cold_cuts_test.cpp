@@ -117,6 +117,16 @@ TEST(ColdCuts, WaitForAFreshFrameAtTheLatest) {
   EXPECT_THAT(time_to_cut(slowed, 2), testing::AllOf(testing::Gt(220ms), testing::Lt(280ms)));
 }
 
+// Its link to the venue is probed twice a second, so it still measures slow when its peers hear it again.
+TEST(ColdCuts, AreQuickJustAfterOneRouterWasSlow) {
+  for (const char* router : {"a/r1", "a/r2", "a/r3"}) {
+    Studio studio(
+        fmt::format(R"({{ at_s = 3, for_s = 3, do = "delay", node = "{}", extra_ms = 150 }})", router));
+    studio.world.run_for(6700ms);
+    EXPECT_LT(time_to_cut(studio, 2), 180ms) << router;
+  }
+}
+
 // The venue's packets are so slow that those for another production still arrive after the take, and then
 // stop.
 TEST(ColdCuts, DoNotTakeAnotherProductionsLateFramesForTheAnswer) {
@@ -185,6 +195,21 @@ TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
   EXPECT_GT(time_to_cut(studio, 2), 200ms);
   studio.world.run_for(1s);
   EXPECT_LT(time_to_cut(studio, 3), 180ms);
+}
+
+TEST(ColdCuts, TakeNoRetriesForABurst) {
+  Studio studio;
+  const Press retried{.operator_name = "bo",
+                      .sender = "bo",
+                      .sequence = 1,
+                      .pressed_frame = studio.show->rate.frame_at(studio.world.now()),
+                      .production = kHome,
+                      .action = Take{to(1)}};
+  const Answer first = studio.submit(retried);
+  const ShowTime began = studio.world.now();
+  for (int retry = 0; retry < 12; ++retry) EXPECT_EQ(studio.submit(retried).frame, first.frame);
+  ASSERT_LT(studio.world.now() - began, 300ms);
+  EXPECT_LT(time_to_cut(studio, 2), 180ms);
 }
 
 TEST(ColdCuts, HoldBackTheirSendersNextTake) {

@@ -12,6 +12,8 @@ namespace {
 
 /// A request that is slower than this is still served, from the venue's recent frames, with less slack.
 constexpr Duration kUsualJitter = 5ms;
+/// How long slow probes stay in the measure of a link to a venue.
+constexpr Duration kMeasuresLast = 16s;
 
 std::set<Id> venues_of(const Show& show, const Production& production, const Changes& changes) {
   std::set<Id> venues;
@@ -36,6 +38,10 @@ Duration head_start(const Show& show, Id venue) {
 
 }  // namespace
 
+bool was_slow_itself(const schedule::Member& member, MonoTime now) {
+  return member.troubled_at() > now - kMeasuresLast;
+}
+
 const Flow* usable_source(const Show& show, const Production& production, Id id) {
   const Flow* flow = lookup(show.flows, id);
   const bool is_source =
@@ -58,7 +64,7 @@ FrameNumber first_cold_frame(Node& node, MonoTime now, const Production& product
       Duration out = second + kUsualJitter;
       if (hub == node.self().site) {
         const Duration measured = link_to_venue(node, now, venue).delay;
-        out = asked.hub_was_slow ? std::min(out, measured) : measured;
+        out = asked.was_slow_itself ? std::min(out, measured) : measured;
       }
       const ShowTime as_expected = asked.expected + std::min(out, production.longest_delay());
       // The one fault that has to be ridden out is then elsewhere, so the request has its quickest path.
@@ -87,7 +93,8 @@ FrameNumber soonest_cold_frame(Node& node, MonoTime now, const Production& produ
   return soonest;
 }
 
-Duration time_to_fetch(Node& node, MonoTime now, const Production& production, const Changes& changes) {
+Duration time_to_fetch(Node& node, MonoTime now, const Production& production, const Changes& changes,
+                       bool was_slow_itself) {
   const Show& show = node.show();
   const Id here = node.self().site;
   Duration longest{};
@@ -97,7 +104,7 @@ Duration time_to_fetch(Node& node, MonoTime now, const Production& production, c
     for (const Id venue : venues_of(show, production, changes)) {
       std::vector<Duration> ways;
       for (const PathHealth& path : link_to_venue(node, now, venue).paths) {
-        if (hub == here && path.up) ways.push_back(path.way());
+        if (hub == here && path.up) ways.push_back(was_slow_itself ? path.ordinary_way() : path.way());
       }
       if (ways.empty()) ways = usual_ways(show, venue, hub);
       const Duration word = hub == here ? 0ns : quickest_usual_delays(show, hub, here).first;

@@ -3,7 +3,7 @@
 
 #include "node/node.h"
 #include "schedule/command.h"
-#include "schedule/timing.h"
+#include "schedule/member.h"
 
 namespace framelock {
 
@@ -12,9 +12,12 @@ struct AskTimes {
   ShowTime expected;  ///< If the command came to all of them as it usually does.
   /// By member: if the batch itself is the first that they hear of it. It cannot be decided unless they do.
   schedule::PerMember<ShowTime> latest{expected, expected, expected};
-  /// If so, what this hub has measured of the ways to venues is its own trouble, and no reason to wait.
-  bool hub_was_slow = false;
+  bool was_slow_itself = false;
 };
+
+/// Whether this router, or its hub, has lately been slow or cut off. If so, what it has measured of the ways
+/// to venues is its own trouble, and no reason to wait.
+bool was_slow_itself(const schedule::Member& member, MonoTime now);
 
 /// The first frame from which every replica gets all these cameras. It is captured after the expected request
 /// reaches the venue, and can still be fetched in time from the venue's recent frames after the latest.
@@ -26,7 +29,8 @@ FrameNumber soonest_cold_frame(Node& node, MonoTime now, const Production& produ
                                const Changes& changes);
 
 /// From a request for these cameras until this router can know that every replica has a first frame of each.
-Duration time_to_fetch(Node& node, MonoTime now, const Production& production, const Changes& changes);
+Duration time_to_fetch(Node& node, MonoTime now, const Production& production, const Changes& changes,
+                       bool was_slow_itself);
 
 Duration quickest_round_trip(Node& node, MonoTime now, Id venue);
 

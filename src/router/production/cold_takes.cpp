@@ -33,8 +33,8 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
   const Show& show = node_.show();
   const ShowTime time = node_.timebase().show(now);
   const Duration lead = member_.state().lead + production.slack;
-  const FrameNumber soonest = production.first_due_from(
-      show.rate, time + spread + time_to_fetch(node_, now, production, take->changes) + lead);
+  const Duration fetch = time_to_fetch(node_, now, production, take->changes, was_slow_itself(member_, now));
+  const FrameNumber soonest = production.first_due_from(show.rate, time + spread + fetch + lead);
   Wait wait{first_free_frame(member_.state(), command, std::max(soonest, take->not_before)), judged.cold};
   const FrameNumber without_backlog = landing(judged, member_.committed() + 1);
   const bool gains = without_backlog > std::min(wait.first + 1, take->not_after);

@@ -11,8 +11,6 @@ namespace {
 /// Longer than a desk goes on trying.
 constexpr Duration kHoldFor = 10s;
 constexpr Duration kLongestSpread = 1s;
-/// How long slow probes stay in the measure of a link to a venue.
-constexpr Duration kMeasuresLast = 16s;
 /// The first tick may close before an answer could have come. After the second, the take is a slow cut.
 constexpr int kMostTicksForHold = 2;
 
@@ -34,6 +32,11 @@ bool needs_unnamed_cameras(const Command& command) {
          takes_preview(command);
 }
 
+/// Its answer is known, or has been forgotten, so it asks nothing of any venue.
+bool is_retry(const ScheduleState& state, const CommandKey& key, const Command& command) {
+  return state.answers.contains(key) || command.pressed < state.remembers;
+}
+
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
 /// takes, even if an earlier one cuts the camera away.
 void keep_warm(const ScheduleState& before_tick, JudgedCommand& judged) {
@@ -53,7 +56,7 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
-      cold_takes_.note_command(now);
+      if (!is_retry(member_.state(), pending->key, command)) cold_takes_.note_command(now);
       consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
@@ -177,13 +180,10 @@ bool PendingCommands::waits_for_hold(MonoTime now, const Production& production,
 
 FrameNumber PendingCommands::cold_frame(MonoTime now, MonoTime sent, const Production& production,
                                         const Pending& pending) const {
-  const Show& show = node_.show();
   AskTimes asked{node_.timebase().show(pending.arrived + pending.spread)};
   for (int member = 0; member < schedule::kMembers; ++member)
     asked.latest.at(member) = node_.timebase().show(sent + member_.time_to_tell(member));
-  const auto is_elsewhere = [&](Id router) { return show.nodes.at(router).site != node_.self().site; };
-  asked.hub_was_slow =
-      member_.troubled_at() > now - kMeasuresLast && std::ranges::any_of(production.routers, is_elsewhere);
+  asked.was_slow_itself = was_slow_itself(member_, now);
   return first_cold_frame(node_, now, production, changes_of(pending.command), asked);
 }
 
