@@ -11,6 +11,9 @@
 namespace framelock::rtp {
 namespace {
 
+/// The most that AES67 (clause 7.5) lets a sender's packets vary. It asks receivers to buffer 20 ms.
+constexpr Duration kMostSoundJitter = 17ms;
+
 /// Gives samples of AM824 that are all zeros the bits by which an AES3 device keeps its lock (ST 2110-31).
 void frame_silence(MutableBytes samples, std::size_t sample_bytes, std::int64_t first) {
   constexpr std::size_t kWordBytes = 4;
@@ -47,17 +50,17 @@ void LevelOutput::play(MonoTime start, FrameNumber frame, Bytes content, Duratio
   pack(start, frame, content);
 }
 
-Buffer& LevelOutput::add_packet(MonoTime due, Header header) {
+Buffer& LevelOutput::add_packet(MonoTime due, MonoTime deadline, Header header) {
   header.ssrc = ssrc_;
-  Buffer& datagram = waiting_.emplace_back(Waiting{due, frame_.value()}).datagram;
+  Buffer& datagram = waiting_.emplace_back(Waiting{due, deadline, frame_.value()}).datagram;
   append_header(datagram, header, false);
   return datagram;
 }
 
 MonoTime LevelOutput::poll(MonoTime now) {
   for (; !waiting_.empty() && waiting_.front().due <= now; waiting_.pop_front()) {
-    const auto& [due, frame, datagram] = waiting_.front();
-    if (now - due <= FrameTimeline::playout_tolerance(rate_)) {
+    const auto& [due, deadline, frame, datagram] = waiting_.front();
+    if (now <= deadline) {
       counts_.note_sent(now, 1,
                         send_({.peer = destination_, .bytes = datagram, .packet_bytes = datagram.size()}));
     } else if (std::exchange(late_frame_, frame) != frame) {
@@ -77,11 +80,14 @@ void SoundOutput::pack(MonoTime start, FrameNumber frame, Bytes samples) {
   if (is_aes3_ && std::ranges::all_of(samples, [](std::uint8_t byte) { return byte == 0; }))
     frame_silence(MutableBytes(held_).subspan((first - held_from) * sample_bytes_), sample_bytes_, first);
 
+  const Duration tolerance = FrameTimeline::playout_tolerance(rate_);
+  const MonoTime frame_deadline = start + span_of(end - first, kSampleRate) + tolerance;
   // A packet that began in a frame that was skipped is left out, since a twin may have the whole of it.
   std::int64_t sample = (held_from + packet_samples_ - 1) / packet_samples_ * packet_samples_;
   for (; sample + packet_samples_ <= end; sample += packet_samples_) {
     // It leaves at the time of its last sample, as from a converter, so none waits for a later frame.
-    append(add_packet(start + span_of(sample + packet_samples_ - first, kSampleRate),
+    const MonoTime due = start + span_of(sample + packet_samples_ - first, kSampleRate);
+    append(add_packet(due, std::min(due + std::max(tolerance, kMostSoundJitter), frame_deadline),
                       {.payload_type = kSoundPayloadType,
                        .sequence = static_cast<std::uint16_t>(sample / packet_samples_),
                        .timestamp = static_cast<std::uint32_t>(sample + samples_of(stamp_lead_))}),
@@ -99,9 +105,10 @@ void DataOutput::pack(MonoTime start, FrameNumber frame, Bytes grain) {
                   [&](Bytes payload) { return ancillary::field_of(payload).value_or(0) % fields_ != field; });
     payloads.resize(std::clamp(payloads.size(), least, ancillary::kMaxPayloads), kEmptyData);
     extra_packets_ += payloads.size() - least;
+    const MonoTime due = start + field * rate_.period() / 2;
     for (const Bytes& payload : payloads) {
       Buffer& datagram =
-          add_packet(start + field * rate_.period() / 2,
+          add_packet(due, due + FrameTimeline::playout_tolerance(rate_),
                      {.marker = &payload == &payloads.back(),
                       .payload_type = kDataPayloadType,
                       .sequence = static_cast<std::uint16_t>(sequence),

@@ -27,8 +27,8 @@ class LevelOutput {
 
  protected:
   virtual void pack(MonoTime start, FrameNumber frame, Bytes content) = 0;
-  /// Returns the packet, for its payload to be added.
-  Buffer& add_packet(MonoTime due, Header header);
+  /// Returns the packet, for its payload to be added. It is dropped if it has not left by `deadline`.
+  Buffer& add_packet(MonoTime due, MonoTime deadline, Header header);
 
   const Rate rate_;
   Duration stamp_lead_{};
@@ -36,6 +36,7 @@ class LevelOutput {
  private:
   struct Waiting {
     MonoTime due;
+    MonoTime deadline;
     FrameNumber frame = 0;
     Buffer datagram;
   };

@@ -130,9 +130,23 @@ TEST(PlayoutStamps, MovePictureSoundAndDataAlike) {
   EXPECT_EQ(picture_stamp, 20'215U * 90);
 }
 
-TEST(SoundOut, PacketsOverHalfAPeriodLateAreDroppedUnderAnAlarm) {
+TEST(SoundOut, AStopWithinAFrameThatAes67AllowsCostsNoPacket) {
   Wire<SoundOutput> wire(Rate{}, kStereo, 48);
-  wire.play(1000, sound_of(kStereo, {}, 1000), 15'500us);
+  wire.play(1000, sound_of(kStereo, {}, 1000), 18ms);  // The first is due after 1 ms.
+  EXPECT_EQ(wire.sent.size(), 20U);
+}
+
+TEST(SoundOut, NoPacketLeavesOverHalfAPeriodAfterItsFramesEnd) {
+  for (const auto& [late, packets] : {std::pair(30'000us, 8U), {30'001us, 0U}}) {
+    Wire<SoundOutput> wire(Rate{}, kStereo, 48);
+    wire.play(1000, sound_of(kStereo, {}, 1000), late);
+    EXPECT_EQ(wire.sent.size(), packets);
+  }
+}
+
+TEST(SoundOut, PacketsLaterThanAes67AllowsAreDroppedUnderAnAlarm) {
+  Wire<SoundOutput> wire(Rate{}, kStereo, 48);
+  wire.play(1000, sound_of(kStereo, {}, 1000), 22'500us);
   EXPECT_EQ(wire.sent.size(), 15U);
   Status status;
   wire.output.report(MonoTime(21s), status);
