@@ -121,8 +121,8 @@ TEST(ColdCuts, WaitForAFreshFrameAtTheLatest) {
 TEST(ColdCuts, AreQuickJustAfterOneRouterWasSlow) {
   for (const char* router : {"a/r1", "a/r2", "a/r3"}) {
     Studio studio(
-        fmt::format(R"({{ at_s = 3, for_s = 3, do = "delay", node = "{}", extra_ms = 150 }})", router));
-    studio.world.run_for(6700ms);
+        fmt::format(R"({{ at_s = 10, for_s = 3, do = "delay", node = "{}", extra_ms = 400 }})", router));
+    studio.world.run_for(13700ms);
     EXPECT_LT(time_to_cut(studio, 2), 180ms) << router;
   }
 }
