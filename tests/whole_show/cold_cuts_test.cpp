@@ -171,13 +171,13 @@ std::vector<FrameNumber> take_together(Studio& studio,
   return frames;
 }
 
-/// These are warm, so none of them waits.
-void take_fifty_a_second(Studio& studio, int takes) {
-  for (int take = 0; take < takes; ++take) {
+/// Of the camera that is on air, so none of them waits.
+void press_fifty_a_second(Studio& studio, int presses, const Action& action = Take{to(1)}) {
+  for (int press = 0; press < presses; ++press) {
     studio.desk().post([&](MonoTime now) {
-      studio.desk().submit(
-          now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
-          [](const Answer&) {});
+      studio.desk().submit(now,
+                           {.operator_name = "bo", .sender = "bo", .production = kHome, .action = action},
+                           [](const Answer&) {});
     });
     studio.world.run_for(20ms);
   }
@@ -185,13 +185,13 @@ void take_fifty_a_second(Studio& studio, int takes) {
 
 TEST(ColdCuts, AreQuickThoughOperatorsHappenToPressTogether) {
   Studio studio;
-  take_fifty_a_second(studio, 10);
+  press_fifty_a_second(studio, 10);
   EXPECT_LT(time_to_cut(studio, 2), 180ms);
 }
 
 TEST(ColdCuts, FetchNoBacklogWhileABurstLastsAndAreQuickAgainAfterIt) {
   Studio studio;
-  take_fifty_a_second(studio, 12);
+  press_fifty_a_second(studio, 12);
   EXPECT_GT(time_to_cut(studio, 2), 200ms);
   studio.world.run_for(1s);
   EXPECT_LT(time_to_cut(studio, 3), 180ms);
@@ -209,6 +209,12 @@ TEST(ColdCuts, TakeNoRetriesForABurst) {
   const ShowTime began = studio.world.now();
   for (int retry = 0; retry < 12; ++retry) EXPECT_EQ(studio.submit(retried).frame, first.frame);
   ASSERT_LT(studio.world.now() - began, 300ms);
+  EXPECT_LT(time_to_cut(studio, 2), 180ms);
+}
+
+TEST(ColdCuts, TakeNoPreviewsForABurst) {
+  Studio studio;
+  press_fifty_a_second(studio, 12, Preview{to(1)});
   EXPECT_LT(time_to_cut(studio, 2), 180ms);
 }
 

@@ -31,13 +31,13 @@ class ColdTakes {
   /// just when those are fullest.
   static constexpr std::size_t kMostWaiting = 8;
   /// So are more than this within kBurstSpan. Busy operators would reach a lower count by chance.
-  static constexpr std::size_t kMostCommands = 12;
+  static constexpr std::size_t kMostTakes = 12;
   static constexpr Duration kBurstSpan = 375ms;
 
   ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member, int place)
       : node_(node), outlook_(outlook), member_(member), place_(place) {}
 
-  void note_command(MonoTime now) { arrivals_.push_back(now); }
+  void note_take(MonoTime now) { arrivals_.push_back(now); }
   bool has_room_for(MonoTime now, const CommandKey& key) const {
     const bool is_burst = arrivals_.full() && now - arrivals_.front() < kBurstSpan;
     return !is_burst && waits_.size() < kMostWaiting && !waits_.contains(key);
@@ -85,7 +85,7 @@ class ColdTakes {
   const schedule::Member& member_;
   int place_;
   std::map<CommandKey, Wait> waits_;
-  boost::circular_buffer<MonoTime> arrivals_{kMostCommands + 1};  ///< Of the last commands.
+  boost::circular_buffer<MonoTime> arrivals_{kMostTakes + 1};  ///< Of the last takes.
   schedule::PerMember<std::map<CommandKey, InHand>> told_;
   bool has_heard_ = false;
 };

@@ -32,9 +32,10 @@ bool needs_unnamed_cameras(const Command& command) {
          takes_preview(command);
 }
 
-/// Its answer is known, or has been forgotten, so it asks nothing of any venue.
-bool is_retry(const ScheduleState& state, const CommandKey& key, const Command& command) {
-  return state.answers.contains(key) || command.pressed < state.remembers;
+/// A retry, whose answer is known or has been forgotten, asks nothing of any venue.
+bool is_new_take(const ScheduleState& state, const CommandKey& key, const Command& command) {
+  return std::holds_alternative<Take>(command.action) && !state.answers.contains(key) &&
+         command.pressed >= state.remembers;
 }
 
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
@@ -56,7 +57,7 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
-      if (!is_retry(member_.state(), pending->key, command)) cold_takes_.note_command(now);
+      if (is_new_take(member_.state(), pending->key, command)) cold_takes_.note_take(now);
       consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
