@@ -68,3 +68,20 @@ path the median is about 74 ms over, so a show whose paths are all alike has not
   within so long a lead. It then has no backlog, and took 1,015 ms.
 - A burst's takes, fallbacks and previews fetch no backlog.
 - A gateway learns that its paths are full only afterwards, so the first backlogs on a link with no room still add to its queue.
+
+## Two ways to lose the backlog
+
+The [independent check](independent-check.md#tracing-the-four-failed-seeds) found cuts of up to 0.65 s, and medians 100 ms over the promise. The guesses were
+slow cuts under strain, and a far desk. Neither was the cause. A table of each cut against the fault before it showed two.
+
+| cause | evidence | mend |
+| --- | --- | --- |
+| A router that had been slow still measured a long way to the venue, since a light link is probed twice a second. By that measure no backlog would help, so it offered the take while its peers waited, with a frame 200 ms late. | 468 ms in seed 825, 1 s after "london/r2 400 ms slower". Of 21 faults in the simulator, only a slow router gave 420 ms in place of 140, for over 1.2 s. | The rule for a hub that was slow now holds for one router in a hub, and covers the backlog's first frame too. |
+| Retries of answered commands, and previews, counted towards a burst. | In seed 820, three of nine cuts that followed 12 commands or fewer had no backlog. Seed 69 of `cold-cuts` had a cut of 446 ms, in a "burst" at five takes a second. | Only new takes count. |
+
+With the first mend and without the retries, the slowest cut in seeds 1 to 480 of `cold-cuts` at 0.5 Mbit/s took 238 ms, and all were within their round trip and 80 ms.
+The drill's own limit is 220 ms whatever a seed draws, so the few seeds whose round trips are over 150 ms can still fail it while a path is cut. That limit was left alone.
+
+Probing faster after trouble was not built: the first quick probe may itself be half a second away. Nor was counting only cold takes, which would
+judge each command once more just when routers are busiest.
+The price of the first mend is in two faults together. For 16 s after its own trouble, a router takes a venue that really is slow to be at its usual distance.

@@ -35,3 +35,20 @@ A frame is now paced from the instant at which it was due. The receiver was then
 | --- | --- | --- | --- |
 | 2acd2c6 | 67.1 ms | no such count | 19 |
 | 7c5a591 | 21.5 ms | 16 | 20 |
+
+## Sound, in a short stop
+
+Each packet of sound had half a period, like a picture's. But sound leaves all through the period, so any stop of over 10 ms cost some, even where the
+frame could still have ended in time. AES67 lets a sender's packets vary by 17 packet times or 17 ms, and recommends a buffer of 20 (clause 7.5, as others summarise it).
+A device with a smaller buffer discards a late packet, which is no worse than not getting it. So a packet may now be 17 ms late, and none leaves over half a period after its frame's end.
+
+One receiver with five small outputs was stopped 60 times for each length, at any phase:
+
+| stop, ms | 8 | 9.5 | 10.5 | 12 | 14 | 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before: stops that cost a picture | 0 | 2 | 5 | 9 | 15 | 23 |
+| and that cost sound | 0 | 1 | 39 | 57 | 60 | 60 |
+| after: a picture | 0 | 2 | 5 | 9 | 18 | 27 |
+| and sound | 0 | 2 | 5 | 9 | 18 | 27 |
+
+Sound is now lost only with the picture, when a stop covers the instant of playout by 9 ms. A frame that late may not be sent at all.
