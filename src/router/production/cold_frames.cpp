@@ -104,7 +104,7 @@ Duration time_to_fetch(Node& node, MonoTime now, const Production& production, c
     for (const Id venue : venues_of(show, production, changes)) {
       std::vector<Duration> ways;
       for (const PathHealth& path : link_to_venue(node, now, venue).paths) {
-        if (hub == here && path.up) ways.push_back(was_slow_itself ? path.ordinary_way() : path.way());
+        if (hub == here && path.up && !was_slow_itself) ways.push_back(path.way());
       }
       if (ways.empty()) ways = usual_ways(show, venue, hub);
       const Duration word = hub == here ? 0ns : quickest_usual_delays(show, hub, here).first;
