@@ -100,3 +100,30 @@ A queue keeps its order, so the meter now asks whether the late batch was overta
 
 Six runs side by side on one busy machine lost 139, 98 and 120 frames without that rule, and 16, 10 and 16 with it. Three earlier runs with it lost 13, 0 and 26.
 So it is a part of the mend. The rest is probably a period in which the slow router alone is heard, which still looks like a queue. [sick-replica](sick-replica.md) has the whole cause, and the rest of the mend.
+
+## Tracing the four failed seeds
+The records were gone, so the seeds were run again, beside a probe that woke every millisecond on each core.
+
+| finding | cause | now |
+| --- | --- | --- |
+| Cold cuts of 0.44 s and more | A router that had just been slow named a late frame. | [Mended](cold-cuts.md#two-ways-to-lose-the-backlog). |
+| A median 100 ms over | Retries and previews counted towards a burst, which fetches no backlog. | Mended likewise. The manual now also names a far desk's way, and slow cuts. |
+| Single frames of sound | Most likely a stop of 10 to 14 ms, which cost sound at any phase of the frame. | It now costs sound [only with the picture](rtp-pacing.md#sound-in-a-short-stop). |
+| One twin silent for a frame | Most likely a stop of 9 ms or more over the instant of playout. One of 9.5 ms, made on purpose, cost a frame of three outputs in five. | No receiver may send that frame. The check has to see the stop, and does not always. |
+
+The last two did not come again in their own seeds, so their causes rest on like signs. In another run two receivers dropped one frame, with no stall
+noted, as one core stopped for 5.7 ms and then another for 4.5. The check's watchers sleep for 4 ms and note only what is over 10: of 60 stops each
+of 9.5, 10.5, 12, 13 and 14.5 ms, they noted 0, 8, 28, 47 and 60. The guess that the check's real-time processes starve the show found no support.
+
+The check also dates a press before its operator's thread has sent it, and does not watch that thread. On a machine full of compilers a press
+reached its desk 64 ms later at the median, and 1.1 s at worst. Such a run fails `cold_cuts` whatever the routers do.
+
+These are all the runs that were played to their end, on four or five cores of a machine that was also compiling:
+
+| build | passed | failed |
+| --- | --- | --- |
+| before | 820, 822 | 825: a cut of 0.47 s, just after a slow router |
+| a slow router and retries mended | 824, 828, and with the mend of sound 825 | |
+| that with prints, two seeds on four cores, at a load of 90; the second time with previews mended | | 824 and 829, twice each: cold cuts in all four, missing frames in three, and late answers in two, while the disk was slow |
+| previews mended | 822 | 820: a cut of 0.49 s, while the operators' threads were reading their answers up to 0.6 s late |
+| "Place a backlog by the usual ways after a router's own trouble" | 820, 824, 825 | |
