@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "rtp/media_clock.h"
 #include "show/sound_format.h"
@@ -82,12 +85,37 @@ bool SampleRateMeter::keeps_to(std::size_t usual_rate) const {
   return most - least <= to_seconds(kMostStray);
 }
 
-void SampleRateMeter::judge() {
+SampleRateMeter::Step SampleRateMeter::without_jumps() const {
   Step steady;
   for (const Step& each : steps_) {
     if (std::abs(each.gain) <= kMostGain) steady = {steady.seconds + each.seconds, steady.gain + each.gain};
   }
-  drift_ = steady.gain / std::max(steady.seconds, kLeastSeconds);
+  return steady;
+}
+
+/// The line that no packet is ahead of, and that is nearest to them all (Moon, Skelly and Towsley). It is the
+/// edge of their convex hull that spans the middle.
+SampleRateMeter::Step SampleRateMeter::along_the_quickest() const {
+  std::vector<Step> sums(1);
+  for (auto each = steps_.rbegin(); each != steps_.rend(); ++each)
+    sums.push_back({sums.back().seconds + each->seconds, sums.back().gain + each->gain});
+  const std::size_t middle = sums.size() / 2;
+  double slope = std::numeric_limits<double>::max();
+  for (const Step& from : std::span(sums).first(middle)) {
+    double steepest = std::numeric_limits<double>::lowest();
+    for (const Step& to : std::span(sums).subspan(middle))
+      steepest = std::max(steepest, (to.gain - from.gain) / (to.seconds - from.seconds));
+    slope = std::min(slope, steepest);
+  }
+  return {sums.back().seconds, slope * sums.back().seconds};
+}
+
+void SampleRateMeter::judge() {
+  // A true drift shows both ways. A lasting jump passes for one only in the second, and a sender that creeps
+  // late and then catches up only in the first.
+  const auto drift_in = [](const Step& all) { return all.gain / std::max(all.seconds, kLeastSeconds); };
+  drift_ = std::ranges::min(drift_in(without_jumps()), drift_in(along_the_quickest()), {},
+                            [](double drift) { return std::abs(drift); });
 
   const int needed = is_right_.value_or(false) ? kRunOnceRight : kRun;
   Step run;

@@ -49,6 +49,9 @@ class SampleRateMeter {
   /// The seconds that a source of that rate has gained from one packet to the other.
   static double gain_at(int rate, const Quickest& from, const Quickest& to);
   static Step step(const Quickest& from, const Quickest& to);
+  /// Two ways to sum up all the steps.
+  Step without_jumps() const;
+  Step along_the_quickest() const;
   void judge();
   void add_to_slice(const Quickest& packet);
   bool keeps_to(std::size_t usual_rate) const;

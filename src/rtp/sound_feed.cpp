@@ -195,7 +195,12 @@ bool SoundFeed::make_frame(FrameNumber frame) {
   if (!owner_.claim(sender_)) return true;
   if (is_locked_) {
     owner_.air({frame, window_}, false);
-  } else if (is_guided_) {
+    return true;
+  }
+  // Outputs fade round a missing frame. Two that did not join would click.
+  const auto last = std::exchange(last_end_, {frame, (first + count) * kOneSample + *next_lead});
+  const bool jumps = last.first + 1 == frame && std::abs(samples_between(last.second, start)) > 1;
+  if (is_guided_ && !jumps) {
     coded_.silence(window_start, window_);
     owner_.air({frame, resampler_->resample(window_, samples_between(0, start % kOneSample), 1 + gain / count,
                                             count)},

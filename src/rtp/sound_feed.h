@@ -68,6 +68,7 @@ class SoundFeed final : public Feed {
   SampleRing ring_;
   FrameNumber next_frame_ = 0;
   bool is_running_ = false;  ///< The frames before the next one were not the start of the stream.
+  std::pair<FrameNumber, SamplePosition> last_end_;  ///< Of the last that was resampled.
   Buffer window_;
   std::optional<Resampler> resampler_;
   CodedSound coded_{format_};

@@ -388,6 +388,52 @@ TEST(FreeSound, ASenderThatIsShortOfCpuForASecondOrTwoLosesNothing) {
   EXPECT_THAT(gateway.alarms(), IsEmpty());
 }
 
+/// `ffmpeg -re` looks at its clock every 10 ms, so its packets fall slowly behind and then catch up at once.
+TEST(FreeSound, ASenderThatCreepsLateAndCatchesUpIsNotTakenForASlowClock) {
+  for (const Duration tooth : {1300ms, 2500ms, 4000ms}) {
+    SCOPED_TRACE(to_ms(tooth));
+    Microphone microphone{.first = 5, .packet_samples = 243, .burst = 1024};
+    microphone.signal = [](double seconds) { return std::fmod(seconds, 1) < 0.1 ? 0.9 : 0; };
+    SoundGateway gateway(kStereo, Timing::kArrival);
+    while (microphone.sample < 40 * kSampleRate) {
+      const Datagram datagram = microphone.next();
+      const Duration creep = scaled(10ms, to_seconds((datagram.sent - kKickOff) % tooth) / to_seconds(tooth));
+      gateway.receive(datagram.sent + creep, datagram.bytes);
+    }
+    EXPECT_EQ(gateway.missing(), 0);
+    std::vector<double> errors;
+    double last = 1;
+    for (const auto& [frame, samples] : gateway.frames) {
+      for (std::size_t sample = 0; sample < samples_in(gateway.rate, frame); ++sample) {
+        const double level = level_at(samples, kStereo, sample);
+        if (std::exchange(last, level) < 0.45 && level >= 0.45)
+          errors.push_back(std::remainder(gateway.instant(frame, sample), 1));
+      }
+    }
+    ASSERT_GE(errors.size(), 39U);
+    const auto [least, most] = std::ranges::minmax(errors);
+    EXPECT_LT(most - least, 0.005);
+  }
+}
+
+TEST(FreeSound, AJumpToANewPlaceLeavesOutAFrameSoThatItIsFadedAndDoesNotClick) {
+  Microphone microphone{.first = 5, .signal = tone};
+  SoundGateway gateway(kStereo, Timing::kArrival);
+  gateway.listen(microphone, 3s);
+  while (microphone.sample < 9 * kSampleRate) {
+    const Datagram datagram = microphone.next();
+    gateway.receive(datagram.sent + 30'500us, datagram.bytes);
+  }
+  ASSERT_EQ(gateway.missing(), 1);
+  const auto last_before = std::ranges::adjacent_find(
+      gateway.frames, [](const auto& one, const auto& next) { return next.first != one.first + 1; });
+  const decltype(gateway.frames) after(std::next(last_before), gateway.frames.end());
+  gateway.frames.erase(std::next(last_before), gateway.frames.end());
+  EXPECT_LT(worst_click(gateway), 1e-3);
+  gateway.frames = after;
+  EXPECT_LT(worst_click(gateway), 1e-3);
+}
+
 TEST(FreeSound, AChangeOfRateIsSilencedAtOnceAndTheReturnIsHeard) {
   std::mt19937 random(1);
   for (const int rate : {32'000, 44'100, 88'200, 96'000}) {
