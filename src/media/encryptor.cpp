@@ -1,6 +1,7 @@
 #include "media/encryptor.h"
 
 #include <cstring>
+#include <utility>
 
 namespace framelock {
 
@@ -9,11 +10,16 @@ void Encryptor::begin(const PacketHeader& header, ShowTime now, KeyId recipient)
   cipher_ = lookup(ciphers_, key_);
   if (cipher_ == nullptr)
     cipher_ = &ciphers_.emplace(key_, keyring_.cipher(key_, self_, Id{}, session_).value()).first->second;
-  header_ = header;
+  header_.sent_us = stamp_us(now);
+  go_on_with(header);
+  used_ = 0;
+}
+
+void Encryptor::go_on_with(const PacketHeader& header) {
+  const std::uint32_t sent_us = std::exchange(header_, header).sent_us;
   header_.sender = self_;
   header_.session = session_;
-  header_.sent_us = stamp_us(now);
-  used_ = 0;
+  header_.sent_us = sent_us;
 }
 
 void Encryptor::add(std::uint32_t index, Bytes payload) {

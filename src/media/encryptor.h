@@ -16,6 +16,8 @@ class Encryptor {
   /// Starts a batch whose packets have this header, but for their index. An output's needs its recipient's
   /// key.
   void begin(const PacketHeader& header, ShowTime now, KeyId recipient = kRootKey);
+  /// The packets that are added from now on have this header, which must be of the same kind.
+  void go_on_with(const PacketHeader& header);
   /// Whether that node can read the batch too.
   bool suits(KeyId recipient) const { return key_of(header_.kind, own_key(), recipient) == key_; }
   /// All of a batch's payloads are one size.

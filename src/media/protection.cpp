@@ -20,8 +20,6 @@ constexpr double kLoneTwinRisk = 2e-6;
 /// link is failing, and more parity would only feed it.
 constexpr double kLeastLoss = 0.005;
 constexpr double kMostLoss = 0.2;
-/// Loss comes in runs. One this long must not take more from a block than is allowed for.
-constexpr std::uint32_t kRunPackets = 8;
 
 /// Two paths lose the same packet too often for a sudden failure to leave a frame on only two.
 constexpr int kPathsLeftByAFailure = 3;
@@ -37,12 +35,10 @@ double binomial_tail(std::uint32_t tries, std::uint32_t spare, double loss) {
   return tail;
 }
 
-std::uint32_t rows_in_a_run(const Shape& shape) { return (kRunPackets + shape.blocks - 1) / shape.blocks; }
-
 /// The chance that some block is short, when `rows` are on their way. In a small frame the rows are shorter
 /// than a run, and so are lost several at a time.
 double risk(const Shape& shape, std::uint32_t rows, std::uint32_t rows_on_a_path, double loss) {
-  const std::uint32_t together = std::min(rows_in_a_run(shape), rows_on_a_path);
+  const std::uint32_t together = std::min(shape.rows_in_a_run(), rows_on_a_path);
   const std::uint32_t groups = rows / together;
   const std::uint32_t needed = (shape.data_rows + together - 1) / together;
   if (groups < needed) return 1;
@@ -151,7 +147,7 @@ std::vector<RowShare> code(const Route& route, const Shape& shape, std::uint64_t
   // A twin has half of the rows, less some for a peer's back-up.
   const bool is_shared = route.part != Part::kAllRows;
   const std::uint32_t most = std::min(std::max(4 * shape.data_rows, route.paths() == 1 ? 32U : 16U),
-                                      is_shared ? kMaxRows / 2 - rows_in_a_run(shape) : kMaxRows);
+                                      is_shared ? kMaxRows / 2 - shape.rows_in_a_run() : kMaxRows);
   Deal deal(route, turn + (route.part == Part::kOddRows ? route.lanes.size() / 2 + 1 : 0));
   while (deal.rows() <= shape.data_rows / (is_shared ? 2 : 1) ||
          (deal.rows() < most && !deal.is_enough(route, shape)))
@@ -178,7 +174,7 @@ Lane lane_of_twin(const Route& route, std::uint64_t turn) {
 
 /// Enough parity for one run of loss, in the rows after the first `used`.
 Rows parity_for_a_run(const Shape& shape, std::uint32_t used) {
-  return first_rows(used + std::min(rows_in_a_run(shape), shape.data_rows)) & ~first_rows(used);
+  return first_rows(used + std::min(shape.rows_in_a_run(), shape.data_rows)) & ~first_rows(used);
 }
 
 /// A whole copy on each path, with the paths shared out among the peers. Under congestion, on two paths.
@@ -422,7 +418,7 @@ std::vector<RowShare> parity_after_slices(const Route& route, const Shape& shape
 std::vector<RowShare> top_up(const Route& route, Part sent, const Shape& shape, std::uint64_t turn) {
   if (route.protection == Protection::kDuplicate) return {};
   Deal deal(route, turn);
-  while (deal.rows() <= rows_in_a_run(shape)) deal.add_row();
+  while (deal.rows() <= shape.rows_in_a_run()) deal.add_row();
   std::vector<RowShare> shares = deal.take_shares();
   move_to_part(shares, sent == Part::kEvenRows ? Part::kOddRows : Part::kEvenRows);
   return shares;

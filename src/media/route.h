@@ -24,7 +24,7 @@ struct Lane {
   static Lane to(const NodeConfig& peer, Path path, const Address& control, std::optional<int> worker = {}) {
     return {peer.id, path, control.plus(1 + worker.value_or(0)), peer.key(), worker ? 1 : peer.workers};
   }
-  /// To the one worker that takes this frame.
+  /// To the one worker that takes this frame of what is placed as `flow`.
   Lane for_frame(Id flow, FrameNumber frame) const {
     return {peer, path, address.plus(worker_for_frame(flow, frame, workers)), key};
   }

@@ -19,6 +19,14 @@ bool takes_turns(const Transmission& transmission) {
   return transmission.kind == PacketKind::kSource && transmission.priority == Priority::kOnAir;
 }
 
+PacketHeader header_of(const Transmission& transmission) {
+  PacketHeader header = PacketHeader::of(transmission.kind, transmission.flow, transmission.frame);
+  header.scan = transmission.scan;
+  header.frame_bytes = transmission.slice_at ? 0 : static_cast<std::uint32_t>(transmission.grain->bytes);
+  header.version = transmission.grain->version;
+  return header;
+}
+
 }  // namespace
 
 std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
@@ -48,6 +56,64 @@ std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const S
   return group_symbols(shares, shape, std::max(1U, batch / shape.blocks));
 }
 
+std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups) {
+  std::vector<Id> peers;
+  for (const SymbolGroup& row : rows) {
+    for (const Lane& lane : row.lanes) {
+      if (std::ranges::count(peers, lane.peer) == 0) peers.push_back(lane.peer);
+    }
+  }
+  const auto is_wanted = [&](const Lane& lane) { return std::ranges::count(peers, lane.peer) > 0; };
+  std::vector<SymbolGroup> seats;
+  seats.reserve(groups.size());
+  for (auto waiting = rows.begin(); waiting != rows.end();) {
+    if (seats.size() == groups.size()) return {};
+    const SymbolGroup& group = groups[seats.size()];
+    SymbolGroup& seat = seats.emplace_back();
+    if (group.indexes.size() < Shape::kRunPackets || !std::ranges::all_of(group.lanes, is_wanted)) continue;
+    const auto is_served = [&](const Lane& lane) { return std::ranges::count(group.lanes, lane) > 0; };
+    const auto row = std::find_if(waiting, rows.end(), [&](const SymbolGroup& each) {
+      return std::ranges::all_of(each.lanes, is_served);
+    });
+    if (row == rows.end()) continue;
+    std::rotate(waiting, row, row + 1);
+    seat = std::move(*waiting++);
+  }
+  return seats;
+}
+
+bool Sender::takes_rider(const Job& job, Id flow, const Transmission& rider) {
+  const Transmission& own = job.transmission;
+  return own.flow == flow && own.frame == rider.frame && !job.rider && own.priority <= rider.priority &&
+         own.finish_by <= rider.finish_by && own.deadline >= rider.deadline &&
+         payload_bytes(*own.grain) == payload_bytes(*rider.grain) &&
+         Encryptor::batch_packets(payload_bytes(*own.grain)) > Shape::kRunPackets;
+}
+
+bool Sender::could_take(Id flow, const Transmission& rider) const {
+  return std::ranges::any_of(jobs_, [&](const Job& job) { return takes_rider(job, flow, rider); });
+}
+
+bool Sender::add_rider(Id flow, Transmission rider) {
+  const auto job =
+      std::ranges::find_if(jobs_, [&](const Job& each) { return takes_rider(each, flow, rider); });
+  if (job == jobs_.end()) return false;
+  const auto groups = std::span(job->transmission.groups);
+  const std::size_t first = job->group + (job->offset > 0 ? 1 : 0);
+  if (rider.groups.empty()) return false;
+  auto seated = std::make_unique<Job>(Job{std::move(rider)});
+  // Its parity is made now, so that it can still go alone if there is no memory for that.
+  if (!prepare(*seated)) return false;
+  std::vector<SymbolGroup>& seats = seated->transmission.groups;
+  seats = seat_rows(std::move(seats), groups.subspan(first));
+  if (seats.empty()) return false;
+  seats.insert(seats.begin(), first, {});
+  for (std::size_t at = first; at < seats.size(); ++at)
+    job->packets_left += seats[at].indexes.size() * groups[at].lanes.size();
+  job->rider = std::move(seated);
+  return true;
+}
+
 void Sender::add(Transmission transmission) {
   std::erase_if(transmission.groups,
                 [](const SymbolGroup& group) { return group.indexes.empty() || group.lanes.empty(); });
@@ -55,6 +121,7 @@ void Sender::add(Transmission transmission) {
   // A large batch can take longer, at a small job's pace, than that job has.
   next_batch_ = std::min(next_batch_, transmission.finish_by);
   Job job{std::move(transmission)};
+  job.placed_as = placed_as(*kit_.show, job.transmission.flow);
   for (const SymbolGroup& group : job.transmission.groups)
     job.packets_left += group.indexes.size() * group.lanes.size();
   const auto place = place_for(job.transmission);
@@ -162,29 +229,35 @@ Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
   return step;
 }
 
+/// Adds the first `count` of these symbols to the encryptor's batch.
+void Sender::encrypt(const Job& job, std::span<const std::uint32_t> indexes, std::size_t count) {
+  const std::size_t bytes = payload_bytes(*job.transmission.grain);
+  kit_.encryptor.go_on_with(header_of(job.transmission));
+  for (std::size_t at = 0; at < count; ++at) {
+    if (at + 2 < indexes.size()) prefetch({job.symbols[indexes[at + 2]], bytes});
+    kit_.encryptor.add(job.transmission.slice_at.value_or(0) + indexes[at],
+                       {job.symbols[indexes[at]], bytes});
+  }
+}
+
 std::size_t Sender::send_batch(Job& job, ShowTime now, bool is_paced) {
   const Transmission& transmission = job.transmission;
-  const Grain& grain = *transmission.grain;
   const SymbolGroup& group = transmission.groups[job.group];
+  std::span<const std::uint32_t> riding;
+  if (job.rider && job.offset == 0 && job.group < job.rider->transmission.groups.size())
+    riding = job.rider->transmission.groups[job.group].indexes;
   const std::size_t left = group.indexes.size() - job.offset;
-  const std::size_t bytes = payload_bytes(grain);
-  const std::size_t most = Encryptor::batch_packets(bytes);
+  const std::size_t most = Encryptor::batch_packets(payload_bytes(*transmission.grain)) - riding.size();
   const std::size_t count = left / ((left + most - 1) / most);  // Even batches, with no runt at the end.
 
-  PacketHeader header = PacketHeader::of(transmission.kind, transmission.flow, transmission.frame);
-  header.scan = transmission.scan;
-  header.frame_bytes = transmission.slice_at ? 0 : static_cast<std::uint32_t>(grain.bytes);
-  header.version = grain.version;
   for (const Lane& lane : group.lanes) {
     if (&lane == &group.lanes.front() || !kit_.encryptor.suits(lane.key)) {
-      kit_.encryptor.begin(header, transmission.stamp.value_or(now), lane.key);
-      for (std::size_t at = job.offset; at < job.offset + count; ++at) {
-        if (at + 2 < group.indexes.size()) prefetch({job.symbols[group.indexes[at + 2]], bytes});
-        const std::uint32_t index = group.indexes[at];
-        kit_.encryptor.add(transmission.slice_at.value_or(0) + index, {job.symbols[index], bytes});
-      }
+      kit_.encryptor.begin(header_of(transmission), transmission.stamp.value_or(now), lane.key);
+      // A queue that overflows drops the end of a batch.
+      if (!riding.empty()) encrypt(*job.rider, riding, riding.size());
+      encrypt(job, std::span(group.indexes).subspan(job.offset), count);
     }
-    const Lane to_worker = lane.for_frame(transmission.flow, transmission.frame);
+    const Lane to_worker = lane.for_frame(job.placed_as, transmission.frame);
     is_paced ? kit_.send(to_worker) : outbox_.add(to_worker);
   }
 
@@ -193,7 +266,7 @@ std::size_t Sender::send_batch(Job& job, ShowTime now, bool is_paced) {
     ++job.group;
     job.offset = 0;
   }
-  return count * group.lanes.size();
+  return (riding.size() + count) * group.lanes.size();
 }
 
 /// At the slowest pace at which every job finishes in time.

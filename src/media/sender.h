@@ -26,6 +26,11 @@ std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, cons
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
                                     std::size_t symbol_bytes);
 
+/// Gives each of a small frame's `rows` a seat at the front of one of a large frame's `groups`, which goes
+/// down that row's lanes and keeps it a run of loss from the next. The result has a place for each of
+/// `groups`, up to the last that is taken. It is empty if a row finds no seat.
+std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups);
+
 struct Transmission {
   PacketKind kind{};
   Id flow{};
@@ -52,6 +57,12 @@ class Sender {
   explicit Sender(WorkerKit& kit) : kit_(kit), outbox_(kit) {}
 
   void add(Transmission transmission);
+  /// Whether that frame has yet to leave, and would take this one as soon and as surely as it would go alone.
+  bool could_take(Id flow, const Transmission& rider) const;
+  /// Sends a small frame in the batches of that flow's frame of the same number, a group in each. It then
+  /// costs no system call, and its rows are spaced. False, with nothing sent, if the batches that are left
+  /// will not do.
+  bool add_rider(Id flow, Transmission rider);
 
   /// What a step did for one frame.
   struct Step {
@@ -75,7 +86,10 @@ class Sender {
     std::size_t offset = 0;
     SymbolTable symbols;
     std::optional<Symbols> parity;
+    Id placed_as{};
+    std::unique_ptr<Job> rider;  ///< Its groups lie beside this job's, and are empty where it has no seat.
   };
+  static bool takes_rider(const Job& job, Id flow, const Transmission& rider);
   /// Behind all that are as urgent.
   std::list<Job>::iterator place_for(const Transmission& transmission);
   bool prepare(Job& job);
@@ -88,6 +102,7 @@ class Sender {
   /// Sets when the batch after these packets is due. They still count as left to send.
   void pace(MonoTime now, std::size_t packets);
   Step step_front(MonoTime now, bool is_paced);
+  void encrypt(const Job& job, std::span<const std::uint32_t> indexes, std::size_t count);
   std::size_t send_batch(Job& job, ShowTime now, bool is_paced);
   Duration time_for(std::size_t packets, MonoTime from) const;
 

@@ -38,9 +38,13 @@ struct Shape {
   static constexpr std::uint32_t kMaxDataRows = 24;
   static constexpr std::uint32_t kWideBlocks = 20;
 
+  /// Loss comes in runs. One this long must not take more from a block than is allowed for.
+  static constexpr std::uint32_t kRunPackets = 8;
+
   std::uint32_t symbols;
   std::uint32_t blocks;
   std::uint32_t data_rows;
+  bool is_spaced = false;  ///< Its rows leave with at least a run of other packets between each two.
 
   Shape(std::size_t frame_bytes, std::size_t symbol_bytes)
       : symbols(static_cast<std::uint32_t>((frame_bytes + symbol_bytes - 1) / symbol_bytes)),
@@ -48,6 +52,7 @@ struct Shape {
                         std::min((symbols + kShortRows - 1) / kShortRows, kWideBlocks))),
         data_rows((symbols + blocks - 1) / blocks) {}
 
+  std::uint32_t rows_in_a_run() const { return is_spaced ? 1 : (kRunPackets + blocks - 1) / blocks; }
   std::uint32_t index(std::uint32_t row, std::uint32_t block) const { return row * blocks + block; }
   bool is_padding(std::uint32_t index) const { return index >= symbols && index < data_rows * blocks; }
   bool is_valid(std::uint32_t index) const { return index < kMaxRows * blocks && !is_padding(index); }

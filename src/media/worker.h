@@ -58,8 +58,8 @@ struct WorkerPool : WorkerCommons {
     }
   }
 
-  Worker& for_frame(Id flow, FrameNumber frame) const {
-    return *workers[worker_for_frame(flow, frame, static_cast<int>(workers.size()))];
+  Worker& for_frame(const Show& show, Id flow, FrameNumber frame) const {
+    return *workers[worker_for_frame(placed_as(show, flow), frame, static_cast<int>(workers.size()))];
   }
 
   void wake() const {

@@ -29,13 +29,14 @@ struct WorkerKit {
         workers(node.self().workers),
         rate(node.show().rate),
         pool(commons.pool),
+        show(node.shared_show()),
         encryptor(node.keyring(), self, media_session(host.random(), quickest_mode())),
         decryptor(node.keyring()),
         sent(commons.sent),
         arrived(commons.arrived),
         observer(host.make_observer(*this)) {}
 
-  /// Whether this frame of a source is this worker's.
+  /// Whether this frame of what is placed as `flow` is this worker's.
   bool takes(Id flow, FrameNumber frame) const { return worker_for_frame(flow, frame, workers) == index; }
 
   /// Sends the encryptor's batch.
@@ -56,6 +57,7 @@ struct WorkerKit {
   const int workers;  ///< Of the node.
   const Rate rate;
   const std::shared_ptr<SymbolPool> pool;
+  ShowPtr show;  ///< A worker that sends sources keeps it up to date.
   Timebase timebase;
   Counters counters;
   Encryptor encryptor;

@@ -23,6 +23,8 @@ void BacklogGatherer::follow(const Show& show, std::vector<Subscription> backlog
   backlogs.erase(std::unique(backlogs.begin(), backlogs.end(), are_alike), backlogs.end());
   if (backlogs == backlogs_) return;
   backlogs_ = std::move(backlogs);
+  placed_as_.clear();
+  for (const Subscription& backlog : backlogs_) placed_as_[backlog.flow] = placed_as(show, backlog.flow);
   const bool are_small = std::ranges::all_of(backlogs_, [&](const Subscription& backlog) {
     const Flow* flow = lookup(show.flows, backlog.flow);
     return flow == nullptr || usual_shape(show, *flow).symbols <= kFewPackets;
@@ -51,7 +53,8 @@ void BacklogGatherer::gather(ShowTime now, const Subscription& backlog, Effects&
   int open = 0;
   for (FrameNumber frame = std::max(backlog.first, rate_.frame_from(now - backlog.delay));
        frame <= rate_.frame_at(now) && open * workers_ < kMostOpen; ++frame) {
-    if (worker_for_frame(backlog.flow, frame, workers_) != worker_ || told_.contains({backlog.flow, frame}))
+    if (worker_for_frame(placed_as_.at(backlog.flow), frame, workers_) != worker_ ||
+        told_.contains({backlog.flow, frame}))
       continue;
     FrameSlot* slot = merger_.find(backlog.flow, frame);
     const bool has_share = slot != nullptr && !slot->closed;

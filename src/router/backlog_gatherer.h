@@ -33,6 +33,7 @@ class BacklogGatherer {
   int worker_;
   int workers_;
   std::vector<Subscription> backlogs_;
+  std::map<Id, Id> placed_as_;
   std::set<std::pair<Id, FrameNumber>> told_;
   Duration look_every_{};
   ShowTime next_look_;

@@ -93,7 +93,7 @@ FrameRepair::Effects FrameRepair::poll(ShowTime now) {
 
 ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects) {
   const Id flow = need.frames.flow;
-  if (worker_for_frame(flow, frame, workers_) != worker_) return ShowTime::max();
+  if (worker_for_frame(need.placed_as, frame, workers_) != worker_) return ShowTime::max();
   Progress& progress = progress_[{frame, flow, need.frames.delay}];
   if (progress.done) return ShowTime::max();
   const FrameTimeline timeline(rate_, frame, need.frames.delay);

@@ -101,8 +101,12 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
   Duration slowest{};
   for (const PathHealth& path : paths)
     slowest = std::max(slowest, crossing.takes(path.way()) ? path.ordinary_way() : 0ns);
-  return {frames, output, flow.intake + crossing.pacing + slowest + kMargin,
-          2 * quickest + PathHealth::kOrdinaryJitter, static_cast<int>(usual_shape(show, flow).symbols)};
+  return {frames,
+          output,
+          flow.intake + crossing.pacing + slowest + kMargin,
+          2 * quickest + PathHealth::kOrdinaryJitter,
+          static_cast<int>(usual_shape(show, flow).symbols),
+          placed_as(show, flow.id)};
 }
 
 const Cut* cut_at(const OutputCuts& output, FrameNumber frame) {

@@ -10,8 +10,9 @@ constexpr Duration kRelayTime = 40ms;
 /// A router that is short of time asks while the frame is still coming, and asks again within this.
 constexpr Duration kFetchStands = 4ms;
 
-Lane lane_to(const NodeConfig& neighbour, const Nack& nack) {
-  return Lane::to(neighbour, kLan, neighbour.paths[kLan].address).for_frame(nack.flow, nack.frame);
+Lane lane_to(const Show& show, const NodeConfig& neighbour, const Nack& nack) {
+  return Lane::to(neighbour, kLan, neighbour.paths[kLan].address)
+      .for_frame(placed_as(show, nack.flow), nack.frame);
 }
 
 /// Leaves half of what each block lacks to another neighbour.
@@ -34,7 +35,7 @@ void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wante
       kit_.encryptor.begin(PacketHeader::of(PacketKind::kFetch, nack.flow, nack.frame), now);
       kit_.encryptor.add(0, encode(part));
       for (const Id id : show.sites.at(kit_.site).routers) {
-        if (id != kit_.self) fetches_.add(lane_to(show.nodes.at(id), nack));
+        if (id != kit_.self) fetches_.add(lane_to(show, show.nodes.at(id), nack));
       }
     }
   }
@@ -46,7 +47,7 @@ void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetc
   if (!kit_.decryptor.decrypt(fetch, plain.data())) return kit_.counters.add(Count::kForged);
   auto nack = decode<Nack>(Bytes(plain).first(fetch.payload_bytes()));
   if (!nack) return kit_.counters.add(Count::kMalformed);
-  const Lane lane = lane_to(neighbour, *nack);
+  const Lane lane = lane_to(*kit_.show, neighbour, *nack);
   send_symbols(now, lane, *nack, is_crowded);
   if (is_crowded) return;
   std::erase_if(standing_, [&](const StandingFetch& old) {

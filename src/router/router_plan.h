@@ -23,6 +23,7 @@ struct Need {
   Duration usual_arrival{};  ///< How long after its capture all of a frame should have reached the hub.
   Duration round_trip{};     ///< To its venue.
   int usual_packets = 0;     ///< Of a frame's data.
+  Id placed_as = frames.flow;
 };
 
 /// A frame of no more packets costs less than a turn to look for it.

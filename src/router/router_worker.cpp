@@ -68,6 +68,7 @@ void RouterWorker::refresh(MonoTime now) {
 void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
   if (!plan_ || plan_->show != plan->show) kit_.decryptor.set_show(*plan->show);
   plan_ = std::move(plan);
+  kit_.show = plan_->show;
   kit_.observer->on_show(plan_->show);
   std::vector<Id> outputs;
   for (const auto& entry : plan_->routes) {

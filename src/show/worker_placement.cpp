@@ -3,7 +3,14 @@
 #include <algorithm>
 #include <functional>
 
+#include "show/show.h"
+
 namespace framelock {
+
+Id placed_as(const Show& show, Id flow) {
+  const Flow* known = lookup(show.flows, flow);
+  return known != nullptr && known->essence == Essence::kSound ? known->source : flow;
+}
 
 int worker_for_frame(Id flow, FrameNumber frame, int workers) {
   const auto count = static_cast<std::uint64_t>(workers);

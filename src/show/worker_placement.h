@@ -11,7 +11,14 @@
 
 namespace framelock {
 
-/// The worker for one frame of a source's flow. Both ends of a link work it out, with no word between them.
+struct Show;
+
+/// The flow whose workers this one's frames go to. A camera's sound goes with its picture, so that the two
+/// can share batches and turns. Any other flow is placed as itself.
+Id placed_as(const Show& show, Id flow);
+
+/// The worker for one frame of what is placed as `flow`. Both ends of a link work it out, with no word
+/// between them.
 int worker_for_frame(Id flow, FrameNumber frame, int workers);
 
 struct Load {

@@ -46,16 +46,16 @@ Publisher::Publisher(Node& node)
 }
 
 void Publisher::deliver(Id flow, FrameNumber frame, Bytes bytes) {
-  workers_.for_frame(flow, frame).deliver(flow, frame, bytes);
+  workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, bytes);
 }
 
 void Publisher::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
-  workers_.for_frame(flow, frame).deliver(flow, frame, std::move(grain));
+  workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, std::move(grain));
 }
 
 SliceSink Publisher::begin_slices(Id flow, FrameNumber frame, Duration latency, std::size_t bytes) {
   if (!calls_for_slices(*plan_.get(), flow, frame, latency, bytes)) return {};
-  return workers_.for_frame(flow, frame).slice_sink({flow, frame, latency});
+  return workers_.for_frame(*plan_.get()->show, flow, frame).slice_sink({flow, frame, latency});
 }
 
 /// A subscription that waits is served from the recent frames. A failed path is acted on by the next plan,
@@ -102,7 +102,7 @@ void Publisher::take_message(MonoTime now, const Message& message) {
   } else if (message.topic == Topic::kNack) {
     auto nack = decode<Nack>(message.body);
     if (auto order = nack ? subscriptions_.resend_order(now, message.from, *nack) : std::nullopt) {
-      workers_.for_frame(nack->flow, nack->frame).resend({*nack, std::move(*order)});
+      workers_.for_frame(node_.show(), nack->flow, nack->frame).resend({*nack, std::move(*order)});
     }
   }
 }

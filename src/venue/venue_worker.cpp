@@ -73,6 +73,7 @@ void VenueWorker::resend(Resend request) {
 void VenueWorker::refresh(MonoTime now) {
   if (shared_plan_.is_newest(plan_)) return;
   const auto last = std::exchange(plan_, shared_plan_.get());
+  kit_.show = plan_->show;
   if (!last || last->show != plan_->show) find_synthetic();
   for (const auto& [flow, orders] : plan_->orders) {
     const auto* before = last ? lookup(last->orders, flow) : nullptr;
@@ -126,6 +127,7 @@ void VenueWorker::find_synthetic() {
 
 void VenueWorker::on_relock() {
   history_.clear();
+  early_sounds_.clear();
   scanning_.clear();
   next_capture_ = 0;
 }
@@ -156,8 +158,9 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
     const Flow* flow = lookup(plan_->show->flows, captured.flow);
     if (flow != nullptr && flow->essence == Essence::kProxy && kit_.observer->is_camera_off(flow->source))
       continue;
-    keep(now, std::move(captured));
+    take(now, std::move(captured));
   }
+  const MonoTime next_release = release_sounds(now);
   // The next turn may be a holdoff away, and would begin another.
   awaits_sliced_frame_ = slice_sender_.next_whole() <= now + 2 * MediaWorker::longest_holdoff();
   for (Resend& request : resends_.take()) serve(now, std::move(request));
@@ -171,7 +174,7 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
   }
   if (!next_turns_.empty() && first_turn()->second <= now) fill_late_orders(now, first_turn()->first);
   const ShowTime next_scanned = scanning_.empty() ? ShowTime::max() : scanning_.begin()->first;
-  return std::min({sender_.wake(now), backlog_sender_.wake(now),
+  return std::min({sender_.wake(now), backlog_sender_.wake(now), next_release,
                    next_turns_.empty() ? kNever : first_turn()->second,
                    kit_.timebase.mono(std::min(rate.capture(next_capture_), next_scanned))});
 }
@@ -187,13 +190,6 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   Buffer tone_tail;
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
-    for (const auto& [camera, tone] : tones_) {
-      if (!kit_.takes(tone.source(), frame)) continue;
-      if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
-      if (kit_.observer->is_camera_off(tone.source())) continue;
-      const std::vector<Bytes> pieces = tone.pieces(show.rate, frame, tone_tail);
-      keep(now, {tone.source(), frame, make_grain(kit_.pool, version_of(pieces.front()), pieces)});
-    }
     for (const Camera& camera : synthetic_) {
       if (!kit_.takes(camera.id, frame) || kit_.observer->is_camera_off(camera.id)) continue;
       const auto& source = std::get<SyntheticSource>(camera.source);
@@ -202,6 +198,13 @@ void VenueWorker::capture_synthetic(MonoTime now) {
                                  static_cast<std::uint32_t>(bytes)};
       Captured captured{camera.id, frame, make_synthetic(kit_.pool, version_of(encode(label)), label)};
       source.scans&& captured.grain ? scan_synthetic(std::move(captured)) : keep(now, std::move(captured));
+    }
+    for (const auto& [camera, tone] : tones_) {
+      if (!kit_.takes(camera != Id{} ? camera : tone.source(), frame)) continue;
+      if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
+      if (kit_.observer->is_camera_off(tone.source())) continue;
+      const std::vector<Bytes> pieces = tone.pieces(show.rate, frame, tone_tail);
+      take(now, {tone.source(), frame, make_grain(kit_.pool, version_of(pieces.front()), pieces)});
     }
   }
   next_capture_ = newest + 1;
@@ -237,6 +240,48 @@ void VenueWorker::take_scanned(MonoTime now) {
   }
 }
 
+void VenueWorker::take(MonoTime now, Captured captured) {
+  if (auto earlier = early_sounds_.extract(captured.flow)) keep(now, std::move(earlier.mapped()));
+  if (wait_for_picture(now, captured) <= now) return keep(now, std::move(captured));
+  early_sounds_.emplace(captured.flow, std::move(captured));
+}
+
+/// Until when. A sound waits only for a picture that is about to leave, and only with time in hand.
+MonoTime VenueWorker::wait_for_picture(MonoTime now, const Captured& captured) const {
+  const auto* orders = lookup(plan_->orders, captured.flow);
+  if (orders == nullptr) return now;
+  const Show& show = *plan_->show;
+  const Id picture = placed_as(show, captured.flow);
+  if (picture == captured.flow || !plan_->orders.contains(picture)) return now;
+  const auto* pictures = lookup(history_, picture);
+  if (pictures != nullptr && !pictures->empty() && pictures->back().frame >= captured.frame) return now;
+
+  const Duration period = kit_.rate.period();
+  const Duration age = show.flows.at(captured.flow).intake + period / 4;
+  const MonoTime until = kit_.timebase.mono(kit_.rate.capture(captured.frame) + age);
+  const auto has_time = [&](const SendOrder& order) {
+    return std::ranges::all_of(order.route.lanes, [&](const Lane& lane) {
+      return until + easy_crossing_time(kit_.rate, {&lane.way, 1}) + period <= due(order, captured.frame);
+    });
+  };
+  const bool is_worth_it = show.flows.at(picture).intake <= age && until <= now + period;
+  return is_worth_it && std::ranges::all_of(*orders, has_time) ? until : now;
+}
+
+/// Returns when the next must go.
+MonoTime VenueWorker::release_sounds(MonoTime now) {
+  MonoTime next = kNever;
+  for (auto sound = early_sounds_.begin(); sound != early_sounds_.end();) {
+    if (const MonoTime until = wait_for_picture(now, sound->second); until > now) {
+      next = std::min(next, until);
+      ++sound;
+    } else {
+      keep(now, std::move(early_sounds_.extract(sound++).mapped()));
+    }
+  }
+  return next;
+}
+
 void VenueWorker::keep(MonoTime now, Captured captured) {
   auto& frames = history_[captured.flow];
   const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
@@ -267,11 +312,9 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   const auto* orders = lookup(plan_->orders, captured.flow);
   if (orders == nullptr) return;
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
-  const std::uint64_t turn = captured.frame + static_cast<std::uint32_t>(captured.flow);
   const Flow* flow = lookup(plan_->show->flows, captured.flow);
   const Supply supply = flow != nullptr ? Supply(kit_.rate, *flow) : Supply::whole(kit_.rate);
-  // Copies that leave at one pace are coded and encrypted together.
-  std::map<MonoTime, std::pair<Transmission, std::vector<RowShare>>> loads;
+  std::map<MonoTime, Load> loads;
   for (const SendOrder& order : *orders) {
     const MonoTime frame_due = due(order, captured.frame);
     const MonoTime deadline = frame_due - order.route.quickest;
@@ -290,25 +333,58 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
     const MonoTime sent_by =
         sent != captured.copies.end() && loads.contains(sent->sent_by) ? sent->sent_by : own.sent_by;
-    auto& [load, shares] = loads.try_emplace(sent_by, transmission(captured, sent_by), 0).first->second;
+    auto& [load, routes, top_ups] =
+        loads.try_emplace(sent_by, Load{transmission(captured, sent_by)}).first->second;
     load.deadline = std::max(load.deadline, deadline);
     load.priority = std::min(load.priority, order.subscription.priority);
     if (sent == captured.copies.end()) {
-      std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
+      routes.push_back(std::move(route));
       captured.copies.push_back(own);
     } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows) {
-      std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn),
-                        std::back_inserter(shares));
+      std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape,
+                               turn_of(captured.flow, captured.frame)),
+                        std::back_inserter(top_ups));
     }
   }
-  for (auto& [sent_by, each] : loads) {
-    auto& [load, shares] = each;
-    load.groups = interleave(shares, shape, captured.grain->symbol_bytes);
-    for (const SymbolGroup& group : load.groups)
-      resend_credit_packets_ += kResendShare * static_cast<double>(group.indexes.size() * group.lanes.size());
-    load.run_ahead = (sent_by - now) / 3;
-    sender_.add(std::move(load));
+  for (auto& [sent_by, load] : loads) {
+    load.transmission.run_ahead = (sent_by - now) / 3;
+    send(std::move(load));
   }
+}
+
+/// A sound's is its picture's, so that their rows take the same lanes.
+std::uint64_t VenueWorker::turn_of(Id flow, FrameNumber frame) const {
+  return frame + static_cast<std::uint32_t>(placed_as(*plan_->show, flow));
+}
+
+void VenueWorker::send(Load load) {
+  Transmission& transmission = load.transmission;
+  const std::uint64_t turn = turn_of(transmission.flow, transmission.frame);
+  const auto deal = [&](const Shape& shape) {
+    std::vector<RowShare> shares = load.top_ups;
+    for (const Route& route : load.routes)
+      std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
+    return shape.is_spaced ? group_symbols(shares, shape, 1)
+                           : interleave(shares, shape, transmission.grain->symbol_bytes);
+  };
+  const auto credit = [&] {
+    for (const SymbolGroup& group : transmission.groups)
+      resend_credit_packets_ += kResendShare * static_cast<double>(group.indexes.size() * group.lanes.size());
+  };
+  const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
+  const Id picture = placed_as(*plan_->show, transmission.flow);
+  // On paths that are full, a sound keeps the parity of its own.
+  if (picture != transmission.flow && shape.rows_in_a_run() > 1 &&
+      std::ranges::count(load.routes, Cover::kLossOnly, &Route::cover) == 0 &&
+      sender_.could_take(picture, transmission)) {
+    Shape spaced = shape;
+    spaced.is_spaced = true;
+    transmission.groups = deal(spaced);
+    if (sender_.add_rider(picture, transmission)) return credit();
+  }
+  transmission.groups = deal(shape);
+  credit();
+  sender_.add(std::move(transmission));
 }
 
 void VenueWorker::serve(MonoTime now, Resend request) {

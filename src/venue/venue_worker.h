@@ -45,6 +45,13 @@ class VenueWorker final : public MediaWorker {
     std::set<Id> resent_to;  ///< Hubs.
   };
 
+  /// All that is to leave of one frame at one pace, which is coded and encrypted together.
+  struct Load {
+    Transmission transmission;
+    std::vector<Route> routes;  ///< One for each copy.
+    std::vector<RowShare> top_ups;
+  };
+
   void refresh(MonoTime now) override;
   void on_relock() override;
   void on_packet(MonoTime now, const Packet& packet) override;
@@ -54,9 +61,14 @@ class VenueWorker final : public MediaWorker {
   void capture_synthetic(MonoTime now);
   void scan_synthetic(Captured captured);
   void take_scanned(MonoTime now);
+  void take(MonoTime now, Captured captured);
+  MonoTime wait_for_picture(MonoTime now, const Captured& captured) const;
+  MonoTime release_sounds(MonoTime now);
   void keep(MonoTime now, Captured captured);
   void fill_late_orders(MonoTime now, Id flow);
   void fill_orders(MonoTime now, Captured& captured, bool is_late = false);
+  std::uint64_t turn_of(Id flow, FrameNumber frame) const;
+  void send(Load load);
   void send_in_turn(MonoTime now, Captured& captured, const SendOrder& order, ShowTime held_until);
   void serve(MonoTime now, Resend request);
   MonoTime due(const SendOrder& order, FrameNumber frame) const;
@@ -79,6 +91,7 @@ class VenueWorker final : public MediaWorker {
   std::map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
   SliceSender slice_sender_{kit_, sender_};
   bool awaits_sliced_frame_ = false;
+  std::map<Id, Captured> early_sounds_;  ///< Each waits a little for its picture, to ride with it.
   std::map<Id, std::deque<Captured>> history_;
   FrameNumber next_capture_ = 0;
   double resend_credit_packets_ = 0;
