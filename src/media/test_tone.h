@@ -2,6 +2,7 @@
 #pragma once
 
 #include "media/essence.h"
+#include "media/grain.h"
 #include "show/sound.h"
 
 namespace framelock {
@@ -24,14 +25,18 @@ class TestTone {
   Id source() const { return source_; }
   /// That frame's grain, the same wherever it is made.
   Buffer grain(Rate rate, FrameNumber frame) const;
-  /// The same in pieces, so that it is copied only once. The last lies in `tail`.
-  std::vector<Bytes> pieces(Rate rate, FrameNumber frame, Buffer& tail) const;
+  /// The same in symbols, most of which lie in the tone's own memory, as a test picture's do. Null if the
+  /// pool is full.
+  GrainPtr make(const std::shared_ptr<SymbolPool>& pool, Rate rate, FrameNumber frame) const;
 
  private:
+  /// The header, runs of the cycle, and then the samples with the label, which lie in `tail`.
+  std::vector<Bytes> pieces(Rate rate, FrameNumber frame, Buffer& tail) const;
+
   Id source_;
   SoundFormat format_;
   Buffer header_;
-  Buffer cycle_;  ///< A whole number of periods on every channel.
+  std::shared_ptr<Buffer> cycle_;  ///< A whole number of periods on every channel.
 };
 
 /// Empty if there are too few samples to hold one.

@@ -188,7 +188,6 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   if (show.twin_of(kit_.self) && 2 * std::chrono::abs(clock_error) < show.rate.period()) clock_error = {};
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
-  Buffer tone_tail;
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
     for (const Camera& camera : synthetic_) {
       if (!kit_.takes(camera.id, frame) || kit_.observer->is_camera_off(camera.id)) continue;
@@ -203,8 +202,7 @@ void VenueWorker::capture_synthetic(MonoTime now) {
       if (!kit_.takes(camera != Id{} ? camera : tone.source(), frame)) continue;
       if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
       if (kit_.observer->is_camera_off(tone.source())) continue;
-      const std::vector<Bytes> pieces = tone.pieces(show.rate, frame, tone_tail);
-      take(now, {tone.source(), frame, make_grain(kit_.pool, version_of(pieces.front()), pieces)});
+      take(now, {tone.source(), frame, tone.make(kit_.pool, show.rate, frame)});
     }
   }
   next_capture_ = newest + 1;
