@@ -149,7 +149,7 @@ bool Merger::rebuild(FrameSlot& slot) {
 FrameSlot* Merger::find(Id flow, FrameNumber frame) {
   Ring* ring = lookup(rings_, flow);
   if (ring == nullptr) return nullptr;
-  FrameSlot& slot = (*ring)[place(frame, ring->size())];
+  FrameSlot& slot = ring->slots[place(frame, ring->slots.size())];
   return slot.frame == frame ? &slot : nullptr;
 }
 
@@ -160,10 +160,11 @@ Nack Merger::nack(Id flow, FrameNumber frame) {
 }
 
 FrameSlot& Merger::claim(Id flow, FrameNumber frame, FrameWindow window) {
-  Ring& ring = rings_[flow];
+  auto& [ring, open] = rings_[flow];
+  if (std::ranges::count(open, frame) == 0) open.push_back(frame);
   const std::size_t length = std::bit_ceil(static_cast<std::size_t>(window.last - window.first + 3));
   if (ring.size() < length) {
-    for (FrameSlot& slot : std::exchange(ring, Ring(length))) {
+    for (FrameSlot& slot : std::exchange(ring, std::vector<FrameSlot>(length))) {
       if (slot.frame >= 0) ring[place(slot.frame, length)] = std::move(slot);
     }
   }
@@ -173,14 +174,17 @@ FrameSlot& Merger::claim(Id flow, FrameNumber frame, FrameWindow window) {
 void Merger::sweep(FrameWindow window, const std::function<bool(Id, FrameSlot&)>& is_done) {
   scans_.keep_only(window.first, window.last);
   for (auto entry = rings_.begin(); entry != rings_.end();) {
-    bool in_use = false;
-    for (FrameSlot& slot : entry->second) {
-      if (slot.assembly && (is_done(entry->first, slot) || !window.contains(slot.frame))) {
-        slot.assembly.reset();
-        slot.closed = true;
-      }
-      in_use = in_use || window.contains(slot.frame);
-    }
+    std::vector<FrameSlot>& slots = entry->second.slots;
+    std::erase_if(entry->second.open, [&](FrameNumber frame) {
+      FrameSlot& slot = slots[place(frame, slots.size())];
+      if (slot.frame != frame) return true;
+      if (!is_done(entry->first, slot) && window.contains(frame)) return false;
+      slot.assembly.reset();
+      return slot.closed = true;
+    });
+    const bool in_use = !entry->second.open.empty() || std::ranges::any_of(slots, [&](const FrameSlot& slot) {
+      return window.contains(slot.frame);
+    });
     entry = in_use ? std::next(entry) : rings_.erase(entry);
   }
 }

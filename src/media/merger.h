@@ -61,7 +61,11 @@ class Merger {
   void sweep(FrameWindow window, const std::function<bool(Id flow, FrameSlot& slot)>& is_done);
 
  private:
-  using Ring = std::vector<FrameSlot>;
+  struct Ring {
+    std::vector<FrameSlot> slots;
+    /// The frames that a sweep has yet to close. They are few, and the other slots are seldom in cache.
+    std::vector<FrameNumber> open;
+  };
   FrameSlot* refuse(Count why);
   FrameSlot* merge(MonoTime now, const Packet& packet, FrameWindow window, Id account);
   /// Returns where the symbol now lies, or null.
