@@ -46,20 +46,20 @@ void FrameRepair::follow(std::vector<Need> needs) {
   needs_ = std::move(needs);
   if (is_same) return;
   first_open_.assign(needs_.size(), 0);
-  next_look_ = {};
+  look_at_all();
 }
 
 void FrameRepair::set_window(FrameWindow window) {
   if (window.first < window_.first) std::ranges::fill(first_open_, 0);
   window_ = window;
   // A look while the thread is awake anyway finds whole frames, for which it then need not wake.
-  next_look_ = {};
+  look_at_all();
   progress_.erase(progress_.begin(), progress_.lower_bound({window.first, Id{}, 0ns}));
   progress_.erase(progress_.lower_bound({window.last + 1, Id{}, 0ns}), progress_.end());
 }
 
 void FrameRepair::set_lag(Duration lag) {
-  if (lag == 0ns && lag_ > 0ns) next_look_ = {};
+  if (lag == 0ns && lag_ > 0ns) look_at_all();
   lag_ = lag;
 }
 
@@ -70,25 +70,39 @@ FrameRepair::Effects FrameRepair::poll(ShowTime now) {
     return slot != nullptr && !slot->closed && slot->assembly->has_enough();
   };
   if (now < next_look_ && std::ranges::none_of(pressed_, has_enough)) return effects;
+  // Which need a pressed frame is of is not kept.
+  if (!pressed_.empty()) look_at_all();
   pressed_.clear();
   next_look_ = now + longest_rest(rate_);
   for (std::size_t i = 0; i < needs_.size(); ++i) {
-    const Need& need = needs_[i];
-    FrameNumber& first = first_open_[i];
-    first = std::max(
-        {first, need.frames.first, window_.first, rate_.frame_from(now - need.frames.delay - kLateWatch)});
-    for (FrameNumber frame = first; frame <= need.frames.last; ++frame) {
-      const ShowTime again = repair(now, need, frame, effects);
-      next_look_ = std::min(next_look_, again);
-      if (frame == first && again == ShowTime::max()) ++first;
-      // Of the frames that are still on their way, the first that is not whole sets the wake-up.
-      if (again != ShowTime::max() &&
-          FrameTimeline(rate_, frame, need.frames.delay).repair(need.usual_arrival) > now)
-        break;
-    }
+    if (looks_[i] <= now) looks_[i] = look_at(now, i, effects);
+    next_look_ = std::min(next_look_, looks_[i]);
   }
   next_look_ = std::max(next_look_, now + kRestForEachNeed * std::ssize(needs_) / workers_);
   return effects;
+}
+
+void FrameRepair::look_at_all() {
+  looks_.assign(needs_.size(), {});
+  next_look_ = {};
+}
+
+ShowTime FrameRepair::look_at(ShowTime now, std::size_t index, Effects& effects) {
+  const Need& need = needs_[index];
+  FrameNumber& first = first_open_[index];
+  first = std::max(
+      {first, need.frames.first, window_.first, rate_.frame_from(now - need.frames.delay - kLateWatch)});
+  ShowTime next = now + longest_rest(rate_);
+  for (FrameNumber frame = first; frame <= need.frames.last; ++frame) {
+    const ShowTime again = repair(now, need, frame, effects);
+    next = std::min(next, again);
+    if (frame == first && again == ShowTime::max()) ++first;
+    // Of the frames that are still on their way, the first that is not whole sets the wake-up.
+    if (again != ShowTime::max() &&
+        FrameTimeline(rate_, frame, need.frames.delay).repair(need.usual_arrival) > now)
+      break;
+  }
+  return next;
 }
 
 ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects) {

@@ -48,6 +48,9 @@ class FrameRepair {
     std::optional<ShowTime> found_lost;  ///< When it was first worth asking the venue, had there been time.
   };
 
+  void look_at_all();
+  /// Returns when to look at this need again.
+  ShowTime look_at(ShowTime now, std::size_t index, Effects& effects);
   /// Returns when to look at this frame again.
   ShowTime repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects);
   /// How a frame that is done with arrived, if that is known.
@@ -64,6 +67,7 @@ class FrameRepair {
   FrameWindow window_;
   std::vector<Need> needs_;
   std::vector<FrameNumber> first_open_;  ///< For each need, the first frame that it is not done with.
+  std::vector<ShowTime> looks_;          ///< For each need, when it has next to be looked at.
   /// By frame, flow and delay, since a frame that is too late for one production may be in time for another.
   std::map<std::tuple<FrameNumber, Id, Duration>, Progress> progress_;
   /// Frames that are nearly due, and are decoded the moment that they can be.
