@@ -1,6 +1,7 @@
 // What the gateway's own choice of rows costs in bytes, and how many frames it loses between a router's
 // sudden death and the gateway's learning of it. Each path loses packets on its own, in runs.
 // With --dies it is a path or a twin gateway that dies, and with --sliced the frame leaves in slices.
+// With --rides it goes in the batches of a picture of 750 kB, as a sound does.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -15,12 +16,15 @@ namespace {
 constexpr std::size_t kSymbolBytes = 1388;
 constexpr Id kDeadRouter{1};
 constexpr Path kDeadPath = 1;
+constexpr std::uint32_t kOfPicture = ~0U;
 
 struct Options {
   int paths = 4;
   std::string dies = "router";
   bool twins = false;
   bool sliced = false;
+  bool rides = false;
+  double sudden_loss = 0;
   std::int64_t frames = 10'000'000;
 };
 
@@ -33,6 +37,18 @@ struct Sent {
 };
 using PathPackets = std::array<std::vector<Sent>, 4>;
 
+/// The picture's packets take their share of the loss, and are otherwise of no account.
+std::vector<SymbolGroup> ride(const Route& route, const Shape& shape) {
+  const Shape picture(750'000, kSymbolBytes);
+  const auto batches = interleave(allot_rows(route, picture, 0), picture, kSymbolBytes);
+  std::vector<SymbolGroup> seats = seat_rows(group_symbols(allot_rows(route, shape, 0), shape, 1), batches);
+  for (std::size_t at = 0; at < seats.size(); ++at) {
+    seats[at].lanes = batches[at].lanes;
+    seats[at].indexes.insert(seats[at].indexes.end(), batches[at].indexes.size(), kOfPicture);
+  }
+  return seats;
+}
+
 void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
   Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part};
   for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
@@ -44,17 +60,18 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
   std::vector<SymbolGroup> groups;
   for (std::uint32_t index = 0; options.sliced && index < shape.symbols; ++index)
     groups.push_back({{index}, lanes_for_slice(route, 0, index / Slice::kSymbols)});
-  std::ranges::copy(options.sliced ? group_symbols(parity_after_slices(route, shape, 0), shape, 1)
-                                   : interleave(allot_rows(route, shape, 0), shape, kSymbolBytes),
+  std::ranges::copy(options.sliced  ? group_symbols(parity_after_slices(route, shape, 0), shape, 1)
+                    : options.rides ? ride(route, shape.spaced())
+                                    : interleave(allot_rows(route, shape, 0), shape, kSymbolBytes),
                     std::back_inserter(groups));
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {
       const bool is_doomed = options.dies == "path"   ? lane.path == kDeadPath
                              : options.dies == "twin" ? part == Part::kEvenRows
-                                                      : lane.peer == kDeadRouter;
+                                                      : options.dies == "router" && lane.peer == kDeadRouter;
       const std::size_t scan = 2 * static_cast<std::size_t>(lane.peer) + (part == Part::kOddRows ? 1 : 0);
       for (const std::uint32_t index : group.indexes)
-        paths.at(lane.path - 1).push_back({index, is_doomed, scan});
+        paths.at(lane.path - 1).push_back({index, is_doomed || index == kOfPicture, scan});
     }
   }
 }
@@ -69,12 +86,13 @@ PathPackets packets_of(const Options& options, const Shape& shape, double loss, 
 double bytes_ratio(const Options& options, const Shape& shape, double loss, bool twins) {
   double packets = 0;
   for (const auto& path : packets_of(options, shape, loss, twins))
-    packets += static_cast<double>(path.size());
+    packets += static_cast<double>(std::ssize(path) - std::ranges::count(path, kOfPicture, &Sent::index));
   return packets / shape.symbols;
 }
 
 std::int64_t frames_lost(const Options& options, const Shape& shape, double loss, double run) {
   const PathPackets paths = packets_of(options, shape, loss, options.twins || options.dies == "twin");
+  loss = std::max(loss, options.sudden_loss);
   std::vector<int> copies(shape.index(kMaxRows, 0));
   std::array<int, 8> parity_at{};  // By scan. A router that gets none of it cannot use those slices.
   std::vector<int> spare(shape.blocks, -static_cast<int>(shape.data_rows));
@@ -140,9 +158,11 @@ int main(int argc, char** argv) {
   app.add_option("--frame-bytes", sizes);
   app.add_option("--frames", options.frames);
   app.add_option("--paths", options.paths)->check(CLI::Range(1, 4));
-  app.add_option("--dies", options.dies)->check(CLI::IsMember({"router", "path", "twin"}));
+  app.add_option("--dies", options.dies)->check(CLI::IsMember({"router", "path", "twin", "nothing"}));
   app.add_flag("--twins", options.twins);
   app.add_flag("--sliced", options.sliced);
+  app.add_flag("--rides", options.rides);
+  app.add_option("--sudden-loss", options.sudden_loss)->check(CLI::Range(0.0, 0.5));
   CLI11_PARSE(app, argc, argv);
   fmt::print("frame bytes | packets for each of data: at 0.5%, 1%, twins | lost of {} at 1%: runs of 4, 30\n",
              options.frames);

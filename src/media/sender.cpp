@@ -94,19 +94,16 @@ bool Sender::could_take(Id flow, const Transmission& rider) const {
   return std::ranges::any_of(jobs_, [&](const Job& job) { return takes_rider(job, flow, rider); });
 }
 
-bool Sender::add_rider(Id flow, Transmission rider) {
+bool Sender::add_rider(Id flow, const Transmission& rider, std::vector<SymbolGroup> rows) {
   const auto job =
       std::ranges::find_if(jobs_, [&](const Job& each) { return takes_rider(each, flow, rider); });
   if (job == jobs_.end()) return false;
   const auto groups = std::span(job->transmission.groups);
   const std::size_t first = job->group + (job->offset > 0 ? 1 : 0);
-  if (rider.groups.empty()) return false;
-  auto seated = std::make_unique<Job>(Job{std::move(rider)});
-  // Its parity is made now, so that it can still go alone if there is no memory for that.
-  if (!prepare(*seated)) return false;
+  auto seated = std::make_unique<Job>(Job{rider});
   std::vector<SymbolGroup>& seats = seated->transmission.groups;
-  seats = seat_rows(std::move(seats), groups.subspan(first));
-  if (seats.empty()) return false;
+  seats = seat_rows(std::move(rows), groups.subspan(first));
+  if (seats.empty() || !prepare(*seated)) return false;
   seats.insert(seats.begin(), first, {});
   for (std::size_t at = first; at < seats.size(); ++at)
     job->packets_left += seats[at].indexes.size() * groups[at].lanes.size();
@@ -160,7 +157,8 @@ bool Sender::prepare(Job& job) {
   const Grain& grain = *job.transmission.grain;
   job.symbols = grain.symbols;
   std::uint32_t last = 0;
-  for (const SymbolGroup& group : job.transmission.groups) last = std::max(last, group.indexes.back());
+  for (const SymbolGroup& group : job.transmission.groups)
+    last = std::max(last, group.indexes.empty() ? 0 : group.indexes.back());
   if (last < job.symbols.size()) return true;
   const Shape shape(grain.bytes, grain.symbol_bytes);
   Rows rows = 0;

@@ -59,10 +59,10 @@ class Sender {
   void add(Transmission transmission);
   /// Whether that frame has yet to leave, and would take this one as soon and as surely as it would go alone.
   bool could_take(Id flow, const Transmission& rider) const;
-  /// Sends a small frame in the batches of that flow's frame of the same number, a group in each. It then
-  /// costs no system call, and its rows are spaced. False, with nothing sent, if the batches that are left
-  /// will not do.
-  bool add_rider(Id flow, Transmission rider);
+  /// Sends a small frame in the batches of that flow's frame of the same number, one of `rows` in each. It
+  /// then costs no system call, and its rows are spaced. False, with nothing sent, if the batches that are
+  /// left will not do.
+  bool add_rider(Id flow, const Transmission& rider, std::vector<SymbolGroup> rows);
 
   /// What a step did for one frame.
   struct Step {

@@ -52,6 +52,11 @@ struct Shape {
                         std::min((symbols + kShortRows - 1) / kShortRows, kWideBlocks))),
         data_rows((symbols + blocks - 1) / blocks) {}
 
+  Shape spaced() const {
+    Shape shape = *this;
+    shape.is_spaced = true;
+    return shape;
+  }
   std::uint32_t rows_in_a_run() const { return is_spaced ? 1 : (kRunPackets + blocks - 1) / blocks; }
   std::uint32_t index(std::uint32_t row, std::uint32_t block) const { return row * blocks + block; }
   bool is_padding(std::uint32_t index) const { return index >= symbols && index < data_rows * blocks; }

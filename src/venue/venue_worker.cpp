@@ -358,31 +358,28 @@ std::uint64_t VenueWorker::turn_of(Id flow, FrameNumber frame) const {
 void VenueWorker::send(Load load) {
   Transmission& transmission = load.transmission;
   const std::uint64_t turn = turn_of(transmission.flow, transmission.frame);
+  std::size_t packets = 0;
   const auto deal = [&](const Shape& shape) {
     std::vector<RowShare> shares = load.top_ups;
     for (const Route& route : load.routes)
       std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
-    return shape.is_spaced ? group_symbols(shares, shape, 1)
-                           : interleave(shares, shape, transmission.grain->symbol_bytes);
-  };
-  const auto credit = [&] {
-    for (const SymbolGroup& group : transmission.groups)
-      resend_credit_packets_ += kResendShare * static_cast<double>(group.indexes.size() * group.lanes.size());
+    auto groups = shape.is_spaced ? group_symbols(shares, shape, 1)
+                                  : interleave(shares, shape, transmission.grain->symbol_bytes);
+    packets = 0;
+    for (const SymbolGroup& group : groups) packets += group.indexes.size() * group.lanes.size();
+    return groups;
   };
   const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
   const Id picture = placed_as(*plan_->show, transmission.flow);
-  // On paths that are full, a sound keeps the parity of its own.
-  if (picture != transmission.flow && shape.rows_in_a_run() > 1 &&
-      std::ranges::count(load.routes, Cover::kLossOnly, &Route::cover) == 0 &&
-      sender_.could_take(picture, transmission)) {
-    Shape spaced = shape;
-    spaced.is_spaced = true;
-    transmission.groups = deal(spaced);
-    if (sender_.add_rider(picture, transmission)) return credit();
+  // On paths that are full, a picture has little parity, and a sound is safer with its own.
+  const bool may_ride = picture != transmission.flow && shape.rows_in_a_run() > 1 &&
+                        std::ranges::count(load.routes, Cover::kLossOnly, &Route::cover) == 0 &&
+                        sender_.could_take(picture, transmission);
+  if (!may_ride || !sender_.add_rider(picture, transmission, deal(shape.spaced()))) {
+    transmission.groups = deal(shape);
+    sender_.add(std::move(transmission));
   }
-  transmission.groups = deal(shape);
-  credit();
-  sender_.add(std::move(transmission));
+  resend_credit_packets_ += kResendShare * static_cast<double>(packets);
 }
 
 void VenueWorker::serve(MonoTime now, Resend request) {
