@@ -57,7 +57,10 @@ struct Shape {
     shape.is_spaced = true;
     return shape;
   }
-  std::uint32_t rows_in_a_run() const { return is_spaced ? 1 : (kRunPackets + blocks - 1) / blocks; }
+  /// A long run can still reach from one spaced row to the next.
+  std::uint32_t rows_in_a_run() const {
+    return std::min((kRunPackets + blocks - 1) / blocks, is_spaced ? 2 : kRunPackets);
+  }
   std::uint32_t index(std::uint32_t row, std::uint32_t block) const { return row * blocks + block; }
   bool is_padding(std::uint32_t index) const { return index >= symbols && index < data_rows * blocks; }
   bool is_valid(std::uint32_t index) const { return index < kMaxRows * blocks && !is_padding(index); }
