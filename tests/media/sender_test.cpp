@@ -138,6 +138,41 @@ TEST_F(Sending, ManySmallFramesLeaveByTheHandfulAndKeepTheirPace) {
   EXPECT_EQ(batches, 6);
 }
 
+TEST_F(Sending, ASmallFrameRidesOnlyWithOneThatIsAsUrgentAndHasASeatForEachRow) {
+  const Lane one{Id{2}, 1};
+  const Lane other{Id{2}, 2};
+  const GrainPtr picture = picture_of(commons.pool, Buffer(240'000));
+  const Shape shape(picture->bytes, picture->symbol_bytes);
+  sender.add({PacketKind::kSource, Id{1}, 7, picture,
+              group_symbols({{one, 0b0101}, {other, 0b1010}}, shape, 1), Priority::kPreview, MonoTime(15ms),
+              MonoTime(100ms)});
+  const Transmission rider{
+      PacketKind::kSource, Id{9},          7, picture_of(commons.pool, Buffer(2000)), {}, Priority::kPreview,
+      MonoTime(15ms),      MonoTime(100ms)};
+  const auto is_taken_if = [&](const auto& change) {
+    Transmission changed = rider;
+    change(changed);
+    return sender.could_take(Id{1}, changed);
+  };
+  EXPECT_FALSE(is_taken_if([](Transmission& it) { it.frame = 8; }));
+  EXPECT_FALSE(is_taken_if([](Transmission& it) { it.priority = Priority::kOnAir; }));
+  EXPECT_FALSE(is_taken_if([](Transmission& it) { it.finish_by = MonoTime(14ms); }));
+  EXPECT_FALSE(is_taken_if([](Transmission& it) { it.deadline = MonoTime(101ms); }));
+  EXPECT_FALSE(is_taken_if([&](Transmission& it) { it.grain = picture_of(commons.pool, Buffer(100)); }));
+  EXPECT_FALSE(sender.add_rider(Id{1}, rider, {{{0}, {one}}, {{1}, {one}}, {{2}, {one}}}));
+  ASSERT_TRUE(sender.add_rider(Id{1}, rider, {{{0}, {other}}, {{1}, {other}}, {{2}, {one}}}));
+
+  std::vector<std::tuple<Path, Id, std::uint32_t, std::size_t>> batches;  // By their first packet.
+  rig.world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes.first(batch.packet_bytes))->header;
+    batches.emplace_back(batch.path, header.flow, header.index, batch.bytes.size() / batch.packet_bytes);
+    return false;
+  };
+  run_until(1s);
+  EXPECT_EQ(batches,
+            (decltype(batches){{1, Id{9}, 2, 21}, {2, Id{9}, 0, 21}, {1, Id{1}, 40, 20}, {2, Id{9}, 1, 21}}));
+}
+
 TEST_F(Sending, AFrameThatMayRunFurtherAheadTakesFewerTurnsUpToALimit) {
   add(1, Priority::kOnAir, 15ms, 100ms, 1s);
   run_until(1s);

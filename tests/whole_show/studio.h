@@ -22,13 +22,15 @@ struct Studio {
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
 
-  explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1)
-      : drill(drill::parse_drill(fmt::format("video = {{ mbps = {} }}", mbps) + R"(
+  explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
+                  int sound_channels = 0)
+      : drill(drill::parse_drill(
+            fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
           venue = [{ name = "v1", cameras = 4 }]
           hub = [{ name = "a" }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-                                 more_productions + "]\nevent = [" + events + "]")) {
+            more_productions + "]\nevent = [" + events + "]")) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();
