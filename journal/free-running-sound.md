@@ -58,6 +58,27 @@ In it four flashes were about a frame further out, as they would be if the pictu
 - A 96 kHz source whose timestamps happened to pass through TAI aired for a moment, since locked sound waited for the rate to
   be proved wrong. It now stops at the first measurement that is off.
 
+## A sender that creeps late
+
+The long live test later failed at 50: ffmpeg's beep was up to 31 ms from its flash, and there was one click. The guess above, that the
+picture had followed a delay, was wrong. The error grew by 50 samples in each second, so the sound was being steered away.
+
+A trace of `ffmpeg -re` showed why. It looks at its clock every 10 ms, so its quickest packets creep late by about 1.2 ms in each quarter of a
+second, and then catch up by 10 ms at once. The meter summed the steps of under 2.5 ms, and left out the rest as jumps. So it saw only the creep: up to
+4,000 ppm, for a clock that was true. The course ran off until it was 20 ms out, and was given up. Both frames were of one source, so no output faded.
+
+| option | verdict |
+| --- | --- |
+| Count jumps up to 20 ms | Not built. A route that changes by 10 ms would then pass for over 1,000 ppm in the first 8 s. |
+| Hold the drift to what a crystal can do | Not built. A source at 48,048 is real, and 500 ppm of error is still too much. |
+| The line along the quickest packets, alone | Not built. A lasting jump tilts it for half of its 32 s. |
+| The lesser of that and the old sum | Chosen. Each is fooled by what the other sees through, and a true drift is in both. |
+
+With teeth of 1.3, 2.5 and 4 s in simulated time, a beep wandered by 20 to 26 ms before, and now by under 5. A course that is given
+up also leaves out one frame, so that outputs fade round the jump.
+
+LIVE
+
 ## Lining up in ffmpeg
 
 ffmpeg starts each RTP stream's time at its first packet, whatever the timestamps say, unless it has RTCP sender reports. So

@@ -28,7 +28,7 @@ using nlohmann::json;
 /// A camera's mark is its place here. The first two are locked. The last is ffmpeg, and the rest GStreamer.
 const std::array<std::string, 4> kCameras{"near/locked", "far/locked", "near/free", "far/free"};
 constexpr int kLockedCameras = 2;
-constexpr int kLongestFade = 480;
+constexpr int kLongestFade = 192;  // 4 ms
 
 /// What a monitor played, on its own timeline, in samples.
 struct Programme {
