@@ -1,6 +1,7 @@
 #include "rtp/sample_rate_meter.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cmath>
 #include <limits>
 #include <span>
@@ -97,8 +98,8 @@ SampleRateMeter::Step SampleRateMeter::without_jumps() const {
 /// edge of their convex hull that spans the middle.
 SampleRateMeter::Step SampleRateMeter::along_the_quickest() const {
   std::vector<Step> sums(1);
-  for (auto each = steps_.rbegin(); each != steps_.rend(); ++each)
-    sums.push_back({sums.back().seconds + each->seconds, sums.back().gain + each->gain});
+  for (const Step& each : boost::adaptors::reverse(steps_))
+    sums.push_back({sums.back().seconds + each.seconds, sums.back().gain + each.gain});
   const std::size_t middle = sums.size() / 2;
   double slope = std::numeric_limits<double>::max();
   for (const Step& from : std::span(sums).first(middle)) {

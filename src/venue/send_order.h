@@ -17,6 +17,7 @@ struct SendOrder {
   std::vector<Id> subscribers;
   std::vector<Id> out_of_reach;  ///< Routers from which they cannot fetch.
   Id hub{};
+  bool has_room = false;  ///< The paths to it have no queue, and have not lately been full.
 };
 
 /// One copy of a frame that has been sent.

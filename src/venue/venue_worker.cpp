@@ -189,6 +189,12 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const FrameNumber newest = show.rate.frame_at(time);
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
+    for (const auto& [camera, tone] : tones_) {
+      if (!kit_.takes(camera != Id{} ? camera : tone.source(), frame)) continue;
+      if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
+      if (kit_.observer->is_camera_off(tone.source())) continue;
+      take(now, {tone.source(), frame, tone.make(kit_.pool, show.rate, frame)});
+    }
     for (const Camera& camera : synthetic_) {
       if (!kit_.takes(camera.id, frame) || kit_.observer->is_camera_off(camera.id)) continue;
       const auto& source = std::get<SyntheticSource>(camera.source);
@@ -197,12 +203,6 @@ void VenueWorker::capture_synthetic(MonoTime now) {
                                  static_cast<std::uint32_t>(bytes)};
       Captured captured{camera.id, frame, make_synthetic(kit_.pool, version_of(encode(label)), label)};
       source.scans&& captured.grain ? scan_synthetic(std::move(captured)) : keep(now, std::move(captured));
-    }
-    for (const auto& [camera, tone] : tones_) {
-      if (!kit_.takes(camera != Id{} ? camera : tone.source(), frame)) continue;
-      if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
-      if (kit_.observer->is_camera_off(tone.source())) continue;
-      take(now, {tone.source(), frame, tone.make(kit_.pool, show.rate, frame)});
     }
   }
   next_capture_ = newest + 1;
@@ -258,9 +258,10 @@ MonoTime VenueWorker::wait_for_picture(MonoTime now, const Captured& captured) c
   const Duration age = show.flows.at(captured.flow).intake + period / 4;
   const MonoTime until = kit_.timebase.mono(kit_.rate.capture(captured.frame) + age);
   const auto has_time = [&](const SendOrder& order) {
-    return std::ranges::all_of(order.route.lanes, [&](const Lane& lane) {
-      return until + easy_crossing_time(kit_.rate, {&lane.way, 1}) + period <= due(order, captured.frame);
-    });
+    return order.has_room && std::ranges::all_of(order.route.lanes, [&](const Lane& lane) {
+             return until + easy_crossing_time(kit_.rate, {&lane.way, 1}) + period <=
+                    due(order, captured.frame);
+           });
   };
   const bool is_worth_it = show.flows.at(picture).intake <= age && until <= now + period;
   return is_worth_it && std::ranges::all_of(*orders, has_time) ? until : now;
@@ -331,8 +332,9 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
     const MonoTime sent_by =
         sent != captured.copies.end() && loads.contains(sent->sent_by) ? sent->sent_by : own.sent_by;
-    auto& [load, routes, top_ups] =
+    auto& [load, routes, top_ups, has_room] =
         loads.try_emplace(sent_by, Load{transmission(captured, sent_by)}).first->second;
+    has_room = has_room && order.has_room;
     load.deadline = std::max(load.deadline, deadline);
     load.priority = std::min(load.priority, order.subscription.priority);
     if (sent == captured.copies.end()) {
@@ -371,9 +373,8 @@ void VenueWorker::send(Load load) {
   };
   const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
   const Id picture = placed_as(*plan_->show, transmission.flow);
-  // On paths that are full, a picture has little parity, and a sound is safer with its own.
-  const bool may_ride = picture != transmission.flow && shape.rows_in_a_run() > 1 &&
-                        std::ranges::count(load.routes, Cover::kLossOnly, &Route::cover) == 0 &&
+  // A full queue has room only at the start of a period, which a sound that goes alone has to itself.
+  const bool may_ride = picture != transmission.flow && shape.rows_in_a_run() > 1 && load.has_room &&
                         sender_.could_take(picture, transmission);
   if (!may_ride || !sender_.add_rider(picture, transmission, deal(shape.spaced()))) {
     transmission.groups = deal(shape);

@@ -50,6 +50,7 @@ class VenueWorker final : public MediaWorker {
     Transmission transmission;
     std::vector<Route> routes;  ///< One for each copy.
     std::vector<RowShare> top_ups;
+    bool has_room = true;  ///< As in all its orders.
   };
 
   void refresh(MonoTime now) override;

@@ -20,10 +20,7 @@ class RidingSound : public testing::Test {
     auto& venue = dynamic_cast<Venue&>(*gateway.node());
     gateway.cameras_off = {kCamera};
     world.run_for(20ms);
-    world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
-      if (&sender == &gateway) count(batch);
-      return true;
-    };
+    watch(studio_);
     const FrameNumber first = show.rate.frame_at(world.now()) + 1;
     for (FrameNumber frame = first; frame < first + kFrames; ++frame) {
       world.at(show.rate.capture(frame) + sound_after, [&, frame] {
@@ -40,6 +37,13 @@ class RidingSound : public testing::Test {
     EXPECT_EQ(
         std::ranges::count_if(rows, [&](const drill::Row& row) { return row.frame >= first && row.picture; }),
         kFrames);
+  }
+
+  void watch(Studio& studio) {
+    studio.world.tap = [this](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+      if (sender.config().role == Role::kVenue) count(batch);
+      return true;
+    };
   }
 
   int riding_packets_ = 0;
@@ -77,6 +81,15 @@ TEST_F(RidingSound, GoesAloneWithMoreParityIfItsPictureHasNearlyLeft) {
 TEST_F(RidingSound, GoesAloneIfNoPictureComes) {
   play(0ms, std::nullopt);
   EXPECT_EQ(lone_packets_, 59 * kFrames);
+}
+
+TEST_F(RidingSound, GoesAloneWhileThePathsAreFull) {
+  Studio full(R"({ at_s = 0, for_s = 5, do = "limit", site = "v1", mbps = 60 })", "", 300, 8);
+  full.world.run_for(600ms);
+  watch(full);
+  full.world.run_for(200ms);
+  EXPECT_EQ(riding_packets_, 0);
+  EXPECT_GT(lone_packets_, 0);
 }
 
 }  // namespace
