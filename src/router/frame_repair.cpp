@@ -75,7 +75,8 @@ FrameRepair::Effects FrameRepair::poll(ShowTime now) {
   pressed_.clear();
   next_look_ = now + longest_rest(rate_);
   for (std::size_t i = 0; i < needs_.size(); ++i) {
-    if (looks_[i] <= now) looks_[i] = look_at(now, i, effects);
+    // A small frame's time is only the latest for its look, which it shares with any that comes sooner.
+    if (looks_[i] <= now || needs_[i].usual_packets <= kFewPackets) looks_[i] = look_at(now, i, effects);
     next_look_ = std::min(next_look_, looks_[i]);
   }
   next_look_ = std::max(next_look_, now + kRestForEachNeed * std::ssize(needs_) / workers_);
