@@ -63,3 +63,5 @@ not built:
 | --- | --- | --- |
 | Send a camera's sound in the same batches as its picture | a system call for each lane and frame, at both ends | Both must be on one worker, and the sound must wait for the picture's pace. |
 | Code a venue's small flows for a hub together | most of the work for each flow, and some parity | Twin gateways must hold the same set of flows for a frame, though requests reach them at different times. A late flow would hold up the rest. |
+
+The first was built later: [riding-sound.md](riding-sound.md).
