@@ -77,7 +77,7 @@ second, and then catch up by 10 ms at once. The meter summed the steps of under 
 With teeth of 1.3, 2.5 and 4 s in simulated time, a beep wandered by 20 to 26 ms before, and now by under 5. A course that is given
 up also leaves out one frame, so that outputs fade round the jump.
 
-LIVE
+Live, at a load of 70 to 110, both long runs then passed twice. ffmpeg's beep was at worst 9.2 and 6.9 ms from its flash at 50, and 2.9 ms at 59.94.
 
 ## Lining up in ffmpeg
 

@@ -82,9 +82,12 @@ without the stall watch. Runs in turn varied too much to tell anything: a quarte
 
 | what sound adds | before | after |
 | --- | --- | --- |
-| with no cuts | 11.7% | STILL |
-| with the operators | 12.9%, 13.2% | CUTS |
+| with no cuts | 11.7% | 8.0%, 10.1% |
+| with the operators | 12.9%, 13.2% | 11.1%, 10.8%, 11.2%, 10.4% |
 
-So bytes are met, and cores stand at the line. About 4% follows the packets. The rest is what any frame costs, however small: allocations, which alone are 0.7%,
+The first figure after in the first row, and the first two in the second, are from before small frames shared a look again. Several of these runs failed
+check 4 at the first cut, when both drills filled the four cores. So did one of the build before, with no sound.
+
+So bytes are met, and cores are probably missed by about a point. About 4% follows the packets. The rest is what any frame costs, however small: allocations, which alone are 0.7%,
 and lookups of frames, cuts and receipts, each on a cold cache. An output's sound is still planned, sent, receipted and recorded as an output of its own.
 The next thing to try is one job and one receipt for all the levels of an output's frame.
