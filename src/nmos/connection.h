@@ -41,6 +41,7 @@ struct Connection {
   std::vector<Leg> legs;
   std::optional<std::uint32_t> media_clock_offset;  ///< From `sdp`.
   Activation activation;
+  std::string gave_way;  ///< Why the node has switched it off, if it has.
 
   bool is_on(std::size_t leg) const { return is_enabled && legs.at(leg).is_enabled; }
   bool operator==(const Connection&) const = default;

@@ -33,6 +33,7 @@ std::optional<Connection> read_entry(const Stream& stream, const Json& entry) {
   Connection connection = resolve(stream, active);
   connection.activation = Activation::read(active.at("activation"), {});
   connection.activation.time = ShowTime(read_time(active["activation"].at("activation_time")));
+  connection.gave_way = entry.value("gave_way", "");
   return connection;
 }
 
@@ -106,9 +107,11 @@ void PatchBay::settle() {
     for (const Stream& stream : streams_) {
       Connection* const connection = lookup(active_, stream.key);
       if (connection == nullptr || !conflicts.contains(stream.key)) continue;
-      const Connection off{.is_enabled = false, .legs = stream.legs, .activation = connection->activation};
-      if (std::exchange(*connection, off) == off) continue;
-      troubles_[stream.key] = "it has been switched off, since " + conflicts.at(stream.key);
+      if (!connection->is_enabled && connection->legs == stream.legs) continue;
+      *connection = {.is_enabled = false,
+                     .legs = stream.legs,
+                     .activation = connection->activation,
+                     .gave_way = conflicts.at(stream.key)};
       staged_.erase(stream.key);
       has_changed = true;
       break;
@@ -137,6 +140,7 @@ std::string PatchBay::record_of(const Connections& connections) const {
       entries[stream.key] = {{"name", stream.name},
                              {"format", format_and_rate(stream)},
                              {"in_file", stream.in_file},
+                             {"gave_way", connection->gave_way},
                              {"active", to_json(stream, *connection)}};
   }
   return Json{{"format", kRecordFormat}, {"streams", entries}}.dump(1);
@@ -152,9 +156,14 @@ PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const B
   const bool cancels = has_activation && next.activation.mode == Mode::kNone;
   if (before != nullptr && before->activation.is_scheduled() && !cancels)
     throw Refusal("an activation is scheduled; cancel it first, with a mode of null", 423);
-  // Twins keep the later of two connections, whatever their clocks say.
-  next.activation.time = std::max(next.activation.time, active(stream).activation.time + 1ns);
+  if (next.activation.mode == Mode::kImmediate) next.activation.time = activation_time(stream.key, now);
   return next;
+}
+
+/// Twins keep the later of two connections, whatever their clocks say.
+ShowTime PatchBay::activation_time(const std::string& key, ShowTime now) const {
+  const Connection* const before = lookup(active_, key);
+  return before != nullptr ? std::max(now, before->activation.time + 1ns) : now;
 }
 
 std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches, ShowTime now) {
@@ -198,7 +207,7 @@ void PatchBay::poll(ShowTime now) {
   for (auto& [key, staged] : staged_) {
     if (!staged.activation.is_scheduled() || staged.activation.time > now) continue;
     due[key] = staged;
-    due[key].activation.time = now;
+    due[key].activation.time = activation_time(key, now);
     staged.activation = {};
   }
   Refusals refusals;
@@ -283,8 +292,14 @@ Connection PatchBay::active(const Stream& stream) const {
 
 void PatchBay::report(Status& status) const {
   for (const Stream& stream : streams_) {
-    if (const std::string* trouble = lookup(troubles_, stream.key))
-      status.alarm("nmos_connection", stream.name, fmt::format("{}: {}", stream.name, *trouble));
+    const auto alarm = [&](const std::string& trouble) {
+      status.alarm("nmos_connection", stream.name, fmt::format("{}: {}", stream.name, trouble));
+    };
+    if (const std::string cause = active(stream).gave_way; !cause.empty()) {
+      alarm("it has been switched off, since " + cause);
+    } else if (const std::string* trouble = lookup(troubles_, stream.key)) {
+      alarm(*trouble);
+    }
   }
   if (!save_error_.empty()) status.alarm("nmos_store", node().name, save_error_);
 }

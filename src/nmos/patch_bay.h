@@ -57,6 +57,7 @@ class PatchBay {
   using Refusals = std::map<std::string, Refusal>;
 
   Staged stage(const Stream& stream, const Json& body, const Batch& earlier, ShowTime now) const;
+  ShowTime activation_time(const std::string& key, ShowTime now) const;
   Connections with(const Batch& batch) const;
   std::map<std::string, std::string> conflicts_in(const Connections& connections) const;
   /// Takes out of the batch, and into `refusals`, what would break a rule.
@@ -78,7 +79,7 @@ class PatchBay {
   ShowPtr connected_;
   std::string saved_;
   std::string save_error_;
-  /// By Stream::key: why it is not as a control system was told, until its next activation.
+  /// By Stream::key: why a scheduled activation was not made, until its next activation.
   std::map<std::string, std::string> troubles_;
 };
 

@@ -54,10 +54,24 @@ const NodeConfig* node_at(const Show& show, const Address& address) {
   return nullptr;
 }
 
+/// Whether sockets of one machine at these addresses would be in each other's way.
+bool overlap(const Address& one, const Address& other) {
+  return one.port == other.port && one.v6 == other.v6 &&
+         (one == other || is_wildcard(one) || is_wildcard(other));
+}
+
+bool has_bound(const NodeConfig& node, const Address& address) {
+  for (const Endpoint& path : node.paths) {
+    for (int socket = 0; path.bind.is_set() && socket <= node.workers; ++socket) {
+      if (overlap(path.bind.plus(socket), address)) return true;
+    }
+  }
+  return false;
+}
+
 /// Streams may share a group and port only if each joins it for a source of its own.
 bool collide(const RtpInput& one, const RtpInput& other) {
-  if (one.listen.port != other.listen.port || one.listen.v6 != other.listen.v6) return false;
-  if (one.listen != other.listen) return is_wildcard(one.listen) || is_wildcard(other.listen);
+  if (one.listen != other.listen) return overlap(one.listen, other.listen);
   return !is_multicast(one.listen) || !one.sender || !other.sender || one.sender->ip == other.sender->ip;
 }
 
@@ -76,7 +90,9 @@ std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
     const auto taken_by = [&, &key = stream->key, &listen = leg.listen](const std::string& name) {
       conflicts[key] = fmt::format("{} is where {} already comes in", listen.to_string(), name);
     };
-    if (const NodeConfig* node = node_at(show, leg.listen)) taken_by("the traffic of " + node->name);
+    const NodeConfig& gateway = show.nodes.at(self);
+    if (const NodeConfig* node = has_bound(gateway, leg.listen) ? &gateway : node_at(show, leg.listen))
+      taken_by("the traffic of " + node->name);
     for (const auto& [other_stream, other] : legs) {
       if (&other != &leg && collide(leg, other)) taken_by(other_stream->name);
     }

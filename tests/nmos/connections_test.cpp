@@ -216,6 +216,17 @@ TEST_F(NmosSender, GivesWayToAnEditOfTheShowFile) {
   }
 }
 
+TEST_F(NmosSender, ThatGaveWayKeepsItsAlarmThroughARestartUntilItIsConnected) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  const std::string text = replaced(kPlant, "239.20.3.1", "239.1.1.1");
+  node_.bay.reload(parse_show(text), two_networks());
+  PlantNode restarted("h/receiver", text);
+  restarted.bay.restore(node_.disk);
+  EXPECT_THAT(alarms_of(restarted), ElementsAre(HasSubstr("already sends world/out1/data")));
+  restarted.connect("world/out1", {{"master_enable", true}});
+  EXPECT_THAT(alarms_of(restarted), IsEmpty());
+}
+
 TEST_F(NmosSender, TakesNothingFromADamagedRecord) {
   node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
   node_.connect("world/out1/data", one_leg(sending_to("239.1.1.2")));
@@ -255,6 +266,19 @@ TEST(NmosTwins, EachSendsItsLegOfTheLaterConnection) {
   red.bay.follow(blue.bay.record());
   EXPECT_EQ(sent_to(red, "safe/out1"), "off");
   EXPECT_EQ(red.bay.record(), blue.bay.record());
+}
+
+TEST(NmosTwins, AScheduledActivationKeepsItsTimeAndStandsWhateverTheTwinsClockSays) {
+  PlantNode red("h/red");
+  PlantNode blue("h/blue");
+  red.now += 1h;
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  blue.bay.follow(red.bay.record());
+  blue.patch("safe/out1", scheduled({{"master_enable", false}}, "relative", "1:0"));
+  blue.bay.poll(blue.now + 1s);
+  EXPECT_EQ(sent_to(blue, "safe/out1"), "off");
+  blue.bay.follow(red.bay.record());
+  EXPECT_EQ(sent_to(blue, "safe/out1"), "off");
 }
 
 class NmosInput : public testing::Test {
@@ -334,6 +358,15 @@ TEST_F(NmosInput, SharesAGroupOnlyForASourceOfItsOwn) {
   EXPECT_EQ(join("v1/xs/data", "10.8.0.10").status, 200);
   EXPECT_THAT(node_.connect("v1/xs", with_legs({{{"source_ip", "10.8.0.9"}}, Json::object()})),
               IsRefused(400, "both legs"));
+}
+
+TEST_F(NmosInput, CannotTakeAPortThatItsGatewayHasBound) {
+  const auto taken = IsRefused(400, "the traffic of v1");
+  EXPECT_THAT(node_.connect("v1/small", one_leg({{"destination_port", 7000}})), taken);
+  PlantNode behind_nat("v1", replaced(kPlant, R"(address = "10.1.1.1:7000")", R"(bind = "0.0.0.0:7000")"));
+  for (const char* name : {"v1/small", "v1/xs/data"})
+    EXPECT_THAT(behind_nat.connect(name, one_leg({{"destination_port", 7001}})), taken) << name;
+  EXPECT_EQ(behind_nat.connect("v1/small", one_leg({{"destination_port", 6998}})).status, 200);
 }
 
 TEST_F(NmosInput, IsAsItWasWhenSwitchedOffAndOn) {
