@@ -7,6 +7,18 @@ bool is_in_word(std::string_view text, std::size_t at) {
   return at < text.size() && std::isalnum(static_cast<unsigned char>(text[at])) != 0;
 }
 
+/// The length of the longest name with which the text starts, as a whole word.
+std::size_t longest_at_start(const std::vector<std::string>& names, std::string_view text) {
+  std::size_t longest = 0;
+  for (const std::string& name : names) {
+    if (!text.starts_with(name)) continue;
+    const std::string_view rest = text.substr(name.size());
+    if (!is_in_word(rest, 0) && !rest.starts_with('-') && !rest.starts_with('_'))
+      longest = std::max(longest, name.size());
+  }
+  return longest;
+}
+
 }  // namespace
 
 TokenScope::TokenScope(const Show& show, const std::set<std::string>& productions) {
@@ -46,6 +58,9 @@ TokenScope::TokenScope(const Show& show, const std::set<std::string>& production
       hidden_.insert(id);
     }
   }
+  for (const auto& [id, output] : show.outputs) {
+    if (!sees(id) && std::ranges::count(cascades_, output.name) == 0) hidden_outputs_.push_back(output.name);
+  }
   for (const auto& [id, camera] : show.cameras) {
     if (!sees(camera.venue)) hidden_cameras_.insert(id);
   }
@@ -58,11 +73,10 @@ TokenScope::TokenScope(const Show& show, const std::set<std::string>& production
   for (const Id id : productions_) seen_names_.insert(show.name_of(id));
 }
 
+/// The longest name decides, since "world/feed 2" also starts with "world/feed".
 bool TokenScope::starts_with_cascade(std::string_view text) const {
-  return std::ranges::any_of(cascades_, [&](const std::string& name) {
-    const std::string_view rest = text.substr(std::min(name.size(), text.size()));
-    return text.starts_with(name) && !is_in_word(rest, 0) && !rest.starts_with('-') && !rest.starts_with('_');
-  });
+  const std::size_t length = longest_at_start(cascades_, text);
+  return length > 0 && length > longest_at_start(hidden_outputs_, text);
 }
 
 bool TokenScope::hides_name(std::string_view name) const {

@@ -39,7 +39,8 @@ class TokenScope {
   std::set<Id> hidden_cameras_;
   std::set<std::string, std::less<>> hidden_names_;  ///< But for cameras and outputs, which begin with one.
   std::set<std::string, std::less<>> seen_names_;
-  std::vector<std::string> cascades_;  ///< Those that it sees, though their production may be hidden.
+  std::vector<std::string> cascades_;        ///< Those that it sees, though their production may be hidden.
+  std::vector<std::string> hidden_outputs_;  ///< But for those.
 };
 
 }  // namespace framelock
