@@ -73,15 +73,17 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
 }
 
 void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
-  const std::set<Id> dropped = sources_dropped(running, next, nullptr);
-  if (dropped.empty()) return;
+  const DroppedSources all_dropped = sources_dropped(running, next, nullptr);
+  if (all_dropped.empty()) return;
   for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
     const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
     if (in_show == nullptr || !next.outputs.contains(in_show->id)) continue;
+    const std::set<Id>* dropped = lookup(all_dropped, in_show->production);
+    if (dropped == nullptr) continue;
     const auto check = [&](const nlohmann::json& names, std::string_view how) {
       for (const nlohmann::json& name : names) {
         const auto is_named = [&](Id source) { return name == running.name_of(source); };
-        if (const auto source = std::ranges::find_if(dropped, is_named); source != dropped.end())
+        if (const auto source = std::ranges::find_if(*dropped, is_named); source != dropped->end())
           throw InputError(removal_refusal(running, *source, how, in_show->name));
       }
     };

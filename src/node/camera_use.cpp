@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "node/node.h"
-#include "show/reload.h"
 
 namespace framelock {
 namespace {
@@ -25,11 +24,8 @@ CameraRemoval::CameraRemoval(Node& node, const Show& next, bool is_starting, Mon
   for (const auto& [id, output] : show.outputs) {
     if (!next.outputs.contains(id)) query_.outputs.insert(id);
   }
-  std::set<Id> venues;
-  for (const Id source : query_.sources) venues.insert(show.flows.at(source).site);
-  for (const auto& [id, production] : show.productions) {
-    const auto loses_a_camera = [&](Id venue) { return venues.contains(venue); };
-    if (!next.productions.contains(id) || std::ranges::none_of(production.venues, loses_a_camera)) continue;
+  for (const auto& [id, sources] : query_.sources) {
+    const Production& production = show.productions.at(id);
     productions_.insert(id);
     routers_.insert(production.routers.begin(), production.routers.end());
   }
@@ -56,7 +52,7 @@ std::optional<MonoTime> CameraRemoval::poll(MonoTime now) {
   }
   if (use_.empty() && !productions_.empty() && !is_starting_) {
     use_ = fmt::format("it drops {}, and the routers of {} do not say whether that is on air",
-                       node_.show().name_of(*query_.sources.begin()),
+                       node_.show().name_of(*query_.sources.at(*productions_.begin()).begin()),
                        node_.show().name_of(*productions_.begin()));
   }
   done_(use_);

@@ -1,18 +1,18 @@
-// A camera or sound may leave the show only when nothing airs it, and only the routers know that.
+// A camera or sound may leave a production only when that does not air it, and only the routers know that.
 #pragma once
 
 #include <functional>
 #include <set>
 
 #include "link/message.h"
-#include "show/show.h"
+#include "show/reload.h"
 
 namespace framelock {
 
 class Node;
 
 struct CameraUseQuery {
-  std::set<Id> sources;
+  DroppedSources sources;
   std::set<Id> outputs;  ///< These leave the show too, so what they show does not count.
 };
 

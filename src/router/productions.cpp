@@ -107,10 +107,12 @@ bool Productions::answer_camera_use(MonoTime now, const Message& message) {
   if (query == nullptr) return false;
   const NodeConfig& asker = node_.show().nodes.at(message.from);
   if (asker.key() != kRootKey) {  // It may know only of its own.
-    std::erase_if(query->sources, [&](Id id) {
-      const Flow* flow = lookup(node_.show().flows, id);
-      return flow == nullptr || !asker.sends(*flow);
-    });
+    for (auto& [production, sources] : query->sources) {
+      std::erase_if(sources, [&](Id id) {
+        const Flow* flow = lookup(node_.show().flows, id);
+        return flow == nullptr || !asker.sends(*flow);
+      });
+    }
   }
   CameraUses uses;
   for (const auto& [id, member] : members_) member->add_camera_use(now, *query, uses);

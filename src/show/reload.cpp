@@ -15,6 +15,10 @@ void require(bool holds, std::string_view cause) {
 
 bool is_source(const Show& show, Id id) { return show.cameras.contains(id) || show.sounds.contains(id); }
 
+bool may_use(const Show& show, const Production& production, Id source) {
+  return is_source(show, source) && std::ranges::count(production.venues, show.flows.at(source).site) > 0;
+}
+
 void check_fabric(const Show& running, const Show& next) {
   const auto same = [](bool holds, std::string_view key) {
     require(holds, fmt::format("{} cannot change on air; stop the show to change it", key));
@@ -218,12 +222,17 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
   if (const auto cause = restart_cause(running, *self, next)) throw InputError(*cause);
 }
 
-std::set<Id> sources_dropped(const Show& running, const Show& next, const NodeConfig* self) {
-  std::set<Id> sources;
+DroppedSources sources_dropped(const Show& running, const Show& next, const NodeConfig* self) {
+  DroppedSources sources;
   for (const auto& [id, flow] : running.flows) {
     const bool has_part =
         self == nullptr || self->role == Role::kRouter || self->role == Role::kDesk || self->sends(flow);
-    if (has_part && is_source(running, id) && !is_source(next, id)) sources.insert(id);
+    if (!has_part) continue;
+    for (const auto& [production, was] : running.productions) {
+      const Production* successor = lookup(next.productions, production);
+      if (successor != nullptr && may_use(running, was, id) && !may_use(next, *successor, id))
+        sources[production].insert(id);
+    }
   }
   return sources;
 }

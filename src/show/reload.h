@@ -18,9 +18,10 @@ void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& 
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
 std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
 
-/// The cameras and sounds that `next` lacks, and that `self` has a part in showing. All of them if it is
-/// null.
-std::set<Id> sources_dropped(const Show& running, const Show& next, const NodeConfig* self);
+/// By production: the cameras and sounds that it could use, and cannot in `next`.
+using DroppedSources = std::map<Id, std::set<Id>>;
+/// Those that `self` has a part in showing. All of them if it is null.
+DroppedSources sources_dropped(const Show& running, const Show& next, const NodeConfig* self);
 /// Says why a camera or sound cannot be dropped. `how` is such as "on air".
 std::string removal_refusal(const Show& running, Id source, std::string_view how, std::string_view output);
 

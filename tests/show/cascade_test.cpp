@@ -83,7 +83,7 @@ TEST(Cascade, MayComeFromLaterInTheFileAndMovesNoRouter) {
   EXPECT_THAT(names(*with, with->production_order), ElementsAre("world", "early"));
   EXPECT_NO_THROW(check_reload(*parse_show(without, "s"), *with, nullptr, std::nullopt));
   EXPECT_THAT(sources_dropped(*with, *parse_show(without, "s"), &with->nodes.at(id_of("london/receiver"))),
-              ElementsAre(id_of("early/out1")));
+              ElementsAre(testing::Pair(id_of("world"), ElementsAre(id_of("early/out1")))));
 }
 
 TEST(Cascade, ComesThroughTwoReceiversWhereThereAreTwo) {

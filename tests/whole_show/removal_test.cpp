@@ -6,12 +6,7 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-/// What a node makes of a show file that lacks this camera.
-std::string verdict(Studio& studio, const std::string& node, int camera, bool is_starting = false,
-                    bool drops_output = false) {
-  const auto next = std::make_shared<Show>(*studio.show);
-  next->cameras.erase(to(camera).at(kOutput).front());
-  if (drops_output) next->outputs.erase(kOutput);
+std::string verdict(Studio& studio, const std::string& node, const ShowPtr& next, bool is_starting = false) {
   std::optional<std::string> refusal;
   studio.cluster.machine(id_of(node)).node()->set_undecided(is_starting);
   studio.cluster.machine(id_of(node)).node()->judge_removal(next, [&](std::string text) {
@@ -19,6 +14,15 @@ std::string verdict(Studio& studio, const std::string& node, int camera, bool is
   });
   studio.world.run_until([&] { return refusal.has_value(); }, 5s);
   return refusal.value();
+}
+
+/// What a node makes of a show file that lacks this camera.
+std::string verdict(Studio& studio, const std::string& node, int camera, bool is_starting = false,
+                    bool drops_output = false) {
+  const auto next = std::make_shared<Show>(*studio.show);
+  next->cameras.erase(to(camera).at(kOutput).front());
+  if (drops_output) next->outputs.erase(kOutput);
+  return verdict(studio, node, next, is_starting);
 }
 
 TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
@@ -38,6 +42,36 @@ TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
   studio.shown(studio.press(Take{to(3)}).frame);
   EXPECT_EQ(verdict(studio, "v1", 1), "");
   EXPECT_EQ(verdict(studio, "v1", 2), "");
+}
+
+TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
+  Studio studio("",
+                R"(, { name = "away", outputs = 1, delay_ms = 400, venues = ["v1"], cascade = ["home/out1"] },
+               { name = "third", outputs = 1, delay_ms = 400, cascade = ["home/out1"] })");
+  const Id away = id_of("away");
+  const auto take = [&](Id production, const char* output, const char* source) {
+    studio.submit({.operator_name = "anna",
+                   .sender = "anna",
+                   .production = production,
+                   .action = Take{{{id_of(output), {id_of(source)}}}}});
+    studio.world.run_for(1s);
+  };
+  const auto next = std::make_shared<Show>(*studio.show);
+  next->productions.at(away).venues = {id_of("v1")};
+  take(id_of("third"), "third/out1", "home/out1");
+  take(away, "away/out1", "home/out1");
+  for (const std::string node : {"a/receiver", "a/r1", "b/desk"})
+    EXPECT_THAT(verdict(studio, node, next), StartsWith("home/out1 is on air on away/out1")) << node;
+
+  // As after a start of the whole show on that file.
+  Node* const router = studio.cluster.machine(id_of("a/r1")).node();
+  router->reload(next);
+  studio.world.run_for(100ms);
+  EXPECT_THAT(router->status(studio.world.machine(id_of("a/r1")).now()).alarms,
+              testing::Contains(testing::Field(&Alarm::kind, "camera_removed")).Times(1));
+
+  take(away, "away/out1", "v1/cam2");
+  EXPECT_EQ(verdict(studio, "a/r2", next), "");
 }
 
 TEST(CameraRemoval, SilentRoutersRefuseAReloadButNotAStart) {

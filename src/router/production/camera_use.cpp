@@ -1,5 +1,6 @@
 #include "router/production/camera_use.h"
 
+#include "router/production/cold_frames.h"
 #include "show/reload.h"
 
 namespace framelock {
@@ -14,8 +15,10 @@ std::vector<Id> on_levels_in_show(const Show& show, Id id, Sources sources) {
 
 }  // namespace
 
-std::string find_camera_use(const Show& show, const View& view, FrameNumber aired,
+std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query) {
+  const std::set<Id>* dropped = lookup(query.sources, production);
+  if (dropped == nullptr) return {};
   for (const auto& [id, output] : view.outputs) {
     if (query.outputs.contains(id)) continue;
     std::vector<std::pair<const Sources*, std::string_view>> uses;
@@ -24,7 +27,7 @@ std::string find_camera_use(const Show& show, const View& view, FrameNumber aire
     uses.emplace_back(&output.preview, "on preview");
     for (const auto& [sources, how] : uses) {
       for (const Id source : on_levels_in_show(show, id, *sources)) {
-        if (query.sources.contains(source) && show.flows.contains(source))
+        if (dropped->contains(source) && show.flows.contains(source))
           return removal_refusal(show, source, how, show.name_of(id));
       }
     }
@@ -32,15 +35,16 @@ std::string find_camera_use(const Show& show, const View& view, FrameNumber aire
   return {};
 }
 
-void add_removed_cameras(const Show& show, const ScheduleState& state, FrameNumber leaving, Status& status) {
-  const auto is_in_show = [&](Id camera) {
-    return show.flows.contains(camera) || show.stills.contains(camera);
+void add_removed_cameras(const Show& show, const Production& production, const ScheduleState& state,
+                         FrameNumber leaving, Status& status) {
+  const auto is_usable = [&](Id camera) {
+    return usable_source(show, production, camera) != nullptr || show.stills.contains(camera);
   };
   for (const auto& [id, output] : state.outputs) {
     const Sources& on_air = cut_in_force(output.cuts, leaving)->second.cameras;
-    if (std::ranges::all_of(on_levels_in_show(show, id, on_air), is_in_show)) continue;
+    if (std::ranges::all_of(on_levels_in_show(show, id, on_air), is_usable)) continue;
     status.alarm("camera_removed", show.name_of(id),
-                 "It is on a camera that is not in this router's show file. Cut it to another.");
+                 "It is on a camera that this router's show file does not give it. Cut it to another.");
   }
 }
 

@@ -6,11 +6,13 @@
 
 namespace framelock {
 
-/// Why one of the query's cameras cannot leave the show, or nothing. `aired` is the last frame that has left.
-std::string find_camera_use(const Show& show, const View& view, FrameNumber aired,
+/// Why one of the query's cameras cannot leave the production, or nothing. `aired` is the last frame that has
+/// left.
+std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query);
 
-/// Raises an alarm for each output that is on a camera which the show lacks.
-void add_removed_cameras(const Show& show, const ScheduleState& state, FrameNumber leaving, Status& status);
+/// Raises an alarm for each output that is on a camera which its production lacks.
+void add_removed_cameras(const Show& show, const Production& production, const ScheduleState& state,
+                         FrameNumber leaving, Status& status);
 
 }  // namespace framelock

@@ -194,8 +194,8 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 
 void ProductionMember::add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const {
   if (on_time(now))
-    uses[id_] =
-        find_camera_use(node_.show(), view_of(member_.state(), member_.committed()), leaving(now) - 1, query);
+    uses[id_] = find_camera_use(node_.show(), id_, view_of(member_.state(), member_.committed()),
+                                leaving(now) - 1, query);
 }
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
@@ -214,7 +214,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   commands_.add_status(status, labels);
   leasing_.add_status(now, status, labels);
   if (on_time(now)) fallbacks_.add_status(now, *production_, status);
-  if (on_time(now)) add_removed_cameras(node_.show(), member_.state(), leaving(now), status);
+  if (on_time(now)) add_removed_cameras(node_.show(), *production_, member_.state(), leaving(now), status);
   for (const int peer : schedule::peers_of(place_)) {
     if (!links_.at(peer).up || !member_.hops().is_beyond_limit(schedule::third_of(place_, peer))) continue;
     status.alarm("router_slow", node_.show().name_of(production_->routers.at(peer)),
