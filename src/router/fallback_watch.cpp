@@ -260,10 +260,11 @@ std::vector<Command> FallbackWatch::decide(const Scene& scene) {
     if (is_under_way || std::ranges::count(sources, kNotNamed) == std::ssize(sources)) continue;
     watched.proposed_for = since;
     watched.proposal_lapses = scene.committed + scene.show.rate.frames_in(kProposalLife);
-    commands.push_back({.operator_name = std::string(kFallbackOperator),
-                        .pressed = scene.leaving,
-                        .action = Take{{{id, sources}}, 0, watched.proposal_lapses},
-                        .replaces = since});
+    Command& command = commands.emplace_back();
+    command.operator_name = kFallbackOperator;
+    command.pressed = scene.leaving;
+    command.action = Take{{{id, sources}}, 0, watched.proposal_lapses};
+    command.replaces = since;
   }
   return commands;
 }

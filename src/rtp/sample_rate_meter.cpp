@@ -64,8 +64,9 @@ void SampleRateMeter::add_to_slice(const Quickest& packet) {
       if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
     }
     if (changed_to_ == kSampleRate) changed_to_.reset();
-    slices_.push_back({packet.arrival, {}});
-    slices_.back().quickest.fill(packet);
+    Slice slice{packet.arrival, {}};
+    slice.quickest.fill(packet);
+    slices_.push_back(slice);
   }
   for (std::size_t rate = 0; rate < kUsualRates.size(); ++rate) {
     Quickest& quickest = slices_.back().quickest.at(rate);
