@@ -7,6 +7,9 @@
 namespace framelock {
 namespace {
 
+constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,    Topic::kFacts,
+                                 Topic::kHistory,      Topic::kCameraUse, Topic::kTallyRequest};
+
 /// Takes its length from the first byte.
 Bytes take_piece(Bytes& input) {
   const Bytes piece = input.subspan(1, std::min<std::size_t>(input[0], input.size() - 1));
@@ -43,9 +46,7 @@ void fuzz(Bytes input) {
     world.run_for(20ms * (choice >> 2 & 7));
   }
   for (const Message& message : node.inbox) {
-    if (message.from == id_of("v1") && message.topic != Topic::kSourceStatus &&
-        message.topic != Topic::kStatus)
-      std::abort();
+    if (message.from == id_of("v1") && std::ranges::count(kFromAVenue, message.topic) == 0) std::abort();
   }
   node.status(machine.now());
 }

@@ -1,5 +1,6 @@
 // The nodes of a show with twins, sound and a fallback send each other messages that decode, and make no
 // sense. Subscriptions and reports have media_message_fuzz.cpp, and the schedule schedule_report_fuzz.cpp.
+#include "access/pages.h"
 #include "access/token_sync.h"
 #include "fuzz/inventor.h"
 #include "fuzz/tiny_show.h"
@@ -14,6 +15,7 @@
 #include "router/production/cold_takes.h"
 #include "schedule/as_run.h"
 #include "schedule/lease_messages.h"
+#include "schedule/view.h"
 #include "show/worker_placement.h"
 
 namespace framelock {
@@ -34,24 +36,18 @@ void fuzz(Draws draws) {
   Inventor inventor(draws, *air.show, air.world.now());
   for (int left = 100; !draws.empty() && left > 0 && air.cluster.exits.empty(); --left) {
     const auto [topic, invent] = draws.one_of({
-        form<TwinNews>(Topic::kTwinNews),
-        form<AsRunMessage>(Topic::kAsRun),
-        form<TokenMessage>(Topic::kTokens),
-        form<LeaseMessage>(Topic::kLease),
-        form<HolderMessage>(Topic::kHolder),
-        form<Id>(Topic::kSilentLeg),
-        form<WorkerPlacement>(Topic::kPlacement),
-        form<std::vector<Receipt>>(Topic::kReceipts),
-        form<Allowances>(Topic::kAllowances),
-        form<SightingsMessage>(Topic::kSightings),
-        form<CameraUseMessage>(Topic::kCameraUse),
-        form<InHandMessage>(Topic::kInHand),
-        form<MonoTime>(Topic::kAirRequest),
-        form<AirReport>(Topic::kAir),
-        form<ReachRequest>(Topic::kReachRequest),
-        form<Reach>(Topic::kReach),
-        form<SoundRequest>(Topic::kSoundRequest),
-        form<SoundReport>(Topic::kSound),
+        form<TwinNews>(Topic::kTwinNews),          form<AsRunMessage>(Topic::kAsRun),
+        form<TokenMessage>(Topic::kTokens),        form<LeaseMessage>(Topic::kLease),
+        form<HolderMessage>(Topic::kHolder),       form<Id>(Topic::kSilentLeg),
+        form<WorkerPlacement>(Topic::kPlacement),  form<std::vector<Receipt>>(Topic::kReceipts),
+        form<Allowances>(Topic::kAllowances),      form<SightingsMessage>(Topic::kSightings),
+        form<CameraUseMessage>(Topic::kCameraUse), form<InHandMessage>(Topic::kInHand),
+        form<MonoTime>(Topic::kAirRequest),        form<AirReport>(Topic::kAir),
+        form<ReachRequest>(Topic::kReachRequest),  form<Reach>(Topic::kReach),
+        form<SoundRequest>(Topic::kSoundRequest),  form<SoundReport>(Topic::kSound),
+        form<PageExchange>(Topic::kPages),         form<Submission>(Topic::kCommand),
+        form<std::vector<Answer>>(Topic::kAnswer), form<ViewRequest>(Topic::kWatch),
+        form<ViewMessage>(Topic::kView),
     });
     const Buffer body = invent(inventor);
     // To every node, since few would pay it heed.
