@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 2^20); print 
 BUILD = cmake --build build -j $(JOBS)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: all bench demo test test-programs package lint asan tsan fuzz clean
+.PHONY: all bench demo test test-programs package lint asan tsan fuzz asan-programs tsan-programs fuzz-programs clean
 .NOTPARALLEL:
 
 all:
@@ -46,18 +46,18 @@ lint: test-programs
 	@packaging/install-packages lint bench
 	.ci/lint $(JOBS)
 
+fuzz-programs: ONLY = --target fuzzers
+asan-programs tsan-programs fuzz-programs: %-programs:
+	@packaging/install-packages build test sanitize
+	@cmake --preset $* --log-level=WARNING
+	cmake --build build/$* -j $(JOBS) $(ONLY)
+
 # The simulators have one thread, so ThreadSanitizer could only slow them down.
 tsan: SKIPPED = -LE "whole_show|schedule_sim"
-asan tsan: node_modules
-	@packaging/install-packages build test sanitize
-	@cmake --preset $@ --log-level=WARNING
-	cmake --build build/$@ -j $(JOBS)
+asan tsan: %: node_modules %-programs
 	.ci/sanitize build/$@ -j $(JOBS) $(SKIPPED)
 
-fuzz:
-	@packaging/install-packages build test sanitize
-	@cmake --preset fuzz --log-level=WARNING
-	cmake --build build/fuzz -j $(JOBS) --target fuzzers
+fuzz: fuzz-programs
 	$(CTEST) --test-dir build/fuzz/tests/fuzz
 
 clean:
