@@ -7,8 +7,8 @@
 namespace framelock {
 namespace {
 
-constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,    Topic::kFacts,
-                                 Topic::kHistory,      Topic::kCameraUse, Topic::kTallyRequest};
+constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,       Topic::kFacts, Topic::kHistory,
+                                 Topic::kCameraUse,    Topic::kTallyRequest, Topic::kReach};
 
 /// Takes its length from the first byte.
 Bytes take_piece(Bytes& input) {
