@@ -157,7 +157,8 @@ describe("panels and lamps", () => {
     for (const [code, length] of [4, 8, 12].entries()) {
       const panel = new Panel();
       panel.send(framed(0x64, 0, code) + framed(0x08));
-      await eventually(() => panel.heard.endsWith(framed(0x09, 0x02, 0)));
+      // It follows the names. News of the last test's lock may follow it in turn.
+      await eventually(() => panel.heard.includes(framed(0x09, 0x02, 0)));
       const names = unframed(panel.heard)
         .filter((data) => data[0] === 0x6a)
         .flatMap((data) => data.toString("latin1", 6).match(RegExp(`.{${length}}`, "g")));
