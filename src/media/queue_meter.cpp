@@ -41,8 +41,11 @@ std::optional<Duration> QueueMeter::queue(bool is_jittery) const {
   if (!sample.is_believed()) return std::nullopt;
   // Jitter can be so wide that no packet is quick, and shedding would not help.
   if (sample.spread() > kWidestSpread) return 0ms;
+  const std::uint32_t enough = is_jittery ? kLeastJitterySample : kLeastSample;
+  // Each beat that it looks back is a beat later that a growing queue shows.
+  if (recent_[0].is_believed() && recent_[0].packets >= enough) sample = recent_[0];
   for (const Delays& beat : earlier_) {
-    if (sample.packets >= (is_jittery ? kLeastJitterySample : kLeastSample)) break;
+    if (sample.packets >= enough) break;
     sample.add(beat);
   }
   if (is_jittery && sample.spread() > kWidestSpread) return 0ms;

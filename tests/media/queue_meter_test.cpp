@@ -20,7 +20,12 @@ class QueueMetering : public testing::Test {
   QueueMeter meter;
 };
 
-TEST_F(QueueMetering, ABusyPathsQueueShowsInTwoBeats) {
+TEST_F(QueueMetering, ABusyPathsQueueShowsInOneBeat) {
+  beat(8, 25);
+  EXPECT_EQ(meter.queue(false), 25ms);
+}
+
+TEST_F(QueueMetering, WithFewerPacketsItShowsInTwo) {
   beat(4, 25);
   EXPECT_EQ(meter.queue(false), 0ms);
   beat(4, 35);
