@@ -19,12 +19,20 @@ struct PathReport {
   Duration longest_way{};    ///< Of the packets of the report's interval.
 };
 
+/// How a router itself is coping, whatever the paths to it.
+enum class Room : std::uint8_t {
+  kEnough,
+  kCrowded,     ///< What it lacks may have been dropped at its own port, and more parity would add to that.
+  kOverloaded,  ///< Its workers cannot keep up.
+};
+
 /// Topic::kReceiverReport.
 struct ReceiverReport {
   std::optional<Interval> interval;  ///< The newest from which no more packets are expected.
   std::vector<PathReport> paths;
   /// Packets from its own hub wait too, so a queue on every path is at its own port.
   bool is_port_full = false;
+  Room room = Room::kEnough;
 };
 
 /// Packets in each of the last few intervals.
@@ -52,6 +60,7 @@ class ReceiverReporter {
 
   /// `lan_wait` is how long packets from its own hub are waiting.
   MonoTime poll(MonoTime now, Duration lan_wait = {});
+  void set_room(Room room) { room_ = room; }
   /// Whether a queue has just formed on all of a sender's paths. Its word of what it does about that has to
   /// come through the same queue.
   bool is_filling(Id sender) const;
@@ -84,6 +93,7 @@ class ReceiverReporter {
   Mailbox<TrafficCount>& arrivals_;
   std::map<Id, Source> sources_;
   bool is_port_full_ = false;
+  Room room_ = Room::kEnough;
   MonoTime next_check_;
   MonoTime next_forgetting_;
 };

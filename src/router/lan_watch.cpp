@@ -5,22 +5,25 @@
 namespace framelock {
 namespace {
 
-/// A port with room empties in every period, so the probes of this long hardly ever all meet a queue.
-constexpr Duration kLasting = 120ms;
+/// A full port with a shallow queue still empties in every period, so it is the mean wait that tells. No wait
+/// counts for more than kLongWait, so even a deep queue must last for 0.1 s, and one stop's burst does not.
 constexpr Duration kLongWait = 3ms;
+constexpr Duration kMemory = 250ms;
+constexpr Duration kCrowdedWait = 1ms;
+constexpr Duration kStop = 60ms;
 /// Sending less ends the wait, but not the lack of room.
 constexpr Duration kHold = 1s;
 
 }  // namespace
 
-void LanWatch::update(MonoTime now, std::span<const PathHealth> neighbours, bool is_port_full) {
+void LanWatch::update(MonoTime now, std::span<const PathHealth> neighbours, bool is_full) {
   // With a neighbour gone, its outputs' standbys must work whatever that costs.
   const bool has_witnesses = neighbours.size() > 1 && std::ranges::all_of(neighbours, &PathHealth::up);
   wait_ = has_witnesses ? std::ranges::min(neighbours, {}, &PathHealth::way_in).way_in : 0ns;
   // A thread that has stood still knows nothing of that time.
-  const bool has_stood_still = now - std::exchange(last_update_, now) > kLasting / 2;
-  if (wait_ <= kLongWait || has_stood_still) last_clear_ = now;
-  if (now - last_clear_ > kLasting || is_port_full) crowded_until_ = now + kHold;
+  if (const Duration span = now - std::exchange(last_update_, now); span < kStop)
+    mean_wait_ += scaled(std::min(wait_, kLongWait) - mean_wait_, to_seconds(span) / to_seconds(kMemory));
+  if (mean_wait_ > kCrowdedWait || is_full) crowded_until_ = now + kHold;
   is_crowded_ = has_witnesses && now < crowded_until_;
 }
 

@@ -10,8 +10,9 @@ namespace framelock {
 
 class LanWatch {
  public:
-  /// `neighbours` are the links to the hub's other routers. `is_port_full` is what venues' packets show.
-  void update(MonoTime now, std::span<const PathHealth> neighbours, bool is_port_full);
+  /// `neighbours` are the links to the hub's other routers. `is_full` if venues' packets wait at its port,
+  /// or a worker is overloaded.
+  void update(MonoTime now, std::span<const PathHealth> neighbours, bool is_full);
 
   /// How long the latest packets waited, which may be chance.
   Duration wait() const { return wait_; }
@@ -19,8 +20,8 @@ class LanWatch {
 
  private:
   Duration wait_{};
+  Duration mean_wait_{};
   MonoTime last_update_;
-  MonoTime last_clear_;
   MonoTime crowded_until_;
   bool is_crowded_ = false;
 };

@@ -174,7 +174,9 @@ void Router::watch_lan(MonoTime now) {
   for (const Id router : show().sites.at(self().site).routers) {
     if (router != self().id) neighbours.push_back(link(now, router).paths[kLan]);
   }
-  lan_.update(now, neighbours, reporter_.is_port_full());
+  const bool is_overloaded = now - shared_.last_overloaded.load() < 2 * kBeat;
+  lan_.update(now, neighbours, reporter_.is_port_full() || is_overloaded);
+  reporter_.set_room(is_overloaded ? Room::kOverloaded : lan_.is_crowded() ? Room::kCrowded : Room::kEnough);
   shared_.is_lan_crowded = lan_.is_crowded();
   shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;
 }

@@ -159,6 +159,8 @@ void RouterWorker::measure_lag(MonoTime now) {
   } else if (now - last_read_ > kLongLag) {
     lag_ = {};
   }
+  lag_watch_.update(now, lag_);
+  if (lag_watch_.is_overloaded(now)) shared_.last_overloaded = now;
   repair_.set_lag(lag_ + shared_.lan_wait.load());
 }
 

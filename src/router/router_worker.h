@@ -3,6 +3,7 @@
 #include "media/worker.h"
 #include "router/backlog_gatherer.h"
 #include "router/frame_repair.h"
+#include "router/lag_watch.h"
 #include "router/output_sender.h"
 #include "router/relay.h"
 
@@ -44,6 +45,7 @@ class RouterWorker final : public MediaWorker {
   MonoTime newest_read_;  ///< The latest arrival among the packets of this turn.
   MonoTime last_read_;
   Duration lag_{};
+  LagWatch lag_watch_;
   Merger shares_{kit_.pool, kit_.decryptor, kit_.counters};
   Relay relay_{kit_, shares_};
   FrameRepair repair_{shares_, shared_.frames, kit_.rate, kit_.index, kit_.workers};

@@ -14,19 +14,24 @@ constexpr Duration kReportLag = 100ms;
 constexpr Duration kWariness = 5s;
 /// A router's port also carries the schedule, which can wait far less than a frame.
 constexpr Duration kGrowthAtPorts = 5ms;
+/// A burst's queue shrinks by at least this share of the time that passes, or the path has no room to spare.
+constexpr double kLeastDrain = 0.15;
 
 bool is_full(const PathLoad& load) { return load.queue > kFullQueue; }
 
 }  // namespace
 
 void CongestionDetector::expect_burst(MonoTime now, Duration backlog) {
-  burst_ends_ = std::max(burst_ends_, now + backlog);
   // A queue holds up probes too, so that what looks like the end of a stop may be its doing.
-  if (std::ranges::none_of(last_, is_full)) backlog_ = std::max(backlog_, backlog);
+  if (std::ranges::any_of(last_, is_full)) return;
+  backlog_ = std::max(backlog_, backlog);
+  burst_shown_by_ = std::max(burst_shown_by_, now + backlog + round_trip_ + kReportLag);
 }
 
 Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration round_trip) {
-  if (now >= burst_ends_ + round_trip + kReportLag) backlog_ = 0ms;
+  const Duration since_last = now - std::exchange(last_look_, now);
+  round_trip_ = round_trip;
+  if (now >= burst_shown_by_) backlog_ = 0ms;
   // A burst does not excuse a queue that was there before it. Nor can it queue for much longer than it took
   // to build up, on a path that has room for the usual load.
   const Duration own_queue = was_congested_ || backlog_ == 0ms ? 0ms : backlog_ + kFullQueue;
@@ -45,10 +50,12 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
     const PathLoad before = std::exchange(last_[path], load);
     const bool is_step = (before.queue < kFullQueue / 2 && load.queue - before.queue > kNearlyFull) ||
                          (load.is_at_ports && !before.is_at_ports && !was_congested_);
-    excused_[path] = is_step ? load.queue : std::min(std::max(excused_[path], own_queue), load.queue);
-    const bool is_queueing =
-        load.queue > (load.is_at_ports ? excused_[path] + kGrowthAtPorts
-                                       : std::max(threshold, excused_[path] + kFullQueue / 2));
+    Excuse& excuse = excuses_[path];
+    excuse.route = is_step ? load.queue : std::min(excuse.route, load.queue);
+    excuse.burst = std::min(std::max(excuse.burst - scaled(since_last, kLeastDrain), own_queue), load.queue);
+    const Duration excused = std::max(excuse.route, excuse.burst);
+    const bool is_queueing = load.queue > (load.is_at_ports ? excused + kGrowthAtPorts
+                                                            : std::max(threshold, excused + kFullQueue / 2));
     const bool is_losing = load.recent_loss > kHeavyLoss;
     ++found.paths;
     if (load.queue < kFullQueue / 4 && load.recent_loss < kSlightLoss) ++found.clear_paths;

@@ -13,6 +13,7 @@ struct Congestion {
   Duration queue{};               ///< The longest of those queues.
   bool is_losing = false;         ///< One of them has heavy loss.
   bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
+  Room room = Room::kEnough;      ///< Of the hub's own routers.
 };
 
 class CongestionDetector {
@@ -25,10 +26,18 @@ class CongestionDetector {
   void expect_burst(MonoTime now, Duration backlog);
 
  private:
+  /// How much of a path's extra delay is no sign of a bottleneck.
+  struct Excuse {
+    Duration route{};  ///< It came in one step, and may stay.
+    Duration burst{};  ///< The venue's own catching up, which must drain.
+  };
+
   Loads last_{};
-  std::array<Duration, kMaxPaths + 1> excused_{};  ///< The part that is a longer route, or our own burst.
-  MonoTime burst_ends_ = MonoTime::min();  ///< When the last of a backlog has left the queue, at worst.
-  Duration backlog_{};                     ///< The longest of those that may still show.
+  MonoTime last_look_;
+  std::array<Excuse, kMaxPaths + 1> excuses_{};
+  Duration round_trip_{};
+  MonoTime burst_shown_by_ = MonoTime::min();  ///< When reports have told of the last of a backlog.
+  Duration backlog_{};                         ///< The longest of those that may still show.
   bool was_congested_ = false;
   bool have_all_filled_ = false;  ///< Since there was last no queue.
   MonoTime wary_until_ = MonoTime::min();

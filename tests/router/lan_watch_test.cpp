@@ -29,6 +29,22 @@ TEST_F(WatchingTheLan, ALastingWaitFromEveryNeighbourIsCrowdingUntilWellAfterItE
   EXPECT_FALSE(watch.is_crowded());
 }
 
+TEST_F(WatchingTheLan, SoIsAShallowQueueThatFillsAndEmptiesAgainAndAgain) {
+  for (int round = 0; round < 12; ++round) {
+    run_for(20ms, 4ms, 4ms);
+    run_for(20ms, 0ms, 0ms);
+  }
+  EXPECT_TRUE(watch.is_crowded());
+}
+
+TEST_F(WatchingTheLan, AWaitNowAndThenIsNot) {
+  for (int round = 0; round < 20; ++round) {
+    run_for(20ms, 30ms, 30ms);
+    ASSERT_FALSE(watch.is_crowded());
+    run_for(100ms, 0ms, 0ms);
+  }
+}
+
 TEST_F(WatchingTheLan, OneSlowNeighbourIsNot) {
   run_for(1s, 80ms, 0ms);
   EXPECT_FALSE(watch.is_crowded());

@@ -62,9 +62,21 @@ TEST_F(Detecting, AStepIsForgottenWhenTheRouteIsShortAgain) {
 }
 
 TEST_F(Detecting, TheVenuesOwnBurstIsExcusedButNotWhatGrowsAfterIt) {
+  see_delays({0});
   detector.expect_burst(now, 20ms);
-  for (const int ms : {10, 20, 30, 40, 50, 50, 50, 50, 50, 50}) ASSERT_THAT(see_delays({ms}).full, IsEmpty());
-  EXPECT_EQ(see_delays({56, 62}).queue, 62ms);
+  for (const int ms : {10, 20, 30, 40, 50, 50, 50, 50, 46, 42}) ASSERT_THAT(see_delays({ms}).full, IsEmpty());
+  EXPECT_EQ(see_delays({48}).queue, 48ms);
+}
+
+TEST_F(Detecting, ABurstExcusesAQueueThatDrainsButNotOneThatStands) {
+  for (const int fall_ms : {4, 0}) {
+    detector = {};
+    detector.expect_burst(now, 100ms);
+    see_delays({14, 28, 42, 56, 70, 84});
+    bool was_seen = false;
+    for (int look = 0; look < 14; ++look) was_seen |= !see_delays({95 - look * fall_ms}).full.empty();
+    EXPECT_EQ(was_seen, fall_ms == 0);
+  }
 }
 
 TEST_F(Detecting, ABurstDoesNotExcuseAQueueFarLongerThanItself) {

@@ -1,0 +1,41 @@
+#include "router/lag_watch.h"
+
+#include <gtest/gtest.h>
+
+namespace framelock {
+namespace {
+
+class WatchingLag : public testing::Test {
+ protected:
+  /// Shows it a lag that changes by `growth` each millisecond. Returns whether it ever seemed overloaded.
+  bool run_for(Duration span, Duration lag, Duration growth = {}) {
+    bool was_overloaded = false;
+    for (const MonoTime end = now + span; now < end; now += 1ms, lag += growth) {
+      watch.update(now, lag);
+      was_overloaded |= watch.is_overloaded(now);
+    }
+    return was_overloaded;
+  }
+
+  LagWatch watch;
+  MonoTime now{1h};
+};
+
+TEST_F(WatchingLag, ALagThatLastsIsAnOverloadUntilItHasGone) {
+  EXPECT_FALSE(run_for(140ms, 0ms, 100us));
+  EXPECT_TRUE(run_for(100ms, 14ms));
+  EXPECT_FALSE(run_for(1s, 2ms));
+}
+
+TEST_F(WatchingLag, CatchingUpAfterAStopIsNotHoweverLongItTakes) {
+  EXPECT_FALSE(run_for(20ms, 0ms, 200us));
+  EXPECT_FALSE(run_for(1s, 100ms, -100us));
+}
+
+TEST_F(WatchingLag, AWorkerThatGainsNothingAfterAStopIsOverloaded) {
+  run_for(20ms, 0ms);
+  EXPECT_TRUE(run_for(200ms, 100ms));
+}
+
+}  // namespace
+}  // namespace framelock
