@@ -13,6 +13,8 @@ namespace {
 constexpr double kSteadyRisk = 1e-8;
 constexpr double kFailureRisk = 3e-5;
 constexpr double kSecondFailureRisk = 10 * kFailureRisk;
+/// And on paths that have no room for more parity, whose queue would otherwise stay full.
+constexpr double kBareRisk = 1e-2;
 /// That of losing a block in the few frames for which a twin's part is all that comes. It is set for a block,
 /// not a frame, since a row more costs a small frame little.
 constexpr double kLoneTwinRisk = 2e-6;
@@ -96,6 +98,7 @@ class Deal {
     if (senders > 1 && route.cover != Cover::kLossOnly &&
         risk(shape, rows_, on_a_path / senders, loss) > kLoneTwinRisk * shape.blocks)
       return false;
+    if (route.is_bare) return risk(shape, rows, on_a_path, loss) <= kBareRisk;
     return risk(shape, rows, on_a_path, loss) <=
                (route.cover == Cover::kLossOnly ? kFailureRisk : kSteadyRisk) &&
            risk(shape, rows - at_stake, on_a_path, loss) <= kFailureRisk;

@@ -74,6 +74,8 @@ struct Route {
   bool is_apart = false;  ///< It has been narrowed to those, and its twin has another path in time.
   /// Its paths have been seen to fail together, so each of the three quickest is to carry enough to do alone.
   bool covers_two_paths = false;
+  /// Even Cover::kLossOnly is more than its paths carry, so it takes a far greater risk.
+  bool is_bare = false;
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in

@@ -9,6 +9,8 @@ constexpr Duration kRest = 3s;
 constexpr Duration kQueueGrowth = 5ms;
 /// Too near to overflowing to be left to drain.
 constexpr Duration kDeepQueue = 3 * kFullQueue;
+/// A queue that is still deep or growing this long after a cut is not going to drain.
+constexpr Duration kTimeToDrain = 750ms;
 
 /// Most troubles are over within this. One that has lasted longer is likely to stay.
 constexpr Duration kBriefTrouble = 3s;
@@ -53,10 +55,12 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   is_queueing_ = queue > 0ms;
   if (is_queueing_) last_queue_ = now;
   were_full_lately_ = congestion.were_full_lately;
+  cold_takes_ = demand.cold_takes;
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
-  if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||
+  if ((congestion.is_losing && !is_covered) || congestion.room == Room::kOverloaded ||
+      (is_queueing_ && has_outgrown_cut(demand)) ||
       queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
   } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
@@ -68,6 +72,7 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
   if (now - last_held_back_ > kTroubleOver) {
     trouble_began_ = now;
     too_much_ = 0;
+    parity_ = LeanParity::kUsual;
   } else if (state_ == State::kRecovering) {
     too_much_ = std::min(idle_allowance_, demand.idle);
   }
@@ -75,11 +80,15 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
   next_step_ = is_long_trouble() && has_queued()
                    ? now + kCalmAfterLongQueue
                    : std::max(last_queue_ + kCalmAfterQueue, now + kCalmAfterLoss);
+  if (state_ == State::kLean && is_queueing_ && now - last_cut_ > kTimeToDrain) {
+    parity_ = parity_ == LeanParity::kUsual ? LeanParity::kBare : LeanParity::kBareWasNoHelp;
+    last_cut_ = now;
+  }
   // With few idle cameras to shed, waiting to see whether that was enough would let the queue overflow.
   const bool cannot_wait = state_ != State::kLean && has_few_idle(demand) &&
                            queue > (were_full_lately_ || has_outgrown_cut(demand) ? 0ms : 2 * kFullQueue);
   if (now >= next_cut_ || cannot_wait) {
-    cut(demand);
+    cut(now, demand);
     if (cannot_wait) state_ = State::kLean;
     next_cut_ = now + 2 * round_trip + queue;
   }
@@ -88,9 +97,11 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
 }
 
 /// Loss without a queue is more likely a bad link than a full one, and then parity is what saves the picture.
-/// So it never costs protection, and when it returns it only halves the idle cameras.
-void CongestionController::cut(Demand demand) {
+/// So it never costs protection, and when it returns it only halves the idle cameras. The same goes for
+/// overloaded routers: with less parity they would fetch more from each other, which is dearer.
+void CongestionController::cut(MonoTime now, Demand demand) {
   if (state_ == State::kLean) return;
+  last_cut_ = now;
   on_air_at_cut_ = demand.on_air;
   const double idle_sent = std::min(idle_allowance_, demand.idle);
   state_ = is_queueing_ && idle_sent == 0 ? State::kLean : State::kShedding;

@@ -12,8 +12,8 @@
 //   Recovering            the allowance is well above demand  Open
 //
 // An overload is heavy loss, or a queue that is deep or still growing, on more paths than spare protection
-// covers. After each cut the controller holds still until the cut can have shown. Calm is a time with
-// neither.
+// covers. So are routers whose workers cannot keep up. After each cut the controller holds still until the
+// cut can have shown. Calm is a time with neither an overload nor a queue.
 #pragma once
 
 #include <limits>
@@ -30,12 +30,18 @@ class CongestionController {
   struct Demand {
     double on_air = 0;
     double idle = 0;
+    std::size_t cold_takes = 0;  ///< Cameras that are about to go on air, beside those that they replace.
   };
 
   /// `congestion` leaves out the rested path. A cut shows in it a `round_trip` later.
   void update(MonoTime now, const Congestion& congestion, Demand demand, Duration round_trip);
 
   State state() const { return state_; }
+  /// Whether spare protection is left out. Paths that were lately full would overflow with several cold takes
+  /// before a report could tell of it, so it also goes for as long as those last.
+  bool is_lean() const { return state_ == State::kLean || (were_full_lately_ && cold_takes_ > 1); }
+  /// Even a lean copy has been too much, so it goes with hardly any parity.
+  bool is_bare() const { return state_ == State::kLean && parity_ == LeanParity::kBare; }
   /// How many idle cameras may be sent.
   double idle_allowance() const { return idle_allowance_; }
   std::optional<Path> rested_path() const {
@@ -48,16 +54,17 @@ class CongestionController {
     return !is_queueing_ && !were_full_lately_ && idle_allowance_ == kUnlimited;
   }
   /// A resend would only wait in a queue that stands, and lengthen it.
-  bool may_resend(bool is_on_air) const {
-    return !is_queueing_ && (is_on_air ? state_ != State::kLean : state_ == State::kOpen);
-  }
+  bool may_resend(bool is_on_air) const { return !is_queueing_ && (is_on_air || state_ == State::kOpen); }
 
  private:
+  /// If a queue outlasts bare copies too, it is likely to be a longer route, where parity does no harm.
+  enum class LeanParity : std::uint8_t { kUsual, kBare, kBareWasNoHelp };
+
   static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   static constexpr MonoTime kLongAgo = MonoTime{} - 1h;
 
   void on_overload(MonoTime now, Duration queue, Demand demand, Duration round_trip);
-  void cut(Demand demand);
+  void cut(MonoTime now, Demand demand);
   bool has_outgrown_cut(Demand demand) const;
   void on_calm(MonoTime now, Demand demand, bool is_a_path_clear);
   bool is_long_trouble() const;
@@ -66,14 +73,17 @@ class CongestionController {
 
   State state_ = State::kOpen;
   double idle_allowance_ = kUnlimited;
-  double too_much_ = 0;  ///< The idle load at which this trouble last came back.
+  double too_much_ = 0;                     ///< The idle load at which this trouble last came back.
+  LeanParity parity_ = LeanParity::kUsual;  ///< In this trouble.
   Path rested_ = kLan;
   std::optional<Path> covered_;
   bool is_queueing_ = false;
   bool were_full_lately_ = false;
+  std::size_t cold_takes_ = 0;
   Duration answered_queue_{};  ///< A queue that has not grown beyond this is draining.
 
   double on_air_at_cut_ = 0;
+  MonoTime last_cut_;
   MonoTime next_cut_;
   MonoTime next_step_;  ///< Toward Open.
 

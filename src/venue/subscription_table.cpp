@@ -133,6 +133,9 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
     }
   }
 
+  const std::set<Id> backlogs = backlogs_in(requests);
+  demand.cold_takes = backlogs.size();
+
   Hub& hub = hubs_[site];
   // When a hub stands still, its lanes lapse. The rest carry more, and as they return, the frames that went
   // to too few are sent again. One lane alone also lapses by chance, which must not excuse a real queue.
@@ -143,9 +146,13 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
-  hub.controller.update(now, hub.detector.detect(now, loads, round_trip), demand, round_trip);
-  if (!hub.controller.may_resend(true)) hub.last_full = now;
-  admit_backlogs(hub, requests);
+  Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  congestion.room = monitor_.room(now, site);
+  hub.controller.update(now, congestion, demand, round_trip);
+  if (!hub.controller.may_resend(true) || congestion.room != Room::kEnough ||
+      hub.controller.state() == State::kLean)
+    hub.last_full = now;
+  admit_backlogs(hub, backlogs, requests);
 
   for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
   std::erase_if(hub.shed_until,
@@ -167,14 +174,16 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
 }
 
 /// Sound and data cost too little to count.
-void SubscriptionTable::admit_backlogs(Hub& hub, std::vector<Request>& requests) const {
-  const auto is_counted = [&](const Subscription& subscription) {
-    return subscription.priority == Priority::kBacklog && node_.show().cameras.contains(subscription.flow);
-  };
-  std::set<Id> wanted;
-  for (const Request& request : requests) {
-    if (is_counted(request.subscription)) wanted.insert(request.subscription.flow);
+std::set<Id> SubscriptionTable::backlogs_in(const std::vector<Request>& requests) const {
+  std::set<Id> cameras;
+  for (const auto& [subscriber, subscription] : requests) {
+    if (subscription.priority == Priority::kBacklog && node_.show().cameras.contains(subscription.flow))
+      cameras.insert(subscription.flow);
   }
+  return cameras;
+}
+
+void SubscriptionTable::admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests) {
   hub.backlogs.update(wanted, hub.controller.has_room_to_spare());
   // Routers that hear of it stop waiting for the backlog.
   for (const Id camera : wanted) {
@@ -182,7 +191,9 @@ void SubscriptionTable::admit_backlogs(Hub& hub, std::vector<Request>& requests)
       hub.shed_until[camera] = kForever;
   }
   std::erase_if(requests, [&](const Request& request) {
-    return is_counted(request.subscription) && !hub.backlogs.admits(request.subscription.flow);
+    const Subscription& subscription = request.subscription;
+    return subscription.priority == Priority::kBacklog && wanted.contains(subscription.flow) &&
+           !hub.backlogs.admits(subscription.flow);
   });
 }
 
@@ -271,15 +282,16 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
     if (const auto rested = hub.controller.rested_path()) links.back().link.paths.at(*rested) = {};
   }
   Route route{.protection = show.protection, .loss = hub.loss};
+  route.is_bare = hub.controller.is_bare();
   const Flow& flow = show.flows.at(subscription.flow);
   route.lay_lanes(links, {show.rate, flow}, subscription.delay - flow.intake);
   // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
   // bytes.
   const bool has_all_holders =
       route.peers().size() >= std::min(kLeastHolders, show.sites.at(subscriber.site).routers.size());
-  route.cover = hub.controller.state() == State::kLean ? Cover::kLossOnly
-                : has_all_holders                      ? Cover::kAnyPathOrPeer
-                                                       : Cover::kAnyPath;
+  route.cover = hub.controller.is_lean() ? Cover::kLossOnly
+                : has_all_holders        ? Cover::kAnyPathOrPeer
+                                         : Cover::kAnyPath;
   route.covers_two_paths =
       subscription.priority == Priority::kOnAir &&
       must_cover_two_paths(now, subscriber.site, route, subscription.delay - flow.intake);

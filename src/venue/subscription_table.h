@@ -51,15 +51,16 @@ class SubscriptionTable {
     CongestionController controller;
     BacklogGate backlogs;
     double loss = 0;
-    MonoTime last_full;           ///< When its paths last had a queue, or no room for spare protection.
-    std::optional<int> lanes_up;  ///< Empty while it asks for nothing.
+    MonoTime last_full;                    ///< When its paths or ports were last full, or it was Lean.
+    std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
     /// The same for idle flows alone. A camera whose backlog is refused may well have room on preview.
     std::map<Id, FrameNumber> resumes_at;
   };
 
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
-  void admit_backlogs(Hub& hub, std::vector<Request>& requests) const;
+  std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
+  static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
   int lanes_up(MonoTime now, Id site) const;
   bool has_other_hub(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,

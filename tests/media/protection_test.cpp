@@ -128,6 +128,14 @@ TEST(Protection, AFullRateCameraCostsUnderTwiceItsBytesAndLessUnderCongestion) {
   EXPECT_EQ(bytes_ratio({}), 0);
 }
 
+TEST(Protection, ABareCopyOfASmallFrameIsFarSmallerThanALeanOne) {
+  const Shape shape(20 * kSymbolBytes, kSymbolBytes);
+  Route route = route_of(4, 3, Cover::kLossOnly, 0.007);
+  EXPECT_GT(bytes_ratio(route, shape), 2);
+  route.is_bare = true;
+  EXPECT_NEAR(bytes_ratio(route, shape), 1.6, 0.01);
+}
+
 TEST(Protection, AFewPacketsGoWholeToEveryHolderUnlessThePathsAreFewOrLossy) {
   const auto is_whole_at_every_holder = [](const Route& route, std::size_t symbols) {
     const Shape shape(symbols * kSymbolBytes, kSymbolBytes);

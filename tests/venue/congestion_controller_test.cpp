@@ -69,6 +69,57 @@ TEST_F(Controlling, PathsThatWereLatelyFullGetNoBacklogAndNoTimeToOverflow) {
   EXPECT_EQ(controller.idle_allowance(), 0);
 }
 
+TEST_F(Controlling, SeveralColdTakesGoLeanOnlyOnPathsThatWereLatelyFull) {
+  const Congestion wary{.paths = 4, .clear_paths = 4, .were_full_lately = true};
+  demand.cold_takes = 2;
+  run_for(20ms);
+  EXPECT_FALSE(controller.is_lean());
+  run_for(20ms, wary);
+  EXPECT_TRUE(controller.is_lean());
+  demand.cold_takes = 1;
+  run_for(20ms, wary);
+  EXPECT_FALSE(controller.is_lean());
+}
+
+TEST_F(Controlling, AQueueThatLeanCopiesDoNotDrainGetsBareOnesForTheRestOfTheTrouble) {
+  demand.idle = 0;
+  run_for(700ms, queue_of(90ms));
+  ASSERT_EQ(controller.state(), kLean);
+  EXPECT_FALSE(controller.is_bare());
+  run_for(300ms, queue_of(90ms));
+  EXPECT_TRUE(controller.is_bare());
+  run_for(800ms);
+  ASSERT_EQ(controller.state(), kRecovering);
+  EXPECT_FALSE(controller.is_bare());
+  squeeze_for(20ms);
+  EXPECT_TRUE(controller.is_bare());
+  run_for(5s);
+  squeeze_for(20ms);
+  EXPECT_FALSE(controller.is_bare());
+}
+
+TEST_F(Controlling, ParityReturnsIfBareCopiesDoNotDrainItEither) {
+  demand.idle = 0;
+  run_for(1600ms, queue_of(90ms));
+  EXPECT_EQ(controller.state(), kLean);
+  EXPECT_FALSE(controller.is_bare());
+}
+
+TEST_F(Controlling, ALeanGatewayResendsWhatIsOnAirOnceTheQueueHasGone) {
+  run_for(500ms, queue_of(70ms));
+  run_for(20ms);
+  ASSERT_EQ(controller.state(), kLean);
+  EXPECT_TRUE(controller.may_resend(true));
+}
+
+TEST_F(Controlling, OverloadedRoutersCostIdleCamerasButNoProtectionAndCrowdedOnesNothing) {
+  run_for(1s, {.paths = 4, .clear_paths = 4, .room = Room::kCrowded});
+  EXPECT_EQ(controller.state(), kOpen);
+  run_for(3s, {.paths = 4, .clear_paths = 4, .room = Room::kOverloaded});
+  EXPECT_EQ(controller.state(), kShedding);
+  EXPECT_EQ(controller.idle_allowance(), 0);
+}
+
 TEST_F(Controlling, AQueueThatHasStoppedGrowingIsLeftToDrainUnlessItIsDeep) {
   run_for(2s, queue_of(50ms));
   EXPECT_EQ(controller.state(), kShedding);

@@ -137,7 +137,11 @@ INSTANTIATE_TEST_SUITE_P(
                  R"({ name = "a", workers = 1 }, { name = "b", routers = 0, workers = 1 })"},
         Overload{"IntoEveryRouter",
                  "delay_ms = 200",
-                 {limit("a/r1", 109), limit("a/r2", 120), limit("a/r3", 109)}}),
+                 {limit("a/r1", 109), limit("a/r2", 120), limit("a/r3", 109)}},
+        Overload{"IntoEveryRouterWithAShallowQueue",
+                 "delay_ms = 200",
+                 {limit("a/r1", 109) + ", queue_ms = 5", limit("a/r2", 120) + ", queue_ms = 5",
+                  limit("a/r3", 109) + ", queue_ms = 5"}}),
     testing::PrintToStringParamName());
 
 // A lease then has only two frames, so a replica cannot wait for a line of three before it sheds one.
@@ -226,11 +230,27 @@ INSTANTIATE_TEST_SUITE_P(
                                                               R"(do = "jitter", extra_ms = 30)"},
                                      std::vector<std::string>{R"(do = "loss", loss = 0.3)"})));
 
+TEST(OverloadedRouters, HaveIdleCamerasShedForThem) {
+  spdlog::set_level(spdlog::level::off);
+  const Outcome outcome = play(drill::parse_drill(R"(
+      duration_s = 3
+      video = { mbps = 50 }
+      venue = [{ name = "v1", cameras = 12 }]
+      hub = [{ name = "a", workers = 1 }]
+      network = { delay_ms = [25, 50] }
+      operators = { per_minute = 0 }
+      production = [{ name = "home", outputs = 4, carry = "all" }]
+      event = [{ at_s = 0.5, for_s = 2, do = "slow_threads", node = "a", extra_us = 22 }])"));
+  EXPECT_GT(outcome.verdict.checks[drill::kCarried].failures, 0);
+  EXPECT_LT(outcome.verdict.repeats, 30);
+  EXPECT_LT(outcome.dark_after_events, 200ms);
+}
+
 TEST(OverloadedRouters, KeepMostFrames) {
   const Outcome outcome =
       play_with(R"({ at_s = 0.5, for_s = 2, do = "slow_threads", node = "a", extra_us = 42 })");
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
-  EXPECT_THAT(outcome.verdict.repeats, testing::AllOf(testing::Gt(0), testing::Lt(140)));
+  EXPECT_THAT(outcome.verdict.repeats, testing::AllOf(testing::Gt(0), testing::Lt(60)));
   EXPECT_LT(outcome.dark_after_events, 200ms);
 }
 
