@@ -15,7 +15,7 @@ constexpr Duration kWariness = 5s;
 /// A router's port also carries the schedule, which can wait far less than a frame.
 constexpr Duration kGrowthAtPorts = 5ms;
 /// A burst's queue shrinks by at least this share of the time that passes, or the path has no room to spare.
-constexpr double kLeastDrain = 0.15;
+constexpr double kLeastDrain = 0.1;
 
 bool is_full(const PathLoad& load) { return load.queue > kFullQueue; }
 
