@@ -17,7 +17,7 @@ None is a wrong frame, sound or row.
 | `hiccups` 2000136 at 2 Mbit/s, and 83 at 30, which looks alike | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut |
 | `quickest-paths` 56 | Four outputs repeat 3 frames each. [joint-sweeps](joint-sweeps.md) has what is known |
 | `cold-cuts` 37 at 20 Mbit/s | Two cuts take 227 and 238 ms, where 220 are allowed. The slower was pressed 0.6 s after a path was cut. Not traced |
-| `ASqueezeThatBeginsWhileTheVenueIsStoppedIsStillSeen`, seed 66 of 100 | Nothing is shed in the first half second. Not traced |
+| `PreviewsAreShedAndCutsStillLand`, seed 37 of 1 to 108 | One or two repeats. Three cold takes meet the start of the squeeze, and their backlogs overflow the queue within a round trip: see [queues-that-stand](queues-that-stand.md) |
 | `TheAdviceAllowsForPathsThatFailTogether`, seeds 3, 6, 8 and 11 of 12 | Two or three paths are cut at once. In 6 and 8 the advice is 302 and 303 ms, where under 115 is expected. In 11 it is 112, and one frame repeats. In 3, a router asks too late for three frames of one camera |
 | `overload` 2000106, 2000583, 2001387, 2001395, 2001766; 2001513 | One repeat after the 200 ms allowed for recovery; in the last, 8. Not played again |
 | `overload` 2000824, 2000939, 5002090 | A receiver's slow thread hands frames on 8 to 10 ms late. The first two were not played again |
@@ -40,6 +40,7 @@ None is a wrong frame, sound or row.
 | `quickest-paths` 155 at 30 Mbit/s | At 85 ms the third path counted as sound, though a frame leaves it out. So two lanes of the second, which had lost their probes, got nothing just as the first was cut | Only the paths that a frame takes count |
 | `cold-cuts` 18, 31, 39 | Nine presses fell within 250 ms by chance, and passed for a burst | A burst is 13 in 375 ms, which is the same rate |
 | `ASqueezeThatBeginsWhileTheVenueIsStoppedIsStillSeen` 1 and 29 | The squeeze filled the queue while the venue's own burst excused it. It also made lanes lapse and return, which renewed the excuse | A burst excuses its own length and 20 ms. A second adds nothing while a queue stands |
+| The same, seed 66 | The queue reached its top while a burst excused it, and stayed excused | The excuse shrinks with time. Seeds 501 to 600 pass too |
 | 6 of 12 seeds of `TheAdviceAllowsForTroubleOnTheQuickPathsThatTheSlowOnesHid` | The adviser took a path's last packet to have left at the end of the frame's turn. A small frame's may leave 15 ms sooner | It also goes by the packet's own time on the way. 40 of 40 pass |
 | `TheAdvisedDelayIsCleanAndNotMuchTooLong` 1 | A longer route was counted twice: in the probes' ways, and as the late frame's trouble | Once. 24 of 24 pass |
 | 5 more of 12 seeds of `TheAdviceAllowsForPathsThatFailTogether` | The advice was the very delay at which a gateway takes a fourth path, and the gateway's probes often put that a little higher | 2.5 ms more |
@@ -62,7 +63,7 @@ A venue of 8 cameras at 10 Mbit/s, two on air, was squeezed for 20 s behind a qu
 | **2 s, and brisk above the load that was too much** | **1,312** | **398** | **9** | **373** | **75** | **0** | **1** |
 
 Pictures on air outrank carried ones, so the wait stays. At 14 Mbit/s, nearly all the repeats are in one seed of the first row and two of the last.
-Every row has such seeds, with over 100 repeats. They were not traced.
+Every row has such seeds, with over 100 repeats. [queues-that-stand](queues-that-stand.md) has two causes of such seeds, and their mends.
 
 ## Fresh sweeps
 Seeds are from 5,000,001, and the builds are from before, between and after the mends. All that failed is in the tables above.
