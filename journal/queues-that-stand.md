@@ -18,7 +18,7 @@ Every repeat that was traced had the same shape. Takes doubled or trebled the lo
 A pretended queue made the gateway Lean for longer and stopped its resends, which is the likely source of those rows' single repeats. The last row changes only the parity. Its price is that a router
 which dies during a cold salvo, within 5 s of a queue on all paths, may cost frames. A Lean gateway now also resends once the queue has gone. That took a rule away, and made no difference in the one scene where it was measured alone.
 
-The quicker reading had been tried twice before, and dropped because `SpareProtectionGoesBeforeAnyPicture` then failed. It passes 60 seeds of 60 now.
+The quicker reading had been tried twice before, and was once dropped because `SpareProtectionGoesBeforeAnyPicture` then failed. It passes 60 seeds of 60 now.
 
 On seeds that had no part in the tuning, the drill went from 5 of 200 with 22 repeats to 1 with 2. The test itself passes seeds 501 to 608. Of seeds 1 to 108 it failed four, and still fails 37.
 There three cold takes meet the start of the squeeze, and no report can be in time. We had thought that fewer backlogs at once would end such seeds, but with only one, five seeds of 300 still lost frames at the start.
@@ -63,7 +63,7 @@ These are repeats in nine fresh seeds, as shares of the frames of the fault's 2 
 | workers at 40 us a packet, where 34 costs no frame | 12% | 6% | 8% |
 | workers at 22 us with eight carried cameras, where 18 costs none | 27% | 1% | 3% |
 
-At 25 frames a second, a port with a quarter to spare still loses 9% behind 5 ms, which is only 85 kB there. With a delay of 90 ms all cameras are fetched at once, 15 ms before they are due.
+At 25 frames a second, a port with a quarter to spare still loses 9% behind 5 ms, which is only 94 kB there. With a delay of 90 ms all cameras are fetched at once, 15 ms before they are due.
 
 | also tried | result |
 | --- | --- |
