@@ -42,6 +42,8 @@ struct LinkHealth {
   /// One way, jitter included, as if the best path were lost. The show's usual delay until it is measured.
   Duration delay{};
   std::array<PathHealth, kMaxPaths + 1> paths{};  ///< Indexed by Path. Peers in one site use only kLan.
+  /// A node answers probes from its start, but drops all media until its clock has locked.
+  bool has_time = false;
 };
 
 }  // namespace framelock

@@ -16,6 +16,7 @@ class Mesh {
    public:
     virtual ~Owner() = default;
     virtual void deliver(MonoTime now, const Message& message) = 0;
+    virtual bool has_time() const = 0;
     virtual std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) = 0;
     virtual void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                             const ClockReport& report) = 0;

@@ -121,6 +121,7 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
     // Whoever can copy a packet and get it here first must not draw traffic away from a listed address.
     if (way.address != peer.listed_address(arrival.path)) way.address = arrival.from;
     run.show_digest = probe.show_digest;
+    run.has_time = probe.has_time;
   }
   // The probe may have asked for an answer sooner than planned.
   const auto due = way.watch.due(arrival.now, peer.wanted(arrival.now));

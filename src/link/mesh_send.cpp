@@ -75,6 +75,7 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
       Probe probe = watch.next_probe(now, wanted, path == kLan ? 0.5 : thrown);
       probe.path = path;
       probe.show_digest = show_->digest;
+      probe.has_time = owner_.has_time();
       probe.clock = owner_.clock_report(now, *peer.config);
       if (probe.follows_filler) {
         Contents filler{now, run.stamp, Filler{path}};

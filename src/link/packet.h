@@ -48,6 +48,7 @@ struct Probe {
   bool follows_filler = false;
   std::uint8_t fillers_missed = 0;  ///< In a row, on their way to the sender.
   std::uint64_t show_digest = 0;
+  bool has_time = false;  ///< The sender's clock has locked.
   std::optional<ClockReport> clock;
 };
 

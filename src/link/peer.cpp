@@ -96,6 +96,7 @@ PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
 LinkHealth Peer::measure(MonoTime now) const {
   LinkHealth link{.delay = usual_delay};
   const PeerRun* run = main_run(now);
+  link.has_time = run != nullptr && run->has_time;
   std::array<Duration, 2> quickest{Duration::max(), Duration::max()};
   for (const Path path : paths) {
     PathHealth& found = link.paths.at(path);

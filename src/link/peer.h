@@ -30,6 +30,7 @@ struct PeerRun {
   ReplayWindow window;
   Reassembly reassembly;
   std::optional<std::uint64_t> show_digest;
+  bool has_time = false;
 
   bool hearing(MonoTime now) const;
 };

@@ -70,6 +70,8 @@ struct Node::Parts final : Mesh::Owner {
     return due.value_or(kNever);
   }
 
+  bool has_time() const override { return clock.timebase().locked; }
+
   std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) override {
     return clock.report(now, setup.host.wall(now), peer);
   }

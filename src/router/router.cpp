@@ -15,7 +15,7 @@ constexpr Duration kPlanInterval = 50ms;
 constexpr Duration kAskAhead = 1s;
 /// While the cuts stay the same, what is wanted changes only as they draw near or pass.
 constexpr Duration kAskInterval = 100ms;
-/// A router that has returned answers probes well before it has the time and the schedule.
+/// A router that has returned may have the time well before it has the schedule and the cameras.
 constexpr Duration kHandBack = 2s;
 
 bool has_replica_at(const Show& show, const Production& production, Id site) {
@@ -164,7 +164,8 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
   for (const Id router : show().sites.at(self().site).routers) {
     if (router == self().id) continue;
     keep(now, router, Attention::kActive);
-    if (!link(now, router).paths[kLan].up) routers.push_back(router);
+    const LinkHealth& health = link(now, router);
+    if (!health.paths[kLan].up || !health.has_time) routers.push_back(router);
   }
   return routers;
 }
