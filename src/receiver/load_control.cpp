@@ -32,7 +32,6 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
     batch_ = batch;
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
     meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
-    if (packet.path != kLan && header.sender == replicas.standby) far_standbys_.insert(header.sender);
     Flow& flow = flows_[header.flow];
     flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
@@ -77,21 +76,7 @@ std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
   if (has_emptied || (is_silent && !load)) queue_ = {};
   if (!watch_replicas(now, period) && !load && !is_silent) return {};
   told_ = now;
-  std::map<Id, Allowances> allowances = share_out(now);
-  if (!budget_.is_overloaded() && !lacks_room() && !getenv("NOFREE")) free_far_standbys(allowances);
-  return allowances;
-}
-
-/// With no queue, the budget is a guess from bursts, and a LAN's jitter passes for those of small frames. A far
-/// standby could not live on that guess: its parity takes it under a frame a period, and it hears too late
-/// when the first replica lacks one.
-void LoadControl::free_far_standbys(std::map<Id, Allowances>& allowances) const {
-  for (auto& [replica, of_replica] : allowances) {
-    if (!far_standbys_.contains(replica)) continue;
-    for (Allowance& allowance : of_replica) {
-      if (flows_.at(allowance.flow).replicas.standby == replica) allowance = {allowance.flow, allowance.given};
-    }
-  }
+  return share_out(now);
 }
 
 bool LoadControl::watch_replicas(ShowTime now, Duration period) {

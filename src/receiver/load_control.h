@@ -57,7 +57,6 @@ class LoadControl {
   double one_copy(Duration period) const;
   Duration queue(ShowTime now) const { return std::max(queue_ - (now - measured_), 0ns); }
   std::map<Id, Allowances> share_out(ShowTime now) const;
-  void free_far_standbys(std::map<Id, Allowances>& allowances) const;
 
   Decryptor& decryptor_;
   LoadMeter meter_;
@@ -72,7 +71,6 @@ class LoadControl {
   ShowTime behind_until_;
   /// Those whose packets have waited. One that has not may be the only sound replica, and is left free.
   std::set<Id> limited_;
-  std::set<Id> far_standbys_;
   std::map<Id, int> frames_not_saved_;  ///< By each standby, since the budget was last open.
   double bytes_to_shed_ = 0;
   Id last_to_shed_{};
