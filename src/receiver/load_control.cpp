@@ -32,6 +32,7 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
     batch_ = batch;
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
     meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
+    if (packet.path != kLan) far_replicas_.insert(header.sender);
     Flow& flow = flows_[header.flow];
     flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
@@ -98,7 +99,12 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
   queue_ = std::min(load.longest, load.last + period / 2) + (growth > kFastGrowth ? growth : 0ns);
   measured_ = now;
   deal_shed_turns(period);
-  limited_.insert(load.senders.begin(), load.senders.end());
+  // A LAN's jitter passes for a slow port when frames are small. A replica in another hub cannot live on that
+  // guess: it hears too late that it is needed, and its parity takes it under a frame a period.
+  const bool is_port_short = budget_.is_overloaded() || budget_.copies() < Allowance::kCatchingUp;
+  for (const Id sender : load.senders) {
+    if (is_port_short || !far_replicas_.contains(sender)) limited_.insert(sender);
+  }
   if (!budget_.is_open()) tell_until_ = now + kRetell;
   if (now < tell_until_) return;
   limited_.clear();

@@ -71,6 +71,7 @@ class LoadControl {
   ShowTime behind_until_;
   /// Those whose packets have waited. One that has not may be the only sound replica, and is left free.
   std::set<Id> limited_;
+  std::set<Id> far_replicas_;
   std::map<Id, int> frames_not_saved_;  ///< By each standby, since the budget was last open.
   double bytes_to_shed_ = 0;
   Id last_to_shed_{};
