@@ -55,11 +55,16 @@ void LoadMeter::time(ShowTime now, Batch& batch) {
   batch.way = std::min(usual.current, usual.before);
   const bool is_far = batch.path != kLan;
   batch.queued = std::max(std::min(newest_due_, now), batch.sent + batch.way + (is_far ? kFarJitter : 0ns));
-  if (batch.sent > newest_.sent || newest_.sent > now) newest_ = batch;
+  newest_sent_ = std::max(std::min(newest_sent_, now), batch.sent);
   if (is_far) return;
   newest_due_ = batch.queued;
-  if (newest_.sender != batch.sender && newest_.sent - batch.sent >= kOvertaken)
-    overtaken_[batch.sender] = now;
+  ShowTime& own_newest = newest_of_[batch.sender];
+  const bool is_news = batch.sent > own_newest || own_newest > now;
+  if (is_news) own_newest = batch.sent;
+  if (newest_sent_ - batch.sent < kOvertaken) return;
+  // A replay is overtaken too, and must not be held against its sender.
+  batch.is_stale = !is_news;
+  if (is_news) overtaken_[batch.sender] = now;
 }
 
 bool LoadMeter::is_slow(ShowTime now, Id sender) const {
@@ -70,7 +75,7 @@ bool LoadMeter::is_slow(ShowTime now, Id sender) const {
 }
 
 bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
-  return batch.path == kLan && !is_slow(now, batch.sender);
+  return batch.path == kLan && !batch.is_stale && !is_slow(now, batch.sender);
 }
 
 LoadSample LoadMeter::sum_up(ShowTime now) {

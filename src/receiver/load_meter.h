@@ -54,8 +54,9 @@ class LoadMeter {
     ShowTime sent;
     ShowTime taken;  ///< Its arrival, or later if the thread was behind.
     std::size_t bytes = 0;
-    Duration way{};   ///< What it usually takes.
-    ShowTime queued;  ///< The soonest that it can have joined the queue.
+    Duration way{};         ///< What it usually takes.
+    ShowTime queued;        ///< The soonest that it can have joined the queue.
+    bool is_stale = false;  ///< Its own sender has overtaken it.
 
     Duration wait() const { return std::max(taken - queued, 0ns); }
   };
@@ -66,16 +67,17 @@ class LoadMeter {
   };
 
   void time(ShowTime now, Batch& batch);
-  /// From this hub, and from a sender that is not slow.
+  /// From this hub, in its order, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
   LoadSample sum_up(ShowTime now);
   double rate_beyond(Duration wait) const;
 
   std::vector<Batch> batches_;
   std::size_t read_ = 0;
-  ShowTime last_taken_;  ///< Before `batches_`.
-  ShowTime newest_due_;  ///< When the newest batch from this hub would have come, had it not waited.
-  Batch newest_;         ///< The one that left last.
+  ShowTime last_taken_;   ///< Before `batches_`.
+  ShowTime newest_due_;   ///< When the newest batch from this hub would have come, had it not waited.
+  ShowTime newest_sent_;  ///< Of any batch.
+  std::map<Id, ShowTime> newest_of_;  ///< The same for each sender in this hub.
   std::map<Id, ShowTime> overtaken_;  ///< When each sender in this hub last was.
   Duration last_wait_{};
   ShowTime period_ends_;

@@ -45,5 +45,10 @@ TEST_F(LoadMeterTest, ASenderThatWasOvertakenIsNotTimedEvenWhenItAloneIsHeard) {
   EXPECT_FALSE(meter_.is_slow(kStart + 500ms, kFirst));
 }
 
+TEST_F(LoadMeterTest, AReplayIsNoQueueAndMakesNoSenderSlow) {
+  EXPECT_FALSE(take(kFirst, 0ms, 112ms).has_value());
+  EXPECT_FALSE(meter_.is_slow(kStart + 112ms, kFirst));
+}
+
 }  // namespace
 }  // namespace framelock
