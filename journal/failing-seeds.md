@@ -18,7 +18,7 @@ None is a wrong frame, sound or row.
 | `quickest-paths` 56 | Four outputs repeat 3 frames each. [joint-sweeps](joint-sweeps.md) has what is known |
 | `cold-cuts` 37 at 20 Mbit/s | Two cuts take 227 and 238 ms, where 220 are allowed. The slower was pressed 0.6 s after a path was cut. Not traced |
 | `PreviewsAreShedAndCutsStillLand`, seed 37 of 1 to 108 | One or two repeats. Three cold takes meet the start of the squeeze, and their backlogs overflow the queue within a round trip: see [queues-that-stand](queues-that-stand.md) |
-| `IntoEveryRouterWithAShallowQueue`, on its own seed | 61 repeats, where 59 are allowed. Behind a 5 ms queue a tenth too much costs 11% on average, but up to 17% |
+| A tenth too much into every router, behind a 5 ms queue | It costs 10% of frames on average, but up to 17% on some seeds |
 | `TheAdviceAllowsForPathsThatFailTogether`, seeds 3, 6, 8 and 11 of 12 | Two or three paths are cut at once. In 6 and 8 the advice is 302 and 303 ms, where under 115 is expected. In 11 it is 112, and one frame repeats. In 3, a router asks too late for three frames of one camera |
 | `overload` 2000106, 2000583, 2001387, 2001395, 2001766; 2001513 | One repeat after the 200 ms allowed for recovery; in the last, 8. Not played again |
 | `overload` 2000824, 2000939, 5002090 | A receiver's slow thread hands frames on 8 to 10 ms late. The first two were not played again |

@@ -71,6 +71,6 @@ At 25 frames a second, a port with a quarter to spare still loses 9% behind 5 ms
 | Gateways go Lean when crowded routers lose packets | 136 against 186 in six seeds at 50 frames a second, but 641 against 501 at 25 |
 | Answers are paced over 10 ms, or every answer is halved, or a second fetch waits longer | No clear gain |
 | Loss that was learnt before the crowding showed is forgotten | 213 against 216 |
-| The standby is held back whenever the LAN is crowded | With ports 80% full, a router's death cost 23 repeats in 12 seeds, where it had cost 14. Now it works between waits, and that is 9 |
+| "Let a standby work between the waits of a LAN that is only crowded" | With ports 80% full, a router's death cost 9 repeats in 12 seeds, where holding it back costs 23, and had cost 14. But a tenth too much *out of* all three routers then cost 28 to 33% of frames, against 13%. It was reverted |
 
 With ports 90% full, a router's death costs more than it did: 179 repeats in 12 seeds, against 117. The two that are left are overloaded either way.

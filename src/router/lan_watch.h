@@ -17,17 +17,13 @@ class LanWatch {
   /// How long the latest packets waited, which may be chance.
   Duration wait() const { return wait_; }
   bool is_crowded() const { return is_crowded_; }
-  /// It has no room for a standby's copies. One that is only crowded has some between its waits.
-  bool is_jammed() const { return is_jammed_; }
 
  private:
   Duration wait_{};
   Duration mean_wait_{};
   MonoTime last_update_;
   MonoTime crowded_until_;
-  MonoTime full_until_;
   bool is_crowded_ = false;
-  bool is_jammed_ = false;
 };
 
 }  // namespace framelock

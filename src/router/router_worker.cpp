@@ -18,9 +18,9 @@ constexpr Duration kHurriedHoldoff = 250us;
 RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, RouterShared& shared)
     : MediaWorker(node, index, commons), shared_(shared) {
   repair_.wanted_from = [this](const Need& need, FrameNumber frame) {
-    // Behind, or on a jammed LAN, it finds every receipt late. To make second copies then would cost the
+    // Behind, or on a crowded LAN, it finds every receipt late. To make second copies then would cost the
     // first ones.
-    if ((lag_ > kLongLag || shared_.is_lan_jammed) && only_stands_by(need))
+    if ((lag_ > kLongLag || shared_.is_lan_crowded) && only_stands_by(need))
       return kit_.timebase.show(last_read_) + kLongLag;
     return when_to_fetch(*plan_, shared_.receipts, need, frame);
   };

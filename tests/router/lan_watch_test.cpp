@@ -35,9 +35,6 @@ TEST_F(WatchingTheLan, SoIsAShallowQueueThatFillsAndEmptiesAgainAndAgain) {
     run_for(20ms, 0ms, 0ms);
   }
   EXPECT_TRUE(watch.is_crowded());
-  EXPECT_FALSE(watch.is_jammed());
-  run_for(20ms, 4ms, 4ms);
-  EXPECT_TRUE(watch.is_jammed());
 }
 
 TEST_F(WatchingTheLan, AWaitNowAndThenIsNot) {
