@@ -53,10 +53,7 @@ std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, cons
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
                                     std::size_t symbol_bytes) {
   const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
-  const std::uint32_t rows = std::max(1U, batch / shape.blocks);
-  // A batch costs the kernel as much as a dozen packets, at each end. Rows that fill one badly share two.
-  const bool fills_it = 4 * rows * shape.blocks >= 3 * batch;
-  return group_symbols(shares, shape, fills_it ? rows : 2 * batch / shape.blocks);
+  return group_symbols(shares, shape, std::max(1U, batch / shape.blocks));
 }
 
 std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups) {

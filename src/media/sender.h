@@ -21,8 +21,8 @@ struct SymbolGroup {
 /// Groups a frame's rows by where they go, `most_rows` at a time, so that lanes take turns.
 std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
                                        std::uint32_t most_rows = kMaxRows);
-/// The same, in as many whole rows as fill a batch or two. When a router has died, a long run of loss on a
-/// path then falls partly on packets that were lost anyway.
+/// The same, in as many whole rows as fill a batch. When a router has died, a long run of loss on a path then
+/// falls partly on packets that were lost anyway.
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
                                     std::size_t symbol_bytes);
 
