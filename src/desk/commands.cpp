@@ -68,6 +68,9 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   Command command = make_command(now, std::move(press));
   const CommandKey key = key_of(command);
   if (!is_well_formed(command)) return answer_here(key, Result::kRefused, Reason::kMalformed);
+  if (std::holds_alternative<Take>(command.action) &&
+      std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
+    last_takes_.push_back({key, now});
   const auto entry =
       in_flight_.emplace(key, InFlight{production, std::move(command), now + kAnswerTimeout, now, kFirstRetry,
                                        std::move(done), std::move(token_hash)});
@@ -119,8 +122,9 @@ void DeskCommands::send(MonoTime now, Flights::iterator entry) {
   const Production* production = lookup(node_.show().productions, flight.production);
   if (production == nullptr) return;
   const auto train = with_earlier_takes(in_flight_, entry);
+  const bool is_in_burst = last_takes_.full() && now - last_takes_.front().at < kBurstSpan;
   for (const Id router : production->routers) {
-    Submission submission{production->id, {}, spread(node_, now, *production, router)};
+    Submission submission{production->id, {}, spread(node_, now, *production, router), is_in_burst};
     for (const InFlight* each : train) {
       if (each->token_hash.empty() || tokens_.may_command(now, each->token_hash, router))
         submission.commands.push_back(each->command);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "desk/desk.h"
 
 namespace framelock {
@@ -17,6 +19,11 @@ class DeskCommands {
   void add_status(Status& status) const;
 
  private:
+  /// So many takes within so long are a burst. At Kestrel's usual pace, one take in 16,000 meets that by
+  /// chance.
+  static constexpr std::size_t kBurstTakes = 6;
+  static constexpr Duration kBurstSpan = 60ms;
+
   struct InFlight {
     Id production{};
     Command command;
@@ -25,6 +32,10 @@ class DeskCommands {
     Duration interval{};
     Done done;
     std::string token_hash;
+  };
+  struct SeenTake {
+    CommandKey key;
+    MonoTime at;
   };
   /// A client's retry may find its first try still here.
   using Flights = std::multimap<CommandKey, InFlight>;
@@ -37,6 +48,7 @@ class DeskCommands {
   const TokenSync& tokens_;
   Flights in_flight_;
   std::vector<std::pair<Answer, Done>> answered_here_;
+  boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.
   MonoTime next_due_ = kNever;
   std::uint64_t last_sequence_ = 0;
   std::map<Result, std::uint64_t> answers_;

@@ -10,6 +10,7 @@ struct Submission {
   Id production{};
   std::vector<Command> commands;  ///< One, after any of its sender's unanswered takes that it could overtake.
   Duration spread{};              ///< How much later than this router the last replica may get it.
+  bool is_in_burst = false;       ///< The desk, which sees all productions, has just had many takes.
 };
 
 struct OutputView {

@@ -218,6 +218,23 @@ TEST(ColdCuts, TakeNoPreviewsForABurst) {
   EXPECT_LT(time_to_cut(studio, 2), 180ms);
 }
 
+TEST(ColdCuts, FetchNoBacklogOnceTheirDeskSeesABurstInAnyProduction) {
+  for (const int others : {4, 5}) {
+    Studio studio("", R"(, { name = "away", outputs = 1 })");
+    studio.desk().post([&](MonoTime now) {
+      const Take take{{{id_of("away/out1"), {id_of("v1/cam1")}}}};
+      for (int other = 0; other < others; ++other) {
+        studio.desk().submit(
+            now, {.operator_name = "bo", .sender = "bo", .production = id_of("away"), .action = take},
+            [](const Answer&) {});
+      }
+    });
+    EXPECT_EQ(time_to_cut(studio, 3) > 200ms, others == 5);
+    studio.world.run_for(1s);
+    EXPECT_LT(time_to_cut(studio, 4), 180ms);
+  }
+}
+
 TEST(ColdCuts, HoldBackTheirSendersNextTake) {
   Studio studio;
   const FrameNumber latest = studio.leaving_in(200ms);

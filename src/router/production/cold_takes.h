@@ -37,10 +37,14 @@ class ColdTakes {
   ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member, int place)
       : node_(node), outlook_(outlook), member_(member), place_(place) {}
 
-  void note_take(MonoTime now) { arrivals_.push_back(now); }
+  void note_take(MonoTime now, bool is_in_burst_at_desk) {
+    arrivals_.push_back(now);
+    if (is_in_burst_at_desk) burst_until_ = now + kBurstSpan;
+    if (arrivals_.full()) burst_until_ = std::max(burst_until_, arrivals_.front() + kBurstSpan);
+  }
+  bool is_burst(MonoTime now) const { return now < burst_until_; }
   bool has_room_for(MonoTime now, const CommandKey& key) const {
-    const bool is_burst = arrivals_.full() && now - arrivals_.front() < kBurstSpan;
-    return !is_burst && waits_.size() < kMostWaiting && !waits_.contains(key);
+    return !is_burst(now) && waits_.size() < kMostWaiting && !waits_.contains(key);
   }
   /// Starts a wait if a backlog would bring this take forward, and returns whether it has.
   bool consider(MonoTime now, const Production& production, const CommandKey& key,
@@ -86,6 +90,7 @@ class ColdTakes {
   int place_;
   std::map<CommandKey, Wait> waits_;
   boost::circular_buffer<MonoTime> arrivals_{kMostTakes + 1};  ///< Of the last takes.
+  MonoTime burst_until_ = MonoTime::min();
   schedule::PerMember<std::map<CommandKey, InHand>> told_;
   bool has_heard_ = false;
 };

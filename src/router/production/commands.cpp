@@ -57,7 +57,8 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
-      if (is_new_take(member_.state(), pending->key, command)) cold_takes_.note_take(now);
+      if (is_new_take(member_.state(), pending->key, command))
+        cold_takes_.note_take(now, submission.is_in_burst);
       consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
