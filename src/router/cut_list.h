@@ -66,7 +66,7 @@ class CameraOutlook {
   virtual Run run_in_hand(Id flow, FrameNumber first) const = 0;
   virtual std::shared_ptr<const Stills> stills() const = 0;
   /// Its threads are waiting for cores, so frames that a quick cut withdraws might not be made again in time.
-  virtual bool is_strained(MonoTime now) const = 0;
+  virtual bool is_strained(MonoTime now, bool is_burst) const = 0;
 };
 
 }  // namespace framelock

@@ -40,7 +40,7 @@ class Router final : public Node, private CameraOutlook {
   void warn_of(MonoTime now, const Production& production, const Flow& flow,
                Warnings& warnings) const override;
   Run run_in_hand(Id flow, FrameNumber first) const override { return in_hand_.run_from(flow, first); }
-  bool is_strained(MonoTime now) const override { return strain_.is_high(now); }
+  bool is_strained(MonoTime now, bool is_burst) const override { return strain_.is_high(now, is_burst); }
 
   bool follow_schedule(MonoTime now);
   void survey(MonoTime now);

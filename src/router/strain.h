@@ -10,10 +10,16 @@ namespace framelock {
 class Strain {
  public:
   void note_timer(MonoTime now, Duration late) {
-    usual_ += (std::min(late, kLongestCounted) - usual_) / 8;
-    if (usual_ > kTooLate) until_ = now + kLasts;
+    for (Mean* mean : {&short_, &long_}) {
+      mean->late += (std::min(late, kLongestCounted) - mean->late) / mean->timers;
+      if (mean->late > kTooLate) mean->high_until = now + kLasts;
+    }
   }
-  bool is_high(MonoTime now) const { return now < until_; }
+  /// A few late timers in a row are most often a hiccup of the machine, which is over before the next take.
+  /// In a burst of takes they are the start of a strain.
+  bool is_high(MonoTime now, bool is_burst) const {
+    return now < long_.high_until || (is_burst && now < short_.high_until);
+  }
 
  private:
   /// A quick cut passes through five turns in its 30 ms, and some wait several times as long as usual.
@@ -22,8 +28,13 @@ class Strain {
   static constexpr Duration kLongestCounted = 4 * kTooLate;
   static constexpr Duration kLasts = 250ms;
 
-  Duration usual_{};
-  MonoTime until_ = MonoTime::min();
+  struct Mean {
+    int timers = 0;  ///< About how many it remembers.
+    Duration late{};
+    MonoTime high_until = MonoTime::min();
+  };
+  Mean short_{8};
+  Mean long_{48};
 };
 
 }  // namespace framelock

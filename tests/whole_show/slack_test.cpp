@@ -156,6 +156,22 @@ TEST(Leases, OneStallOfTheRoutersSlowsNoCut) {
   EXPECT_LE(studio.frames_to_cut(), 2);
 }
 
+TEST(Leases, AFewStallsInARowSlowACutOnlyInABurst) {
+  for (const bool is_burst : {false, true}) {
+    StrainedStudio studio;
+    studio.desk().post([&](MonoTime now) {
+      for (int take = 0; is_burst && take < 6; ++take) {
+        studio.desk().submit(
+            now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
+            [](const Answer&) {});
+      }
+    });
+    studio.world.run_for(200ms);
+    studio.strain_for(72ms);
+    EXPECT_EQ(studio.frames_to_cut() > kLeaseFrames, is_burst);
+  }
+}
+
 TEST(Leases, CutsAreQuickAgainWhileAReceiverIsDeadAndOnceItIsBack) {
   WarmStudio studio(R"({ at_s = 2, for_s = 2, do = "kill", node = "a/receiver" })");
   for (const Duration at : {3s, 6s}) {

@@ -39,7 +39,7 @@ class Misreader final : public Node, CameraOutlook {
   bool is_shed(const Production& /*production*/, const Flow& /*flow*/) const override { return false; }
   void warn_of(MonoTime /*now*/, const Production& /*production*/, const Flow& /*flow*/,
                Warnings& /*warnings*/) const override {}
-  bool is_strained(MonoTime /*now*/) const override { return false; }
+  bool is_strained(MonoTime /*now*/, bool /*is_burst*/) const override { return false; }
   Run run_in_hand(Id /*flow*/, FrameNumber first) const override { return {first}; }
   std::shared_ptr<const Stills> stills() const override { return std::make_shared<Stills>(); }
 

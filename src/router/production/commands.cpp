@@ -164,7 +164,7 @@ bool PendingCommands::does_without_hold(MonoTime now, FrameNumber tick, const Co
   const ScheduleState& state = member_.state();
   const auto* take = std::get_if<Take>(&command.action);
   // The frames in hand are for its slot to be given up, and for other takes in the same tick.
-  return take != nullptr && outlook_.is_strained(now) &&
+  return take != nullptr && outlook_.is_strained(now, cold_takes_.is_burst(now)) &&
          first_free_frame(state, command, tick + 2 * lease_frames(state.rate)) <= take->not_after;
 }
 
