@@ -14,17 +14,11 @@ namespace {
 constexpr std::size_t kSmallFrameSymbols = 4;
 /// A late frame must be within its tolerance by the true time too, and when it has left this thread.
 constexpr Duration kPlayoutMargin = 1ms;
-/// With this much in hand, a packet that waits to be read makes no request or receipt late.
-constexpr Duration kWellAhead = 60ms;
 
 }  // namespace
 
 ReceiverWorker::ReceiverWorker(Node& node, int index, WorkerCommons& commons, ReceiverShared& shared)
     : MediaWorker(node, index, commons), shared_(shared), merger_(kit_, shared.leases) {}
-
-Duration ReceiverWorker::longest_holdoff() const {
-  return MediaWorker::longest_holdoff() * (is_well_ahead_ ? 2 : 1);
-}
 
 void ReceiverWorker::refresh(MonoTime now) {
   const auto plan = shared_.plan.get();
@@ -150,12 +144,10 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
   }
   if (time >= next_asking_) {
     next_asking_ = ShowTime::max();
-    is_well_ahead_ = true;
     for (auto& [id, feed] : feeds_) {
       give_receipts(time, feed);
       if (time >= feed.next_asking) feed.next_asking = ask_for_missing(time, feed);
       next_asking_ = std::min(next_asking_, feed.next_asking);
-      is_well_ahead_ &= !feed.twin && feed.first_lacking_due > time + kWellAhead;
     }
   }
   return kit_.timebase.mono(std::min(next_due_, next_asking_));
@@ -197,14 +189,12 @@ void ReceiverWorker::give_receipts(ShowTime now, Feed& feed) {
 ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
   const Id output = feed.id;
   feed.nacks.forget_before(feed.next);
-  feed.first_lacking_due = {};
   if (load_.is_behind(now)) return now + NackTimer::kQuiet;
   const Duration spacing = load_.spacing(now, show_->rate.period());
   ShowTime wake = ShowTime::max();
   for (FrameNumber frame = feed.next; frame <= window_.last; ++frame) {
     if (merger_.has_all(*feed.output, feed.id, frame, false)) continue;
     const FrameTimeline timeline = feed.production->timeline(show_->rate, frame);
-    if (feed.first_lacking_due == ShowTime{}) feed.first_lacking_due = timeline.due();
     for (const Id replica : feed.output->replicas) {
       const Duration way = show_->usual_delay(show_->nodes.at(replica).site, kit_.site);
       const ShowTime time =

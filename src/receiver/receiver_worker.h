@@ -57,8 +57,6 @@ class ReceiverWorker final : public MediaWorker {
  public:
   ReceiverWorker(Node& node, int index, WorkerCommons& commons, ReceiverShared& shared);
 
-  Duration longest_holdoff() const override;
-
  private:
   /// One of an output's flows.
   struct Feed {
@@ -75,8 +73,6 @@ class ReceiverWorker final : public MediaWorker {
     std::optional<ReceiptWriter> receipts;
     NackTimer nacks;
     ShowTime next_asking;
-    ShowTime
-        first_lacking_due;  ///< Of the first frame that was not whole at the last look, if that is known.
     std::optional<TwinLeg> twin;
     std::optional<PerLayer> last_packets;  ///< Of `last_layers`, once they have been counted.
     FrameNumber last_played = 0;
@@ -124,8 +120,6 @@ class ReceiverWorker final : public MediaWorker {
   ShowTime next_due_;
   ShowTime next_asking_;
   ShowTime next_keepalives_;
-  /// Of every feed. Never with a twin, whose notes cannot wait.
-  bool is_well_ahead_ = false;
 };
 
 }  // namespace framelock
