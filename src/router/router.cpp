@@ -15,8 +15,6 @@ constexpr Duration kPlanInterval = 50ms;
 constexpr Duration kAskAhead = 1s;
 /// While the cuts stay the same, what is wanted changes only as they draw near or pass.
 constexpr Duration kAskInterval = 100ms;
-/// Until the next plan, and then the time in which a busy router can fetch a frame and send it.
-constexpr Duration kGatherAhead = kPlanInterval + 60ms;
 /// A router that has returned answers probes well before it has the time and the schedule.
 constexpr Duration kHandBack = 2s;
 
@@ -296,15 +294,6 @@ void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_
                      show().rate.frame_at(time + kPlanInterval))) {
     subscription.production = production.id;
     add_need(now, subscription, output.id, plan);
-  }
-  // When a router in another hub dies, the next few ticks leave time to send their frames, but not to fetch
-  // them. So the frames that undecided takes may air are made whole as they draw near, as carried ones are.
-  if (routers_at(show(), production, self().site).size() == production.routers.size()) return;
-  const FrameNumber last = production.first_due_from(show().rate, time + kGatherAhead) - 1;
-  for (const Standby& standby : cuts->standby) {
-    const FrameNumber first = std::max(standby.first, cut_list.committed + 1);
-    if (standby.imminent && first <= last)
-      add_need(now, {standby.camera, first, last, Priority::kCarried, delay, production.id}, Id{}, plan);
   }
 }
 
