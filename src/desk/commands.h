@@ -19,9 +19,9 @@ class DeskCommands {
   void add_status(Status& status) const;
 
  private:
-  /// So many takes within so long are a burst. At Kestrel's usual pace, one take in 16,000 meets that by
+  /// So many takes within so long are a burst. At Kestrel's usual pace, one take in 250,000 meets that by
   /// chance.
-  static constexpr std::size_t kBurstTakes = 6;
+  static constexpr std::size_t kBurstTakes = 7;
   static constexpr Duration kBurstSpan = 60ms;
 
   struct InFlight {

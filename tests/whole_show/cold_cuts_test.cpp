@@ -219,7 +219,7 @@ TEST(ColdCuts, TakeNoPreviewsForABurst) {
 }
 
 TEST(ColdCuts, FetchNoBacklogOnceTheirDeskSeesABurstInAnyProduction) {
-  for (const int others : {4, 5}) {
+  for (const int others : {5, 6}) {
     Studio studio("", R"(, { name = "away", outputs = 1 })");
     studio.desk().post([&](MonoTime now) {
       const Take take{{{id_of("away/out1"), {id_of("v1/cam1")}}}};
@@ -229,7 +229,7 @@ TEST(ColdCuts, FetchNoBacklogOnceTheirDeskSeesABurstInAnyProduction) {
             [](const Answer&) {});
       }
     });
-    EXPECT_EQ(time_to_cut(studio, 3) > 200ms, others == 5);
+    EXPECT_EQ(time_to_cut(studio, 3) > 200ms, others == 6);
     studio.world.run_for(1s);
     EXPECT_LT(time_to_cut(studio, 4), 180ms);
   }

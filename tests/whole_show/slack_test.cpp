@@ -160,7 +160,7 @@ TEST(Leases, AFewStallsInARowSlowACutOnlyInABurst) {
   for (const bool is_burst : {false, true}) {
     StrainedStudio studio;
     studio.desk().post([&](MonoTime now) {
-      for (int take = 0; is_burst && take < 6; ++take) {
+      for (int take = 0; is_burst && take < 7; ++take) {
         studio.desk().submit(
             now, {.operator_name = "bo", .sender = "bo", .production = kHome, .action = Take{to(1)}},
             [](const Answer&) {});
