@@ -14,15 +14,7 @@ Duration decision_time(const Hops& hops) {
   return longest;
 }
 
-Duration lead_for(const Hops& hops) {
-  // Just after a death, one busy router has only the margin in which to code and send every output to every
-  // hub. A long lead can afford a little more for that (journal/roofline.md).
-  constexpr Duration kLongDecision = 160ms;
-  constexpr Duration kMostExtra = 20ms;
-  const Duration decision = decision_time(hops);
-  const Duration extra = std::clamp((decision - kLongDecision) / 3, 0ns, kMostExtra);
-  return std::max(kLeastLead, decision + kLeadMargin + extra);
-}
+Duration lead_for(const Hops& hops) { return std::max(kLeastLead, decision_time(hops) + kLeadMargin); }
 
 Hops usual_hops(const Show& show, const Production& production) {
   const auto site = [&](int member) { return show.nodes.at(production.routers[member]).site; };

@@ -11,12 +11,9 @@ TEST(Timing, ADecisionTakesThreeDelaysAtWorst) {
   EXPECT_EQ(decision_time({0ms, 80ms, 80ms}), 240ms);
 }
 
-TEST(Timing, TheLeadInsideAHubIsAllMargin) { EXPECT_EQ(lead_for({200us, 200us, 200us}), 30ms); }
-
-TEST(Timing, ALongLeadHasMoreMargin) {
-  EXPECT_EQ(lead_for({25ms, 25ms, 25ms}), 75ms + 22ms);
-  EXPECT_EQ(lead_for({60ms, 60ms, 65ms}), 190ms + 32ms);
-  EXPECT_EQ(lead_for({85ms, 85ms, 85ms}), 255ms + 42ms);
+TEST(Timing, TheLeadInsideAHubIsAllMargin) {
+  EXPECT_EQ(lead_for({200us, 200us, 200us}), 30ms);
+  EXPECT_EQ(lead_for({85ms, 85ms, 85ms}), 277ms);
 }
 
 TEST(Timing, ASlotHasClosedAtTheVeryTimeThatItCloses) {
