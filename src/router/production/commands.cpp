@@ -57,7 +57,8 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
-      if (is_new_take(member_.state(), pending->key, command)) cold_takes_.note_take(now);
+      if (is_new_take(member_.state(), pending->key, command))
+        cold_takes_.note_take(now, submission.is_in_burst);
       consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
@@ -163,7 +164,7 @@ bool PendingCommands::does_without_hold(MonoTime now, FrameNumber tick, const Co
   const ScheduleState& state = member_.state();
   const auto* take = std::get_if<Take>(&command.action);
   // The frames in hand are for its slot to be given up, and for other takes in the same tick.
-  return take != nullptr && outlook_.is_strained(now) &&
+  return take != nullptr && outlook_.is_strained(now, cold_takes_.is_burst(now)) &&
          first_free_frame(state, command, tick + 2 * lease_frames(state.rate)) <= take->not_after;
 }
 
