@@ -72,7 +72,7 @@ def figures(record: Record) -> list[str]:
         f"{len(record.stalls)} stalls of {sum(end - start for start, end in record.stalls):.2f} s in all; "
         f"a core had stopped for {sum(end - start for start, end in record.core_stalls):.2f} s, "
         "and for the rest the harness was late; the disk was slow for a further "
-        f"{record.waited_s(0, math.inf) - record.stalled_s(0, math.inf):.2f} s",
+        f"{record.waited_s(0, math.inf) - record.stalled_s(0, math.inf):.2f} s; {len(record.short_stops)} short stops",
         f"at worst, a router voted {max(fault.back_after_s or 0 for fault in record.faults):.1f} s after its restart, "
         f"and pictures were captured again {dark_s:.1f} s after a power cut"]
 

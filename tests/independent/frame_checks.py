@@ -215,6 +215,9 @@ def gaps_in(record: Record, moments: Iterator[Moment], sent: set[tuple[str, str,
             inherited = any((camera, number) in lacking_upstream for camera in cameras)
             if (weak or inherited or record.excused(names, start, end)) and (gap.repeated or may_be_silent):
                 gap.excuse = "fault"
+            # A short stop is within every slack but that of the RTP sender, which then drops what it was sending.
+            elif not gap.repeated and record.stopped_in_playout(start + playout_s):
+                gap.excuse = "stall"
             for since, to in record.stalls if not gap.excuse else []:
                 # A stall holds up frames twice: as they leave the routers, and as they leave the receiver.
                 if since <= end and start <= to and spent[receiver, output, since] < 2 * math.ceil(

@@ -13,6 +13,7 @@ import sound_checks
 from commands import Command, certain_takes, commands_of, logged_cuts
 from record import FPS, PERIOD_S, SILENCE, AsRun, Exchange, Fault, Frame, Guest, Json, Record, Sound
 from show import CAMERAS, CASCADES, COLD_CAMERAS, DOWNSTREAM, FALLBACKS, INITIAL, TWIN_GATEWAYS, TWIN_RECEIVERS
+from stalls import STALL_S
 
 Check = Callable[[Record], Iterator[str]]
 Place = TypeVar("Place")
@@ -60,6 +61,11 @@ def _in_frames(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "drag", frame_checks.no_missing_frame, replace(repeat, faults=[*record.faults, elsewhere])
     yield "a skipped frame", frame_checks.no_missing_frame, replace(
         record, frames=[one for one in record.frames if one.number != frame.number])
+    yield "a repeat in a short stop", frame_checks.no_missing_frame, replace(
+        repeat, short_stops=[(frame.at, frame.at + STALL_S)])
+    yield "a frame skipped after a short stop", frame_checks.no_missing_frame, replace(
+        record, frames=[one for one in record.frames if one.number != frame.number or one.output != frame.output],
+        short_stops=[(frame.at - PERIOD_S, frame.at - PERIOD_S + STALL_S / 2)])
 
 
 def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
@@ -289,5 +295,6 @@ def _first(places: Iterator[Place]) -> Place:
 def _calm(record: Record, frame: Frame | Sound) -> bool:
     """Nothing excuses anything near this frame."""
     return (record.first < frame.number < record.last and not record.stalled_s(frame.at - 0.6, frame.at + 0.1)
+            and not any(frame.at - 0.1 < to and since < frame.at + 0.1 for since, to in record.short_stops)
             and not any(fault.start - 2 < frame.at < fault.end + fault.recover_s + 1 for fault in record.faults
                         if fault.excuses or fault.unreachable))

@@ -18,7 +18,7 @@ from operators import PANEL_OUTPUTS, Gallery, open_gallery
 from record import Record, frame_now
 from relay import RELAY_SHARES, Relay
 from show import COLD_CAMERAS, DELAY_MS, DESKS, NODES, SLACK_MS, Show
-from stalls import merged, outrank_other_programs, watch_core, watch_disk
+from stalls import STALL_S, merged, outrank_other_programs, watch_core, watch_disk
 
 SCOPES = {"anna": "--production=*", "bob": "--production=*", "director": "--production=*",
           "homebody": "--production=home", "viewer": "--view-only"}
@@ -70,11 +70,13 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
         cluster.kill_all()
     playout_s = {output["name"]: {receiver: ms / 1000 for receiver, ms in output["playout_ms"].items()}
                  for production in stated["productions"] for output in production["outputs"]}
-    core_stalls = merged([stall for watcher in watchers for stall in finish(watcher)])
+    stops = [stop for watcher in watchers for stop in finish(watcher)]
+    core_stalls = merged([(since, to) for since, to in stops if to - since > STALL_S])
+    short_stops = merged([(since, to) for since, to in stops if to - since <= STALL_S])
     relay_stalls, late_notes = zip(*map(finish, network))
     stalls = merged([*core_stalls, *finish(cameras), *itertools.chain(*relay_stalls)])
     return Record(first, last, show.initial, {name: ms / 1000 for name, ms in DELAY_MS.items()}, playout_s,
                   finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
                   merged(stalls + finish(disk_watcher)), merged([*itertools.chain(*late_notes)]), cluster.deaths,
                   {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000,
-                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret)
+                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret, short_stops)

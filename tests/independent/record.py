@@ -146,6 +146,7 @@ class Record:
     sounds: list[Sound]
     guests: list[Guest]
     replacing_secret: list[dict[str, str]]  # after each step, each node's alarm
+    short_stops: list[tuple[float, float]]  # of a core, too short to be stalls
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(self, default=vars))
@@ -167,6 +168,9 @@ class Record:
 
     def notes_were_late(self, playout: float) -> bool:
         return _overlap_s(self.late_notes, playout - PERIOD_S / 4, playout) > 0
+
+    def stopped_in_playout(self, playout: float) -> bool:
+        return _overlap_s(self.short_stops, playout, playout + PERIOD_S) > 0
 
     def excused(self, names: set[str], start: float, end: float) -> bool:
         return any(start <= fault.end + fault.recover_s and fault.start <= end and names.intersection(fault.excuses)

@@ -8,12 +8,14 @@ from pathlib import Path
 from record import now
 
 STALL_S = 0.010
+SHORT_STOP_S = 0.005  # A packet of a picture may be dropped once it is this late.
+WATCH_S = 0.001  # A stop is measured up to this much short.
 SLOW_SYNC_S = 0.25
 Span = tuple[float, float]
 
 
-def note_lateness(stalls: list[Span], due: float) -> None:
-    if (woke := now()) - due > STALL_S:
+def note_lateness(stalls: list[Span], due: float, over_s: float = STALL_S) -> None:
+    if (woke := now()) - due > over_s:
         stalls.append((due, woke))
 
 
@@ -37,8 +39,8 @@ def watch_core(orders: Connection, core: int) -> None:
     due = now()
     while not orders.poll():
         for _ in range(50):
-            time.sleep(0.004)
-            note_lateness(stalls, due + 0.004)
+            time.sleep(WATCH_S)
+            note_lateness(stalls, due + WATCH_S, SHORT_STOP_S)
             due = now()
     orders.send(stalls)
 
