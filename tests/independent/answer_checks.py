@@ -122,16 +122,16 @@ def cold_cuts(record: Record) -> Iterator[str]:
     delay_s = record.delay_s["home"]
     beyond_usual_s = []
     commands = commands_of(record)
-    presses = [command.sent for command in commands if command.production == "home"]
+    presses = [command.written for command in commands if command.production == "home"]
     for take in certain_takes(commands):
         if not take.exact and (way_s := record.cold_ways_s.get(take.body["changes"].get("home/quiet", [""])[0])):
             airs = take.frame * PERIOD_S + delay_s
-            took_s = airs - take.sent - record.stalled_s(take.sent, airs) - record.slack_s - LEAD_S
+            took_s = airs - take.written - record.stalled_s(take.written, airs) - record.slack_s - LEAD_S
             # In a burst it fetches no backlog. A later press from a nearer desk may reach the routers first.
-            if sum(take.sent - BURST_S <= at <= take.sent + LEAD_S for at in presses) <= BURST_COMMANDS:
+            if sum(take.written - BURST_S <= at <= take.written + LEAD_S for at in presses) <= BURST_COMMANDS:
                 beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
             if took_s > way_s + delay_s + LITTLE_LATER_S:
-                yield f"{take} aired {airs - take.sent:.2f} s after its press"
+                yield f"{take} aired {airs - take.written:.2f} s after its press"
     if len(beyond_usual_s) >= ENOUGH_COLD_CUTS and (median_s := statistics.median(beyond_usual_s)) > 0:
         yield f"half of {len(beyond_usual_s)} cold cuts took {median_s:.3f} s longer than they should"
 

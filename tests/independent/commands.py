@@ -40,6 +40,10 @@ class Command:
         return min(exchange.sent for exchange in self.tries)
 
     @property
+    def written(self) -> float:
+        return min(exchange.sent + exchange.writing_s for exchange in self.tries)
+
+    @property
     def settled(self) -> Exchange:
         """The first try that got a definite answer, or else the last."""
         return next((one for one in self.tries if one.answer.get("result") in ("ack", "refused")), self.tries[-1])

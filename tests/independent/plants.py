@@ -125,8 +125,8 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     def cold_cuts(count: int, took_s: float) -> Record:
         body = ack.body | {"changes": {"home/quiet": COLD_CAMERAS[:1]}}
         sent = take.frame * PERIOD_S + record.delay_s["home"] - record.slack_s - took_s
-        return replace(record, stalls=[], exchanges=[replace(ack, body=body | {"sequence": number}, sent=sent)
-                                                     for number in range(count)])
+        return replace(record, stalls=[], exchanges=[
+            replace(ack, body=body | {"sequence": number}, sent=sent, writing_s=0) for number in range(count)])
 
     yield "a late cold cut", answer_checks.cold_cuts, cold_cuts(1, 0.5)
     yield "cold cuts with no backlog", answer_checks.cold_cuts, cold_cuts(answer_checks.ENOUGH_COLD_CUTS, 0.31)

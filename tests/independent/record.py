@@ -94,6 +94,7 @@ class Exchange:
     due_status: int = 200  # another for a request that is bad on purpose
     in_volley: bool = False  # sent on one WebSocket, with its sender's others in flight
     held: bool = False  # it waited at a stopped desk for longer than its patience
+    writing_s: float = 0  # from `sent` until the operator's thread began to write the request's last bytes
 
 
 @dataclass
