@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from commands import Command, after, certain_takes, commands_of
 from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, timecode
-from show import ROUTERS
+from show import COLD_CAMERAS, ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
 REMEMBERED_S = 29
@@ -16,8 +16,8 @@ OVERTAKEN = "a later command"
 SLOWER_S = 0.2  # what a dead router may add to an answer, and half the delay that a slow one is given
 LEAD_S = 0.05  # a warm take in one hub, from press to air
 BACKLOG_S = 0.08
-LITTLE_LATER_S = 0.1
-BURST_COMMANDS = 12
+LITTLE_LATER_S = 0.1  # which covers the way from any desk
+BURST_TAKES = 12
 BURST_S = 0.375
 ENOUGH_COLD_CUTS = 6  # for a median
 
@@ -117,23 +117,37 @@ def slow_router(record: Record) -> Iterator[str]:
                 yield f"under '{fault.name}', {production} answered in {slowed_s:.2f} s, and usually in {usual_s:.2f} s"
 
 
+def _cold_takes(commands: list[Command]) -> list[tuple[Command, str]]:
+    return [(take, camera) for take in certain_takes(commands)
+            if not take.exact and (camera := take.body["changes"].get("home/quiet", [""])[0]) in COLD_CAMERAS]
+
+
+def _cut_s(record: Record, take: Command, since: float) -> float:
+    """Until it airs, less the lead."""
+    airs = take.frame * PERIOD_S + record.delay_s["home"]
+    return airs - since - record.stalled_s(since, airs) - record.slack_s - LEAD_S
+
+
+def beyond_usual_s(record: Record) -> list[float]:
+    """For each cold cut outside a burst, by how much it took longer than a round trip, 80 ms and the lead."""
+    def at_routers(take: Command) -> float:
+        return min(one.sent + one.writing_s + record.desk_ways_s[one.desk] for one in take.tries)
+
+    commands = commands_of(record)
+    arrivals = [at_routers(take) for take in commands
+                if take.production == "home" and take.route == "takes" and take.settled.due_status == 200]
+    return [_cut_s(record, take, arrived) - 2 * record.cold_ways_s[camera] - BACKLOG_S
+            for take, camera in _cold_takes(commands) for arrived in [at_routers(take)]
+            if sum(arrived - BURST_S <= at <= arrived + PERIOD_S for at in arrivals) <= BURST_TAKES]
+
+
 def cold_cuts(record: Record) -> Iterator[str]:
     """In one hub a cold cut usually takes a round trip, 80 ms and the lead, and at most one way and the delay."""
-    delay_s = record.delay_s["home"]
-    beyond_usual_s = []
-    commands = commands_of(record)
-    presses = [command.written for command in commands if command.production == "home"]
-    for take in certain_takes(commands):
-        if not take.exact and (way_s := record.cold_ways_s.get(take.body["changes"].get("home/quiet", [""])[0])):
-            airs = take.frame * PERIOD_S + delay_s
-            took_s = airs - take.written - record.stalled_s(take.written, airs) - record.slack_s - LEAD_S
-            # In a burst it fetches no backlog. A later press from a nearer desk may reach the routers first.
-            if sum(take.written - BURST_S <= at <= take.written + LEAD_S for at in presses) <= BURST_COMMANDS:
-                beyond_usual_s.append(took_s - 2 * way_s - BACKLOG_S)
-            if took_s > way_s + delay_s + LITTLE_LATER_S:
-                yield f"{take} aired {airs - take.written:.2f} s after its press"
-    if len(beyond_usual_s) >= ENOUGH_COLD_CUTS and (median_s := statistics.median(beyond_usual_s)) > 0:
-        yield f"half of {len(beyond_usual_s)} cold cuts took {median_s:.3f} s longer than they should"
+    for take, camera in _cold_takes(commands_of(record)):
+        if _cut_s(record, take, take.written) > record.cold_ways_s[camera] + record.delay_s["home"] + LITTLE_LATER_S:
+            yield f"{take} aired {take.frame * PERIOD_S + record.delay_s['home'] - take.written:.2f} s after its press"
+    if len(beyond_s := beyond_usual_s(record)) >= ENOUGH_COLD_CUTS and (median_s := statistics.median(beyond_s)) > 0:
+        yield f"half of {len(beyond_s)} cold cuts took {median_s:.3f} s longer than they should"
 
 
 def held_takes(record: Record) -> Iterator[str]:

@@ -69,6 +69,8 @@ def figures(record: Record) -> list[str]:
         "acknowledged: " + ", ".join(f"{sum(word in command.body for command in acknowledged)} by {word}"
                                      for word in ("sound", "salvo", "preview", "timecode"))
         + f"; {len(record.guests)} guests' tokens",
+        f"cold cuts outside a burst, of which a median needs {answer_checks.ENOUGH_COLD_CUTS}, in ms from their limit: "
+        + " ".join(f"{beyond_s * 1000:+.0f}" for beyond_s in sorted(answer_checks.beyond_usual_s(record))),
         f"{len(record.stalls)} stalls of {sum(end - start for start, end in record.stalls):.2f} s in all; "
         f"a core had stopped for {sum(end - start for start, end in record.core_stalls):.2f} s, "
         "and for the rest the harness was late; the disk was slow for a further "

@@ -122,14 +122,20 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "refused takes in the log", answer_checks.as_run_log, answered(*commands, result="refused")
     yield "a take aired from a stopped desk", answer_checks.held_takes, added(replace(ack, held=True))
 
-    def cold_cuts(count: int, took_s: float) -> Record:
+    def cold_cuts(count: int, took_s: float, desk: str = "london/desk", previews: int = 0) -> Record:
         body = ack.body | {"changes": {"home/quiet": COLD_CAMERAS[:1]}}
         sent = take.frame * PERIOD_S + record.delay_s["home"] - record.slack_s - took_s
         return replace(record, stalls=[], exchanges=[
-            replace(ack, body=body | {"sequence": number}, sent=sent, writing_s=0) for number in range(count)])
+            replace(ack, desk=desk, route="takes" if number < count else "previews", body=body | {"sequence": number},
+                    sent=sent, writing_s=0) for number in range(count + previews)])
 
-    yield "a late cold cut", answer_checks.cold_cuts, cold_cuts(1, 0.5)
-    yield "cold cuts with no backlog", answer_checks.cold_cuts, cold_cuts(answer_checks.ENOUGH_COLD_CUTS, 0.31)
+    enough = answer_checks.ENOUGH_COLD_CUTS
+    just_over_s = 2 * record.cold_ways_s[COLD_CAMERAS[0]] + 0.135
+    yield "a late cold cut", answer_checks.cold_cuts, cold_cuts(1, 0.5, "oslo/desk")
+    yield "cold cuts with no backlog", answer_checks.cold_cuts, cold_cuts(enough, 0.31)
+    yield "slow cold cuts from a far desk", answer_checks.cold_cuts, cold_cuts(
+        enough, just_over_s + record.desk_ways_s["oslo/desk"], "oslo/desk")
+    yield "previews taken for a burst", answer_checks.cold_cuts, cold_cuts(enough, just_over_s, previews=20)
     yield "a slow restart", answer_checks.restarts, replace(record, faults=[replace(dark, back_after_s=60)])
 
 

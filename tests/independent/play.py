@@ -79,4 +79,5 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
                   finish(monitors), gallery.exchanges, gremlin.faults, gremlin.as_runs, stalls, core_stalls,
                   merged(stalls + finish(disk_watcher)), merged([*itertools.chain(*late_notes)]), cluster.deaths,
                   {camera: show.way_s(camera) for camera in COLD_CAMERAS}, 0 if show.leases else SLACK_MS / 1000,
-                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret, short_stops)
+                  show.with_sound, finish(speakers), doorman.guests, gremlin.replacing_secret, short_stops,
+                  {desk: show.desk_way_s(desk) for desk in DESKS})

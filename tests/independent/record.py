@@ -148,6 +148,7 @@ class Record:
     guests: list[Guest]
     replacing_secret: list[dict[str, str]]  # after each step, each node's alarm
     short_stops: list[tuple[float, float]]  # of a core, too short to be stalls
+    desk_ways_s: dict[str, float]  # from each desk to the production "home"
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(self, default=vars))

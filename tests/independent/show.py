@@ -128,6 +128,10 @@ class Show:
         """From its venue to London, by the second quickest path."""
         return sorted(self.delays_ms[frozenset((parent(camera), "london"))])[1] / 1000
 
+    def desk_way_s(self, desk: str) -> float:
+        """To London, by the quickest path, since a command goes on all."""
+        return min(self.delays_ms.get(frozenset((parent(desk), "london")), [0])) / 1000
+
     def monitor_input(self, stream: tuple[str, str, int]) -> Address:
         return f"{self._subnet}.200", 5000 + 2 * STREAMS.index(stream)
 
