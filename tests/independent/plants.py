@@ -222,6 +222,7 @@ def _in_sound(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "legs whose sound differs", sound_checks.twin_sound, replace(
         record, sounds=[replace(steady, receiver=twin, digest=digest) for digest, twin in enumerate(TWIN_RECEIVERS)])
     yield "late sound", sound_checks.sound_in_time, changed(steady, at=steady.at + PERIOD_S)
+    yield "one late packet of sound", sound_checks.sound_in_time, changed(steady, lag_s=steady.lag_s + 1.2 * PERIOD_S)
     yield "a log that has the wrong sound", sound_checks.log_matches_sound, changed(cut, source=before.source)
     yield "silence with no cause", sound_checks.no_missing_sound, changed(steady, source=SILENCE)
 

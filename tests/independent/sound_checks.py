@@ -10,6 +10,8 @@ from record import PERIOD_S, SILENCE, Record, Sound, parent
 from show import CASCADES, DOWNSTREAM, FOLLOWS, twin_of
 
 Carried = dict[tuple[str, int], set[Cameras]]
+LATEST_PACKET_S = 0.017
+CLOCK_ERROR_S = 0.002
 
 
 def _where(sound: Sound) -> str:
@@ -83,11 +85,15 @@ def twin_sound(record: Record) -> Iterator[str]:
 
 
 def sound_in_time(record: Record) -> Iterator[str]:
-    """A frame's last sample leaves as long after its capture as the picture does after its own."""
+    """Sound leaves as long after its capture as the picture does after its own, and no packet is over 17 ms late."""
     for sound in record.sounds:
         late_s = sound.at - (sound.number + 1) * PERIOD_S - record.playout_s[sound.output][sound.receiver]
         if is_late(record, sound.at, late_s):
             yield f"{_where(sound)} was played out {late_s * 1000:+.1f} ms from its time"
+        worst_s = sound.lag_s - record.playout_s[sound.output][sound.receiver]
+        if (over_s := worst_s - LATEST_PACKET_S - CLOCK_ERROR_S) > 0 \
+                and over_s > record.stalled_s(sound.at - PERIOD_S - worst_s, sound.at):
+            yield f"a packet of {_where(sound)} was {worst_s * 1000:.1f} ms late"
 
 
 def log_matches_sound(record: Record) -> Iterator[str]:
