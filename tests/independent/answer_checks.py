@@ -10,6 +10,7 @@ from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, tim
 from show import COLD_CAMERAS, ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
+GIVES_UP_S = 8.5  # a desk answers `unknown` after 8 s
 REMEMBERED_S = 29
 VOTES_AGAIN_S = 3
 OVERTAKEN = "a later command"
@@ -86,12 +87,12 @@ def socket_order(record: Record) -> Iterator[str]:
 
 
 def answered(record: Record) -> Iterator[str]:
-    """While its desk reaches two routers, a command or a retry gets a definite answer, promptly."""
+    """While its desk reaches two routers, a command or a retry gets a prompt, definite answer. None waits past 8 s."""
     for command in commands_of(record):
         for exchange in command.tries:
             took_s = exchange.answered - exchange.sent - record.waited_s(exchange.sent, exchange.answered)
-            if (exchange.answer.get("result") not in ("ack", "refused") or took_s > ANSWER_S) \
-                    and _owed_an_answer(record, command, exchange):
+            wanting = exchange.answer.get("result") not in ("ack", "refused") or took_s > ANSWER_S
+            if took_s > GIVES_UP_S or wanting and _owed_an_answer(record, command, exchange):
                 yield f"{command} at {exchange.desk} got {exchange.status} {exchange.answer} after {took_s:.2f} s"
 
 

@@ -108,6 +108,9 @@ def _in_answers(record: Record) -> Iterator[tuple[str, Check, Record]]:
         rival, in_volley=True, answer={"result": "refused", "reason": answer_checks.OVERTAKEN}))
     yield "a retry with another frame", answer_checks.one_answer, added(replace(junior, body=ack.body))
     yield "a needless unknown", answer_checks.answered, answered(take, result="unknown")
+    yield "a wait without end", answer_checks.answered, replace(
+        record, waits=[], faults=[Fault("no routers", take.sent - 1, take.sent + 10, ["world"])],
+        exchanges=[replace(ack, answered=ack.sent + 10, status=0, answer={})])
     yield "every take refused", answer_checks.few_refusals, answered(*commands, result="refused")
     yield "a broken lock", answer_checks.locks, added(lock(True, take.sent - 1), lock(False, ack.answered + 1))
     yield "a take with no token", answer_checks.bad_requests, added(replace(ack, due_status=401))
