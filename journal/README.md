@@ -23,6 +23,7 @@ The last column names what a later entry has replaced.
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. | One of its signs, by [congestion-machine](congestion-machine.md). |
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
+| [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -90,6 +91,7 @@ The last column names what a later entry has replaced.
 | [rtp-at-full-rate](rtp-at-full-rate.md) | Taking in 24 cameras with no loss. | |
 | [proxies](proxies.md) | What a small picture costs from each kind of source. | |
 | [sound](sound.md) | Levels that follow outside the schedule, a fade with no memory, and what small flows cost. | |
+| [riding-sound](riding-sound.md) | A sound that rides in its picture's batches: what that saves, and what it costs on a full path. | |
 | [free-running-sound](free-running-sound.md) | Resampling so that twin gateways make the same bytes. | Who lays the course, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
@@ -124,6 +126,7 @@ The last column names what a later entry has replaced.
 | [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | What was left, by [failing-seeds](failing-seeds.md) and [start-of-a-squeeze](start-of-a-squeeze.md). |
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
+| [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |

@@ -196,13 +196,18 @@ struct Production {
   Id hub{};
   std::array<Id, 3> routers{};  ///< Indexed by member.
   std::vector<Id> outputs;
-  std::vector<Id> venues;   ///< Whose cameras it may use.
-  std::vector<Id> carried;  ///< Cameras that are always warm.
+  std::vector<Id> venues;  ///< Whose cameras it may use.
+  /// Cameras that are always warm, which saves a round trip to the venue in each cut to one. None by default,
+  /// since each crosses the internet all the time. Carry those that are cut to unseen (journal/cold-cuts.md).
+  std::vector<Id> carried;
   Duration delay{};
   std::optional<DelayChange> delay_change;
-  Duration slack{};  ///< Cuts are decided this much earlier, so that frames can leave early.
-  bool leases =
-      false;  ///< If its routers share a hub, receivers there may play frames that are not committed.
+  /// Cuts are decided this much earlier, so that frames can leave early, even just after a take. It is off by
+  /// default, since leases give the same slack at all other times with no slower cut. Set it where one repeat
+  /// is worse than a later cut (journal/leases.md).
+  Duration slack{};
+  /// If its routers share a hub, receivers there may play frames that are not committed.
+  bool leases = false;
   std::vector<Salvo> salvos;
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
@@ -222,6 +227,9 @@ struct Show {
   Rate rate;
   Path paths = 4;
   int mtu = 1500;  ///< The smallest of any link, IP and UDP headers included.
+  /// kDuplicate saves the coding, and rides out two sudden failures at a tight delay. It is off by default,
+  /// since it takes twice the bytes and loses more frames to heavy loss. Choose it where bytes are free and
+  /// paths clean (journal/coded-or-duplicate.md).
   Protection protection = Protection::kCoded;
   std::chrono::days as_run_life{30};  ///< How long routers keep the as-run log.
   bool is_as_run_life_set = false;    ///< Until it is, the days that release 1.0.0 stored do not expire.
