@@ -24,6 +24,7 @@ Duration HopBudget::common_excess(const Hops& base) const {
 }
 
 void HopBudget::measure(const PerMember<Hop>& hops, const Hops& usual) {
+  usual_ = usual;
   Hops normal{};
   for (int hop = 0; hop < kMembers; ++hop) {
     measured_[hop] = std::clamp(hops[hop].delay, 0ns, kLongestHop);
@@ -42,7 +43,7 @@ void HopBudget::measure(const PerMember<Hop>& hops, const Hops& usual) {
 void HopBudget::fit(MonoTime now, Duration lead) {
   if (!settled_) settled_ = settling_ = allowed_;
   waits_ = allowed_;
-  if (lead_for(allowed_) > lead + kLeadStep) {
+  if (wanted_lead() > lead + kLeadStep) {
     const Duration excess = common_excess(*settled_);
     for (int hop = 0; hop < kMembers; ++hop) waits_[hop] = std::min(allowed_[hop], (*settled_)[hop] + excess);
   } else if (now >= next_sample_) {

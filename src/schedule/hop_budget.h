@@ -18,6 +18,7 @@ class HopBudget {
   const Hops& measured() const { return measured_; }
   /// What the lead should allow for.
   const Hops& allowed() const { return allowed_; }
+  Duration wanted_lead() const { return lead_for(allowed_, usual_); }
   /// What the lead in force has room for.
   const Hops& waits() const { return waits_; }
   bool is_beyond_limit(int hop) const { return measured_[hop] > allowed_[hop]; }
@@ -30,6 +31,7 @@ class HopBudget {
   /// The least by which a working hop exceeds its entry in `base`.
   Duration common_excess(const Hops& base) const;
 
+  Hops usual_{};
   Hops measured_{};
   PerMember<bool> up_{};
   Hops least_{kNoHop, kNoHop, kNoHop};  ///< Ever measured, in case the show file understates a hop.

@@ -82,7 +82,7 @@ class Member {
   FrameNumber durable() const;
 
   /// The lead that the three routers' measured delays call for, as of the last poll.
-  Duration wanted_lead() const { return lead_for(hops_.allowed()); }
+  Duration wanted_lead() const { return hops_.wanted_lead(); }
   /// The longest that a batch of this router's can take to reach that member, if it is to be decided in time.
   Duration time_to_tell(int member) const;
   /// When the ways to both its peers were last in trouble, which points to its own machine or hub.

@@ -16,6 +16,12 @@ Duration decision_time(const Hops& hops) {
 
 Duration lead_for(const Hops& hops) { return std::max(kLeastLead, decision_time(hops) + kLeadMargin); }
 
+Duration lead_for(const Hops& hops, const Hops& usual) {
+  constexpr Duration kLongDecision = 160ms;
+  constexpr Duration kMostExtra = 20ms;
+  return lead_for(hops) + std::clamp((decision_time(usual) - kLongDecision) / 3, 0ns, kMostExtra);
+}
+
 Hops usual_hops(const Show& show, const Production& production) {
   const auto site = [&](int member) { return show.nodes.at(production.routers[member]).site; };
   Hops hops{};
@@ -28,7 +34,8 @@ Hops usual_hops(const Show& show, const Production& production) {
 }
 
 Duration usual_lead(const Show& show, const Production& production) {
-  return lead_for(usual_hops(show, production)) + production.slack;
+  const Hops usual = usual_hops(show, production);
+  return lead_for(usual, usual) + production.slack;
 }
 
 FrameNumber Conditions::closed_by(MonoTime time) const {

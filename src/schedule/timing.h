@@ -33,6 +33,9 @@ struct Hop {
 Duration decision_time(const Hops& hops);
 /// How long before its frame is due a slot should close.
 Duration lead_for(const Hops& hops);
+/// The same with more margin, if the lead is usually long enough to afford it. Just after a death, one busy
+/// router has only the margin in which to code and send every output to every hub (journal/goal.md).
+Duration lead_for(const Hops& hops, const Hops& usual);
 /// As the show file gives them.
 Hops usual_hops(const Show& show, const Production& production);
 /// The lead that the show file's usual delays call for, its slack included.

@@ -124,6 +124,18 @@ TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaJustAfterACut) {
   }
 }
 
+/// The first ticks after a death take the longest to decide, and busy routers add to each of their steps.
+TEST(FarStandby, LosesNoFrameToADeathThoughTheSurvivorsHearEachOtherLate) {
+  Scene scene = laid_out("Hubs");
+  scene.seconds = 2;
+  scene.links = R"({ between = ["a", "b"], delay_ms = 40 }, { between = ["a", "c"], delay_ms = 60 },
+                   { between = ["b", "c"], delay_ms = 80 })";
+  scene.events = fmt::format(R"({{ at_s = 1, do = "kill", node = "{}" }},
+                                {{ at_s = 1, do = "delay", between = ["b", "c"], extra_ms = 27 }})",
+                             replicas_in(scene)[0]);
+  EXPECT_EQ(Fabric(scene).finish().repeats, 0);
+}
+
 TEST_P(Standby, StopsWaitingWhileTheFirstIsDead) {
   Scene scene = laid_out(GetParam());
   const auto [first, standby] = replicas_in(scene);

@@ -31,7 +31,7 @@ TEST(Budget, TheFarthestVenueSetsWhatIsInHand) {
 
 TEST(Budget, HubsEightyMillisecondsApartNeedThreeTimesThatInLead) {
   const ShowPtr show = parse_show(three_hub_show());
-  EXPECT_EQ(budget_of(*show, world(show)).lead, 240ms + schedule::kLeadMargin);
+  EXPECT_EQ(budget_of(*show, world(show)).lead, 240ms + schedule::kLeadMargin + 20ms);
 }
 
 TEST(Budget, AnOperatorInAnotherHubAlsoWaitsForTheirTakeToTravel) {

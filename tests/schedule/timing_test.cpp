@@ -11,9 +11,12 @@ TEST(Timing, ADecisionTakesThreeDelaysAtWorst) {
   EXPECT_EQ(decision_time({0ms, 80ms, 80ms}), 240ms);
 }
 
-TEST(Timing, TheLeadInsideAHubIsAllMargin) {
-  EXPECT_EQ(lead_for({200us, 200us, 200us}), 30ms);
-  EXPECT_EQ(lead_for({85ms, 85ms, 85ms}), 277ms);
+TEST(Timing, TheLeadInsideAHubIsAllMargin) { EXPECT_EQ(lead_for({200us, 200us, 200us}), 30ms); }
+
+TEST(Timing, ALongLeadHasMoreMargin) {
+  EXPECT_EQ(lead_for({85ms, 85ms, 85ms}, {25ms, 25ms, 25ms}), 255ms + 22ms);
+  EXPECT_EQ(lead_for({60ms, 60ms, 65ms}, {60ms, 60ms, 65ms}), 190ms + 32ms);
+  EXPECT_EQ(lead_for({85ms, 85ms, 85ms}, {80ms, 80ms, 80ms}), 255ms + 42ms);
 }
 
 TEST(Timing, ASlotHasClosedAtTheVeryTimeThatItCloses) {

@@ -116,7 +116,7 @@ void ProductionMember::measure_delays(MonoTime now) {
 }
 
 Duration ProductionMember::lead() const {
-  return member_.state().lead > 0ns ? member_.state().lead : schedule::lead_for(usual_hops_);
+  return member_.state().lead > 0ns ? member_.state().lead : schedule::lead_for(usual_hops_, usual_hops_);
 }
 
 FrameNumber ProductionMember::leaving(MonoTime time) const {

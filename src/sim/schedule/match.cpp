@@ -221,7 +221,7 @@ class Match {
   Chance chance_;
   Duration jitter_ = pick<Duration>(chance_, {100us, 5ms});
   Hops hops_ = draw_hops();
-  Cluster cluster_{{.hops = hops_, .lead = lead_for(hops_)}, chance_};
+  Cluster cluster_{{.hops = hops_, .lead = lead_for(hops_, hops_)}, chance_};
   Fault fault_{static_cast<std::uint8_t>(chance_.below(static_cast<int>(Fault::kPowerCut) + 1))};
   int victim_ = static_cast<int>(chance_.below(kMembers));
 
