@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from commands import Command, after, certain_takes, commands_of
-from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, timecode
+from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, parent, timecode
 from show import COLD_CAMERAS, ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
@@ -109,7 +109,7 @@ def slow_router(record: Record) -> Iterator[str]:
     """A slow router does not make its productions' answers slow with it."""
     takes = [take for take in commands_of(record) if take.route == "takes" and take.result == "ack"]
     for fault in record.faults:
-        for production in (production for production, routers in ROUTERS.items() if fault.slows in routers):
+        for production in (name for name in sorted(set(map(parent, record.initial))) if fault.slows in ROUTERS[name]):
             took_s = [(take.sent, take.settled.answered - take.sent) for take in takes if take.production == production]
             usual_s = statistics.median(wait_s for _, wait_s in took_s)
             slowed_s = statistics.median([wait_s - record.waited_s(sent, sent + wait_s) for sent, wait_s in took_s
