@@ -127,3 +127,42 @@ These are all the runs that were played to their end, on four or five cores of a
 | that with prints, two seeds on four cores, at a load of 90; the second time with previews mended | | 824 and 829, twice each: cold cuts in all four, missing frames in three, and late answers in two, while the disk was slow |
 | previews mended | 822 | 820: a cut of 0.49 s, while the operators' threads were reading their answers up to 0.6 s late |
 | "Place a backlog by the usual ways after a router's own trouble" | 820, 824, 825 | |
+
+## A second reader, and fresh seeds
+The work on cold cuts and RTP out raised four claims that the check itself was wrong. Each was judged from the manual and the drills' rule for stalls.
+
+| claim | evidence | now |
+| --- | --- | --- |
+| It misses stops that cost a frame. | A receiver skips a frame for which it is 9 ms late. Against a spinner, the watcher noted none of 30 stops of 9.5 ms, and 21 of 30 of 12 ms. | It sleeps 1 ms, and notes all 30 from 7 ms up. That costs 9% of each core. A stop of 5 to 10 ms excuses only a frame that was not sent, and whose playout it overlapped. Adding up stops over cores was refused: one stop of the machine would count many times. |
+| It dates a press too early. | The stamp came before the operator's thread had connected. | A cold cut is timed from just before the request's last write. A late operator excuses no frame. |
+| A far desk and `cuts_slow` add to a cold cut. | The first is the way to the routers. The second is the product's own word. | The median allows the desk's quickest path, and nothing for the alarm. The bound on each cut stands. |
+| A packet of sound may now be 17 ms late. | Only each frame's last packet was timed. | All are. |
+
+The rule for bookings was as strict as the manual. The rule for bursts had become looser, since it counted previews, locks and mistakes, and it now counts takes.
+A new rule is that no command waits for over 8 s.
+
+Each seed below ran once, at 0dc8740. The first try was seven at a time, on 4 cores each and one disk. **That was a mistake:** the load passed 370, and a sync took up to 3.3 s.
+
+| seed | verdict | what the record and logs show |
+| --- | --- | --- |
+| 903 | failed | `answered`: ten tries had waited 3 to 6 s for the disks when their desk was killed. `as_run_log`: the export just after a power cut had no cuts, and other exports had all 493. It may have been the manual's 503, but the check keeps no status, so that is not proven. One plant, a gap in the log, went unseen, probably behind that breach. The judge first crashed, on a production that this seed lacks, and that is mended. |
+| 904 | failed | `answered`: seven tries were `unknown` after 8 s, of which the disk was slow for 7.7. The manual allows that, and the check was not eased. |
+| 907 | failed | London's routers did not vote within 20 s, after `schedule_stalled` had come and gone for minutes. There is no record. |
+| 901, 902, 905, 906 | stopped | They have sound, and were still playing after 8 minutes. A run takes under 4. |
+| 910, 911, 914 | stopped | They had followed on the same overloaded machine. |
+
+Three more were then chosen to cover every kind, and had 10 cores each. Together they used about 16, and the disk was never slow.
+
+| seed | kind | verdict | frames, and those that stalls excused | stalls | cold cuts: count, and median under the limit |
+| --- | --- | --- | --- | --- | --- |
+| 908 | coded, light, leases | passed | 222,505, 28 | 0.6 s | 15, 75 ms |
+| 915 | duplicate, sound, leases | inconclusive | 242,939, 8,366 | 71 s | 13, 151 ms |
+| 922 | coded, sound, `slack_ms` | passed | 240,056, 1,311 | 36 s | 12, 112 ms |
+
+All 37 checks held in each, and every plant was caught. The stalls in 915 and 922 were the harness's own: its busiest processes took about 80% of a core each.
+Stalls are taken off a cut's time, so those two medians flatter the product, and 922 is a weak pass. No full run with `duplicate`, or with both sound and leases, has passed at this commit.
+The next step is a cheaper relay.
+
+A short run of seed 909, with `duplicate`, passed on 10 cores. **A short run of seed 1 on 2 cores failed,** with 9,221 frames missing from before the first fault on, four frames up to 0.4 ms too late,
+and late answers and fallbacks. It had passed on 4 cores with an earlier build. The disk was slow for 19 s, so something else may have been running.
+The dearer watchers may also be the cause. The two were not told apart.

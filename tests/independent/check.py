@@ -139,7 +139,7 @@ def run(options: argparse.Namespace, seed: int) -> tuple[Verdict, list[str]]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seeds", nargs="*", type=int, default=[4, 6], help="they run side by side, on 4 cores each")
+    parser.add_argument("seeds", nargs="*", type=int, default=[4, 6], help="they run side by side, on 6 cores each")
     parser.add_argument("--program", type=Path, default=Path("build/framelock"))
     parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
     parser.add_argument("--short", action="store_true", help="a few faults, in a minute, on 2 cores")
