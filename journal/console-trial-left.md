@@ -70,14 +70,25 @@ The gallery, the wall and the outputs' states in `framelock status` said nothing
 | A deaf desk, afterwards | Two incidents, since others missed it 2 s after it missed them. | Being cut off may come 5 s before its cause. |
 | A venue's full paths, just after a receiver came back | One incident that hit air. | A receiver does not explain them. |
 
+## Saying what is not known
+
+Five more were left by that trial, four of them because the facts cannot decide. The rule now is that an incident says so. No node sends anything new.
+These mends were tested on scripted facts, and not tried again on a running show.
+
+| fault | it said | the mend | why not decide |
+| --- | --- | --- | --- |
+| Both of a venue's paths 500 ms slower | The frames went to "Full paths", whose text ended "The others make up for it". The slow paths cost "nothing on air". | "Full paths from v1 (or slow ones)" has the count, and the slow paths cost "perhaps" the same. With a cost, the gateway's text is not quoted as the cause. | Letting a poor path explain full paths would hide real congestion, which makes paths poor too. |
+| A hub cut off, seen from elsewhere | "All routers down", and about 217 frames on an output that repeated 25 and then showed bars. | The title adds "(or cut off)" unless the hub's own nodes miss its routers. Such a cost is "up to about 217 frames (25 counted)". | The count alone would be wrong for a receiver that counted a little and then died, or for an output's second receiver. |
+| Both twins held up for under half a second | "Nothing on air". | "Perhaps up to" the shorter stall, if the seconds in which they fell overlap. An overlap of stalls longer than a second is now "up to" as well, since each may be several. | Nodes look once a second. It needs the frames' numbers in the facts. |
+| Every router of a hub cut from its receiver | "Receiver down", though it answered the desk. | The title adds "(or cut off)" if the receiver misses them in turn. The cause of every outage says "may be down or cut off". | Facts are only accusations, so nothing records that the desk reached it. |
+| A second fault 9 s after a paused hub woke | One of its silences was put to the first. | An alarm that lingers explains nothing that begins after it has ended. | |
+
 What is left, worst first:
 
 | fault | it says | why it is left |
 | --- | --- | --- |
-| Both of a venue's paths 500 ms slower | The frames go to "Full paths", whose text ends "The others make up for it". The slow paths cost "nothing on air". | A gateway cannot tell a longer route from a queue. Letting a poor path explain full paths would hide real congestion, which makes paths poor too. |
-| A hub cut off, seen from elsewhere | "All routers down", and about 217 frames on an output that repeated 25 and then showed bars. | Others cannot tell a dead hub from a cut-off one, and the estimate outranks a far smaller count. |
-| Both twins held up for under half a second | "Nothing on air". | Nodes look once a second. It needs the frames' numbers in the facts. |
-| A second fault 9 s after a paused hub woke | One of its silences was put to the first. | Alarms linger for 5 s, and a lingering effect can explain a new one. |
-| Every router of a hub cut from its receiver | "Receiver down", though it answers the desk. The cost and the remedy are right. | Facts are only accusations. |
+| A second fault within about 8 s of the first, on the same output | Its silence can still be put to the first. | Alarms linger for 5 s, and a trouble that is back within 3 s more counts as the same one. |
+| A cost that is "up to" | The rows for single outputs give the larger figure, without those words. | The API has no field for a bound. |
+| A hub cut off, seen from elsewhere while it lasts | "About" so many frames, though it may be showing bars. | Its receivers' counts come only when it is back. |
 | A hub cut off, on a busy machine | NO REPORT at 2 s, and OFF AIR at the next look, at 6 s. | The header was red. The wait was not traced. |
 | The desk paused with its hub | The line over the cuts gave 1 s of a 5 s outage. | It keeps what the tab saw, and the tab said that it was not live. |

@@ -8,8 +8,10 @@ namespace {
 
 /// A trouble that comes back sooner than this never went away.
 constexpr Duration kLeastPause = 3s;
-/// Nodes look once a second, so two shorter stalls in one second may not have met.
-constexpr Duration kLeastSharedStall = 500ms;
+/// How often a node looks at its own counts.
+constexpr Duration kLook = 1s;
+/// Two shorter stalls between two looks may not have met.
+constexpr Duration kLeastSharedStall = kLook / 2;
 
 ShowTime end_of(const Fact& fact, ShowTime now) {
   return stands_at(fact, now) ? std::max(now, fact.end) : fact.end;
@@ -177,8 +179,7 @@ Facts settle_restarts(const Facts& reported) {
 Facts settle_twins(Facts facts) {
   std::vector<FactPtr*> stalls;
   for (FactPtr& fact : facts) {
-    if (fact->kind == "leg_silent" && fact->about == "skipped" && !fact->context.teams.empty())
-      stalls.push_back(&fact);
+    if (is_covered_stall(*fact)) stalls.push_back(&fact);
   }
   std::ranges::sort(stalls, {}, [](const FactPtr* fact) { return std::pair((*fact)->start, (*fact)->id); });
   std::map<std::pair<std::string, std::string>, ShowTime> ends;  // By output and receiver.
@@ -199,6 +200,12 @@ Facts settle_twins(Facts facts) {
   return facts;
 }
 
+/// A stall is dated as if it had ended at the look that found it, but may have begun just after the one
+/// before.
+ShowTime earliest_start(const Fact& stall) {
+  return (stall.end - stall.start <= kLook ? stall.end : stall.start) - kLook;
+}
+
 Episode episode_of(const Fact& fact, const Jury& jury) {
   const Kind& kind = kind_of(fact.kind);
   if (kind.trouble == Trouble::kNode) return jury.judge(fact);
@@ -214,6 +221,14 @@ Episode episode_of(const Fact& fact, const Jury& jury) {
 }
 
 }  // namespace
+
+bool is_covered_stall(const Fact& fact) {
+  return fact.kind == "leg_silent" && fact.about == "skipped" && !fact.context.teams.empty();
+}
+
+bool may_overcount(const Fact& fact) {
+  return fact.kind == "repeats" && !fact.context.teams.empty() && fact.end - fact.start > kLook;
+}
 
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   const Facts facts = settle_twins(settle_restarts(reported));
@@ -233,16 +248,22 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   }
 }
 
+std::span<const Episode> Episodes::during(const Episode& like, ShowTime start, ShowTime end) const {
+  const auto first = std::ranges::partition_point(all_, [&](const Episode& episode) {
+    return episode.key() == like.key() ? episode.end < start : episode.key() < like.key();
+  });
+  return {first, std::find_if(first, all_.end(), [&](const Episode& episode) {
+            return episode.key() != like.key() || episode.start > end;
+          })};
+}
+
 const Episode* Episodes::at(const Episode& like, ShowTime time, Duration margin) const {
   const Episode* nearest = nullptr;
   const auto distance = [&](const Episode& episode) {
     return std::max({episode.start - time, time - episode.end, 0ns});
   };
-  auto next = std::ranges::partition_point(all_, [&](const Episode& episode) {
-    return episode.key() == like.key() ? episode.end < time - margin : episode.key() < like.key();
-  });
-  for (; next != all_.end() && next->key() == like.key() && next->start <= time + margin; ++next) {
-    if (nearest == nullptr || distance(*next) < distance(*nearest)) nearest = &*next;
+  for (const Episode& episode : during(like, time - margin, time + margin)) {
+    if (nearest == nullptr || distance(episode) < distance(*nearest)) nearest = &episode;
   }
   return nearest;
 }
@@ -263,6 +284,24 @@ int Episodes::spares(const Team& team, ShowTime time) const {
 bool Episodes::stops_a_team(const Episode& outage, ShowTime time) const {
   return std::ranges::any_of(outage.facts.front()->context.teams,
                              [&](const Team& team) { return spares(team, time) < 0; });
+}
+
+Duration Episodes::may_have_shared(const Fact& stall) const {
+  Duration longest{};
+  for (const std::string& twin : stall.context.teams.front().members) {
+    if (twin == stall.witness) continue;
+    const Episode like{Trouble::kRepeats, {stall.subject}, stall.about, twin};
+    for (const Episode& episode : during(like, earliest_start(stall), stall.end + kLook)) {
+      for (const FactPtr& other : episode.facts) {
+        if (!is_covered_stall(*other)) continue;
+        const Duration overlap =
+            std::min(stall.end, other->end) - std::max(earliest_start(stall), earliest_start(*other));
+        const Duration unshared = stall.end - stall.start - longest;
+        longest += std::max(0ns, std::min({overlap, unshared, other->end - other->start}));
+      }
+    }
+  }
+  return longest;
 }
 
 }  // namespace framelock

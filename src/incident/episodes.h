@@ -1,6 +1,8 @@
 // The first step from facts to incidents: what each fact is about, and which of them go together.
 #pragma once
 
+#include <span>
+
 #include "incident/fact.h"
 #include "incident/kinds.h"
 
@@ -8,6 +10,11 @@ namespace framelock {
 
 /// Nodes notice one fault within this time of each other.
 inline constexpr Duration kAtOnce = 5s;
+
+/// Whether a receiver skipped frames, and took it that its twin had sent them.
+bool is_covered_stall(const Fact& fact);
+/// Whether its frames were worked out from two twins' stalls, which may each be several with gaps between.
+bool may_overcount(const Fact& fact);
 
 /// The facts about one trouble of one thing, for as long as they overlap.
 struct Episode {
@@ -33,6 +40,8 @@ class Episodes {
   ShowTime now() const { return now_; }
   /// In the order of their keys, and then of time.
   const std::vector<Episode>& all() const { return all_; }
+  /// Those with the key of `like` that touch this time.
+  std::span<const Episode> during(const Episode& like, ShowTime start, ShowTime end) const;
   /// The one with the key of `like` that is nearest to `time`, within `margin`. Null if there is none.
   const Episode* at(const Episode& like, ShowTime time, Duration margin = {}) const;
   /// The outages of those members that do not answer at `time`.
@@ -40,6 +49,8 @@ class Episodes {
   /// How many more members it could lose at `time`. Below zero, it has stopped working.
   int spares(const Team& team, ShowTime time) const;
   bool stops_a_team(const Episode& outage, ShowTime time) const;
+  /// The longest that a receiver's twin may have been held up with it, where that is not known.
+  Duration may_have_shared(const Fact& stall) const;
 
  private:
   ShowTime now_;

@@ -1,6 +1,7 @@
 #include "incident/incidents.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 
 #include "incident/wording.h"
@@ -29,12 +30,12 @@ Story cut_down(const Story& story, const std::set<std::string>& productions, std
     }
     return kept;
   };
-  Story own{seen(story.causes), seen(story.effects)};
+  Story own{seen(story.causes), seen(story.effects), seen(story.rivals), seen(story.disputed)};
   if (own.causes.empty() && !own.effects.empty()) {
     const Trouble first = own.effects.front()->trouble;
     const auto rest =
         std::ranges::find_if(own.effects, [&](const Episode* each) { return each->trouble != first; });
-    own = {{own.effects.begin(), rest}, {rest, own.effects.end()}};
+    own = {{own.effects.begin(), rest}, {rest, own.effects.end()}, {}, {}};
   }
   return own;
 }
@@ -70,24 +71,66 @@ bool is_grave(const Episodes& episodes, const Story& story) {
     return episode->trouble == Trouble::kOutput || episode->trouble >= Trouble::kFallback ||
            (episode->trouble == Trouble::kNode && episodes.stops_a_team(*episode, episode->under_way()));
   };
-  return std::ranges::any_of(story.causes, matters) || std::ranges::any_of(story.effects, matters);
+  return std::ranges::any_of(story.causes, matters) || std::ranges::any_of(story.effects, matters) ||
+         std::ranges::any_of(story.disputed, matters);
+}
+
+Facts facts_of(const std::vector<const Episode*>& episodes) {
+  Facts facts;
+  for (const Episode* episode : episodes) std::ranges::copy(episode->facts, std::back_inserter(facts));
+  return facts;
+}
+
+Costs costs_of(const Facts& facts) {
+  Costs costs;
+  // Each receiver of an output counts for its own viewers, and the worst stands for all.
+  std::map<std::pair<std::string, Id>, Cost> by_receiver;
+  for (const FactPtr& fact : facts) {
+    const Kind& kind = kind_of(fact->kind);
+    if (kind.severity != Severity::kOnAir) continue;
+    Cost& own = by_receiver[{fact->subject, fact->id.node}];
+    own.frames += fact->frames;
+    if (!may_overcount(*fact)) own.counted += fact->frames;
+    Cost& cost = costs[output_part(fact->subject)];
+    cost.frames = std::max(cost.frames, own.frames);
+    cost.counted = std::max(cost.counted, own.counted);
+    cost.may_be_less = cost.counted < cost.frames;
+    if (!kind.effect.empty()) cost.effects.insert(kind.effect);
+  }
+  return costs;
 }
 
 void count_costs(const Story& story, Incident& incident) {
   // A node that comes back tells of all that it lacked meanwhile. The risk is in the protection that was
   // left.
   const bool is_outage = story.causes.front()->trouble == Trouble::kNode;
-  // Each receiver of an output counts for its own viewers, and the worst stands for all.
-  std::map<std::pair<std::string, Id>, std::int64_t> counted;
   for (const FactPtr& fact : incident.facts) {
-    const Kind& kind = kind_of(fact->kind);
-    if (!is_outage) incident.severity = std::max(incident.severity, kind.severity);
-    if (kind.severity != Severity::kOnAir) continue;
-    incident.severity = Severity::kOnAir;
-    Cost& cost = incident.costs[output_part(fact->subject)];
-    cost.frames = std::max(cost.frames, counted[{fact->subject, fact->id.node}] += fact->frames);
-    if (!kind.effect.empty()) cost.effects.insert(kind.effect);
+    if (!is_outage) incident.severity = std::max(incident.severity, kind_of(fact->kind).severity);
   }
+  incident.costs = costs_of(incident.facts);
+  if (!incident.costs.empty()) incident.severity = Severity::kOnAir;
+}
+
+void count_possible_costs(const Episodes& episodes, const Story& story, Incident& incident) {
+  incident.possible_costs = costs_of(facts_of(story.disputed));
+  std::map<std::pair<std::string, Id>, std::int64_t> by_receiver;
+  for (const FactPtr& fact : incident.facts) {
+    if (!is_covered_stall(*fact)) continue;
+    const double seconds = to_seconds(std::min<Duration>(episodes.may_have_shared(*fact), kFactLife));
+    if (seconds <= 0) continue;
+    const std::int64_t frames = std::max(1LL, std::llround(seconds * fact->context.frames_per_second));
+    Cost& cost = incident.possible_costs[fact->subject];
+    cost.frames = std::max(cost.frames, by_receiver[{fact->subject, fact->id.node}] += frames);
+    cost.may_be_less = true;
+  }
+  if (!incident.possible_costs.empty()) incident.severity = std::max(incident.severity, Severity::kAtRisk);
+}
+
+/// Whether a node was there to see what this output aired before `time`.
+bool was_watched(const Incident& incident, const std::string& output, ShowTime time) {
+  return std::ranges::any_of(incident.facts, [&](const FactPtr& fact) {
+    return fact->subject == output && fact->start < time && kind_of(fact->kind).severity == Severity::kOnAir;
+  });
 }
 
 /// A dead receiver counts nothing, and nor does one that died with its routers.
@@ -110,8 +153,11 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
       for (const std::string& output : team.outputs) {
         if (query.productions && !query.productions->contains(first_part(output))) continue;
         Cost& cost = incident.costs[output];
-        if (cost.frames == 0 || cost.frames < frames_in(stopped - kEstimateError))
+        if (cost.frames == 0 || cost.frames < frames_in(stopped - kEstimateError)) {
           std::tie(cost.frames, cost.is_estimate) = std::pair(frames_in(stopped), true);
+          // Then it was perhaps only cut off, and the smaller count is right.
+          cost.may_be_less = was_watched(incident, output, stop + stopped - kEstimateError);
+        }
         incident.severity = Severity::kOnAir;
       }
     }
@@ -121,10 +167,8 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
 Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery& query) {
   Incident incident;
   date(story, incident);
-  for (const auto* parts : {&story.causes, &story.effects}) {
-    for (const Episode* episode : *parts)
-      incident.facts.insert(incident.facts.end(), episode->facts.begin(), episode->facts.end());
-  }
+  incident.facts = facts_of(story.causes);
+  std::ranges::move(facts_of(story.effects), std::back_inserter(incident.facts));
   for (const FactPtr& fact : incident.facts) {
     for (const std::string& production : fact->context.productions) {
       if (!query.productions || query.productions->contains(production))
@@ -132,6 +176,7 @@ Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery&
     }
   }
   count_costs(story, incident);
+  count_possible_costs(episodes, story, incident);
   for (const Episode* cause : story.causes) {
     if (cause->trouble == Trouble::kNode) estimate_costs(episodes, *cause, query, incident);
   }

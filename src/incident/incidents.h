@@ -12,8 +12,12 @@ namespace framelock {
 struct Cost {
   std::int64_t frames = 0;
   bool is_estimate = false;  ///< No receiver was there to count them, so they are worked out from the time.
+  bool may_be_less = false;  ///< The facts allow far fewer.
+  std::int64_t counted = 0;  ///< Of `frames`, those that a receiver is known to have lost.
   std::set<std::string_view> effects;
 };
+
+using Costs = std::map<std::string, Cost>;  ///< By output.
 
 struct Incident {
   std::string_view kind;  ///< A fixed word, such as "router".
@@ -27,7 +31,8 @@ struct Incident {
       protection;  ///< What is left. Of an incident that is over, what was left at its start.
   ShowTime start;
   std::optional<ShowTime> end;
-  std::map<std::string, Cost> costs;  ///< By output.
+  Costs costs;
+  Costs possible_costs;  ///< The facts do not say whether it cost these too.
   std::set<std::string> productions;
   Facts facts;  ///< Those of its cause first.
 

@@ -159,6 +159,10 @@ class Detective {
                               : is_dated_back           ? kEarliestEffect / 2
                                                         : kEarliestEffect;
     if (effect.start < cause.start - earliest) return false;
+    // The alarms of a late camera and of uncounted repeats end seconds after their trouble, so what begins
+    // later still is new.
+    const bool lingers = cause.detail.empty() ? cause.trouble == kRepeats : cause.trouble == kLateness;
+    if (lingers && !cause.stands && effect.start > cause.end) return false;
     // What is on an output stays with its cause, as a fallback must.
     return effect.trouble >= kLateness ||
            effect.end <= cause.end + (effect.trouble == kPath ? kPathsReturn : kLongestAftermath);
@@ -179,6 +183,26 @@ class Detective {
   /// By a thing or its site, one episode for each key.
   std::map<std::string, std::vector<const Episode*>> known_;
 };
+
+/// A gateway cannot tell a longer route from a queue, and a queue makes a path poor. So either may be the
+/// cause.
+std::vector<const Episode*> rivals_of(const Episodes& episodes, const Story& story) {
+  std::set<const Episode*> rivals;
+  for (const Episode* cause : story.causes) {
+    if (cause->trouble != kCongestion) continue;
+    for (const FactPtr& fact : cause->facts) {
+      const std::set sites{first_part(fact->witness), fact->subject};
+      for (int path = 1; path <= kMaxPaths; ++path) {
+        const Episode like{kPath, {sites.begin(), sites.end()}, std::to_string(path)};
+        for (const Episode& rival : episodes.during(like, cause->start, cause->end)) {
+          if (std::ranges::any_of(rival.facts, [](const FactPtr& own) { return own->kind == "path_poor"; }))
+            rivals.insert(&rival);
+        }
+      }
+    }
+  }
+  return {rivals.begin(), rivals.end()};
+}
 
 }  // namespace
 
@@ -215,6 +239,15 @@ std::vector<Story> find_stories(const Episodes& episodes) {
   for (std::size_t at = 0; at < all.size(); ++at) {
     Story& story = by_set[together.find_set(at)];
     (is_effect[at] ? story.effects : story.causes).push_back(&all[at]);
+  }
+  for (auto& [set, story] : by_set) {
+    story.rivals = rivals_of(episodes, story);
+    std::set<std::size_t> others;
+    for (const Episode* rival : story.rivals)
+      others.insert(together.find_set(static_cast<std::size_t>(rival - all.data())));
+    others.erase(set);
+    for (const std::size_t other : others)
+      std::ranges::copy(story.effects, std::back_inserter(by_set.at(other).disputed));
   }
   std::vector<Story> stories;
   stories.reserve(by_set.size());

@@ -17,6 +17,8 @@ constexpr auto kTroubleWords = std::to_array<std::string_view>(
      "schedule", "output", "late_frames", "fallback", "repeats",   "silence"});
 static_assert(kTroubleWords.size() == static_cast<std::size_t>(kSilence) + 1);
 
+constexpr std::string_view kOrCutOff = " (or cut off)";
+
 std::string in_words(const auto& all) {
   constexpr std::size_t kMostNamed = 3;
   std::vector<std::string> names(all.begin(), all.end());
@@ -30,6 +32,23 @@ std::string in_words(const auto& all) {
 
 std::string counted(std::int64_t count, std::string_view thing) {
   return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
+}
+
+std::string costs_in_words(const Costs& costs) {
+  Cost sum;
+  for (const auto& [output, cost] : costs) {
+    sum.frames += cost.frames;
+    sum.counted += cost.counted;
+    sum.is_estimate = sum.is_estimate || cost.is_estimate;
+    sum.may_be_less = sum.may_be_less || cost.may_be_less;
+    sum.effects.insert(cost.effects.begin(), cost.effects.end());
+  }
+  std::string frames = fmt::format("{}{}{}", sum.may_be_less ? "up to " : "", sum.is_estimate ? "about " : "",
+                                   counted(sum.frames, "frame"));
+  if (sum.may_be_less && sum.counted > 0) frames += fmt::format(" ({} counted)", sum.counted);
+  std::vector<std::string> parts(sum.effects.begin(), sum.effects.end());
+  if (sum.frames > 0 || parts.empty()) parts.insert(parts.begin(), frames);
+  return fmt::format("{} on {}", in_words(parts), counted(std::ssize(costs), "output"));
 }
 
 /// While an incident stands, it is described by what is still wrong.
@@ -97,11 +116,14 @@ class Writer {
       write_outage();
     } else if (trouble == kPath) {
       write_path();
+    } else if (trouble == kCongestion) {
+      write_congestion();
     } else if (trouble == kLink || trouble == kCutOff) {
       write_parting(trouble);
     } else if (trouble == kDisk && kind_.severity == Severity::kAtRisk) {
       incident_.protection = {"Answers to takes need two of a production's three disks."};
     }
+    write_doubts();
     write_recovery();
   }
 
@@ -151,6 +173,42 @@ class Writer {
       incident_.remedy.insert(0, "Cut the outputs that it hit to another venue. ");
   }
 
+  void write_congestion() {
+    // The alarm says how the gateway hopes to cope, which a cost has proved wrong.
+    if (!incident_.costs.empty())
+      incident_.cause =
+          fmt::format("At least one path to {} seems full, and the outputs were not spared. Seen by {}.",
+                      fact_.subject, witnesses_of(causes_));
+    if (story_.rivals.empty()) return;
+    incident_.title += " (or slow ones)";
+    incident_.cause +=
+        " A path was slow or lossy meanwhile, and a gateway cannot tell a longer route from a queue.";
+    incident_.remedy += " If it is not full, call the provider of the slow path.";
+  }
+
+  void write_doubts() {
+    if (incident_.possible_costs.empty()) return;
+    incident_.cause += story_.disputed.empty()
+                           ? " Both twins were held up within a second, and may have skipped the same frames."
+                           : " It may be behind the cost that is told under the venue's full paths.";
+  }
+
+  /// Whether a node that is missed was running meanwhile, and missed the others in turn.
+  bool misses_others() const {
+    return std::ranges::any_of(story_.effects, [&](const Episode* effect) {
+      return effect->trouble == kCutOff && things_.contains(effect->things.front());
+    });
+  }
+
+  /// Whether some node at `site` misses each of its routers, so that the site itself is not cut off.
+  bool are_routers_missed_at(const std::string& site) const {
+    return std::ranges::all_of(causes_, [&](const Episode* cause) {
+      return cause->facts.front()->context.role != Role::kRouter ||
+             std::ranges::any_of(cause->facts,
+                                 [&](const FactPtr& fact) { return first_part(fact->witness) == site; });
+    });
+  }
+
   void write_outage() {
     std::map<Role, std::size_t> lost;
     std::set<std::string> sites;
@@ -172,18 +230,20 @@ class Writer {
                                                        : role_name(role);
     if (fact_.kind == "wrong_secret" || fact_.kind == "wire_version" || fact_.kind == "node_restarted")
       return;
-    incident_.cause =
-        fmt::format("No answer on any path from {}. Seen by {}.", in_words(things_), witnesses_of(causes_));
+    incident_.cause = fmt::format("No answer on any path from {}, which may be down or cut off. Seen by {}.",
+                                  in_words(things_), witnesses_of(causes_));
     if (incident_.kind == "venue") {
       incident_.title = "Venue down: " + *sites.begin();
       incident_.remedy = "Cut away from its cameras. Check its gateway, its power and its uplinks.";
     } else if (incident_.kind == "hub") {
       incident_.title = "All routers down: " + *sites.begin();
+      if (!are_routers_missed_at(*sites.begin())) incident_.title += kOrCutOff;
       incident_.remedy = "Check the hub's power, its LAN and its uplinks, and start its routers.";
     } else {
       std::string what(lost.size() > 1 ? "node" : incident_.kind);
       what.front() = static_cast<char>(std::toupper(what.front()));
       incident_.title = fmt::format("{}{} down: {}", what, things_.size() > 1 ? "s" : "", in_words(things_));
+      if (role == Role::kReceiver && misses_others()) incident_.title += kOrCutOff;
       incident_.remedy = things_.size() > 1 ? "Start them, or mend their network." : kind_.remedy;
       if (role == Role::kVenue && episodes_.stops_a_team(*causes_.front(), time_of(*causes_.front())))
         incident_.remedy.insert(0, "Both twins are down, so cut away from the venue's cameras. ");
@@ -298,17 +358,10 @@ void put_into_words(const Episodes& episodes, const Story& story, Incident& inci
 }
 
 std::string cost_in_words(const Incident& incident) {
-  if (incident.costs.empty()) return "nothing on air";
-  std::set<std::string_view> effects;
-  bool is_estimate = false;
-  for (const auto& [output, cost] : incident.costs) {
-    effects.insert(cost.effects.begin(), cost.effects.end());
-    is_estimate = is_estimate || cost.is_estimate;
-  }
-  std::vector<std::string> parts(effects.begin(), effects.end());
-  if (incident.frames() > 0 || parts.empty())
-    parts.insert(parts.begin(), (is_estimate ? "about " : "") + counted(incident.frames(), "frame"));
-  return fmt::format("{} on {}", in_words(parts), counted(std::ssize(incident.costs), "output"));
+  std::vector<std::string> parts;
+  if (!incident.costs.empty()) parts.push_back(costs_in_words(incident.costs));
+  if (!incident.possible_costs.empty()) parts.push_back("perhaps " + costs_in_words(incident.possible_costs));
+  return parts.empty() ? "nothing on air" : fmt::format("{}", fmt::join(parts, ", and "));
 }
 
 }  // namespace framelock

@@ -26,6 +26,14 @@ class OneFault : public Scene {
                  "receiver = [{ address = \"10.2.1.100:7000\" }, { address = \"10.2.1.99:7000\", twin_of = "
                  "\"receiver\" }]"));
   }
+  /// A twin skips five frames, some time in the second before `second`.
+  void hold_up(const std::string& twin, int second) {
+    raise(twin, second, second + 5, {"repeats", "world/out1", "Frames were skipped."});
+    script(twin, [=](int now, Status& status) {
+      status.add("output_frames_total", {{"output", "world/out1"}, {"kind", "skipped"}},
+                 now < second ? 0 : 5);
+    });
+  }
   void lose_path(const std::string& one, const std::string& other, const char* path, int from, int to) {
     raise(one, from, to, {"path_down", other, "It is down.", path});
     raise(other, from, to, {"path_down", one, "It is down.", path});
@@ -78,7 +86,7 @@ TEST_F(OneFault, AHubThatWakesIsNotALostLinkThoughOnlyOneSiteMissedItsReceiver) 
   const Id far = show->outputs.at(id_of("world/out1")).replicas.at(1);
   part({show->name_of(far)}, {"london/receiver"}, 10, 30);
   const Incident incident = only(100);
-  EXPECT_EQ(incident.title, "All routers down: london");
+  EXPECT_EQ(incident.title, "All routers down: london (or cut off)");
   EXPECT_EQ(incident.severity, Severity::kOnAir);
   EXPECT_EQ(cost_in_words(incident), "about 3000 frames on 3 outputs");
 }
@@ -112,7 +120,7 @@ TEST_F(TwoFaults, AReceiverDoesNotFillAVenuesPaths) {
 
 TEST_F(OneFault, WhatADeadHubCostIsWorkedOutFromTheTime) {
   kill(kLondon, 10, 30);
-  EXPECT_EQ(only(20).title, "All routers down: london");
+  EXPECT_EQ(only(20).title, "All routers down: london (or cut off)");
   EXPECT_EQ(cost_in_words(only(20)), "about 1500 frames on 3 outputs");
   EXPECT_EQ(cost_in_words(only(100)), "about 3000 frames on 3 outputs");
   EXPECT_THAT(only(20).protection, Contains("world: 0 of 3 routers left, too few to stay on air."));
@@ -191,7 +199,7 @@ TEST_F(OneFault, AFewLostProbesAreNoIncident) {
 TEST_F(TwoFaults, AWrongHostClockIsNotTheEffectOfAnOutage) {
   raise("v1", 10, 200, {"host_clock", "v1", "It is ahead."});
   kill(kLondon, 12, 20);
-  EXPECT_THAT(titles(30), ElementsAre("Wrong host clock at v1", "All routers down: london"));
+  EXPECT_THAT(titles(30), ElementsAre("Wrong host clock at v1", "All routers down: london (or cut off)"));
 }
 
 TEST_F(OneFault, APathIsDownAtTheSiteThatItsLinksShare) {
@@ -374,6 +382,87 @@ TEST_F(TwoFaults, TheSecondTwinToBeHeldUpCostsTheFramesOnce) {
   EXPECT_THAT(titles(60), ElementsAre("Receiver down: london/receiver2", "Receiver down: london/receiver"));
   EXPECT_EQ(at(60).at(0).costs.at("world/out1").frames, 500);
   EXPECT_THAT(at(60).at(1).costs, IsEmpty());
+}
+
+TEST_F(TwoFaults, ShortStallsOfTwinsInOneSecondMayHaveMet) {
+  use_twin_receivers();
+  hold_up("london/receiver", 10);
+  hold_up("london/receiver2", 10);
+  EXPECT_EQ(cost_in_words(only(30)), "perhaps up to 5 frames on 1 output");
+  EXPECT_THAT(only(30).cause, HasSubstr("may have skipped the same frames"));
+  EXPECT_EQ(only(30).severity, Severity::kAtRisk);
+}
+
+TEST_F(TwoFaults, ShortStallsOfTwinsInTurnCostNothing) {
+  use_twin_receivers();
+  hold_up("london/receiver", 10);
+  hold_up("london/receiver2", 11);
+  EXPECT_EQ(cost_in_words(only(30)), "nothing on air");
+}
+
+TEST_F(TwoFaults, TheOverlapOfTwinsLongStallsIsOnlyTheMostThatTheyCost) {
+  use_twin_receivers();
+  for (const char* twin : {"london/receiver", "london/receiver2"}) {
+    for (const int second : {10, 12}) repeat("world/out1", "skipped", second, second + 1, twin);
+  }
+  EXPECT_EQ(cost_in_words(only(30)), "up to 150 frames on 1 output");
+}
+
+TEST_F(OneFault, FullPathsThatCostFramesDoNotSayThatOthersMakeUpForThem) {
+  raise("v1", 10, 40, {"congested", "london", "Path 1 to london is full. The others make up for it."});
+  starve("world/out1", "v1/cam1", 30, 32);
+  EXPECT_THAT(only(20).cause, HasSubstr("make up for it"));
+  EXPECT_THAT(only(60).cause, testing::Not(HasSubstr("make up for it")));
+  EXPECT_EQ(only(60).title, "Full paths from v1");
+}
+
+TEST_F(OneFault, SlowPathsMayBeBehindTheCostOfFullOnes) {
+  for (const char* path : {"1", "2"}) raise("v1", 10, 30, {"path_poor", "london/r1", "It is slow.", path});
+  raise("v2", 20, 30, {"path_poor", "london/r1", "It is slow.", "3"});
+  raise("v1", 11, 30, {"congested", "london", "They are full."});
+  starve("world/out1", "v1/cam1", 11, 21);
+  const auto incidents = at(60);
+  ASSERT_EQ(incidents.size(), 3);
+  EXPECT_EQ(incidents[0].title, "Full paths from v1 (or slow ones)");
+  EXPECT_EQ(cost_in_words(incidents[0]), "500 frames on 1 output");
+  EXPECT_EQ(cost_in_words(incidents[1]), "perhaps 500 frames on 1 output");
+  EXPECT_THAT(incidents[1].cause, HasSubstr("may be behind"));
+  EXPECT_EQ(incidents[1].frames(), 0);
+  EXPECT_EQ(cost_in_words(incidents[2]), "nothing on air");
+}
+
+TEST_F(OneFault, AHubIsKnownNotToBeCutOffOnlyIfItsOwnNodesMissItsRouters) {
+  miss(all_but(kLondon), {"london/r1", "london/r2", "london/r3"}, 10, 30);
+  EXPECT_EQ(only(20).title, "All routers down: london (or cut off)");
+  miss({"london/desk"}, {"london/r1", "london/r2", "london/r3"}, 10, 30);
+  EXPECT_EQ(only(20).title, "All routers down: london");
+}
+
+TEST_F(OneFault, AnEstimateBesideAFarSmallerCountIsOnlyTheMost) {
+  kill(kLondon, 10, 30);
+  repeat("world/out1", "silent", 10, 11);
+  EXPECT_EQ(cost_in_words(only(60)), "up to about 3000 frames (50 counted) on 3 outputs");
+}
+
+TEST_F(OneFault, RepeatsAsAHubComesBackCastNoDoubtOnItsEstimate) {
+  kill(kLondon, 10, 30);
+  repeat("world/out1", "silent", 30, 31);
+  EXPECT_EQ(cost_in_words(only(60)), "about 3000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, AReceiverThatMissesItsRoutersInTurnMayOnlyBeCutOff) {
+  const Names routers{"london/r1", "london/r2", "london/r3"};
+  miss(routers, {"london/receiver"}, 10, 30);
+  EXPECT_THAT(only(20).cause, HasSubstr("which may be down or cut off"));
+  miss({"london/receiver"}, routers, 10, 30);
+  EXPECT_EQ(only(20).title, "Receiver down: london/receiver (or cut off)");
+}
+
+TEST_F(TwoFaults, AnAlarmThatHasLingeredDoesNotExplainALaterSilence) {
+  kill(kLondon, 10, 15);
+  raise("london/r1", 15, 21, {"camera_late", "world/out1", "They were late.", "v1/cam1"});
+  raise("london/receiver", 24, 32, {"sound_missing", "world/out1/main", "It did not come."});
+  EXPECT_THAT(titles(60), ElementsAre(HasSubstr("All routers down"), "Silence on world/out1/main"));
 }
 
 TEST_F(OneFault, AVenueCutOffFromItsOnlyHubIsToBlame) {
