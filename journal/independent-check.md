@@ -164,5 +164,4 @@ Stalls are taken off a cut's time, so those two medians flatter the product, and
 The next step is a cheaper relay.
 
 A short run of seed 909, with `duplicate`, passed on 10 cores. **A short run of seed 1 on 2 cores failed,** with 9,221 frames missing from before the first fault on, four frames up to 0.4 ms too late,
-and late answers and fallbacks. It had passed on 4 cores with an earlier build. The disk was slow for 19 s, so something else may have been running.
-The dearer watchers may also be the cause. The two were not told apart.
+and late answers and fallbacks. It had passed on 4 cores with an earlier build. A build of the whole project had by mistake been started on all cores, during the last part of the three full runs and for all of the short ones.
