@@ -146,7 +146,7 @@ std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
     const auto [first, standby] = flow.replicas;
     // A slow replica still fills the port, so the two change places, if the standby can then keep up.
     const bool is_first_slow = meter_.is_slow(now, first) && pace >= flow.standby_dearer();
-    const auto allow = [&](Id replica, bool has_pace, double dearer) {
+    const auto allow = [&, &id = id, &flow = flow](Id replica, bool has_pace, double dearer) {
       if (!limited_.contains(replica)) return;
       const double left = (has_pace ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
       const bool is_spare = !has_pace && (left < kLeastSecondPace || is_catching_up);
