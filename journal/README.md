@@ -39,6 +39,7 @@ The last column names what a later entry has replaced.
 | switching | | replaced |
 | --- | --- | --- |
 | [schedule](schedule.md) | Consensus on every frame with no leader, and three plain choices that lost. | |
+| [a-routers-return](a-routers-return.md) | A share for a router that lacked the time, and what the simulator's exact LAN hid. | |
 | [slow-router](slow-router.md) | Which delays to wait for, and why the lead does not follow one slow router. | |
 | [leases](leases.md) | 80 ms of slack by deciding earlier or by leases, and why leases are the default. | |
 | [warmth](warmth.md) | Which frame a take can have, and when to ask a venue for its camera. | Passing commands on, by [promised-cameras](promised-cameras.md); a cold take's usual frame, by [cold-cuts](cold-cuts.md). |
@@ -107,6 +108,8 @@ The last column names what a later entry has replaced.
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
+| [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
+| [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |
