@@ -93,7 +93,7 @@ void SimOperators::note(drill::Switch& entry, const Answer& answer) {
 void SimOperators::audit() {
   Desk* desk = script_.operators.empty() ? nullptr : cluster_.desk(script_.operators.front().desk);
   if (desk == nullptr) return;
-  const FrameNumber until = show_.rate.frame_at(world_.now() - kMaxDelay / 2);
+  const ShowTime asked = world_.now();
   const auto left = std::make_shared<std::size_t>(show_.productions.size() + 1);
   desk->post([=, this](MonoTime now) {
     desk->watch_all(now, [=, this](const Views& views) {
@@ -105,6 +105,9 @@ void SimOperators::audit() {
     });
     for (const auto& production : show_.productions) {
       const AsRunQuery whole{.search = {.productions = {production.second.name}}, .most = kMaxAuditedCuts};
+      // A cut is logged once it has aired, which at a long delay is over a second after its capture.
+      const Duration age = std::max<Duration>(kMaxDelay / 2, production.second.longest_delay() + 50ms);
+      const FrameNumber until = show_.rate.frame_at(asked - age);
       desk->fetch_as_run(now, {whole}, [=, this, id = production.first](const AsRunResult& log) {
         --*left;
         audit_log(id, log.cuts, until);
