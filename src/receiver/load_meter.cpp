@@ -59,7 +59,7 @@ void LoadMeter::time(ShowTime now, Batch& batch) {
   if (is_far) return;
   newest_due_ = batch.queued;
   ShowTime& own_newest = newest_of_[batch.sender];
-  const bool is_news = batch.sent > own_newest || own_newest > now;
+  const bool is_news = batch.sent > own_newest || own_newest > now + kOvertaken;
   if (is_news) own_newest = batch.sent;
   if (newest_sent_ - batch.sent < kOvertaken) return;
   // A replay is overtaken too, and must not be held against its sender.

@@ -93,7 +93,12 @@ void SimOperators::note(drill::Switch& entry, const Answer& answer) {
 void SimOperators::audit() {
   Desk* desk = script_.operators.empty() ? nullptr : cluster_.desk(script_.operators.front().desk);
   if (desk == nullptr) return;
-  const ShowTime asked = world_.now();
+  const FrameNumber until = show_.rate.frame_at(world_.now() - kMaxDelay / 2);
+  // A cut is logged once it is committed, which at a long delay is later still.
+  for (const auto& [id, production] : show_.productions) {
+    const ShowTime logged = show_.rate.capture(until) + production.longest_delay() + 50ms;
+    if (logged > world_.now()) world_.run_until(logged);
+  }
   const auto left = std::make_shared<std::size_t>(show_.productions.size() + 1);
   desk->post([=, this](MonoTime now) {
     desk->watch_all(now, [=, this](const Views& views) {
@@ -105,9 +110,6 @@ void SimOperators::audit() {
     });
     for (const auto& production : show_.productions) {
       const AsRunQuery whole{.search = {.productions = {production.second.name}}, .most = kMaxAuditedCuts};
-      // A cut is logged once it has aired, which at a long delay is over a second after its capture.
-      const Duration age = std::max<Duration>(kMaxDelay / 2, production.second.longest_delay() + 50ms);
-      const FrameNumber until = show_.rate.frame_at(asked - age);
       desk->fetch_as_run(now, {whole}, [=, this, id = production.first](const AsRunResult& log) {
         --*left;
         audit_log(id, log.cuts, until);
