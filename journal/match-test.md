@@ -8,7 +8,7 @@ cable, for a whole match. [docs/benchmarks.md](../docs/benchmarks.md#the-match-t
 
 ## The three runs
 
-They ran side by side at `88fd776`, on 48 machines each, and were the only hour-long runs made. The productions had the default
+They ran side by side at `88fd776`, on 48 machines each, and were the first hour-long runs made. The productions had the default
 slack: leases for the four that are in one hub, and none for `world`. **All three passed, with nothing counted apart.**
 
 | | seed 1 | seed 2 | seed 3 |
@@ -46,13 +46,47 @@ at `16c75a0`, on machines of the same kind. That build lacks the OCB cipher, cas
 | stalls over 10 ms; the longest | 225; 47 ms | 294; 33 ms | 217; 42 ms |
 
 The repeat was on one output in Madrid, at both twins, 0.28 s after a killed router of that hub was started again. No stall or late beacon
-lies beside it. It was not traced. A [simulated seed](failing-seeds.md) has a repeat at the same moment, most likely because a router that has
-just started answers probes, and so is given a share, before it can take media.
+lies beside it. [a-routers-return](a-routers-return.md) tells of the search for its cause, which found two faults and proved neither to be this one.
 
 Two trials came first, with a fault every 8 s, on a build from before that speed work was merged. Seed 201 ran for 10 minutes and seed 202 for 40.
 Their 375 faults cost no frame.
 
-## The trials before them
+## A third time, on smaller machines
+
+Three more hours ran side by side at `0dc8740`, with both of those mends. Each had 75 cores, where the earlier ones had about 105. Routers had 3, or 4 in Madrid,
+receivers 2, and all others 1. Each pair of sites had up to 10 ms of jitter on its round trip. **Two passed and one failed.**
+
+| | seed 7 | seed 8 | seed 9 |
+| --- | --- | --- | --- |
+| bad frames of 7,200,000 | **1 skipped** | 0 | 0 |
+| counted apart | 0 | 0 | 0 |
+| faults that killed, paused or isolated a node, of 120 | 24 | 39 | 32 |
+| takes acknowledged, refused | 23,292, 544 | 23,454, 504 | 23,150, 532 |
+| frames that one leg lacked, and the other brought | 10,211 | 28,849 | 18,305 |
+| from playout to whole at one monitor: median, p99, p99.99 | 2, 5, 20 ms | 2, 5, 21 ms | 2, 5, 16 ms |
+| stalls over 10 ms; over 80 ms | 11,222; 257 | 11,360; 121 | 12,199; 97 |
+
+There were about fifty times as many stalls as before. Over 95% were on the machines of gateways and cameras, which one core barely served. Those cost no frame.
+
+The skipped frame was on `fi/out6`, at 3,473 s, with no fault in force. Two things met:
+
+- Helsinki's first receiver stalled from 15 ms before that frame's playout until 13 ms after. Its leg lacked the frame on every output. Its log says that it was
+  held up while it sent this one, so it had the picture.
+- The second receiver had not stalled, and sent that frame of every other output. For this one it raised `leg_silent`, so it had no picture that it could play. It was the frame
+  after a cut, whose take had been pressed 141 ms before it was due.
+
+**Why the second lacked it is not known.** No router stalled or raised `camera_late`, and no beacon to it was late. A quick cut withdraws the frames that were sent
+ahead, so this one had little slack. The network had paused for 9 ms at both receivers, 0.3 s before, which may have closed the budget and so held back the new copies.
+That is a guess: the test keeps no node's counters, and no log says why a twin lacked a frame. Both would be needed to trace the next one.
+
+Two trials came first, on the same sizes, at `f92e821` with more logging. Neither had a bad frame.
+
+| seed | seconds | faults |
+| --- | --- | --- |
+| 301 | 415, stopped early to add logging | 72, one every 6 s. 56 were kills, nearly all of routers |
+| 302 | 480 | 96 kills of Madrid's routers, one every 5 s |
+
+## The trials before the first three
 
 Each fault came 8 s after the last, and `slack_ms` was 80. **Three of the four failed.**
 
@@ -95,7 +129,7 @@ the second monitor saw nothing; a port was taken; and the mended checksums broke
 
 ## What this does not show
 
-- The hosts were quiet. Four stalls in five came in the first 20 minutes, and none on a node's machine was long enough to use up the slack.
+- In the first three hours, the hosts were quiet. Four stalls in five came in the first 20 minutes, and none on a node's machine was long enough to use up the slack.
 - Cameras were locked, and sent each frame at once. None ran free.
 - A pair of sites had one delay for all four paths, and no burst of takes was made.
 - Frames were 2,560 bytes, which cost far more protection than real ones. In a trial, Madrid's receivers each took in 100 Mbit/s for 16 Mbit/s of
