@@ -165,3 +165,6 @@ The next step is a cheaper relay.
 
 A short run of seed 909, with `duplicate`, passed on 10 cores. **A short run of seed 1 on 2 cores failed,** with 9,221 frames missing from before the first fault on, four frames up to 0.4 ms too late,
 and late answers and fallbacks. It had passed on 4 cores with an earlier build. A build of the whole project had by mistake been started on all cores, during the last part of the three full runs and for all of the short ones.
+
+On an otherwise quiet pair of cores the short run still fails, so **`LiveIndependent` needs more than two**. Both are full, and the disk's own threads starve for half a minute.
+It missed 21,405 and 23,618 frames with the 1 ms watchers, 4,518 with watchers of 4 ms, and 9,165 with the build and the check of `f92e821`. So neither the watchers nor the last changes are the cause.

@@ -142,7 +142,7 @@ def main() -> int:
     parser.add_argument("seeds", nargs="*", type=int, default=[4, 6], help="they run side by side, on 6 cores each")
     parser.add_argument("--program", type=Path, default=Path("build/framelock"))
     parser.add_argument("--out", type=Path, default=Path("build/independent"), help="for the records and logs")
-    parser.add_argument("--short", action="store_true", help="a few faults, in a minute, on 2 cores")
+    parser.add_argument("--short", action="store_true", help="a few faults, in a minute, on 4 cores")
     parser.add_argument("--again", action="store_true", help="judge the records that are there, and run nothing")
     options = parser.parse_args()
     with ProcessPoolExecutor(len(options.seeds)) as pool:

@@ -93,7 +93,7 @@ class Show:
 
     def __init__(self, seed: int, short: bool) -> None:
         self.seed = seed
-        # Sound and a third production take a seed from two cores to nearly four, and a short run must fit on two.
+        # Sound and a third production take a seed from two cores to nearly four, and a short run must be light.
         plain = short or seed % 5 > 2
         self.productions = [name for name in ROUTERS if not plain or name != parent(DOWNSTREAM)]
         self.initial = {output: INITIAL[output] for output in INITIAL if parent(output) in self.productions}
