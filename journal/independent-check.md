@@ -168,3 +168,15 @@ and late answers and fallbacks. It had passed on 4 cores with an earlier build. 
 
 On an otherwise quiet pair of cores the short run still fails, so **`LiveIndependent` needs more than two**. Both are full, and the disk's own threads starve for half a minute.
 It missed 21,405 and 23,618 frames with the 1 ms watchers, 4,518 with watchers of 4 ms, and 9,165 with the build and the check of `f92e821`. So neither the watchers nor the last changes are the cause.
+
+## After the last mends
+Three fresh seeds ran once each on the last build, side by side on 8 to 10 cores each. A sanitizer's last tests and the fuzzers had six other cores. Every plant was caught, and nothing wrong was shown.
+
+| seed | kind | verdict | frames, and those that stalls excused |
+| --- | --- | --- | --- |
+| 923 | coded, leases | **failed** | 232,280, 225 |
+| 924 | duplicate, light, leases | passed | 216,852, 181 |
+| 925 | coded, sound, leases | inconclusive: all 37 checks held, but the harness was late for 58 s | 271,889, 6,401 |
+
+In 923, `home/guarded` repeated one frame 0.33 s after `london/r2` became 400 ms slower, and one 2.37 s after. All three of its receivers did so alike, which points to the routers
+and not to a receiver's budget. A guess is that the slow router still had a share of the camera, and that a lost packet left too few rows. 600 simulated seeds of that scene lost nothing. It was not traced.
