@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""tidy.py JOBS FILE...: runs clang-tidy on each file, unless the very same input has passed before.
+
+The input is clang-tidy's version and settings, the compiler's options, and the text of the file with all that it
+includes. Only passes are remembered, in ~/.cache/framelock-tidy, which may be deleted at any time.
+"""
+
+import hashlib
+import json
+import os
+import shlex
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+TIDY = ["clang-tidy", "-p", "build", "--quiet", "--extra-arg=-fno-caret-diagnostics"]
+PASSES = Path.home() / ".cache" / "framelock-tidy"
+COMMANDS: dict[str, str] = {entry["file"]: entry["command"]
+                            for entry in json.loads(Path("build/compile_commands.json").read_text())}
+
+
+def name_of_input(file: str, command: str) -> str:
+    options = shlex.split(command)[1:]
+    del options[options.index("-o"):]
+    text = b"\0".join([
+        shlex.join(TIDY + options).encode(),
+        subprocess.check_output(["clang-tidy", "--version"]),
+        subprocess.check_output([*TIDY, "--dump-config", file]),
+        subprocess.check_output(["clang++", *options, "-w", "-E", "-frewrite-includes", os.path.abspath(file)])])
+    return hashlib.sha256(text.replace(os.getcwdb(), b".")).hexdigest()
+
+
+def passes(file: str) -> bool:
+    command = COMMANDS.get(os.path.abspath(file))
+    # clang-tidy guesses the options of a file that is not in the build, so its input has no name.
+    mark = PASSES / name_of_input(file, command) if command else None
+    if mark and mark.exists():
+        return True
+    passed = subprocess.run([*TIDY, file]).returncode == 0
+    if mark and passed:
+        mark.touch()
+    return passed
+
+
+if __name__ == "__main__":
+    PASSES.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(int(sys.argv[1])) as pool:
+        sys.exit(not all(list(pool.map(passes, sys.argv[2:]))))
