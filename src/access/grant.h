@@ -73,6 +73,13 @@ struct KnownTokens {
   /// file lists them: if they spread, a desk that had missed a withdrawal would undo it at all the others.
   Grants local;
 
+  void merge(const TokenTable& table) {
+    shared.merge(table);
+    // No token was made both ways, so an entry that is in both has been edited to look like an old one.
+    for (const auto& [hash, grant] : local) {
+      if (shared.grants.contains(hash)) shared.merge({{{hash, grant}}});
+    }
+  }
   Grants in_force() const {
     Grants all = shared.grants;
     all.insert(local.begin(), local.end());

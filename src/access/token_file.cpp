@@ -6,7 +6,6 @@
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +14,7 @@
 
 #include "io/descriptor.h"
 #include "schedule/fallback.h"
+#include "show/bundle_file.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
@@ -55,9 +55,19 @@ KnownTokens read_any(const fs::path& file) {
 }
 
 /// Its name tells which secret the show had, since a store may outlive both.
-fs::path copy_file(const NodeConfig& node, const Secret& secret) {
-  return node.store /
-         fmt::format("{}{:.16}.json", kCopyPrefix, hash_token(std::string(secret.begin(), secret.end())));
+fs::path copy_file(const NodeConfig& node, const std::string& mark) {
+  return node.store / fmt::format("{}{}.json", kCopyPrefix, mark);
+}
+
+fs::path spread_file(const NodeConfig& node) { return node.store / "withdrawn-everywhere.json"; }
+
+/// The routers and desks that run from this machine's secrets folder.
+std::vector<const NodeConfig*> keepers_here(const Show& show) {
+  std::vector<const NodeConfig*> keepers;
+  for (const auto& [id, node] : show.nodes) {
+    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) keepers.push_back(&node);
+  }
+  return keepers;
 }
 
 /// The lock keeps a withdrawal from being undone by an edit that began before it.
@@ -67,12 +77,7 @@ void edit_tokens(const Show& show, const Edit& edit) {
   checked(flock(folder.get(), LOCK_EX), show.secrets);
   KnownTokens tokens = read_tokens(show);
   edit(tokens);
-  const fs::path file = token_file(show.secrets);
-  struct stat before {};
-  checked(stat((fs::exists(file) ? file : show.secrets).c_str(), &before), file);
-  write_private_file(file, text_of(tokens));
-  // A withdrawal made with sudo would otherwise leave a file that the desk cannot read.
-  checked(lchown(file.c_str(), before.st_uid, static_cast<gid_t>(-1)), file);
+  write_secret_file(token_file(show.secrets), text_of(tokens));
 }
 
 /// A slash parts the operator from the rest of a sender's name, so no operator's name has one.
@@ -148,7 +153,8 @@ KnownTokens read_token_file(const fs::path& secrets) {
   return fs::exists(token_file(secrets)) ? read_any(token_file(secrets)) : KnownTokens{};
 }
 
-TokenTable read_token_copy(const NodeConfig& node, const Bundle& bundle) {
+TokenTable read_token_copy(const Show& show, const NodeConfig& node) {
+  const std::set<std::string> marks = root_marks(show, node);
   TokenTable table;
   std::error_code no_store;
   for (const auto& entry : fs::directory_iterator(node.store, no_store)) {
@@ -156,9 +162,8 @@ TokenTable read_token_copy(const NodeConfig& node, const Bundle& bundle) {
     if (!file.filename().string().starts_with(kCopyPrefix) || file.extension() != ".json") continue;
     try {
       TokenTable copy = read_any(file).shared;
-      // Another show's tokens open nothing here. A withdrawal holds even when the secret has been replaced.
-      if (file != copy_file(node, bundle.secret) &&
-          file != copy_file(node, bundle.spare.value_or(bundle.secret)))
+      // Another show's tokens open nothing here, but a withdrawal always holds.
+      if (std::ranges::none_of(marks, [&](const std::string& mark) { return file == copy_file(node, mark); }))
         copy.grants.clear();
       table.merge(copy);
     } catch (const InputError& error) {
@@ -170,20 +175,28 @@ TokenTable read_token_copy(const NodeConfig& node, const Bundle& bundle) {
 
 TokenTable read_token_copies(const Show& show) {
   TokenTable table;
-  for (const auto& [id, node] : show.nodes) {
-    if (node.key() == kRootKey && fs::exists(bundle_file(show, node)))
-      table.merge(read_token_copy(node, load_bundle(show, node)));
-  }
+  for (const NodeConfig* node : keepers_here(show)) table.merge(read_token_copy(show, *node));
   return table;
 }
 
 void write_token_copy(const NodeConfig& node, const Bundle& bundle, const TokenTable& table) {
-  write_private_file(copy_file(node, bundle.secret), text_of({table}));
+  write_private_file(copy_file(node, mark_of(bundle.secret)), text_of({table}));
+}
+
+bool is_withdrawn_everywhere(const Show& show, const std::set<std::string>& hashes) {
+  return std::ranges::any_of(keepers_here(show), [&](const NodeConfig* node) {
+    return fs::exists(spread_file(*node)) &&
+           std::ranges::includes(read_any(spread_file(*node)).shared.withdrawn, hashes);
+  });
+}
+
+void note_withdrawn_everywhere(const NodeConfig& node, const std::set<std::string>& hashes) {
+  write_private_file(spread_file(node), text_of({{.withdrawn = hashes}}));
 }
 
 KnownTokens read_tokens(const Show& show) {
   KnownTokens tokens = read_token_file(show.secrets);
-  tokens.shared.merge(read_token_copies(show));
+  tokens.merge(read_token_copies(show));
   return tokens;
 }
 
@@ -215,7 +228,7 @@ std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>
 
 std::string issue_local_token(const Show& show) {
   std::string token = issue_tokens(show, {{"engineer", {kEveryProduction}, true}}).front();
-  write_private_file(local_token_file(show.secrets), token + "\n");
+  write_secret_file(local_token_file(show.secrets), token + "\n");
   return token;
 }
 

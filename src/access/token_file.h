@@ -21,13 +21,16 @@ std::filesystem::path token_file(const std::filesystem::path& secrets);
 std::filesystem::path local_token_file(const std::filesystem::path& secrets);
 
 /// What a node has saved. A copy that is damaged is passed over, since the other nodes have all that it had.
-TokenTable read_token_copy(const NodeConfig& node, const Bundle& bundle);
+TokenTable read_token_copy(const Show& show, const NodeConfig& node);
 /// What the nodes that run from this machine's secrets folder have saved.
 TokenTable read_token_copies(const Show& show);
 
 // These throw an error that names the cause, and then change nothing.
 
 void write_token_copy(const NodeConfig& node, const Bundle& bundle, const TokenTable& table);
+/// How a node tells the command line that these withdrawals have reached the routers of every production.
+void note_withdrawn_everywhere(const NodeConfig& node, const std::set<std::string>& hashes);
+bool is_withdrawn_everywhere(const Show& show, const std::set<std::string>& hashes);
 KnownTokens parse_tokens(std::string_view text);
 /// A missing file has none.
 KnownTokens read_token_file(const std::filesystem::path& secrets);

@@ -31,16 +31,17 @@ void attempt(Latest<std::string>& trouble, const std::function<void()>& job) {
 
 }  // namespace
 
-TokenKeeper::TokenKeeper(Node& node, TokenSync& sync)
-    : node_(node), sync_(sync), config_(node.self()), secrets_(node.show().secrets) {
-  sync_.learn({read_token_copy(config_, node_.keyring().bundle())});
+TokenKeeper::TokenKeeper(Node& node, TokenSync& sync) : node_(node), sync_(sync), config_(node.self()) {
+  secrets_.publish(node.show().secrets);
+  sync_.on_new_show = [this](const Show& show) { secrets_.publish(show.secrets); };
+  sync_.learn({read_token_copy(node.show(), config_)});
   saved_ = sync_.table().get();
-  // The copy that was read may be under the spare secret's name.
-  if (const Bundle bundle = node_.keyring().bundle(); !bundle.spare) saved_under_ = bundle.secret;
+  saved_under_ = node_.keyring().bundle().secret;
+  noted_ = sync_.withdrawn_everywhere().get();
   if (const auto tokens = read_if_changed()) sync_.learn(*tokens);
   node_.add_reporter([this](Status& status) {
     if (const auto cause = read_trouble_.get(); !cause->empty())
-      status.alarm("tokens_unreadable", token_file(secrets_).filename(), *cause);
+      status.alarm("tokens_unreadable", token_file(*secrets_.get()).filename(), *cause);
     if (const auto cause = save_trouble_.get(); !cause->empty())
       status.alarm("tokens_unsaved", config_.name, *cause);
   });
@@ -60,9 +61,10 @@ TokenKeeper::~TokenKeeper() {
 /// A damaged file leaves the known tokens in force, since locking every operator out would stop the show.
 std::optional<KnownTokens> TokenKeeper::read_if_changed() {
   std::optional<KnownTokens> tokens;
-  if (const auto version = version_of(token_file(secrets_)); version != file_version_) {
+  const auto secrets = secrets_.get();
+  if (const auto version = version_of(token_file(*secrets)); version != file_version_) {
     attempt(read_trouble_, [&] {
-      tokens = read_token_file(secrets_);
+      tokens = read_token_file(*secrets);
       file_version_ = version;
     });
   }
@@ -71,13 +73,15 @@ std::optional<KnownTokens> TokenKeeper::read_if_changed() {
 
 void TokenKeeper::save_if_changed() {
   const Bundle bundle = node_.keyring().bundle();
-  if (const auto table = sync_.table().get(); table != saved_ || bundle.secret != saved_under_) {
-    attempt(save_trouble_, [&] {
-      write_token_copy(config_, bundle, *table);
-      saved_ = table;
-      saved_under_ = bundle.secret;
-    });
-  }
+  const auto table = sync_.table().get();
+  const auto everywhere = sync_.withdrawn_everywhere().get();
+  attempt(save_trouble_, [&] {
+    if (table != saved_ || bundle.secret != saved_under_) write_token_copy(config_, bundle, *table);
+    saved_ = table;
+    saved_under_ = bundle.secret;
+    if (everywhere != noted_) note_withdrawn_everywhere(config_, *everywhere);
+    noted_ = everywhere;
+  });
 }
 
 }  // namespace framelock

@@ -20,10 +20,11 @@ class TokenKeeper {
   Node& node_;
   TokenSync& sync_;
   NodeConfig config_;
-  std::filesystem::path secrets_;
+  Latest<std::filesystem::path> secrets_;  ///< A reload may move the folder.
   std::optional<std::array<std::int64_t, 4>> file_version_;
   std::shared_ptr<const TokenTable> saved_;
-  std::optional<Secret> saved_under_;
+  Secret saved_under_{};
+  std::shared_ptr<const std::set<std::string>> noted_;
   Latest<std::string> read_trouble_;
   Latest<std::string> save_trouble_;
   ServiceThread thread_;

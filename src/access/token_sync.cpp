@@ -17,9 +17,9 @@ void TokenSync::learn(const KnownTokens& tokens) {
 }
 
 void TokenSync::merge(const TokenTable& table) {
-  TokenTable merged = known_.shared;
+  KnownTokens merged = known_;
   merged.merge(table);
-  if (merged != known_.shared) adopt(std::move(merged));
+  if (merged.shared != known_.shared) adopt(std::move(merged.shared));
 }
 
 void TokenSync::adopt(TokenTable table) {
@@ -28,20 +28,42 @@ void TokenSync::adopt(TokenTable table) {
   digest_ = XXH3_64bits(bytes.data(), bytes.size());
   table_.publish(known_.shared);
   admissions_.publish({std::make_shared<const Grants>(known_.in_force()), confirmed_until_});
-  for (auto& [id, partner] : partners_) partner.has_news = true;
+  for (auto& [id, partner] : partners_) {
+    partner.has_news = true;
+    partner.first_asked = kNever;
+    partner.has_table = false;
+  }
+  is_everywhere_ = false;
   next_round_ = MonoTime::min();
+}
+
+bool TokenSync::has_table(Id router) const {
+  const Partner* partner = lookup(partners_, router);
+  return router == node_.self().id || (partner != nullptr && partner->has_table);
+}
+
+void TokenSync::note_everywhere() {
+  is_everywhere_ = true;
+  if (*withdrawn_everywhere_.get() != known_.shared.withdrawn)
+    withdrawn_everywhere_.publish(known_.shared.withdrawn);
 }
 
 void TokenSync::on_show() {
   const NodeConfig& self = node_.self();
   std::erase_if(partners_, [&](const auto& entry) { return !node_.show().nodes.contains(entry.first); });
   for (auto& [id, partner] : partners_) partner.is_witness = false;
-  for (const auto& [id, production] : node_.show().productions) {
-    if (self.role != Role::kDesk && std::ranges::count(production.routers, self.id) == 0) continue;
-    for (const Id router : production.routers) {
+  const auto is_own = [&](const auto& entry) {
+    return std::ranges::count(entry.second.routers, self.id) > 0;
+  };
+  // A desk asks the routers of every production, and so does a spare router.
+  const bool asks_all = std::ranges::none_of(node_.show().productions, is_own);
+  for (const auto& entry : node_.show().productions) {
+    if (!asks_all && !is_own(entry)) continue;
+    for (const Id router : entry.second.routers) {
       if (router != self.id) partners_[router].is_witness = true;
     }
   }
+  on_new_show(node_.show());
 }
 
 MonoTime TokenSync::poll(MonoTime now) {
@@ -52,7 +74,9 @@ MonoTime TokenSync::poll(MonoTime now) {
                              (partner.is_witness && partner.confirmed_until < now + kShortLease);
     if (!is_pressing && (!partner.is_witness || now < partner.next_question)) continue;
     partner.next_question = now + kQuestionGap;
-    node_.send(now, id, Topic::kTokens, TokenMessage(TokenQuestion{now, digest_}),
+    partner.first_asked = std::min(partner.first_asked, now);
+    if (partner.is_witness) node_.keep(now, id, Attention::kIdle);
+    node_.send(now, id, Topic::kTokens, TokenMessage(TokenQuestion{now, digest_, is_everywhere_}),
                is_pressing ? Haste::kUrgent : Haste::kRoutine);
   }
   return next_round_ = node_.slow_beat_after(now);
@@ -71,6 +95,7 @@ void TokenSync::on_message(MonoTime now, const Message& message) {
 
 void TokenSync::answer(MonoTime now, Id asker, const TokenQuestion& question) {
   const bool differs = question.digest != digest_;
+  if (!differs && question.is_everywhere && !is_everywhere_) note_everywhere();
   // The question goes back at the next round and no sooner, or two that differ would keep each other asking.
   partners_[asker].has_news |= differs;
   const TokenAnswer answer{question.asked, now < confirmed_until_,
@@ -82,6 +107,11 @@ void TokenSync::take(MonoTime now, Id from, const TokenAnswer& answer) {
   if (answer.table) merge(*answer.table);
   Partner* partner = lookup(partners_, from);
   if (partner == nullptr || !partner->is_witness || answer.asked > now) return;
+  partner->has_table |= !answer.table && answer.asked >= partner->first_asked;
+  const auto has_reached = [&](const auto& entry) {
+    return std::ranges::count_if(entry.second.routers, [&](Id router) { return has_table(router); }) >= 2;
+  };
+  if (!is_everywhere_ && std::ranges::all_of(node_.show().productions, has_reached)) note_everywhere();
   if (node_.self().role == Role::kDesk && !answer.is_confirmed) return;
   partner->confirmed_until = std::max(partner->confirmed_until, answer.asked + kTokenLease);
   confirmed_until_ = std::max(confirmed_until_, partner->confirmed_until);

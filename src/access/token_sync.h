@@ -16,6 +16,8 @@ inline constexpr Duration kTokenLease = 2s;
 struct TokenQuestion {
   MonoTime asked;  ///< By the asker's clock.
   std::uint64_t digest = 0;
+  /// The asker knows that the routers of every production have the withdrawals in that table.
+  bool is_everywhere = false;
 };
 
 struct TokenAnswer {
@@ -53,6 +55,12 @@ class TokenSync {
   // Any thread may read these.
   const Latest<Admissions>& admissions() const { return admissions_; }
   const Latest<TokenTable>& table() const { return table_; }
+  /// The withdrawals that two routers of every production are known to have. A router confirms a desk only
+  /// after it has compared with another, so these are dead at every desk within a lease.
+  const Latest<std::set<std::string>>& withdrawn_everywhere() const { return withdrawn_everywhere_; }
+
+  /// Set it before the node's threads start.
+  std::function<void(const Show&)> on_new_show = [](const Show& /*show*/) {};
 
  private:
   struct Partner {
@@ -60,8 +68,12 @@ class TokenSync {
     bool has_news = false;    ///< One of the two may know more.
     MonoTime next_question = MonoTime::min();
     MonoTime confirmed_until = MonoTime::min();
+    MonoTime first_asked = kNever;  ///< About the present table.
+    bool has_table = false;         ///< It has said that its table is the present one.
   };
 
+  bool has_table(Id router) const;
+  void note_everywhere();
   void merge(const TokenTable& table);
   void adopt(TokenTable table);
   void answer(MonoTime now, Id asker, const TokenQuestion& question);
@@ -70,6 +82,7 @@ class TokenSync {
   Node& node_;
   KnownTokens known_;
   std::uint64_t digest_ = 0;
+  bool is_everywhere_ = false;
   std::map<Id, Partner> partners_;
   MonoTime confirmed_until_ = MonoTime::min();
   std::optional<MonoTime> started_;
@@ -77,6 +90,7 @@ class TokenSync {
   std::uint64_t malformed_ = 0;
   Latest<Admissions> admissions_;
   Latest<TokenTable> table_;
+  Latest<std::set<std::string>> withdrawn_everywhere_;
 };
 
 }  // namespace framelock

@@ -52,6 +52,15 @@ std::size_t check_bundles(const Show& show, Findings& findings) {
       findings.mistakes.emplace_back(error.what());
     }
   }
+  try {
+    for (const std::filesystem::path& file : find_retired_bundles(show)) {
+      findings.mistakes.push_back(
+          fmt::format("{}: is of a secret that is no longer in use; `framelock secrets SHOW` makes a new one",
+                      file.string()));
+    }
+  } catch (const InputError& error) {
+    findings.mistakes.emplace_back(error.what());
+  }
   return here;
 }
 

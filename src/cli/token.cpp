@@ -36,26 +36,22 @@ void add(const TokenOptions& options) {
   fmt::print(stderr, "It is shown only once. A desk or router on this machine passes it on to every desk.\n");
 }
 
-/// Whether a running node saves these withdrawals, which shows that it is passing them on.
-bool is_taken_up(const Show& show, const std::set<std::string>& hashes) {
+void withdraw(const TokenOptions& options) {
   constexpr Duration kBetweenLooks = 50ms;
-  for (Duration left = 2s; left > 0s; left -= kBetweenLooks) {
-    if (std::ranges::includes(read_token_copies(show).withdrawn, hashes)) return true;
+  const ShowPtr show = load_show(options.show_file);
+  const std::set<std::string> hashes = withdraw_token(*show, options.grant.name);
+  for (Duration left = 3s; left > 0s; left -= kBetweenLooks) {
+    if (is_withdrawn_everywhere(*show, hashes))
+      return fmt::print("Withdrawn. It is dead at every desk within 2 s.\n");
     std::this_thread::sleep_for(kBetweenLooks);
   }
-  return false;
-}
-
-void withdraw(const TokenOptions& options) {
-  const ShowPtr show = load_show(options.show_file);
-  if (is_taken_up(*show, withdraw_token(*show, options.grant.name))) {
-    fmt::print("Withdrawn. It is dead at every desk within 2 s, unless one raises tokens_unconfirmed.\n");
-  } else {
-    fmt::print(
-        "Withdrawn here, but no desk or router on this machine has taken that up. Until one starts, the "
-        "token "
-        "still works at desks on other machines: if the show is on air, withdraw it at one of those.\n");
-  }
+  const bool is_taken_up = std::ranges::includes(read_token_copies(*show).withdrawn, hashes);
+  fmt::print(
+      "Withdrawn here, but {}, the token still works at desks on other machines: if the show is on air, "
+      "withdraw it at one of those{}.\n",
+      is_taken_up ? "not every production's routers have confirmed that. Until they do"
+                  : "no desk or router on this machine has taken that up. Until one starts",
+      is_taken_up ? ", in each hub that this machine cannot reach" : "");
 }
 
 void list(const TokenOptions& options) {

@@ -19,10 +19,20 @@ namespace fs = std::filesystem;
       fmt::format("{}: cannot be written: {}", path.string(), std::generic_category().message(error)));
 }
 
-void make_private_folder(const fs::path& folder) {
+/// chown leaves alone whichever of the user and the group is given so.
+constexpr uid_t kUnchanged = static_cast<uid_t>(-1);
+
+/// Of the nearest part of it that is there.
+uid_t owner_of(const fs::path& path) {
+  struct stat facts {};
+  return stat(path.c_str(), &facts) == 0 ? facts.st_uid : owner_of(path.parent_path());
+}
+
+void make_private_folder(const fs::path& folder, uid_t owner) {
   if (folder.empty() || fs::exists(folder)) return;
-  make_private_folder(folder.parent_path());
+  make_private_folder(folder.parent_path(), owner);
   if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail_to_write(folder, errno);
+  if (owner != kUnchanged && lchown(folder.c_str(), owner, kUnchanged) != 0) fail_to_write(folder, errno);
 }
 
 /// A rename is on the disk only once its folder is. Not every file system can do this.
@@ -31,6 +41,22 @@ void sync_folder(const fs::path& folder) {
   if (descriptor < 0) return;
   fsync(descriptor);
   close(descriptor);
+}
+
+void write_for(uid_t owner, const fs::path& file, std::string_view text) {
+  make_private_folder(file.parent_path(), owner);
+  std::string temporary = file.string() + ".XXXXXX";
+  const int descriptor = mkstemp(temporary.data());
+  if (descriptor < 0) fail_to_write(file, errno);
+  errno = ENOSPC;  // What a short write means.
+  const bool saved = (owner == kUnchanged || fchown(descriptor, owner, kUnchanged) == 0) &&
+                     write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                     fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
+  const int error = errno;
+  close(descriptor);
+  if (saved) return sync_folder(file.parent_path());
+  unlink(temporary.c_str());
+  fail_to_write(file, error);
 }
 
 }  // namespace
@@ -43,19 +69,10 @@ std::string read_private_file(const fs::path& file) {
   return text;
 }
 
-void write_private_file(const fs::path& file, std::string_view text) {
-  make_private_folder(file.parent_path());
-  std::string temporary = file.string() + ".XXXXXX";
-  const int descriptor = mkstemp(temporary.data());
-  if (descriptor < 0) fail_to_write(file, errno);
-  errno = ENOSPC;  // What a short write means.
-  const bool saved = write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                     fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
-  const int error = errno;
-  close(descriptor);
-  if (saved) return sync_folder(file.parent_path());
-  unlink(temporary.c_str());
-  fail_to_write(file, error);
+void write_private_file(const fs::path& file, std::string_view text) { write_for(kUnchanged, file, text); }
+
+void write_secret_file(const fs::path& file, std::string_view text) {
+  write_for(geteuid() == 0 ? owner_of(fs::absolute(file)) : kUnchanged, file, text);
 }
 
 }  // namespace framelock

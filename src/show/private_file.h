@@ -13,4 +13,8 @@ std::string read_private_file(const std::filesystem::path& file);
 /// Replaces the file in one step, with mode 0600. Folders that it has to make get mode 0700.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 
+/// The same, but under sudo the file and any new folder go to whoever owns that place, so that nodes can
+/// still read them.
+void write_secret_file(const std::filesystem::path& file, std::string_view text);
+
 }  // namespace framelock

@@ -1,60 +1,36 @@
 #include "show/secrets.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 
-#include "show/private_file.h"
-#include "show/setting.h"
+#include "show/bundle_file.h"
+#include "show/input_error.h"
 
 namespace framelock {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Version 1 differs only in calling its key a circle.
-constexpr int kBundleVersion = 2;
+/// Every bundle in the secrets folder, those of departed nodes too.
+struct Folder {
+  std::map<fs::path, BundleFile> bundles;
+  std::vector<InputError> unread;  ///< One node's damaged file must not hold up the others.
+};
 
-Secret read_secret(const Setting& setting) {
-  Secret secret;
-  std::size_t size = 0;
-  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, setting.text().c_str(), '\0') != 1 ||
-      size != secret.size())
-    setting.fail("must be 64 hexadecimal digits");
-  return secret;
-}
-
-Bundle read_bundle(const fs::path& file) {
-  const Setting bundle = Setting::parse(read_private_file(file), file);
-  const int version = bundle["version"].count(1, INT32_MAX);
-  if (version > kBundleVersion) {
-    bundle["version"].fail(
-        fmt::format("is unknown to this framelock, which reads up to version {}", kBundleVersion));
+Folder read_folder(const Show& show) {
+  Folder folder;
+  std::error_code no_folder;
+  for (const auto& entry : fs::recursive_directory_iterator(
+           show.secrets, fs::directory_options::skip_permission_denied, no_folder)) {
+    try {
+      if (entry.path().extension() == ".bundle") folder.bundles[entry.path()] = read_bundle(entry.path());
+    } catch (const InputError& error) {
+      folder.unread.push_back(error);
+    }
   }
-  Bundle read{static_cast<KeyId>(bundle[version == 1 ? "circle" : "key"].integer(0, UINT32_MAX))};
-  read.secret = read_secret(bundle["secret"]);
-  read.spare_is_next = static_cast<bool>(bundle["next"]);
-  if (const Setting spare = bundle[read.spare_is_next ? "next" : "previous"]) read.spare = read_secret(spare);
-  bundle.reject_unknown_keys();
-  return read;
-}
-
-std::string bundle_text(const NodeConfig& node, const Bundle& bundle) {
-  const std::string spare = bundle.spare
-                                ? fmt::format("{} = \"{:02x}\"\n", bundle.spare_is_next ? "next" : "previous",
-                                              fmt::join(*bundle.spare, ""))
-                                : "";
-  return fmt::format(
-      "# The secret of {}. Copy it to that node's machine, and to no other.\n"
-      "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}",
-      node.name, kBundleVersion, static_cast<std::uint32_t>(bundle.key), fmt::join(bundle.secret, ""), spare);
-}
-
-/// A receiver's key changes when it becomes a second twin, or stops being one.
-bool is_outdated(const Bundle& bundle, const NodeConfig& node) {
-  return node.role == Role::kReceiver && bundle.key != kRootKey && bundle.key != node.key();
+  return folder;
 }
 
 Secret draw_secret() {
@@ -64,49 +40,104 @@ Secret draw_secret() {
   return secret;
 }
 
-/// The routers' and desks' bundles, from which every other derives. Empty if the folder has no bundle at all.
-std::vector<Bundle> find_roots(const Show& show) {
-  std::vector<Bundle> roots;
-  bool any = false;
-  if (fs::exists(show.secrets)) {
-    for (const auto& entry : fs::recursive_directory_iterator(show.secrets)) {
-      if (entry.path().extension() != ".bundle") continue;
-      if (const Bundle bundle = read_bundle(entry.path()); bundle.key == kRootKey) roots.push_back(bundle);
-      any = true;
-    }
-  }
-  if (any && roots.empty()) {
-    throw InputError(fmt::format("{}: new bundles derive from a router's or a desk's, and there is none here",
-                                 show.secrets.string()));
-  }
-  return roots;
+/// The last step of a replacement that it has taken. Any bundle with one secret is past the third.
+int step_of(const Bundle& bundle) { return !bundle.spare ? 3 : bundle.spare_is_next ? 1 : 2; }
+
+/// What the next step makes of it. Only step 1 uses `fresh`.
+Bundle after_step(const Bundle& old, const Secret& fresh) {
+  if (!old.spare) return {old.key, old.secret, fresh, true};
+  return old.spare_is_next ? Bundle{old.key, *old.spare, old.secret, false} : Bundle{old.key, old.secret};
 }
 
-/// Only those of the show's own nodes, if there are any: one that has left it keeps an old secret.
-std::vector<Bundle> find_current_roots(const Show& show) {
-  std::vector<Bundle> roots;
-  for (const auto& [id, node] : show.nodes) {
-    if (node.key() == kRootKey && fs::exists(bundle_file(show, node)))
-      roots.push_back(load_bundle(show, node));
+bool is_one_step_behind(const Bundle& one, const Bundle& other) {
+  return after_step(one, other.spare.value_or(Secret{})) == other;
+}
+
+/// A step that was cut short leaves some bundles one step behind the rest.
+bool stems_from(const Bundle& bundle, const Bundle& root) {
+  const Bundle derived = root.derive(bundle.key).value();
+  return bundle == derived || is_one_step_behind(bundle, derived);
+}
+
+bool supersedes(const BundleFile& one, const BundleFile& other) {
+  const auto progress = [](const BundleFile& file) {
+    return std::pair(file.lineage.size(), step_of(file.bundle));
+  };
+  return progress(one) > progress(other) &&
+         std::equal(other.lineage.begin(), other.lineage.end(), one.lineage.begin());
+}
+
+/// The root secrets of a bundle, which a file of an earlier version does not list.
+std::vector<std::string> lineage_of(const BundleFile& root) {
+  if (!root.lineage.empty()) return root.lineage;
+  std::vector<std::string> marks{mark_of(root.bundle.secret)};
+  if (root.bundle.spare)
+    marks.insert(root.bundle.spare_is_next ? marks.end() : marks.begin(), mark_of(*root.bundle.spare));
+  return marks;
+}
+
+/// The secret in use is the root from which most of the show's own bundles stem. A file's name proves
+/// nothing, since a node that has been away has the secret of its day. Empty if the folder has no root.
+std::optional<BundleFile> find_root(const Show& show, const Folder& folder) {
+  std::map<std::ptrdiff_t, std::vector<BundleFile>> by_votes;
+  for (const auto& [path, file] : folder.bundles) {
+    const Bundle& root = file.bundle;
+    if (root.key != kRootKey) continue;
+    const auto votes = std::ranges::count_if(show.nodes, [&](const auto& node) {
+      const BundleFile* own = lookup(folder.bundles, bundle_file(show, node.second));
+      return own != nullptr && stems_from(own->bundle, root);
+    });
+    by_votes[votes].push_back(file);
   }
-  return roots.empty() ? find_roots(show) : roots;
+  if (by_votes.empty()) return std::nullopt;
+  const std::vector<BundleFile>& best = by_votes.rbegin()->second;
+  for (const BundleFile& root : best) {
+    if (std::ranges::all_of(best,
+                            [&](const BundleFile& other) { return stems_from(other.bundle, root.bundle); }))
+      return BundleFile{root.bundle, lineage_of(root)};
+  }
+  throw InputError(
+      fmt::format("{}: has bundles of different secrets, and as many nodes have one as another; delete the "
+                  "bundles of the nodes that have been away, and run `framelock secrets SHOW`",
+                  show.secrets.string()));
+}
+
+/// The same for a command that writes bundles. Empty only if the folder has no bundle at all.
+std::optional<BundleFile> require_root(const Show& show, const Folder& folder) {
+  // A root that cannot be read might be the one in use.
+  for (const auto& [id, node] : show.nodes) {
+    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) load_bundle(show, node);
+  }
+  if (auto root = find_root(show, folder)) return root;
+  if (!folder.unread.empty()) throw InputError(folder.unread.front());
+  if (folder.bundles.empty()) return std::nullopt;
+  throw InputError(fmt::format("{}: new bundles derive from a router's or a desk's, and there is none here",
+                               show.secrets.string()));
+}
+
+/// Bundles reach a machine one by one, so a node's may also be a step ahead of the root's.
+bool is_retired(const Bundle& bundle, const Bundle& root) {
+  return !stems_from(bundle, root) && !is_one_step_behind(root.derive(bundle.key).value(), bundle);
+}
+
+/// The key under a name changes when a receiver becomes a second twin or stops being one, and when a venue
+/// takes the name that another had.
+bool is_outdated(const Bundle& bundle, const NodeConfig& node) {
+  return node.key() != kRootKey && bundle.key != kRootKey && bundle.key != node.key();
 }
 
 /// With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
 std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConfig*> nodes,
-                                    const Bundle& root) {
+                                    const BundleFile& root) {
   std::stable_partition(nodes.begin(), nodes.end(),
                         [](const NodeConfig* node) { return node->key() == kRootKey; });
   std::vector<fs::path> written;
   for (const NodeConfig* node : nodes) {
     written.push_back(bundle_file(show, *node));
-    write_private_file(written.back(), bundle_text(*node, root.derive(node->key()).value()));
+    write_bundle(written.back(), node->name, {root.bundle.derive(node->key()).value(), root.lineage});
   }
   return written;
 }
-
-/// The last step of a replacement that it has taken. Any bundle with one secret is past the third.
-int step_of(const Bundle& bundle) { return !bundle.spare ? 3 : bundle.spare_is_next ? 1 : 2; }
 
 }  // namespace
 
@@ -115,19 +146,18 @@ fs::path bundle_file(const Show& show, const NodeConfig& node) {
 }
 
 fs::path find_bundle(const Show& show, const NodeConfig& node) {
-  fs::path own = bundle_file(show, node);
-  if (node.role != Role::kVenue || fs::exists(own)) return own;
-  std::error_code no_folder;
-  for (const auto& entry : fs::recursive_directory_iterator(
-           show.secrets, fs::directory_options::skip_permission_denied, no_folder)) {
-    try {
-      if (entry.path().extension() == ".bundle" && read_bundle(entry.path()).key == node.key())
-        return entry.path();
-    } catch (const InputError&) {
-      continue;  // Another node's trouble must not keep this one down.
-    }
+  fs::path best = bundle_file(show, node);
+  if (node.role != Role::kVenue) return best;
+  const Folder folder = read_folder(show);
+  const BundleFile* newest = lookup(folder.bundles, best);
+  if (newest == nullptr && fs::exists(best)) return best;
+  for (const auto& [path, file] : folder.bundles) {
+    if (file.bundle.key != node.key()) continue;
+    if (newest != nullptr && newest->bundle.key == node.key() && !supersedes(file, *newest)) continue;
+    best = path;
+    newest = &file;
   }
-  return own;
+  return best;
 }
 
 Bundle load_bundle(const Show& show, const NodeConfig& node) {
@@ -136,7 +166,7 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) {
     throw InputError(fmt::format(
         "{}: is missing; `framelock secrets SHOW` writes it, where a router's bundle is", file.string()));
   }
-  const Bundle bundle = read_bundle(file);
+  const Bundle bundle = read_bundle(file).bundle;
   if (bundle.key == kRetiredKey) {
     throw InputError(fmt::format(
         "{}: is out of date, since each receiver now has a secret of its own; run `framelock secrets "
@@ -171,35 +201,60 @@ Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& 
   throw InputError(fmt::format("{}: {}", error.path1().string(), error.code().message()));
 }
 
+std::set<std::string> root_marks(const Show& show, const NodeConfig& node) {
+  const std::vector<std::string> marks = lineage_of(read_bundle(bundle_file(show, node)));
+  return {marks.begin(), marks.end()};
+}
+
+std::vector<fs::path> find_retired_bundles(const Show& show) {
+  const Folder folder = read_folder(show);
+  const std::optional<BundleFile> root = find_root(show, folder);
+  std::vector<fs::path> retired;
+  for (const Id id : show.node_order) {
+    const fs::path file = find_bundle(show, show.nodes.at(id));
+    const BundleFile* own = lookup(folder.bundles, file);
+    if (root && own != nullptr && is_retired(own->bundle, root->bundle)) retired.push_back(file);
+  }
+  return retired;
+}
+
 std::vector<fs::path> write_missing_bundles(const Show& show) {
+  const Folder folder = read_folder(show);
+  const std::optional<BundleFile> known = find_root(show, folder);
   std::vector<const NodeConfig*> missing;
   for (const Id id : show.node_order) {
     const NodeConfig& node = show.nodes.at(id);
     const fs::path file = bundle_file(show, node);
-    if (!fs::exists(file) || is_outdated(read_bundle(file), node)) missing.push_back(&node);
+    const auto bundle = fs::exists(file) ? std::optional(read_bundle(file).bundle) : std::nullopt;
+    if (!bundle || is_outdated(*bundle, node) || (known && is_retired(*bundle, known->bundle)))
+      missing.push_back(&node);
   }
   if (missing.empty()) return {};
-  const std::vector<Bundle> roots = find_current_roots(show);
-  return write_bundles(show, missing, roots.empty() ? Bundle{.secret = draw_secret()} : roots.front());
+  const std::optional<BundleFile> root = require_root(show, folder);
+  const Secret fresh = draw_secret();
+  return write_bundles(show, missing, root.value_or(BundleFile{{.secret = fresh}, {mark_of(fresh)}}));
 }
 
 void replace_secrets(const Show& show, int step) {
-  const std::vector<Bundle> roots = find_current_roots(show);
-  if (roots.empty()) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
-  const int before = (step + 1) % 3 + 1;
-  for (const Bundle& root : roots) {
-    if (step_of(root) != step && step_of(root) != before)
-      throw InputError(fmt::format("step {} comes next, and not step {}", before, step));
-  }
-  const auto taken = std::ranges::find(roots, step, step_of);
-  const Bundle& old = roots.front();
-  const Bundle root = taken != roots.end() ? *taken
-                      : step == 1          ? Bundle{kRootKey, old.secret, draw_secret(), true}
-                      : step == 2          ? Bundle{kRootKey, old.spare.value(), old.secret, false}
-                                           : Bundle{kRootKey, old.secret};
+  Folder folder = read_folder(show);
+  std::optional<BundleFile> root = require_root(show, folder);
+  if (!root) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
   std::vector<const NodeConfig*> nodes;
-  for (const Id id : show.node_order) nodes.push_back(&show.nodes.at(id));
-  write_bundles(show, nodes, root);
+  int next = step_of(root->bundle) % 3 + 1;
+  for (const Id id : show.node_order) {
+    nodes.push_back(&show.nodes.at(id));
+    const auto own = folder.bundles.extract(bundle_file(show, *nodes.back()));
+    if (own && is_one_step_behind(own.mapped().bundle, root->bundle.derive(own.mapped().bundle.key).value()))
+      next = step_of(root->bundle);
+  }
+  if (step != step_of(root->bundle)) {
+    if (step != next) throw InputError(fmt::format("step {} comes next, and not step {}", next, step));
+    root->bundle = after_step(root->bundle, draw_secret());
+    if (step == 1) root->lineage.push_back(mark_of(root->bundle.spare.value()));
+  }
+  write_bundles(show, nodes, *root);
+  // Those that are left are of no node in the show. One that comes back gets a new bundle.
+  for (const auto& [path, departed] : folder.bundles) fs::remove(path);
 }
 
 }  // namespace framelock

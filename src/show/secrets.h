@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "show/show.h"
@@ -9,7 +10,7 @@
 namespace framelock {
 
 std::filesystem::path bundle_file(const Show& show, const NodeConfig& node);
-/// The same, unless that is missing and the gateway of a renamed venue has its bundle under an earlier name.
+/// The same, unless the gateway of a renamed venue has its newest bundle under another of its names.
 std::filesystem::path find_bundle(const Show& show, const NodeConfig& node);
 
 /// Throws an InputError if the bundle is missing, damaged, out of date, another node's, or open to other
@@ -19,13 +20,19 @@ Bundle load_bundle(const Show& show, const NodeConfig& node);
 /// For a node that is running on `in_use`. It also throws if the two have no secret in common.
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use);
 
-/// Writes a bundle for each node that has none, or one that is out of date, and returns the new files. They
-/// derive from a router's or desk's bundle in the folder. Only a folder without any bundle gets a new secret.
+/// The marks of every root secret that this router's or desk's show has had, by its bundle.
+std::set<std::string> root_marks(const Show& show, const NodeConfig& node);
+
+/// The files of the show's nodes that do not derive from the secret in use, as far as this folder tells.
+std::vector<std::filesystem::path> find_retired_bundles(const Show& show);
+
+/// Writes a bundle for each node that has none, or one that is out of date or retired, and returns the new
+/// files. Only a folder without any bundle gets a new secret.
 std::vector<std::filesystem::path> write_missing_bundles(const Show& show);
 
 /// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under
 /// it, and to forget the old. Nodes that are one step apart understand each other. A step may be repeated,
-/// and one out of turn throws an InputError.
+/// and one out of turn throws an InputError. It deletes the bundles of nodes that have left the show.
 void replace_secrets(const Show& show, int step);
 
 }  // namespace framelock

@@ -71,6 +71,20 @@ TEST_F(TokenFiles, AStoreFromAnotherSecretGivesOnlyItsWithdrawals) {
   EXPECT_THAT(read_tokens(*show).shared.withdrawn, ElementsAre("gone"));
 }
 
+TEST_F(TokenFiles, AStoreKeepsItsTokensWhileItsNodeSleepsThroughTwoReplacements) {
+  save_at_desk({{{"hash", {"anna", {"world"}}}}});
+  for (const int step : {1, 2, 3, 1, 2, 3}) replace_secrets(*show, step);
+  EXPECT_TRUE(read_token_copy(*show, desk).grants.contains("hash"));
+}
+
+TEST_F(TokenFiles, DeletingWhatATokenWatchesWithdrawsIt) {
+  save_at_desk({{{"hash", {"ben", {"world"}, false, {"news"}}}}});
+  write_private_file(
+      token_file(show->secrets),
+      R"([{"operator": "ben", "productions": ["world"], "supervisor": false, "sha256": "hash"}])");
+  EXPECT_THAT(by_name(), IsEmpty());
+}
+
 TEST_F(TokenFiles, ADamagedCopyDoesNotStopAWithdrawal) {
   issue_tokens(*show, {{"anna", {"world"}}});
   write_private_file(desk.store / "tokens-0.json", "[{");

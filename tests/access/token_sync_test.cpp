@@ -16,8 +16,9 @@ const KnownTokens kAnnaWithdrawn{{.withdrawn = {"anna"}}};
 /// Three hubs up to 80 ms apart, each with a desk and one of the production's routers.
 class Spreading : public testing::Test, public Rig {
  protected:
-  Spreading()
-      : Rig(replaced(rig_show(), "outputs = 3", "outputs = 1\nsurvive = \"hub\"\ndelay_ms = 500"), kRough) {
+  explicit Spreading(const std::string& more = "")
+      : Rig(replaced(rig_show(), "outputs = 3", "outputs = 1\nsurvive = \"hub\"\ndelay_ms = 500") + more,
+            kRough) {
     spdlog::set_level(spdlog::level::off);
     for (const Id router : routers) start_router(router, kAnna);
     for (const char* name : {"london/desk", "madrid/desk", "oslo/desk"}) start_desk(name, kAnna);
@@ -37,10 +38,17 @@ class Spreading : public testing::Test, public Rig {
   }
   Desk& desk(std::string_view name) { return dynamic_cast<Desk&>(*machine(name).node()); }
   void edit_file(std::string_view name, const KnownTokens& file) {
-    desk(name).post([&tokens = desk(name).tokens(), file](MonoTime /*now*/) { tokens.learn(file); });
+    machine(name).node()->post([&sync = tokens(name), file](MonoTime /*now*/) { sync.learn(file); });
   }
   bool admits(std::string_view name, const std::string& hash = "anna") {
     return desk(name).tokens().admissions().get()->grants->contains(hash);
+  }
+  TokenSync& tokens(std::string_view name) {
+    auto* router = dynamic_cast<Router*>(machine(name).node());
+    return router != nullptr ? router->tokens() : desk(name).tokens();
+  }
+  bool vouches_for_withdrawal(std::string_view name) {
+    return tokens(name).withdrawn_everywhere().get()->contains("anna");
   }
   bool is_confirmed(std::string_view name) {
     return machine(name).now() < desk(name).tokens().admissions().get()->confirmed_until;
@@ -170,6 +178,46 @@ TEST_F(Spreading, ATokenOfTheFirstReleaseStaysAtItsDeskButItsWithdrawalSpreads) 
   edit_file("london/desk", {{.withdrawn = {"old"}}});
   world.run_for(1s);
   EXPECT_FALSE(admits("madrid/desk", "old"));
+}
+
+TEST_F(Spreading, AnEntryThatIsEditedToLookLikeTheFirstReleasesIsWithdrawnEverywhere) {
+  edit_file("london/desk", {.local = {{"anna", {"anna", {"news"}}}}});
+  world.run_for(1s);
+  EXPECT_FALSE(admits("london/desk") || admits("oslo/desk"));
+}
+
+TEST_F(Spreading, ARouterThatIsCutOffVouchesForNoWithdrawal) {
+  cut(id_of("oslo/r1"),
+      {routers[0], routers[1], id_of("london/desk"), id_of("madrid/desk"), id_of("oslo/desk")});
+  edit_file("oslo/r1", kAnnaWithdrawn);
+  world.run_for(5s);
+  ASSERT_TRUE(admits("london/desk"));
+  EXPECT_FALSE(vouches_for_withdrawal("oslo/r1"));
+  world.tap = nullptr;
+  EXPECT_LT(world.run_until([&] { return vouches_for_withdrawal("oslo/r1"); }, 3s), 3s);
+}
+
+TEST_F(Spreading, ASpareRouterPassesOnWhatItsFileSays) {
+  start_router(id_of("oslo/r2"), kAnnaWithdrawn);
+  EXPECT_LT(world.run_until([&] { return !admits("london/desk"); }, 2s), 2s);
+}
+
+/// Oslo also has a production of its own, on routers that the other lacks.
+class SpreadingToTwoProductions : public Spreading {
+ protected:
+  SpreadingToTwoProductions()
+      : Spreading(
+            "[[production]]\nname = \"home\"\nhub = \"oslo\"\nsurvive = \"router\"\noutputs = 1\ndelay_ms = "
+            "500\n") {}
+};
+
+TEST_F(SpreadingToTwoProductions, AWithdrawalIsVouchedForOnceTwoRoutersOfEachHaveIt) {
+  edit_file("london/r1", kAnnaWithdrawn);
+  world.run_for(3s);
+  EXPECT_FALSE(vouches_for_withdrawal("london/r1") || vouches_for_withdrawal("london/desk"));
+  start_router(id_of("oslo/r2"), kAnna);
+  world.run_for(3s);
+  EXPECT_TRUE(vouches_for_withdrawal("london/r1") && vouches_for_withdrawal("london/desk"));
 }
 
 TEST(TokenTable, MergesInAnyOrderToTheSameAndNeverUndoesAWithdrawal) {

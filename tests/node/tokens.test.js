@@ -189,6 +189,15 @@ describe("desks on separate machines", () => {
     assert.equal(first.status, 401);
   });
 
+  test("follow the secrets folder when a reload moves it", async () => {
+    const token = await far.admit("mona", "-p", "news");
+    fs.cpSync(`${far.folder}/secrets`, `${far.folder}/vault`, { recursive: true });
+    fs.writeFileSync(far.file, `secrets = "vault"\n${fs.readFileSync(far.file, "utf8")}`);
+    far.signal("london/desk2", "SIGHUP");
+    far.succeed("token", "withdraw", "mona");
+    await eventually(async () => (await status(far, token)) === 401);
+  });
+
   test("say so when no node takes a withdrawal up", () => {
     near.addToken("nobody", "--view-only");
     assert.match(near.succeed("token", "withdraw", "nobody"), /still works at desks on other machines/);

@@ -1,6 +1,8 @@
 #include "show/secrets.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "show/private_file.h"
 #include "show/setting.h"
@@ -191,8 +193,104 @@ TEST_F(Secrets, RefusesABundleThatIsExposedMisplacedDamagedOrNewer) {
   EXPECT_THAT(cause(), HasSubstr("was not made for v1"));
   write_private_file(file("v1"), replaced(good, "secret = \"", "secret = \"00"));
   EXPECT_THAT(cause(), HasSubstr("must be 64 hexadecimal digits"));
-  write_private_file(file("v1"), replaced(good, "version = 2", "version = 3"));
-  EXPECT_THAT(cause(), HasSubstr("reads up to version 2"));
+  write_private_file(file("v1"), replaced(good, "version = 3", "version = 4"));
+  EXPECT_THAT(cause(), HasSubstr("reads up to version 3"));
+}
+
+/// The secrets are replaced while a node is away, and its bundle of before is put back when it returns.
+class ReturningNode : public Secrets, public testing::WithParamInterface<std::tuple<std::string, int>> {
+ protected:
+  ReturningNode() {
+    const auto [name, steps_taken] = GetParam();
+    std::string kept;
+    for (const int step : {1, 2, 3}) {
+      if (step == steps_taken + 1) kept = read_private_file(file(name));
+      replace_secrets(*show, step);
+    }
+    in_use = bundle("london/r1").secret;
+    write_private_file(file(name), kept);
+  }
+  void expect_all_on_the_secret_in_use() const {
+    for (const auto& [id, node] : show->nodes)
+      EXPECT_EQ(bundle(node.name).secret, (Bundle{kRootKey, in_use}.derive(node.key())->secret)) << node.name;
+  }
+
+  Secret in_use{};
+};
+
+TEST_P(ReturningNode, NeverBringsTheRetiredSecretBack) {
+  replace_secrets(*show, 1);
+  expect_all_on_the_secret_in_use();
+}
+
+TEST_P(ReturningNode, IsNamedAndGetsANewBundleAsDoesANewNode) {
+  EXPECT_THAT(find_retired_bundles(*show), ElementsAre(file(std::get<0>(GetParam()))));
+  add_venue();
+  EXPECT_EQ(write_missing_bundles(*show).size(), 2);
+  expect_all_on_the_secret_in_use();
+  EXPECT_THAT(find_retired_bundles(*show), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ReturningNode,
+                         testing::Combine(testing::Values("v1", "london/r1", "london/r2", "london/r3",
+                                                          "london/desk", "london/receiver"),
+                                          testing::Values(0, 1)));
+
+TEST_F(Secrets, AReplacementDeletesTheBundlesOfDepartedNodes) {
+  add_venue();
+  write_missing_bundles(*show);
+  const fs::path departed = file("v3");
+  show = parse_show(small_show(), scratch / "show.toml");
+  replace_secrets(*show, 1);
+  EXPECT_FALSE(fs::exists(departed));
+}
+
+TEST_F(Secrets, TwoSecretsWithAsManyNodesEachAreRefusedAndNothingIsWritten) {
+  const std::string retired = read_private_file(file("london/r1"));
+  for (const int step : {1, 2, 3}) replace_secrets(*show, step);
+  const std::string in_use = read_private_file(file("london/r2"));
+  fs::remove_all(show->secrets);
+  write_private_file(file("london/r1"), retired);
+  write_private_file(file("london/r2"), in_use);
+  EXPECT_THAT(refusal([&] { replace_secrets(*show, 1); }), HasSubstr("different secrets"));
+  EXPECT_THAT(refusal([&] { write_missing_bundles(*show); }), HasSubstr("different secrets"));
+  EXPECT_EQ(read_private_file(file("london/r2")), in_use);
+}
+
+TEST_F(Secrets, AGatewayWithABundleUnderEachOfItsNamesTakesTheNewest) {
+  const std::string retired = read_private_file(file("v1"));
+  for (const int step : {1, 2, 3}) replace_secrets(*show, step);
+  const Bundle newest = bundle("v1");
+  fs::rename(file("v1"), show->secrets / "arena.bundle");
+  write_private_file(file("v1"), retired);
+  EXPECT_EQ(bundle("v1"), newest);
+}
+
+TEST_F(Secrets, WrittenByRootStillBelongToTheNodesUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give a file away";
+  constexpr uid_t kUser = 4321;
+  ASSERT_EQ(chown(show->secrets.c_str(), kUser, 0), 0);
+  for (const auto& entry : fs::recursive_directory_iterator(show->secrets))
+    ASSERT_EQ(chown(entry.path().c_str(), kUser, 0), 0);
+  show = parse_show(three_hub_show(), scratch / "show.toml");
+  replace_secrets(*show, 1);
+  for (const auto& entry : fs::recursive_directory_iterator(show->secrets)) {
+    struct stat facts {};
+    ASSERT_EQ(stat(entry.path().c_str(), &facts), 0);
+    EXPECT_EQ(facts.st_uid, kUser) << entry.path();
+  }
+}
+
+TEST_F(Secrets, ThoseOfVersionTwoFinishTheReplacementThatTheyWereIn) {
+  fs::remove_all(show->secrets);
+  const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
+  for (const auto& [id, node] : show->nodes)
+    write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
+  const Bundle before = bundle("v1");
+  EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
+  replace_secrets(*show, 3);
+  EXPECT_EQ(bundle("v1"), (Bundle{before.key, before.secret}));
+  EXPECT_EQ(root_marks(*show, show->nodes.at(id_of("london/r1"))).size(), 2);
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# A retired secret came back
+
+**Found by** the operator's test, three ways.
+
+- A desk left the show, the secrets were replaced, and the desk was listed again. The next `secrets --replace 1` rewrote every
+  bundle from that desk's retired root. No file then held the secret in use, and a router that crashed could not come back.
+- A venue that returned likewise kept its dead bundle. `secrets` and `check` both said that all was well.
+- A venue was renamed with `id`, and later took its first name back. Its gateway chose the retired file of that name, with the good one beside it.
+
+**Cause.** A bundle was trusted by its file's name. The root was that of the first router or desk, by id.
+
+**Fix.** The root is the one from which most of the show's own bundles derive, counting those that are one step behind,
+since a step may have been cut short. A tie is refused. `secrets` rewrites a bundle that does not derive from that root, and
+`check` names it. Each step deletes the bundles of departed nodes, so new folders never hold a retired one. A bundle now
+lists the marks of its show's root secrets, by which a gateway tells the newer of two.
+
+**Wrong guess.** "Two roots that share a secret are the same" is not enough. A desk that left after step 1 shares the new
+secret with the rest, and its file would have been taken for the next replacement's step 1. `ReturningNode` has that case.
+
+**Tests.** `ReturningNode.*` and `Secrets.AGatewayWithABundleUnderEachOfItsNamesTakesTheNewest`, in `tests/show/secrets_test.cpp`.
+
+**Cost.** Bundles are now of version 3, which earlier releases refuse. Versions 1 and 2 are still read.

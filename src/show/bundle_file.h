@@ -1,0 +1,25 @@
+// The text of one bundle.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "wire/keys.h"
+
+namespace framelock {
+
+struct BundleFile {
+  Bundle bundle;
+  /// The marks of the root secrets that the show has had, oldest first. Empty in a file of version 1 or 2.
+  std::vector<std::string> lineage;
+};
+
+/// It tells one secret from another, and gives nothing of either away.
+std::string mark_of(const Secret& secret);
+
+/// Throws an InputError if it is missing, damaged, or open to other users.
+BundleFile read_bundle(const std::filesystem::path& file);
+void write_bundle(const std::filesystem::path& file, std::string_view node, const BundleFile& contents);
+
+}  // namespace framelock
