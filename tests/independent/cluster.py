@@ -79,6 +79,15 @@ class Cluster:
     def kill_all(self) -> None:
         self.kill(list(self._running))
 
+    def last_words(self) -> str:
+        """For a show that did not start: who has exited, and the end of each node's log."""
+        lines = []
+        for node, process in self._running.items():
+            lines.append(f"{node}: " + ("runs" if process.poll() is None else f"exited with {process.returncode}"))
+            log = (self._folder / f"{node.replace('/', '-')}.log").read_text()
+            lines += [f"    {line}" for line in log.splitlines()[-5:]]
+        return "\n".join(lines)
+
     def keep_old_disk(self, router: str) -> None:
         self.signal([router], signal.SIGSTOP)
         shutil.copytree(self._store(router), self._folder / "old-stores" / router)

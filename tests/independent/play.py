@@ -53,7 +53,7 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     try:
         cluster.start(NODES)
         if not monitors.poll(30):
-            raise TimeoutError("the show was not on air within 30 s")
+            raise TimeoutError(f"the show was not on air within 30 s\n{cluster.last_words()}")
         monitors.recv()
         time.sleep(1)
         _, stated = gallery.call("viewer", DESKS[0], "show")
