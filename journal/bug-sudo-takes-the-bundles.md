@@ -9,3 +9,7 @@
 **Test.** `Secrets.WrittenByRootStillBelongToTheNodesUser`.
 
 **Cost.** None.
+
+The operator's second test then showed it on a running show. It also found that `framelock up` ended the whole show at a reload if
+a folder of bundles could not be read, since that error was not of the kind that it catches. `load_bundle` now gives an `InputError`
+for it (`Secrets.AFolderThatCannotBeReadIsARefusalAndNoCrash`).

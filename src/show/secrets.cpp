@@ -147,10 +147,10 @@ fs::path bundle_file(const Show& show, const NodeConfig& node) {
 
 fs::path find_bundle(const Show& show, const NodeConfig& node) {
   fs::path best = bundle_file(show, node);
-  if (node.role != Role::kVenue) return best;
+  if (node.key() == kRootKey) return best;
   const Folder folder = read_folder(show);
   const BundleFile* newest = lookup(folder.bundles, best);
-  if (newest == nullptr && fs::exists(best)) return best;
+  if (std::error_code unknown; newest == nullptr && fs::exists(best, unknown)) return best;
   for (const auto& [path, file] : folder.bundles) {
     if (file.bundle.key != node.key()) continue;
     if (newest != nullptr && newest->bundle.key == node.key() && !supersedes(file, *newest)) continue;
@@ -160,7 +160,7 @@ fs::path find_bundle(const Show& show, const NodeConfig& node) {
   return best;
 }
 
-Bundle load_bundle(const Show& show, const NodeConfig& node) {
+Bundle load_bundle(const Show& show, const NodeConfig& node) try {
   const fs::path file = find_bundle(show, node);
   if (!fs::exists(file)) {
     throw InputError(fmt::format(
@@ -179,9 +179,11 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) {
         is_outdated(bundle, node) ? " as this show has it; `framelock secrets SHOW` makes a new one" : ""));
   }
   return bundle;
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("{}: {}", error.path1().string(), error.code().message()));
 }
 
-Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) try {
+Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
   const Bundle next = load_bundle(show, node);
   const auto refuse = [&](std::string_view cause) {
     throw InputError(fmt::format("{}: {}; restart {} if that is meant", find_bundle(show, node).string(),
@@ -193,12 +195,11 @@ Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& 
   if (!is_known(next.secret) && !(next.spare && is_known(*next.spare)))
     refuse("has no secret in common with the one in use");
   // Peers may have forgotten the old secret by now, and would not hear this node.
-  if ((step_of(next) == 1 && next.spare == in_use.secret) ||
-      (step_of(in_use) == 2 && next.secret == in_use.spare))
-    refuse("is from an earlier step than the one in use");
+  const bool sends_under_old = (step_of(next) == 1 && next.spare == in_use.secret) ||
+                               (step_of(in_use) == 2 && next.secret == in_use.spare);
+  const bool takes_retired = step_of(next) == 2 && !is_known(next.spare.value());
+  if (sends_under_old || takes_retired) refuse("is from an earlier step than the one in use");
   return next;
-} catch (const fs::filesystem_error& error) {
-  throw InputError(fmt::format("{}: {}", error.path1().string(), error.code().message()));
 }
 
 std::set<std::string> root_marks(const Show& show, const NodeConfig& node) {

@@ -10,7 +10,7 @@
 namespace framelock {
 
 std::filesystem::path bundle_file(const Show& show, const NodeConfig& node);
-/// The same, unless the gateway of a renamed venue has its newest bundle under another of its names.
+/// The same, unless a node of a renamed venue has its newest bundle under another of its names.
 std::filesystem::path find_bundle(const Show& show, const NodeConfig& node);
 
 /// Throws an InputError if the bundle is missing, damaged, out of date, another node's, or open to other

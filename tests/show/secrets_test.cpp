@@ -91,7 +91,7 @@ TEST_F(Secrets, AStepOutOfTurnIsRefusedAndOneThatWasCutShortIsFinished) {
               refused("no secret in common"));
 }
 
-TEST_F(Secrets, AReloadNeverGoesBackToSendingUnderTheOldOne) {
+TEST_F(Secrets, AReloadNeverGoesBackToTheOldOne) {
   std::vector<std::string> texts{read_private_file(file("v1"))};
   std::vector<Bundle> bundles{bundle("v1")};
   for (const int step : {1, 2, 3}) {
@@ -99,7 +99,7 @@ TEST_F(Secrets, AReloadNeverGoesBackToSendingUnderTheOldOne) {
     texts.push_back(read_private_file(file("v1")));
     bundles.push_back(bundle("v1"));
   }
-  for (const auto& [in_use, stale] : {std::pair(2, 0), {2, 1}, {3, 0}, {3, 1}}) {
+  for (const auto& [in_use, stale] : {std::pair(2, 0), {2, 1}, {3, 0}, {3, 1}, {3, 2}}) {
     write_private_file(file("v1"), texts[stale]);
     EXPECT_THROW(load_next_bundle(*show, show->nodes.at(id_of("v1")), bundles[in_use]), InputError)
         << "from step " << in_use << " to " << stale;
@@ -110,8 +110,10 @@ TEST_F(Secrets, AFolderThatCannotBeReadIsARefusalAndNoCrash) {
   const Bundle in_use = bundle("v1");
   std::filesystem::remove_all(show->secrets);
   std::filesystem::create_symlink(show->secrets, show->secrets);  // Permissions would not stop root.
-  for (const char* name : {"v1", "london/r1"})
+  for (const char* name : {"v1", "london/r1"}) {
     EXPECT_THROW(load_next_bundle(*show, show->nodes.at(id_of(name)), in_use), InputError) << name;
+    EXPECT_THROW(bundle(name), InputError) << name;
+  }
 }
 
 TEST_F(Secrets, EachReceiverHasItsOwn) {
@@ -175,6 +177,18 @@ TEST_F(Secrets, ARenamedVenueKeepsTheBundleThatItHas) {
   EXPECT_EQ(bundle("v1").secret, before.secret);
   show = parse_show(replaced(small_show(), "name = \"v1\"", "name = \"lyon\""), scratch / "show.toml");
   EXPECT_THAT(refusal([&] { bundle("lyon"); }), HasSubstr("is missing"));
+}
+
+TEST_F(Secrets, ARenamedVenuesReceiverKeepsItsBundleToo) {
+  const auto show_with = [&](const std::string& name) {
+    const std::string venue = name + "\nreceiver = { address = \"10.1.1.2:7000\" }";
+    return parse_show(replaced(small_show(), "name = \"v1\"", venue), scratch / "show.toml");
+  };
+  show = show_with("name = \"v1\"");
+  write_missing_bundles(*show);
+  const Bundle before = bundle("v1/receiver");
+  show = show_with("name = \"lyon\"\nid = \"v1\"");
+  EXPECT_EQ(bundle("v1/receiver"), before);
 }
 
 TEST_F(Secrets, AVenuesMachineCannotMakeMore) {
