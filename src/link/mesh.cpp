@@ -118,7 +118,7 @@ MonoTime Mesh::poll_peer(MonoTime now, Peer& peer) {
   peer.forget_silent_runs(now);
   MonoTime next = std::min(send_hellos(now, peer), send_backlog(now, peer));
   for (PeerRun& run : peer.runs) {
-    next = std::min({next, beat_after(run.heard_at + kFreshFor),
+    next = std::min({next, beat_after(run.heard_at + kFreshFor), ask_for_gaps(now, peer, run),
                      peer.live(now, run) ? send_probes(now, peer, run) : kNever});
   }
   return next;

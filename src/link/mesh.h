@@ -87,10 +87,15 @@ class Mesh {
   MonoTime send_hellos(MonoTime now, Peer& peer);
   MonoTime send_probes(MonoTime now, Peer& peer, PeerRun& run);
   MonoTime send_backlog(MonoTime now, Peer& peer);
-  /// Sends the next burst of each message, which is all of a short one.
-  void send_bursts(MonoTime now, Peer& peer, PathSet paths, std::span<Outgoing> messages);
+  MonoTime ask_for_gaps(MonoTime now, Peer& peer, PeerRun& run);
+  void fill_gaps(MonoTime now, Peer& peer, const Gaps& gaps);
+  /// Takes the first fragment's worth off `range`.
+  Fragment take_fragment(const Outgoing& message, ByteRange& range) const;
+  void send_outbox(MonoTime now, Peer& peer);
   void send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments);
+  void send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents);
   std::size_t fragment_bytes() const;
+  bool is_long(std::size_t message_bytes) const;
 
   Id self_;
   Session session_;

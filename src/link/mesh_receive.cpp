@@ -101,15 +101,20 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
     way.watch.hear_filler();
   } else if (auto* fragments = std::get_if<Fragments>(&contents.body)) {
     for (Fragment& fragment : *fragments) accept_fragment(arrival.now, peer, run, std::move(fragment));
+  } else if (const auto* gaps = std::get_if<Gaps>(&contents.body)) {
+    fill_gaps(arrival.now, peer, *gaps);
   }
 }
 
 void Mesh::accept_fragment(MonoTime now, Peer& peer, PeerRun& run, Fragment fragment) {
   const Topic topic = fragment.topic;
+  const bool is_kept = is_long(fragment.message_bytes);
   if (!may_send(peer.config->role, topic)) {
     ++counters_.forbidden;
-  } else if (auto body = run.reassembly.add(now, std::move(fragment), counters_)) {
+  } else if (auto body = run.reassembly.add(now, std::move(fragment), is_kept, counters_)) {
     owner_.deliver(now, {peer.config->id, topic, std::move(*body)});
+  } else if (is_kept && timers_[peer.timer].due > now + Reassembly::kAskAfter) {
+    poll_soon(now + Reassembly::kAskAfter, peer);
   }
 }
 

@@ -11,6 +11,10 @@ constexpr std::size_t kSafePacketBytes = 1200;
 constexpr int kBurstFragments = 16;
 constexpr Duration kBurstGap = 1ms;
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxMessageBytes;
+/// Long enough for a few rounds of asking again between any two places on Earth.
+constexpr Duration kKeptAfterSending = 2s;
+/// On the wire.
+constexpr std::size_t kMostRangeBytes = 8;
 constexpr Duration kSlowestHellos = 500ms;
 
 }  // namespace
@@ -108,65 +112,110 @@ void Mesh::send(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
     return;
   }
   Outgoing message{topic, ++messages_, std::move(body), haste};
-  if (message.body.size() <= kBurstFragments * fragment_bytes()) {
+  const std::size_t size = message.body.size();
+  if (!is_long(size)) {
     if (peer->outbox.empty()) unflushed_.push_back(peer);
     peer->outbox.push_back(std::move(message));
     return;
   }
-  std::size_t waiting_bytes = message.body.size();
-  for (const Outgoing& waiting : peer->backlog) waiting_bytes += waiting.body.size();
-  if (waiting_bytes > kMaxBacklogBytes) {
+  std::deque<LongMessage>& backlog = peer->backlog;
+  std::size_t held_bytes = size;
+  for (const LongMessage& held : backlog) held_bytes += held.message.body.size();
+  for (; held_bytes > kMaxBacklogBytes && backlog.front().kept_until != kNever; backlog.pop_front())
+    held_bytes -= backlog.front().message.body.size();
+  if (held_bytes > kMaxBacklogBytes) {
     ++counters_.backlogged;
     return;
   }
-  message.paths = peer->choose_paths(now, {&message, 1});
-  peer->backlog.push_back(std::move(message));
+  const PathSet paths = peer->choose_paths(now, {&message, 1});
+  backlog.push_back({std::move(message), paths, {{0, static_cast<std::uint32_t>(size)}}, size});
   poll_soon(now, *peer);
 }
 
 void Mesh::flush(MonoTime now) {
   for (Peer* peer : unflushed_) {
-    if (peer->config != nullptr) send_bursts(now, *peer, peer->choose_paths(now, peer->outbox), peer->outbox);
+    if (peer->config != nullptr) send_outbox(now, *peer);
     peer->outbox.clear();
   }
   unflushed_.clear();
 }
 
 MonoTime Mesh::send_backlog(MonoTime now, Peer& peer) {
-  if (!peer.backlog.empty() && now >= peer.backlog_at) {
-    Outgoing& message = peer.backlog.front();
-    send_bursts(now, peer, message.paths, {&message, 1});
-    if (message.sent_bytes == message.body.size()) peer.backlog.pop_front();
+  std::deque<LongMessage>& backlog = peer.backlog;
+  std::erase_if(backlog, [&](const LongMessage& held) { return held.kept_until <= now; });
+  const auto has_unsent = [](const LongMessage& held) { return !held.unsent.empty(); };
+  const auto oldest = std::ranges::find_if(backlog, has_unsent);
+  if (oldest != backlog.end() && now >= peer.backlog_at) {
+    std::deque<ByteRange>& unsent = oldest->unsent;
+    for (int count = 0; count < kBurstFragments && !unsent.empty(); ++count) {
+      send_packet(now, peer, oldest->paths, {take_fragment(oldest->message, unsent.front())});
+      if (unsent.front().begin == unsent.front().end) unsent.pop_front();
+    }
+    if (unsent.empty()) oldest->kept_until = now + kKeptAfterSending;
     peer.backlog_at = now + kBurstGap;
   }
-  return peer.backlog.empty() ? kNever : peer.backlog_at;
+  return std::ranges::any_of(backlog, has_unsent) ? peer.backlog_at : kNever;
+}
+
+MonoTime Mesh::ask_for_gaps(MonoTime now, Peer& peer, PeerRun& run) {
+  if (run.reassembly.next_asking() > now) return run.reassembly.next_asking();
+  const Duration round_trip = 2 * peer.measure(now).delay;
+  for (Gaps& gaps : run.reassembly.take_gaps(now, round_trip, fragment_bytes() / kMostRangeBytes))
+    send_to_run(peer, run, PathSet().set(), {now, run.stamp, std::move(gaps)});
+  return run.reassembly.next_asking();
+}
+
+void Mesh::fill_gaps(MonoTime now, Peer& peer, const Gaps& gaps) {
+  const auto held = std::ranges::find(peer.backlog, gaps.message,
+                                      [](const LongMessage& each) { return each.message.number; });
+  if (held == peer.backlog.end() || !held->unsent.empty()) return;
+  for (const ByteRange& range : gaps.ranges) {
+    if (range.begin >= range.end || range.end > held->message.body.size() ||
+        range.end - range.begin > held->spare_bytes)
+      break;
+    held->spare_bytes -= range.end - range.begin;
+    held->unsent.push_back(range);
+  }
+  held->paths.set();
+  poll_soon(now, peer);
 }
 
 std::size_t Mesh::fragment_bytes() const {
   return std::min(kSafePacketBytes, show_->packet_bytes()) - kFragmentOverheadBytes;
 }
 
-void Mesh::send_bursts(MonoTime now, Peer& peer, PathSet paths, std::span<Outgoing> messages) {
-  const std::size_t most = fragment_bytes();
+bool Mesh::is_long(std::size_t message_bytes) const {
+  return message_bytes > kBurstFragments * fragment_bytes();
+}
+
+Fragment Mesh::take_fragment(const Outgoing& message, ByteRange& range) const {
+  const Bytes piece =
+      Bytes(message.body)
+          .subspan(range.begin, std::min<std::size_t>(fragment_bytes(), range.end - range.begin));
+  const std::uint32_t offset =
+      std::exchange(range.begin, range.begin + static_cast<std::uint32_t>(piece.size()));
+  return {message.topic,
+          message.number,
+          static_cast<std::uint32_t>(message.body.size()),
+          offset,
+          {piece.begin(), piece.end()}};
+}
+
+void Mesh::send_outbox(MonoTime now, Peer& peer) {
+  const PathSet paths = peer.choose_paths(now, peer.outbox);
   Fragments packet;
   std::size_t used = 0;
-  for (Outgoing& message : messages) {
-    const std::size_t end = std::min(message.body.size(), message.sent_bytes + kBurstFragments * most);
+  for (const Outgoing& message : peer.outbox) {
+    ByteRange rest{0, static_cast<std::uint32_t>(message.body.size())};
     do {
-      const Bytes piece =
-          Bytes(message.body).subspan(message.sent_bytes, std::min(most, end - message.sent_bytes));
-      if (used + piece.size() > most) {
+      Fragment fragment = take_fragment(message, rest);
+      if (used + fragment.bytes.size() > fragment_bytes()) {
         send_packet(now, peer, paths, std::exchange(packet, {}));
         used = 0;
       }
-      packet.push_back({message.topic,
-                        message.number,
-                        static_cast<std::uint32_t>(message.body.size()),
-                        static_cast<std::uint32_t>(message.sent_bytes),
-                        {piece.begin(), piece.end()}});
-      used += piece.size() + kFragmentHeaderBytes;
-      message.sent_bytes += piece.size();
-    } while (message.sent_bytes < end);
+      used += fragment.bytes.size() + kFragmentHeaderBytes;
+      packet.push_back(std::move(fragment));
+    } while (rest.begin < rest.end);
   }
   send_packet(now, peer, paths, std::move(packet));
 }
@@ -176,10 +225,14 @@ void Mesh::send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragme
   for (const PeerRun& run : peer.runs) {
     if (!peer.live(now, run)) continue;
     contents.echo = run.stamp;
-    const Buffer packet = encrypt(peer, contents);
-    for (const Path path : peer.paths) {
-      if (paths[path]) transmit(path, peer.address(run, path), packet);
-    }
+    send_to_run(peer, run, paths, contents);
+  }
+}
+
+void Mesh::send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents) {
+  const Buffer packet = encrypt(peer, contents);
+  for (const Path path : peer.paths) {
+    if (paths[path]) transmit(path, peer.address(run, path), packet);
   }
 }
 

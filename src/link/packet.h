@@ -69,10 +69,23 @@ struct Fragment {
 /// Of messages that left for one peer in one turn.
 using Fragments = std::vector<Fragment>;
 
+struct ByteRange {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;  ///< Not included.
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+/// Asks for the parts of a long message that have not come.
+struct Gaps {
+  std::uint64_t message = 0;
+  std::vector<ByteRange> ranges;
+};
+
 struct Contents {
   MonoTime sent;
   Stamp echo;
-  std::variant<Hello, Challenge, Probe, Filler, Fragments> body;
+  std::variant<Hello, Challenge, Probe, Filler, Fragments, Gaps> body;
 };
 
 /// The most that a packet adds to the bytes of a fragment.

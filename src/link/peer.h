@@ -44,8 +44,17 @@ struct Outgoing {
   std::uint64_t number = 0;
   Buffer body;
   Haste haste{};
-  std::size_t sent_bytes = 0;
-  PathSet paths;  ///< Of a long one, whose fragments all go the same way.
+};
+
+/// One that is too long to send at once. It is kept for a while afterwards, in case parts are asked for
+/// again.
+struct LongMessage {
+  Outgoing message;
+  PathSet paths;                 ///< Its fragments all go the same way.
+  std::deque<ByteRange> unsent;  ///< In the order of sending.
+  /// How much more may be sent again. This keeps a path that is overloaded from being sent ever more.
+  std::size_t spare_bytes = 0;
+  MonoTime kept_until = kNever;  ///< Set once all of it has left.
 };
 
 /// How long a sign of trouble stands after it was last seen.
@@ -92,7 +101,7 @@ struct Peer {
   MonoTime hello_at = MonoTime::min();
   std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
   std::vector<Outgoing> outbox;                   ///< The short messages of this turn.
-  std::deque<Outgoing> backlog;                   ///< Those that are too long to send at once.
+  std::deque<LongMessage> backlog;                ///< Oldest first.
   MonoTime backlog_at;
 
   // Signs of a node that is set up wrongly. Anyone could fake them, so they only raise alarms.

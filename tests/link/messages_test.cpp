@@ -74,6 +74,34 @@ TEST_F(Messages, TheLongestArrivesWholeAndHoldsUpNoShortOne) {
   EXPECT_TRUE(node(kMadrid).inbox.back().body == pattern(kMaxMessageBytes));
 }
 
+TEST_F(Messages, LongOnesArriveOnceEachOverOneLossyPathThatReordersThem) {
+  for (Path path = 2; path <= show->paths; ++path)
+    world.impair({.kind = Kind::kCut, .site = id_of("london"), .paths = {path}});
+  world.impair({.kind = Kind::kLoss, .site = id_of("london"), .share = 0.05});
+  std::vector<Buffer> sent;
+  for (std::size_t size = 100'000; size < 100'020; ++size) {
+    if (size == 100'010) world.impair({.kind = Kind::kJitter, .site = id_of("london"), .extra = 60ms});
+    send(kLondon, kMadrid, Topic::kSchedule, sent.emplace_back(pattern(size)));
+    world.run_for(200ms);
+  }
+  world.run_for(2s);
+  send(kLondon, kMadrid, Topic::kSchedule, sent.emplace_back(pattern(kMaxMessageBytes / 4)));
+  world.run_for(3s);
+  std::vector<Buffer> got;
+  for (const Message& message : node(kMadrid).inbox) got.push_back(message.body);
+  std::ranges::sort(got, {}, &Buffer::size);
+  EXPECT_TRUE(got == sent) << got.size() << " of " << sent.size();
+}
+
+TEST_F(Messages, APathThatLosesNearlyAllIsSentALongOneAtMostTwice) {
+  world.impair({.kind = Kind::kLoss, .site = id_of("london"), .share = 0.9});
+  const auto bytes_sent = [&] { return metric(kLondon, "control_sent_bytes_total"); };
+  const double before = bytes_sent();
+  send(kLondon, kMadrid, Topic::kSchedule, Buffer(1'000'000));
+  world.run_for(6s);
+  EXPECT_LT(bytes_sent() - before, 2.5e6 * show->paths);
+}
+
 TEST_F(Messages, PastALimitAreDroppedAndCounted) {
   send(kLondon, kMadrid, Topic::kSchedule, Buffer(kMaxMessageBytes + 1));
   for (int i = 0; i < 3; ++i) send(kLondon, kMadrid, Topic::kSchedule, Buffer(kMaxMessageBytes));
@@ -182,7 +210,8 @@ TEST(Reassembly, HoldsABoundedAmountWhateverIsLeftUnfinished) {
   Reassembly reassembly;
   LinkCounters counters;
   const auto half = [&](std::uint64_t message, std::uint32_t bytes, std::uint32_t offset, Duration at = 0s) {
-    return reassembly.add(MonoTime(at), {Topic::kView, message, bytes, offset, Buffer(bytes / 2)}, counters);
+    return reassembly.add(MonoTime(at), {Topic::kView, message, bytes, offset, Buffer(bytes / 2)}, false,
+                          counters);
   };
   for (std::uint64_t message = 0; message < 10; ++message) half(message, kMaxMessageBytes, 0);
   EXPECT_EQ(counters.incomplete, 8);
@@ -191,6 +220,24 @@ TEST(Reassembly, HoldsABoundedAmountWhateverIsLeftUnfinished) {
   EXPECT_TRUE(half(1009, 100, 50));
   EXPECT_FALSE(half(1008, 200, 100)) << "its size has changed";
   EXPECT_FALSE(half(1007, 100, 50, Reassembly::kGiveUpAfter + 1s));
+}
+
+TEST(Reassembly, AFragmentThatComesTwiceNeitherFillsAHoleNorBeginsTheMessageAgain) {
+  Reassembly reassembly;
+  LinkCounters counters;
+  const auto third = [&](std::uint32_t offset) {
+    return reassembly.add(MonoTime(), {Topic::kView, 7, 30, offset, Buffer(10)}, true, counters).has_value();
+  };
+  const auto gaps = [&](Duration at) { return reassembly.take_gaps(MonoTime(at), 100ms, 10); };
+  for (int times = 0; times < 3; ++times) EXPECT_FALSE(third(10));
+  EXPECT_THAT(gaps(Reassembly::kAskAfter - 1ms), IsEmpty());
+  EXPECT_THAT(gaps(Reassembly::kAskAfter).at(0).ranges,
+              testing::ElementsAre(ByteRange{0, 10}, ByteRange{20, 30}));
+  EXPECT_THAT(gaps(100ms), IsEmpty()) << "the answer may be on its way";
+  EXPECT_FALSE(third(20));
+  EXPECT_TRUE(third(0));
+  for (const std::uint32_t offset : {0, 10, 20}) EXPECT_FALSE(third(offset));
+  EXPECT_EQ(reassembly.next_asking(), kNever);
 }
 
 }  // namespace
