@@ -39,6 +39,11 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
   }
+  // The router may have died after it set the file aside, and before its first save.
+  if (!file_ || (file_->is_new() && std::filesystem::exists(corrupt_path_))) {
+    for (const auto& [id, production] : show.productions) contents_[id].custody = schedule::Custody::kLost;
+    rewrite_ = true;
+  }
   as_run_.emplace(as_run_folder, platform_);
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   set_urgency(Urgency::kRouting, writer_.native_handle());
@@ -77,6 +82,7 @@ void SqliteStore::run(const std::stop_token& stop) {
     save_waiting(lock);
     if (!failure_.empty()) changed_.wait_for(lock, stop, kRetryWait, [] { return false; });
   }
+  if (!waiting_.empty()) save_waiting(lock);
 }
 
 void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
@@ -109,7 +115,7 @@ std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
   file_->begin();
   if (rewrite_) {
     for (const auto& [production, stored] : contents_) {
-      file_->add(production, {stored.roster, stored.snapshot, stored.ticks});
+      file_->add(production, stored.whole());
     }
   }
   for (const Waiting& waiting : saves) file_->add(waiting.production, *waiting.save);

@@ -17,8 +17,8 @@ namespace framelock {
 class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
-  /// file is set aside: at the start it counts as an empty disk, and later its schedules are written again
-  /// from memory. `show` gives names to the as-run log of an older format.
+  /// file is set aside: at the start the schedules of `show` count as lost, and later they are written again
+  /// from memory. `show` also gives names to what an older format held.
   SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show);
 
   schedule::Stored load(Id production) override;

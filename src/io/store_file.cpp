@@ -7,11 +7,23 @@
 namespace framelock {
 namespace {
 
-// A production's records have positions from 0, with no gap: these two, then its ticks.
+// A production's records have positions from 0, with no gap: these two, then its ticks. From format 4
+// on, the first has the custody too.
 constexpr std::int64_t kRosterPosition = 0;
 constexpr std::int64_t kSnapshotPosition = 1;
 
 std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
+
+using Head = std::pair<schedule::Roster, schedule::Custody>;
+
+Head read_head(std::int64_t version, Bytes bytes) {
+  if (version < 4) {
+    if (const auto roster = decode<schedule::Roster>(bytes)) return {*roster, schedule::Custody::kKept};
+  } else if (const auto head = decode<Head>(bytes)) {
+    return *head;
+  }
+  throw CorruptStore("a roster makes no sense");
+}
 
 }  // namespace
 
@@ -49,7 +61,7 @@ std::map<Id, schedule::Stored> StoreFile::read() {
     }
     schedule::Stored& stored = productions[production];
     if (position == kRosterPosition) {
-      stored.roster = decode<schedule::Roster>(bytes).value_or(schedule::Roster{});
+      std::tie(stored.roster, stored.custody) = read_head(version_, bytes);
     } else if (position == kSnapshotPosition) {
       stored.snapshot.assign(bytes.begin(), bytes.end());
     } else {
@@ -61,7 +73,7 @@ std::map<Id, schedule::Stored> StoreFile::read() {
 
 void StoreFile::begin() {
   database_.begin();
-  if (version_ == kStoreVersion) return;
+  if (!is_new()) return;
   database_.execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
       "bytes BLOB, PRIMARY KEY (production, position)); PRAGMA user_version = {}",
@@ -69,7 +81,7 @@ void StoreFile::begin() {
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kRosterPosition, encode(save.roster));
+  put(production, kRosterPosition, encode(Head(save.roster, save.custody)));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
                                   key_of(production), kRosterPosition));

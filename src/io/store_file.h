@@ -9,9 +9,9 @@
 namespace framelock {
 
 /// Covers the tables, the files of the as-run log, and the encoding of all that is in them.
-/// tests/store/fixtures has a store of each released one. Version 3 only adds commands to version 2, which an
-/// older program would replay wrongly.
-inline constexpr int kStoreVersion = 3;
+/// tests/store/fixtures has a store of each released one. It also covers the rules of the state machine,
+/// since stored ticks are replayed.
+inline constexpr int kStoreVersion = 4;
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
 inline constexpr int kStoreLogBytes = 1 << 20;
@@ -22,15 +22,18 @@ class StoreFile {
   /// Throws if the file has a version that this program does not know.
   explicit StoreFile(const std::filesystem::path& path);
 
+  /// Nothing has ever been saved in it.
+  bool is_new() const { return version_ == 0; }
   /// Checks every record.
   std::map<Id, schedule::Stored> read();
 
-  /// Saves between these two reach the disk together, or not at all.
+  /// Saves between these two reach the disk together, or not at all. An older file must be migrated first.
   void begin();
   void add(Id production, const schedule::Save& save);
   void commit();
 
-  /// Brings a file of format 1 up to date. Its as-run log goes to `folder`, with the names that `show` has.
+  /// Brings an older file up to date. The as-run log of format 1 goes to `folder`, with the names that `show`
+  /// has.
   void migrate(const Show& show, const std::filesystem::path& folder);
 
  private:

@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "schedule/store.h"
-
 namespace framelock {
 namespace {
 
@@ -46,7 +44,7 @@ std::map<Id, ProductionOfTheDay> recognise_store_keys(const Show& show, const st
   std::set<const Production*> without_schedule;
   for (const auto& [id, production] : show.productions) without_schedule.insert(&production);
   const auto try_rate = [&](const Production& production, Rate rate) {
-    const Id key = schedule::store_key(production.name, rate);
+    const Id key = old_store_key(production.name, rate);
     if (!keys.contains(key) ||
         !known.try_emplace(key, ProductionOfTheDay{production.name, rate, production.routers}).second)
       return;

@@ -1,10 +1,12 @@
-// From store format 1, which release 1.0.0 wrote. Its as-run log was a table beside the schedules, of ids
-// alone.
+// From older store formats. Release 1.0.0 wrote format 1, whose as-run log was a table beside the schedules,
+// of ids alone.
 #include <spdlog/spdlog.h>
 
 #include "io/store_file.h"
 #include "io/store_keys.h"
 #include "schedule/format1.h"
+#include "schedule/format3/convert.h"
+#include "schedule/retime.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -43,30 +45,28 @@ std::vector<AsRun> read_log(Database& database, const Show& show, Id key,
   return entries;
 }
 
-/// A schedule in today's format, and the key under which a router will look for it.
+/// A record of an older format. Its ledger is today's, and has no ticks left to replay.
 struct Converted {
-  Id key{};
   schedule::Stored stored;
-  FrameNumber next = 0;
+  std::optional<schedule::Ledger> ledger;  ///< If there is one, it replaces the snapshot and the ticks.
+
+  ShowTime last_ran() const { return ledger ? ledger->state.rate.capture(ledger->next) : ShowTime{}; }
 };
 
-/// Adds to `log` any cut that can no longer reach it from the schedule.
-Converted convert(const Show& show, Id key, const ProductionOfTheDay& production, const schedule::Stored& old,
-                  std::vector<AsRun>& log) {
-  schedule::Stored stored = schedule::format1::convert(old);
-  schedule::Ledger ledger = schedule::Ledger::restore(stored);
-  const Rate rate = Rate::parse(production.rate.to_string()).value_or(production.rate);
-  if (rate == production.rate || stored.snapshot.empty()) return {key, std::move(stored), ledger.next};
+/// By their old keys.
+using Conversions = std::map<Id, Converted>;
 
+/// 1.0.0 ran at a rounded NTSC rate just as it was typed, and today such a rate stands for the exact one.
+/// Adds to `log` any cut that can no longer reach it from the schedule.
+void make_rate_exact(const Show& show, const ProductionOfTheDay& production, schedule::Ledger& ledger,
+                     std::vector<AsRun>& log) {
+  const Rate rate = Rate::parse(production.rate.to_string()).value_or(production.rate);
+  if (rate == production.rate) return;
   FrameNumber aired = ledger.next - 1;
   for (const AsRun& row : log) aired = std::max(aired, row.frame());
-  const auto retimed = schedule::format1::retime(std::move(ledger), production.rate, rate, aired);
-  for (const auto& [output, cuts] : retimed.aired) {
+  for (const auto& [output, cuts] : schedule::retime(ledger, rate, aired)) {
     for (const auto& [frame, cut] : cuts) log.push_back(row_of(show, production, output, frame, cut));
   }
-  return {schedule::store_key(production.name, rate),
-          {stored.roster, encode(retimed.ledger)},
-          retimed.ledger.next};
 }
 
 void inherit(AsRunFolder& folder, std::vector<AsRun> log) {
@@ -76,39 +76,82 @@ void inherit(AsRunFolder& folder, std::vector<AsRun> log) {
   folder.add(std::move(log));
 }
 
+Conversions from_format1(Database& database, const std::map<Id, schedule::Stored>& schedules,
+                         const Show& show, const std::filesystem::path& folder) {
+  std::set<Id> keys;
+  for (const auto& [key, old] : schedules) keys.insert(key);
+  for (Statement logged = database.prepare("SELECT DISTINCT production FROM as_run"); logged.step();)
+    keys.insert(static_cast<Id>(logged.number(0)));
+
+  Conversions converted;
+  for (AsRunFolder days(folder); const auto& [key, production] : recognise_store_keys(show, keys)) {
+    std::vector<AsRun> log = read_log(database, show, key, production);
+    if (const schedule::Stored* old = lookup(schedules, key)) {
+      Converted run{{old->roster}, schedule::format1::convert(*old, production.rate)};
+      Id new_key = key;
+      if (run.ledger) {
+        make_rate_exact(show, production, *run.ledger, log);
+        if (run.ledger->state.rate != production.rate)
+          new_key = old_store_key(production.name, run.ledger->state.rate);
+      } else if (!old->snapshot.empty()) {
+        run.stored.custody = schedule::Custody::kLost;
+      }
+      // If a production has run at two rates that are now one, the later run stands.
+      if (Converted& held = converted[new_key]; run.last_ran() >= held.last_ran()) held = std::move(run);
+    }
+    inherit(days, std::move(log));
+  }
+  sync_directory(folder.parent_path());
+  return converted;
+}
+
+Conversions from_format3(const std::map<Id, schedule::Stored>& records) {
+  Conversions converted;
+  for (const auto& [key, old] : records) {
+    Converted& run = converted[key] = {old};
+    // Rows that wait for the as-run log have no roster, and stay as they are.
+    if (old.roster == schedule::Roster{} || old.snapshot.empty()) continue;
+    run.ledger = schedule::format3::convert(old);
+    if (!run.ledger) throw CorruptStore("a schedule makes no sense");
+  }
+  return converted;
+}
+
+/// Gives a production's key to the schedule that it had at the show's rate, or else to the one that ran last.
+/// Any other keeps its old key, under which no router looks.
+void adopt(Conversions& converted, Id id, const std::string& name, Rate rate) {
+  auto chosen = converted.find(old_store_key(name, rate));
+  if (chosen != converted.end() && chosen->second.ledger) {
+    chosen->second.ledger->state.rate = rate;  // A state knew its rate only once it had outputs.
+  } else {
+    for (auto run = converted.begin(); run != converted.end(); ++run) {
+      if (run->second.ledger && run->first == old_store_key(name, run->second.ledger->state.rate) &&
+          (chosen == converted.end() || run->second.last_ran() > chosen->second.last_ran()))
+        chosen = run;
+    }
+  }
+  if (chosen != converted.end()) converted[id] = std::move(converted.extract(chosen).mapped());
+}
+
 }  // namespace
 
 /// The log is copied first, which may be done twice without harm. Then one transaction changes the format. So
 /// a power cut leaves a whole store of one format or the other.
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
-  if (version_ != 1) return;
-  const auto schedules = read();
-  std::set<Id> keys;
-  for (const auto& [key, old] : schedules) keys.insert(key);
-  for (Statement logged = database_.prepare("SELECT DISTINCT production FROM as_run"); logged.step();)
-    keys.insert(static_cast<Id>(logged.number(0)));
-
-  std::map<Id, Converted> converted;
-  for (AsRunFolder days(folder); const auto& [key, production] : recognise_store_keys(show, keys)) {
-    std::vector<AsRun> log = read_log(database_, show, key, production);
-    if (const schedule::Stored* old = lookup(schedules, key)) {
-      // If a production has run at two rates that are now one, the later run stands.
-      Converted run = convert(show, key, production, *old, log);
-      if (Converted& held = converted[run.key]; run.next >= held.next) held = std::move(run);
-    }
-    inherit(days, std::move(log));
-  }
-  sync_directory(folder.parent_path());
+  const std::int64_t was = version_;
+  if (is_new() || was == kStoreVersion) return;
+  Conversions converted = was == 1 ? from_format1(database_, read(), show, folder) : from_format3(read());
+  for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
 
   begin();
-  database_.execute("DROP TABLE as_run; DELETE FROM records");
-  for (const auto& [key, run] : converted) {
-    const schedule::Stored& stored = run.stored;
-    add(key, {stored.roster, stored.snapshot.empty() ? std::nullopt : std::optional(stored.snapshot),
-              stored.ticks});
+  database_.execute(fmt::format("DROP TABLE IF EXISTS as_run; DELETE FROM records; PRAGMA user_version = {}",
+                                kStoreVersion));
+  for (auto& [key, run] : converted) {
+    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger)};
+    add(key, run.stored.whole());
   }
   commit();
-  spdlog::info("the store has been brought from format 1 to {}", kStoreVersion);
+  spdlog::info("the store has been brought from format {} to {}", was, kStoreVersion);
 }
 
 }  // namespace framelock

@@ -29,7 +29,8 @@ std::optional<Save> Archive::take_save(MonoTime now, const Roster& roster, const
   if (writing_ || (roster == roster_on_disk_ && !ledger_changed)) return std::nullopt;
   next_ticks_at_ = now + kBetweenSaves;
   writing_ = {roster, ledger != nullptr ? ledger->next : kNoTick};
-  Save save{.roster = roster, .ticks = std::exchange(unsaved_, {})};
+  if (ledger != nullptr) custody_ = Custody::kKept;
+  Save save{.roster = roster, .ticks = std::exchange(unsaved_, {}), .custody = custody_};
   if (ledger != nullptr && std::exchange(needs_snapshot_, false)) {
     invariant(is_well_formed(ledger->state), "a snapshot that is saved can be read back");
     snapshot_bytes_ = save.snapshot.emplace(encode(*ledger)).size();

@@ -15,7 +15,8 @@ inline constexpr Duration kBetweenSaves = 30ms;
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
-  Archive(int self, const Roster& on_disk) : self_(self), roster_on_disk_(on_disk) {}
+  Archive(int self, const Roster& on_disk, Custody custody = Custody::kKept)
+      : self_(self), roster_on_disk_(on_disk), custody_(custody) {}
 
   /// The router has entered or left a generation, so what was known of the disks no longer counts.
   void reset();
@@ -29,6 +30,8 @@ class Archive {
   void mark(int member, FrameNumber saved) { marks_[member] = std::max(marks_[member], saved); }
 
   const Roster& roster_on_disk() const { return roster_on_disk_; }
+  /// It stays with the disk until a ledger of a generation that the router has joined is saved.
+  Custody custody() const { return custody_; }
   /// Every tick before this one is on this router's disk.
   FrameNumber saved() const { return marks_[self_]; }
   /// Every tick before this one is on two disks.
@@ -44,6 +47,7 @@ class Archive {
 
   int self_;
   Roster roster_on_disk_;
+  Custody custody_;
   PerMember<FrameNumber> marks_{kNoTick, kNoTick, kNoTick};
   std::optional<Writing> writing_;
   MonoTime next_ticks_at_ = MonoTime::min();

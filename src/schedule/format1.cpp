@@ -314,16 +314,18 @@ OutputState today(const OldOutput& old, const OldLedger& ledger) {
 
 }  // namespace
 
-Stored convert(const Stored& stored) {
+std::optional<Ledger> convert(const Stored& stored, Rate rate) {
   const auto old = restore(stored);
-  if (!old) return {stored.roster};
+  if (!old) return std::nullopt;
   Ledger ledger{.generation = old->generation,
                 .first = old->first,
                 .next = old->next,
                 .state = {.changed = old->changed,
                           .commands = old->commands,
                           .remembers = old->remembers,
-                          .lead = old->lead}};
+                          .lead = old->lead,
+                          .rate = rate},
+                .origin = kOriginOfOlderFormats};
   for (const auto& [id, output] : old->outputs) ledger.state.outputs[id] = today(output, *old);
   for (const auto& [key, answer] : old->answers) {
     ledger.state.answers[{today(key.first), key.second}] = {.pressed = answer.pressed,
@@ -333,36 +335,7 @@ Stored convert(const Stored& stored) {
                                                             .frame = answer.frame,
                                                             .warnings = {.no_signal = answer.no_signal}};
   }
-  return {stored.roster, encode(ledger)};
-}
-
-Retimed retime(Ledger ledger, Rate was, Rate rate, FrameNumber aired) {
-  const auto renumber = [&](auto&... frames) {
-    const FrameNumber end = was.frame_at(kEndOfTime);
-    ((frames = frames > 0 && frames < end ? rate.frame_from(was.capture(frames)) : frames), ...);
-  };
-  Retimed retimed;
-  ScheduleState& state = ledger.state;
-  for (auto& [id, output] : state.outputs) {
-    for (const auto& [old_frame, cut] : std::exchange(output.cuts, {})) {
-      if (old_frame <= aired) {
-        if (old_frame > 0) retimed.aired[id][old_frame] = cut;
-        output.cuts[0] = cut;
-        continue;
-      }
-      FrameNumber frame = old_frame;
-      renumber(frame);
-      while (!output.cuts.try_emplace(frame, cut).second) ++frame;  // Two may meet at a slower rate.
-    }
-    for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
-    for (auto& [sender, last] : output.last_takes) renumber(last.frame);
-    renumber(output.warm_from);
-  }
-  for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
-  renumber(ledger.first, ledger.next, state.changed, state.remembers);
-  state.rate = rate;
-  retimed.ledger = std::move(ledger);
-  return retimed;
+  return ledger;
 }
 
 std::optional<Switch> read_cut(Bytes bytes) {

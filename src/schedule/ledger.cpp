@@ -13,16 +13,17 @@ std::optional<Ledger> Ledger::read(Bytes bytes) {
   return ledger;
 }
 
-Ledger Ledger::restore(const Stored& stored) {
+std::optional<Ledger> Ledger::restore(const Stored& stored) {
+  if (stored.snapshot.empty() && stored.ticks.empty()) return Ledger{};
   auto ledger = read(stored.snapshot);
-  if (!ledger) return {};
+  if (!ledger) return std::nullopt;
   for (const Buffer& bytes : stored.ticks) {
     const auto committed = decode<CommittedTick>(bytes);
     if (!committed || committed->tick < ledger->next || committed->tick >= kLastTick ||
         !ledger->apply(*committed))
-      return {};
+      return std::nullopt;
   }
-  return *std::move(ledger);
+  return ledger;
 }
 
 bool Ledger::apply(const CommittedTick& committed) {
@@ -40,6 +41,10 @@ bool Ledger::apply(const CommittedTick& committed) {
 }
 
 void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {
+  if (origin == kNoOrigin) {
+    const Buffer tagged = encode(fresh);  // Its tags are random, and all three routers have it.
+    origin = std::max<Origin>(XXH32(tagged.data(), tagged.size(), 0), kOriginOfOlderFormats + 1);
+  }
   generation = fresh;
   first = first_tick;
   next = first_tick;

@@ -17,11 +17,12 @@ struct Ledger {
   FrameNumber first = 0;  ///< The generation's first tick.
   FrameNumber next = 0;   ///< The first uncommitted tick.
   ScheduleState state;
+  Origin origin = kNoOrigin;
 
   /// Empty unless `bytes` is a well-formed ledger.
   static std::optional<Ledger> read(Bytes bytes);
-  /// What a disk holds. One that makes no sense counts as empty.
-  static Ledger restore(const Stored& stored);
+  /// What a disk holds. Empty if it makes no sense, which is damage. A new disk holds the default ledger.
+  static std::optional<Ledger> restore(const Stored& stored);
 
   /// The ticks between `next` and this one were empty. If a batch does not decode, it changes nothing and
   /// returns false: a router that passed over it would differ from one that could read it.

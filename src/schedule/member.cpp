@@ -4,16 +4,18 @@
 
 namespace framelock::schedule {
 
-Member::Member(MemberSetup setup, const Stored& disk)
+Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored)
     : setup_(std::move(setup)),
       self_(setup_.member),
-      membership_(self_, disk.roster, setup_.random),
-      archive_(self_, disk.roster),
-      ledger_(Ledger::restore(disk)),
+      found_damage_(!restored),
+      membership_(self_, disk.roster, setup_.random, setup_.rate),
+      archive_(self_, disk.roster, found_damage_ ? Custody::kLost : disk.custody),
+      ledger_(std::move(restored).value_or(Ledger{})),
       slots_(self_, ledger_.next) {}
 
 void Member::receive(MonoTime now, int from, const Report& report) {
-  if (report.from != from || report.to != self_ || from == self_ || !report.is_valid()) {
+  if (report.from != from || report.to != self_ || from == self_ || report.rate != setup_.rate ||
+      !report.is_valid()) {
     ++counters_.bad_reports;
     return;
   }
@@ -144,7 +146,8 @@ Standing Member::standing() const {
   Standing standing{.firm = archive_.roster_on_disk() == membership_.roster(),
                     .generation = ledger_.generation,
                     .next = ledger_.next,
-                    .used = ledger_.state.commands > 0};
+                    .used = ledger_.state.commands > 0,
+                    .custody = archive_.custody()};
   membership_.describe(standing);
   if (!joined()) return standing;
   standing.floor = floor_;

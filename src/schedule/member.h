@@ -21,6 +21,7 @@ struct MemberSetup {
   /// Asked, from within `poll`, for the batch with which to close this router's slot. It is not asked for a
   /// slot that has no chance. The batch may still lose: then the tick is committed without it.
   std::function<CommandBatch(FrameNumber tick)> batch_for;
+  Rate rate;  ///< The show file's. A cold start brings the schedule to it.
 };
 
 /// What the caller must do after a poll.
@@ -31,7 +32,7 @@ struct Effects {
 };
 
 struct MemberCounters {
-  std::uint64_t bad_reports = 0;  ///< Out of range, or from a router that orders the three differently.
+  std::uint64_t bad_reports = 0;  ///< Out of range, or from a router with another rate or order of the three.
   std::uint64_t joins = 0;
   std::uint64_t freezes = 0;
   std::uint64_t ledgers_loaded = 0;  ///< To catch up, when its peers no longer had the ticks.
@@ -40,7 +41,7 @@ struct MemberCounters {
 
 class Member {
  public:
-  Member(MemberSetup setup, const Stored& disk);
+  Member(MemberSetup setup, const Stored& disk) : Member(std::move(setup), disk, Ledger::restore(disk)) {}
 
   // Poll soon after each of these three.
 
@@ -55,6 +56,8 @@ class Member {
 
   /// In a generation. Otherwise `state()` is only an offer, and nothing may be aired or answered from it.
   bool joined() const { return !membership_.starting() && !replaced() && !stopped_; }
+  /// What its disk held made no sense, and counts as lost.
+  bool found_damage() const { return found_damage_; }
   /// A decided batch did not decode. It does nothing more, as if it had crashed.
   bool stopped() const { return stopped_; }
   /// Its state differs from one peer's, and the other is not there to say which is right. It still votes.
@@ -95,6 +98,8 @@ class Member {
   const MemberCounters& counters() const { return counters_; }
 
  private:
+  Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored);
+
   Standing standing() const;
   /// The ticks on which it may close, give up, promise and vote.
   TickRange voting_range() const { return {std::max(floor_ + 1, ledger_.next), ceiling_}; }
@@ -131,6 +136,7 @@ class Member {
 
   MemberSetup setup_;
   int self_;
+  bool found_damage_;
   Membership membership_;
   Archive archive_;
   Ledger ledger_;

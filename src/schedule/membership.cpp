@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "schedule/retime.h"
+
 namespace framelock::schedule {
 namespace {
 
@@ -21,8 +23,8 @@ int count_voters(std::initializer_list<const Standing*> routers) {
 
 }  // namespace
 
-Membership::Membership(int self, const Roster& on_disk, Random random)
-    : self_(self), random_(std::move(random)), roster_(on_disk) {
+Membership::Membership(int self, const Roster& on_disk, Random random, Rate rate)
+    : self_(self), random_(std::move(random)), rate_(rate), roster_(on_disk) {
   outbid(on_disk[self]);
 }
 
@@ -117,14 +119,20 @@ std::optional<Entry> Membership::cold_start(const Standing& mine, const Ledger& 
     offers[member] = member == self_ ? mine : replies_[member]->standing;
   const auto best = static_cast<int>(std::ranges::max_element(offers, less_advanced) - offers.begin());
   const auto empty_disks = std::ranges::count(offers, Generation{}, &Standing::generation);
-  needs_order_ = empty_disks == 2 && offers[best].used;
+  const bool any_lost = std::ranges::count(offers, Custody::kLost, &Standing::custody) > 0;
+  needs_order_ = (empty_disks >= 2 && any_lost) || (empty_disks == 2 && offers[best].used);
   if (needs_order_ && !ordered_) return std::nullopt;
 
+  auto entry = best == self_ ? Entry{offer} : load(*replies_[best], kNoTick);
+  if (!entry) return entry;
   // The median, so that one wrong clock neither darkens the show nor airs a frame again.
   std::ranges::sort(offers, {}, &Standing::first);
-  const FrameNumber first = std::max(*offers[1].first, std::ranges::max(offers, {}, &Standing::next).next);
-  auto entry = best == self_ ? Entry{offer} : load(*replies_[best], kNoTick);
-  if (entry) entry->ledger.begin(roster_, first);
+  FrameNumber first = *offers[1].first;
+  Ledger& ledger = entry->ledger;
+  if (ledger.state.rate != rate_)
+    retime(ledger, rate_, ledger.state.rate.frame_from(rate_.capture(first)) - 1);
+  first = std::max(first, ledger.next);
+  ledger.begin(roster_, first);
   return entry;
 }
 

@@ -19,7 +19,7 @@ struct Entry {
 /// Each of those rests only on peers that have saved the same roster as this router holds.
 class Membership {
  public:
-  Membership(int self, const Roster& on_disk, Random random);
+  Membership(int self, const Roster& on_disk, Random random, Rate rate);
 
   const Roster& roster() const { return roster_; }
   bool starting() const { return starting_; }
@@ -59,6 +59,7 @@ class Membership {
 
   int self_;
   Random random_;
+  Rate rate_;
   Roster roster_;
   bool starting_ = true;
   bool has_joined_ = false;

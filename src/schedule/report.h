@@ -23,6 +23,7 @@ struct Standing {
   Generation generation{};
   FrameNumber next = 0;
   bool used = false;
+  Custody custody = Custody::kKept;
 
   // Only while starting.
   bool wants_ledger = false;
@@ -47,6 +48,7 @@ struct Report {
   Id production{};
   std::uint8_t from = 0;  ///< Places, so that routers whose show files order them differently do not talk.
   std::uint8_t to = 0;
+  Rate rate;  ///< Nor do routers that count frames differently.
   Standing standing;
   FrameNumber ceiling = kNoTick;     ///< The recipient may vote up to here.
   std::uint32_t third_delay_us = 0;  ///< The sender's measure of the hop that the recipient cannot see.

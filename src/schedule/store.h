@@ -19,6 +19,7 @@ struct Save {
   Roster roster{};
   std::optional<Buffer> snapshot;  ///< An encoded Ledger. It replaces the last, and all ticks before these.
   std::vector<Buffer> ticks;       ///< Encoded CommittedTicks, to go after those already there.
+  Custody custody = Custody::kKept;
 };
 
 /// All that the saves so far add up to. The default value is an empty disk.
@@ -26,9 +27,11 @@ struct Stored {
   Roster roster{};
   Buffer snapshot;
   std::vector<Buffer> ticks;
+  Custody custody = Custody::kKept;
 
   void add(const Save& save) {
     roster = save.roster;
+    custody = save.custody;
     if (save.snapshot) {
       snapshot = *save.snapshot;
       ticks.clear();
@@ -36,13 +39,13 @@ struct Stored {
     ticks.insert(ticks.end(), save.ticks.begin(), save.ticks.end());
   }
 
+  /// The one save that an empty disk needs to hold this.
+  Save whole() const {
+    return {roster, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody};
+  }
+
   bool operator==(const Stored&) const = default;
 };
-
-/// Frame numbers at another rate are other times, so a change of rate begins a new schedule.
-inline Id store_key(const std::string& production, Rate rate) {
-  return id_of(production + " at " + rate.to_string());
-}
 
 /// One router's disk, for all its productions.
 class Store {

@@ -33,7 +33,7 @@ class Versions : public testing::Test, public Rig {
 TEST_F(Versions, APeerThatKeepsCallingRaisesAnAlarmThatNamesBothAndIsToldOurs) {
   for (int call = 0; call < 20; ++call) hear_v1(1);
   EXPECT_EQ(alarms(kRouter, "wire_version"),
-            "v1 speaks version 1 of the wire, and this node only version 3.");
+            "v1 speaks version 1 of the wire, and this node only version 4.");
   EXPECT_EQ(answers, std::vector(4, version_notice(id_of(kRouter))));
   world.run_for(6s);
   EXPECT_EQ(alarms(kRouter, "wire_version"), "");

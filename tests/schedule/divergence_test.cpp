@@ -145,11 +145,12 @@ TEST_F(Divergence, ABatchThatDoesNotDecodeStopsOnlyTheRouterThatCannotReadIt) {
   EXPECT_TRUE(is_well(1));
 }
 
-TEST(Ledger, ADiskWithABatchThatDoesNotDecodeCountsAsEmpty) {
+TEST(Ledger, ADiskWithABatchThatDoesNotDecodeIsDamagedAndNotEmpty) {
   Ledger ledger;
   ledger.begin({{{1, 1, 0}}}, 100);
   const CommittedTick tick{100, {Buffer{0xff}}};
-  EXPECT_EQ(Ledger::restore({.snapshot = encode(ledger), .ticks = {encode(tick)}}).generation, Generation{});
+  EXPECT_FALSE(Ledger::restore({.snapshot = encode(ledger), .ticks = {encode(tick)}}));
+  EXPECT_TRUE(Ledger::restore({}));
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ TEST_F(MemberTest, ALongBurstKeepsTheStoreAndItsWritesSmall) {
   run(40ms);
   EXPECT_EQ(cluster.checker().answers(), kPresses);
   EXPECT_LT((cluster.traffic().saved_bytes - before.saved_bytes) / kMembers / kPresses, 500);
-  EXPECT_EQ(encode(Ledger::restore(*process(0)->disk).state), encode(logic(0).state()));
+  EXPECT_EQ(encode(Ledger::restore(*process(0)->disk).value().state), encode(logic(0).state()));
 }
 
 TEST_F(MemberTest, AnIsolatedRouterCatchesUpAtOnceByLedger) {
@@ -129,6 +129,22 @@ TEST_F(MemberTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(on_time(member) && !logic(member).needs_order());
     EXPECT_TRUE(logic(member).state().answers.contains(cluster.pressed(take).key));
+  }
+}
+
+TEST_F(MemberTest, DisksThatMakeNoSenseWaitForAnOrderThroughRestarts) {
+  for (int member = 0; member < kMembers; ++member) process(member)->disk->snapshot.push_back(0);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    for (int member = 0; member < kMembers; ++member) replace(member, Stored(*process(member)->disk));
+    run(1s);
+    for (int member = 0; member < kMembers; ++member)
+      EXPECT_TRUE(logic(member).found_damage() && logic(member).needs_order() && !logic(member).joined());
+  }
+  logic(2).give_order();
+  run(400ms);
+  for (int member = 0; member < kMembers; ++member) {
+    EXPECT_TRUE(on_time(member));
+    EXPECT_EQ(process(member)->disk->custody, Custody::kKept);
   }
 }
 
@@ -202,6 +218,7 @@ TEST_F(MemberTest, ReportsThatMakeNoSenseAreCounted) {
   EXPECT_FALSE(rejected([](Report&) {}));
   EXPECT_TRUE(rejected([](Report& report) { report.from = 2; }));
   EXPECT_TRUE(rejected([](Report& report) { report.to = 2; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.rate = {25, 1}; }));
   EXPECT_TRUE(rejected([](Report& report) { report.ceiling = kForever; }));
   EXPECT_TRUE(rejected([](Report& report) { report.logs[0].push_back({.ticks = 0}); }));
   EXPECT_TRUE(rejected([](Report& report) { report.logs[0].push_back({.stance = {.voted = 3}}); }));

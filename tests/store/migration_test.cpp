@@ -25,9 +25,8 @@ std::vector<AsRun> log_in(const Scratch& store) {
 }
 
 void expect_whole(const Scratch& directory, const Show& show) {
-  const schedule::Stored stored =
-      SqliteStore(directory.path(), real_platform(), show).load(schedule::store_key("world", Rate{}));
-  const ScheduleState state = schedule::Ledger::restore(stored).state;
+  const schedule::Stored stored = SqliteStore(directory.path(), real_platform(), show).load(id_of("world"));
+  const ScheduleState state = schedule::Ledger::restore(stored).value().state;
   ASSERT_EQ(state.outputs.size(), 3);
   EXPECT_EQ(state.outputs.at(id_of("world/out1")).locked_by, "zoë");
   EXPECT_TRUE(state.outputs.at(id_of("world/out2")).cuts.rbegin()->second.exact);
@@ -53,8 +52,8 @@ TEST(Migration, SoundCanBeAddedToAnOldSchedule) {
   std::filesystem::copy(kFixture / "schedule.db", store.path());
   const ShowPtr show = load_show(kFixture / "show.toml");
   const ScheduleState before =
-      schedule::Ledger::restore(
-          SqliteStore(store.path(), real_platform(), *show).load(schedule::store_key("world", Rate{})))
+      schedule::Ledger::restore(SqliteStore(store.path(), real_platform(), *show).load(id_of("world")))
+          .value()
           .state;
   Changes declared;
   for (const auto& [id, output] : before.outputs)

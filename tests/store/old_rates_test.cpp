@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "io/store.h"
+#include "io/store_keys.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
 #include "support/scratch.h"
@@ -39,11 +40,11 @@ struct Upgraded {
 Upgraded upgrade(Rate was, Rate rate) {
   const Scratch store;
   std::filesystem::copy(kFixtures / "rich-show-1.0.0/schedule.db", store.path());
-  change_key(store.path() / "schedule.db", store_key("world", was));
+  change_key(store.path() / "schedule.db", old_store_key("world", was));
   Show show = *load_show(kFixtures / "release-1.0.0/show.toml");
   show.rate = rate;
-  const Stored stored = SqliteStore(store.path(), real_platform(), show).load(store_key("world", rate));
-  return {Ledger::restore(stored), AsRunFolder(store.path() / "as-run").read({}).entries};
+  const Stored stored = SqliteStore(store.path(), real_platform(), show).load(id_of("world"));
+  return {Ledger::restore(stored).value(), AsRunFolder(store.path() / "as-run").read({}).entries};
 }
 
 void expect_log_at(Rate rate, const std::vector<AsRun>& log) {

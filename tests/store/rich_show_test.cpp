@@ -27,7 +27,8 @@ class RichShow : public testing::Test {
  protected:
   RichShow() {
     std::filesystem::copy(kFixture / "schedule.db", scratch.path());
-    ledger = Ledger::restore(SqliteStore(scratch.path(), real_platform(), Show()).load(id_of("world at 50")));
+    ledger = Ledger::restore(SqliteStore(scratch.path(), real_platform(), Show()).load(id_of("world at 50")))
+                 .value();
   }
 
   Scratch scratch;

@@ -1,7 +1,10 @@
-// Commit 5b4627a ran a show with sound levels, and wrote this store of format 2. as-told.json is what its
-// desk answered, last showed and gave as the log. The routers were restarted halfway, so the snapshot and the
-// ticks after it each hold a salvo, a breakaway, bookings, a cancel, a refusal, previews, a lock and a
-// fallback.
+// Earlier commits ran a show with sound levels, and wrote these stores: 5b4627a of format 2, and d6471da of
+// format 3. as-told.json is what the desk answered, last showed and gave as the log. The routers were
+// restarted halfway, so the snapshot and the ticks after it each hold a salvo, a breakaway, bookings, a
+// cancel, a refusal, previews, a lock and a fallback.
+//
+// d6471da's also has takes of the preview, cancels by frame, an earlier show's schedule at 50 frames a
+// second, and rows that wait for a nearly full log.
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -12,13 +15,29 @@
 #include "schedule/fallback.h"
 #include "schedule/ledger.h"
 #include "support/scratch.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
 
 using nlohmann::json;
 
-const std::filesystem::path kFixture = SOURCE_DIR "/tests/store/fixtures/rich-show-5b4627a";
+struct SoundFixture {
+  const char* commit;
+  Rate rate;
+  std::size_t answers;
+};
+
+std::filesystem::path folder_of(const std::string& commit) {
+  return SOURCE_DIR "/tests/store/fixtures/rich-show-" + commit;
+}
+
+Show show_at(Rate rate) {
+  Show show;
+  show.rate = rate;
+  show.productions[id_of("p")].name = "p";
+  return show;
+}
 
 Sources sources_of(const json& shown, const char* layers, const char* sound_levels) {
   Sources ids;
@@ -29,20 +48,26 @@ Sources sources_of(const json& shown, const char* layers, const char* sound_leve
   return ids;
 }
 
-class SoundShow : public testing::Test {
+class SoundShow : public testing::TestWithParam<SoundFixture> {
  protected:
   SoundShow() {
-    std::filesystem::copy(kFixture, scratch.path(), std::filesystem::copy_options::recursive);
-    ledger = Ledger::restore(SqliteStore(scratch.path(), real_platform(), Show()).load(id_of("p at 50")));
+    std::filesystem::copy(folder_of(GetParam().commit), scratch.path(),
+                          std::filesystem::copy_options::recursive);
+    SqliteStore(scratch.path(), real_platform(), show_at(GetParam().rate)).load({});
+    SqliteStore migrated(scratch.path(), real_platform(), Show());
+    ledger = Ledger::restore(migrated.load(id_of("p"))).value();
+    parked = migrated.load(id_of("unsaved as-run rows"));
   }
 
+  Stored parked;
   Scratch scratch;
   Ledger ledger;
-  json told = json::parse(std::ifstream(kFixture / "as-told.json"));
+  json told = json::parse(std::ifstream(folder_of(GetParam().commit) / "as-told.json"));
 };
 
-TEST_F(SoundShow, HasEveryAnswerThatWasGiven) {
-  ASSERT_EQ(told["answers"].size(), 18);
+TEST_P(SoundShow, HasEveryAnswerThatWasGiven) {
+  ASSERT_EQ(told["answers"].size(), GetParam().answers);
+  EXPECT_EQ(ledger.state.rate, GetParam().rate);
   for (const json& given : told["answers"]) {
     const auto held = ledger.state.answers.lower_bound({{given["sender"], given["sequence"]}});
     ASSERT_NE(held, ledger.state.answers.end());
@@ -52,7 +77,7 @@ TEST_F(SoundShow, HasEveryAnswerThatWasGiven) {
   }
 }
 
-TEST_F(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
+TEST_P(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
   const View view = view_of(ledger.state, ledger.next);
   for (const json& shown : told["outputs"]) {
     const OutputView& output = view.outputs.at(id_of(shown["name"].get<std::string>()));
@@ -72,9 +97,28 @@ TEST_F(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
   EXPECT_EQ(stands_in_for(view.outputs.at(id_of("p/clean")).cuts.rbegin()->second, 0), id_of("v2/cam1"));
 }
 
-TEST_F(SoundShow, HasTheLogThatWasGiven) {
-  const auto log = AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries;
-  EXPECT_EQ(json::parse(as_run_json(log, ""))["cuts"], told["cuts"]);
+TEST_P(SoundShow, HasTheLogThatWasGiven) {
+  std::map<AsRunPlace, AsRun> rows;
+  for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({}).entries) add_entry(rows, std::move(row));
+  if (!parked.snapshot.empty()) parked.ticks.push_back(parked.snapshot);
+  for (const Buffer& list : parked.ticks) {
+    const auto waiting = decode<std::vector<AsRun>>(list).value();
+    for (const AsRun& row : waiting) add_entry(rows, row);
+  }
+  EXPECT_EQ(json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"],
+            told["cuts"]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, SoundShow,
+                         testing::Values(SoundFixture{"5b4627a", {50, 1}, 18},
+                                         SoundFixture{"d6471da", {25, 1}, 26}),
+                         [](const auto& each) { return each.param.commit; });
+
+TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {
+  const Scratch scratch;
+  std::filesystem::copy(folder_of("d6471da") / "schedule.db", scratch.path());
+  const Stored stored = SqliteStore(scratch.path(), real_platform(), show_at({30, 1})).load(id_of("p"));
+  EXPECT_EQ(Ledger::restore(stored).value().state.rate, (Rate{25, 1}));
 }
 
 }  // namespace

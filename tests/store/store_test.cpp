@@ -103,7 +103,7 @@ TEST_F(StoreTest, RefusesAnUnknownVersionAndLeavesItAlone) {
   edit("PRAGMA user_version = 99");
   EXPECT_THAT([&] { reopen(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("schedule.db: it has format version 99")));
-  edit("PRAGMA user_version = 2");
+  edit(("PRAGMA user_version = " + std::to_string(kStoreVersion)).c_str());
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
 }
@@ -119,6 +119,28 @@ TEST_F(StoreTest, AMissingRecordMakesItAnEmptyDiskWithAnAlarm) {
   EXPECT_THAT(alarms(), IsEmpty());
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, ADamagedFileCountsAsLostUntilTheScheduleIsSavedAgain) {
+  save(kWorld, save_of(1, true));
+  edit("DELETE FROM records WHERE position = 2");
+  Show show;
+  show.productions[kWorld];
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    store.emplace(directory, faults, show);
+    EXPECT_EQ(store->load(kWorld).custody, schedule::Custody::kLost);
+    if (restarts == 1) save(kOther, {});
+  }
+  save(kWorld, save_of(2, true));
+  store.emplace(directory, faults, show);
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, RecordsOfAnOlderFormatThatMakeNoSenseAreDamage) {
+  save(kWorld, save_of(1, true));
+  edit("PRAGMA user_version = 3");
+  reopen();
+  EXPECT_THAT(alarms(), ElementsAre("store_corrupt"));
 }
 
 TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {

@@ -15,7 +15,7 @@ constexpr Duration kStalledAfter = 200ms;
 /// A schedule that is further ahead of the air than this was committed by clocks that were wrong.
 constexpr Duration kFurthestAhead = kMaxLead + 3s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
-constexpr Duration kDivergedAlarmLasts = 10min;
+constexpr Duration kMendedAlarmLasts = 10min;
 
 }  // namespace
 
@@ -23,11 +23,10 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
                                    Id production, int place)
     : node_(node),
       id_(production),
-      store_key_(store_key(node.show(), production)),
       place_(place),
       member_({production, place, [&node] { return node.host().random(); },
-               [this](FrameNumber tick) { return batch_for(tick); }},
-              store.load(store_key_)),
+               [this](FrameNumber tick) { return batch_for(tick); }, node.show().rate},
+              store.load(production)),
       saver_(store, node.host().port(kControlThread)),
       cold_takes_(node, outlook, member_, place),
       commands_(node, outlook, member_, leasing_, cold_takes_),
@@ -78,6 +77,7 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
 
 MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
+  if (!first_poll_) first_poll_ = now;
   slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
@@ -89,8 +89,8 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
     node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
   }
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
-    diverged_alarm_until_ = now + kDivergedAlarmLasts;
-  if (effects.save) saver_.start(store_key_, std::move(*effects.save));
+    diverged_alarm_until_ = now + kMendedAlarmLasts;
+  if (effects.save) saver_.start(id_, std::move(*effects.save));
 
   update_cut_list(commands_.settle(now));
   if (member_.joined() && node_.timebase().locked)
@@ -137,7 +137,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
-    if (needs_declaring(member_.state(), place_, outputs_) || member_.state().rate != node_.show().rate) {
+    if (needs_declaring(member_.state(), place_, outputs_)) {
       batch.declaration = {
           outputs_,
           first_cold_frame(node_, now_, *production_, outputs_, {node_.timebase().show(now_ + lead())}),
@@ -224,6 +224,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
+  }
+  if (member_.found_damage() && now < first_poll_.value_or(now) + kMendedAlarmLasts) {
+    status.alarm(
+        "store_corrupt", name,
+        "The stored schedule made no sense, so this router counts it as lost, and needs its peers'.");
   }
   if (member_.stopped()) {
     status.alarm("schedule_unreadable", name,

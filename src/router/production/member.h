@@ -58,7 +58,6 @@ class ProductionMember {
 
   Node& node_;
   Id id_;
-  Id store_key_;
   int place_;
   schedule::Member member_;
   Saver saver_;
@@ -84,6 +83,7 @@ class ProductionMember {
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
+  std::optional<MonoTime> first_poll_;
 
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;

@@ -5,14 +5,9 @@
 #include <utility>
 
 #include "schedule/store.h"
-#include "show/show.h"
 #include "wire/port.h"
 
 namespace framelock {
-
-inline Id store_key(const Show& show, Id production) {
-  return schedule::store_key(show.name_of(production), show.rate);
-}
 
 /// One save at a time, whose end wakes the control thread. It may be destroyed with a save under way.
 class Saver {

@@ -48,7 +48,7 @@ Disk FaultInjector::spoiled_disk(int member) {
   if (chance_.happens(1.0 / 3)) return std::make_shared<Stored>();
   if (chance_.happens(0.5)) return std::make_shared<Stored>(pick(chance_, past));
   return std::make_shared<Stored>(std::ranges::max(past, {}, [](const Stored& disk) {
-    const Ledger ledger = Ledger::restore(disk);
+    const Ledger ledger = Ledger::restore(disk).value();
     return std::pair(ledger.generation, ledger.next);
   }));
 }

@@ -1,0 +1,36 @@
+#include "schedule/retime.h"
+
+#include <utility>
+
+namespace framelock::schedule {
+
+std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
+  ScheduleState& state = ledger.state;
+  const Rate was = std::exchange(state.rate, rate);
+  const auto renumber = [&](auto&... frames) {
+    const FrameNumber end = was.frame_at(kEndOfTime);
+    ((frames = frames > 0 && frames < end ? rate.frame_from(was.capture(frames)) : frames), ...);
+  };
+  std::map<Id, Cuts> past_cuts;
+  for (auto& [id, output] : state.outputs) {
+    for (const auto& [old_frame, cut] : std::exchange(output.cuts, {})) {
+      if (old_frame <= past) {
+        if (old_frame > 0) past_cuts[id][old_frame] = cut;
+        output.cuts[0] = cut;
+        continue;
+      }
+      FrameNumber frame = old_frame;
+      renumber(frame);
+      while (!output.cuts.try_emplace(frame, cut).second) ++frame;  // Two may meet at a slower rate.
+    }
+    for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
+    for (auto& [sender, last] : output.last_takes) renumber(last.frame);
+    renumber(output.warm_from, output.first_frame);
+  }
+  for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
+  if (state.leases.unlisted_at) renumber(*state.leases.unlisted_at);
+  renumber(ledger.first, ledger.next, state.changed, state.remembers);
+  return past_cuts;
+}
+
+}  // namespace framelock::schedule
