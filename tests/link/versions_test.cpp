@@ -40,8 +40,8 @@ TEST_F(Versions, APeerThatKeepsCallingRaisesAnAlarmThatNamesBothAndIsToldOurs) {
 }
 
 TEST_F(Versions, ANoticeRaisesTheAlarmTooAndIsNotAnswered) {
-  for (int call = 0; call < 20; ++call) hear_v1(4, version_notice({}));
-  EXPECT_THAT(alarms(kRouter, "wire_version"), HasSubstr("v1 speaks version 4"));
+  for (int call = 0; call < 20; ++call) hear_v1(5, version_notice({}));
+  EXPECT_THAT(alarms(kRouter, "wire_version"), HasSubstr("v1 speaks version 5"));
   EXPECT_TRUE(answers.empty());
 }
 
