@@ -16,17 +16,18 @@ constexpr std::uint8_t kFirstField = 0x80;
 constexpr std::uint8_t kSecondField = 0xc0;
 constexpr int kMaxCount = 255;
 
-/// An ANC packet is 32 bits of its place, and then words of 10 bits: DID, SDID, the count of user words,
-/// those, and a checksum. It is padded to 32 bits.
+/// The ANC packet at the front of `data`. Empty if that is too short. One is 32 bits of its place, and then
+/// words of 10 bits: DID, SDID, the count of user words, those, and a checksum. It is padded to 32 bits.
+Bytes front_packet(Bytes data) {
+  if (data.size() < 8) return {};
+  const std::size_t words = 4 + (load<4>(data, 4) >> 2 & 0xff);
+  const std::size_t bytes = 4 + (10 * words + 31) / 32 * 4;
+  return bytes <= data.size() ? data.first(bytes) : Bytes();
+}
+
 bool holds_packets(Bytes data, int count) {
-  for (; count > 0; --count) {
-    if (data.size() < 8) return false;
-    const std::size_t words = 4 + (load<4>(data, 4) >> 2 & 0xff);
-    const std::size_t bytes = 4 + (10 * words + 31) / 32 * 4;
-    if (bytes > data.size()) return false;
-    data = data.subspan(bytes);
-  }
-  return data.empty();
+  for (; count > 0 && !front_packet(data).empty(); --count) data = data.subspan(front_packet(data).size());
+  return count == 0 && data.empty();
 }
 
 /// The payload at the front of `bytes`, by its own length. Empty if they are too few.
@@ -59,19 +60,21 @@ Buffer join(Payloads payloads) {
   Buffer grain(kEmptyData.begin(), kEmptyData.end());
   std::size_t last = 0;
   for (const Bytes payload : payloads) {
-    const Bytes data = front(payload).subspan(kHeaderBytes);
-    if (data.empty()) continue;
     const auto field = field_of(payload);
-    const bool is_new_field = grain[last + kCountAt] > 0 && field != field_of(Bytes(grain).subspan(last));
-    if (is_new_field || grain.size() - last + data.size() > kMaxPayloadBytes ||
-        grain[last + kCountAt] + payload[kCountAt] > kMaxCount) {
-      last = grain.size();
-      append(grain, kEmptyData);
+    for (Bytes rest = front(payload).subspan(kHeaderBytes); !rest.empty();) {
+      const Bytes packet = front_packet(rest);
+      rest = rest.subspan(packet.size());
+      const bool is_new_field = grain[last + kCountAt] > 0 && field != field_of(Bytes(grain).subspan(last));
+      if (is_new_field || grain.size() - last + packet.size() > kMaxPayloadBytes ||
+          grain[last + kCountAt] == kMaxCount) {
+        last = grain.size();
+        append(grain, kEmptyData);
+      }
+      if (field) mark_field(MutableBytes(grain).subspan(last), *field);
+      append(grain, packet);
+      ++grain[last + kCountAt];
+      store<2>(grain, last + kLengthAt, grain.size() - last - kHeaderBytes);
     }
-    if (field) mark_field(MutableBytes(grain).subspan(last), *field);
-    append(grain, data);
-    grain[last + kCountAt] += payload[kCountAt];
-    store<2>(grain, last + kLengthAt, grain.size() - last - kHeaderBytes);
   }
   return grain;
 }

@@ -8,14 +8,23 @@
 #include "rtp/media_clock.h"
 
 namespace framelock::rtp {
+namespace {
+
+double frames_between(Rate rate, std::uint32_t from, std::uint32_t to) {
+  return to_seconds(span_of(ticks_between(from, to))) * rate.per_second();
+}
+
+}  // namespace
 
 bool DataFeed::add(const Packet& packet) {
   if (Mismatch mismatch = ancillary::check(packet.payload)) {
     note(Findings::Cause::kFormat, std::move(*mismatch));
     return false;
   }
-  const auto field = ancillary::field_of(packet.payload);
+  const auto field = field_of(packet);
   const std::uint32_t timestamp = field == 1 ? frame_of_second_field(packet.timestamp) : packet.timestamp;
+  marks_early_ |= frame_.marker && timestamp == frame_.timestamp &&
+                  static_cast<std::int16_t>(packet.sequence - last_) > 0;
   if (std::ranges::count(closed_, timestamp) > 0) return false;
   if (!payloads_.empty() && timestamp != frame_.timestamp) close();
   if (payloads_.empty()) {
@@ -26,10 +35,24 @@ bool DataFeed::add(const Packet& packet) {
   if (payloads_.size() == kMaxPackets ||
       !payloads_.try_emplace(place, packet.payload.begin(), packet.payload.end()).second)
     return false;
-  if (place == payloads_.rbegin()->first) frame_.marker = packet.marker && field != 0;
+  if (field == 1) ancillary::mark_field(payloads_.at(place), 1);
+  if (place == payloads_.rbegin()->first) {
+    frame_.marker = packet.marker && field != 0;
+    last_ = packet.sequence;
+  }
   if (const auto ntp = packet.ntp(ntp_extension_)) frame_.ntp = ntp;
-  if (frame_.marker && has_no_hole()) close();
+  // Nothing says where a sender's very first frame begins, so that one waits.
+  if (frame_.marker && !marks_early_ && first_ && has_no_hole()) close();
   return true;
+}
+
+/// A packet need not name its field (RFC 8331). Then one that is stamped between two frames is of the second.
+std::optional<int> DataFeed::field_of(const Packet& packet) const {
+  constexpr double kNearHalf = 0.01;
+  if (!is_interlaced_) return std::nullopt;
+  if (const auto named = ancillary::field_of(packet.payload)) return named;
+  const double frames = frames_between(rate_, owner_.frame_timestamp(), packet.timestamp);
+  return std::abs(frames - std::floor(frames) - 0.5) < kNearHalf ? std::optional(1) : std::nullopt;
 }
 
 /// Its first field's timestamp. Senders round the half period either way, or leave it out.
@@ -38,12 +61,8 @@ std::uint32_t DataFeed::frame_of_second_field(std::uint32_t timestamp) const {
   return timestamp - frame_.timestamp <= half + 1 ? frame_.timestamp : timestamp - half;
 }
 
-MonoTime DataFeed::poll() {
-  // It is counted from the latest packet, since a frame's may be spread over its period.
-  const MonoTime due = heard_at + rate_.period();
-  if (!payloads_.empty() && owner_.now() >= due) close();
-  return payloads_.empty() ? kNever : due;
-}
+/// It is counted from the latest packet, since a frame's may be spread over its period.
+MonoTime DataFeed::due() const { return payloads_.empty() ? kNever : heard_at + rate_.period(); }
 
 bool DataFeed::has_no_hole() const {
   const int lowest = payloads_.begin()->first;
@@ -56,7 +75,7 @@ void DataFeed::close() {
   std::vector<Bytes> payloads;
   for (const auto& [place, payload] : payloads_) payloads.emplace_back(payload);
   const Buffer grain = ancillary::join(payloads);
-  first_ = static_cast<std::uint16_t>(origin_ + payloads_.rbegin()->first + 1);
+  first_ = static_cast<std::uint16_t>(last_ + 1);
   payloads_.clear();
   closed_.push_back(frame_.timestamp);
   whole_at = owner_.now();
@@ -67,11 +86,15 @@ void DataFeed::close() {
   drop("format");
 }
 
-std::optional<FrameNumber> PictureClock::number(Rate rate, const Sighting& data) const {
+std::optional<FrameNumber> PictureClock::number(Rate rate, const Sighting& data,
+                                                const std::optional<Cadence>& twins) const {
   constexpr Duration kNear = 200ms;
-  if (!last_) return std::nullopt;
-  const Duration since = span_of(ticks_between(last_->first, data.timestamp));
-  const FrameNumber frame = last_->second + std::llround(to_seconds(since) * rate.per_second());
+  const bool has_pictures =
+      last_ && std::chrono::abs(span_of(ticks_between(last_->timestamp, data.timestamp))) <= kNear;
+  std::optional<Cadence> cadence = has_pictures || !twins ? last_ : twins;
+  if (!cadence) return std::nullopt;
+  cadence->count += std::llround(frames_between(rate, cadence->timestamp, data.timestamp));
+  const FrameNumber frame = cadence->frame();
   return std::abs(frame - data.frame) <= rate.frames_in(kNear) ? std::optional(frame) : std::nullopt;
 }
 

@@ -25,6 +25,8 @@ class Feed {
    public:
     virtual MonoTime now() const = 0;
     virtual const Timebase& timebase() const = 0;
+    /// A timestamp on which one of the camera's frames begins.
+    virtual std::uint32_t frame_timestamp() const = 0;
     virtual bool is_held_by(const Sender& sender) const = 0;
     /// The sender has made a whole frame that fits. True if it holds the input.
     virtual bool claim(const Sender& sender) = 0;
@@ -54,8 +56,9 @@ class Feed {
 
   /// False if the packet is of no use.
   virtual bool add(const Packet& packet) = 0;
-  /// Ends any wait for a packet that is over, and returns when the next will be.
-  virtual MonoTime poll() { return kNever; }
+  /// When it will have waited long enough for a packet, and `give_up` is to be called.
+  virtual MonoTime due() const { return kNever; }
+  virtual void give_up() {}
 
   Numberer numberer;
   Findings findings;

@@ -120,10 +120,12 @@ class Reader final : public ServiceLoop {
     }
   }
 
-  void read(Stream& stream, std::size_t leg) {
+  /// Returns the arrival of the last packet that it read if more may wait, and otherwise kNever.
+  MonoTime read(Stream& stream, std::size_t leg) {
     const Timebase timebase = *timebase_.get();
+    MonoTime arrival;
     const auto take = [&](const Batch& batch, Duration age) {
-      const MonoTime arrival = clock().now() - age;
+      arrival = clock().now() - age;
       batch.for_each_packet(
           [&](Bytes packet) { stream.input->receive(arrival, timebase, batch.peer, packet, leg); });
     };
@@ -132,6 +134,17 @@ class Reader final : public ServiceLoop {
       ++reads;
     has_read_ = true;
     is_pressed_ = is_pressed_ || reads == kMaxReads;
+    return reads == kMaxReads ? arrival : kNever;
+  }
+
+  /// The thread may have stood still since it last read, so what is awaited may lie in a socket.
+  MonoTime end_waits(MonoTime now, Stream& stream) {
+    if (const MonoTime due = stream.input->due(); due > now) return due;
+    MonoTime read_until = now;
+    for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
+      if (stream.legs.at(leg).socket) read_until = std::min(read_until, read(stream, leg));
+    }
+    return stream.input->poll(read_until);
   }
 
   /// A frame that leaves in slices has no time to spare, so its last packets are read as they come.
@@ -148,10 +161,17 @@ class Reader final : public ServiceLoop {
 
   std::optional<FrameNumber> agree(Key key, const Sighting& picture) {
     Stream* const data = lookup(streams_, Key(key.first, Use::kData));
-    auto frame = key.second == Use::kData ? data->pictures.number(show().rate, picture) : std::nullopt;
+    std::optional<FrameNumber> frame;
+    if (key.second == Use::kData) {
+      const Stream* const pictures = lookup(streams_, Key(key.first, Use::kPicture));
+      frame = data->pictures.number(show().rate, picture,
+                                    pictures != nullptr ? pictures->pairing->twins_cadence() : std::nullopt);
+    }
     if (!frame) frame = streams_.at(key).pairing->number(picture);
-    if (frame && data != nullptr && key.second == Use::kPicture)
+    if (frame && data != nullptr && key.second == Use::kPicture) {
       data->pictures.note(picture.timestamp, *frame);
+      data->input->note_picture(picture.timestamp);
+    }
     return frame;
   }
 
@@ -173,9 +193,7 @@ class Reader final : public ServiceLoop {
       round_began_ = clock().now();
     }
     MonoTime next = kNever;
-    for (auto& [key, stream] : streams_) {
-      if (key.second == Use::kData) next = std::min(next, stream.input->poll(now));
-    }
+    for (auto& [key, stream] : streams_) next = std::min(next, end_waits(now, stream));
     return next;
   }
 

@@ -78,13 +78,28 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
   }
 }
 
+MonoTime Input::due(const Sender& sender, const Feed& feed) const {
+  if (feed.due() == kNever || !lock_.remembers(sender)) return kNever;
+  return feed.due() + (merger_ ? LegAligner::kPatience : 0s);
+}
+
+MonoTime Input::due() const {
+  MonoTime next = aligner_ ? aligner_->due() : kNever;
+  for (const auto& [sender, feed] : feeds_) next = std::min(next, due(sender, *feed));
+  return next;
+}
+
 MonoTime Input::poll(MonoTime now) {
   now_ = now;
-  MonoTime next = aligner_ ? aligner_->poll(now) : kNever;
+  if (aligner_) aligner_->poll(now);
   for (auto& [sender, feed] : feeds_) {
-    if (lock_.remembers(sender)) next = std::min(next, feed->poll());
+    if (due(sender, *feed) <= now) feed->give_up();
   }
-  return next;
+  return due();
+}
+
+std::uint32_t Input::frame_timestamp() const {
+  return picture_timestamp_.value_or(timestamp_of(rate_, rate_.frame_at(timebase_.show(now_))));
 }
 
 void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
@@ -102,7 +117,11 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
     leg_heard_at_.at(leg) = now_;
     if (std::exchange(aligned_, sender) != sender || !aligner_) {
       aligner_.emplace(rate_.period(), clock_rate_of(setting_.format),
-                       [this](const Packet& next) { take(aligned_, next); });
+                       [this](MonoTime arrival, const Packet& next) {
+                         // After a stop, what fills a hole may be older than what waited behind it.
+                         now_ = std::max(now_, arrival);
+                         take(aligned_, next);
+                       });
     }
     aligner_->add(now_, leg, packet, is_first_copy);
   } else if (is_first_copy) {
@@ -142,7 +161,7 @@ std::unique_ptr<Feed> Input::new_feed(Feed::Setup setup) const {
     return std::make_unique<VideoFeed>(std::move(setup), *video, ntp, use_ == Use::kPicture);
   if (const auto* sound = std::get_if<SoundFormat>(&setting_.format))
     return std::make_unique<SoundFeed>(std::move(setup), *sound, setting_.timing, ntp);
-  return std::make_unique<DataFeed>(std::move(setup), ntp);
+  return std::make_unique<DataFeed>(std::move(setup), std::get<AncillaryFormat>(setting_.format), ntp);
 }
 
 Numberer Input::new_numberer() const {

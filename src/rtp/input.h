@@ -28,8 +28,13 @@ class Input final : Feed::Owner {
 
   void receive(MonoTime now, const Timebase& timebase, const Address& from, Bytes datagram,
                std::size_t leg = 0);
-  /// As Feed::poll.
+  /// When a wait for a packet is over.
+  MonoTime due() const;
+  /// Ends the waits that are over, and returns `due`. Every leg must have been read up to `now`, or a packet
+  /// that came in time would count as lost.
   MonoTime poll(MonoTime now);
+  /// Tells an input of data where its camera's frames begin. Until then they are on the show's grid.
+  void note_picture(std::uint32_t timestamp) { picture_timestamp_ = timestamp; }
   /// The camera keeps its sender, unless the setting names another or has a new address.
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
@@ -55,6 +60,7 @@ class Input final : Feed::Owner {
 
   MonoTime now() const override { return now_; }
   const Timebase& timebase() const override { return timebase_; }
+  std::uint32_t frame_timestamp() const override;
   bool is_held_by(const Sender& sender) const override { return sender == lock_.holder(); }
   bool claim(const Sender& sender) override { return lock_.deliver(now_, sender); }
   std::optional<FrameNumber> agree(const Sighting& sighting) override {
@@ -67,6 +73,7 @@ class Input final : Feed::Owner {
 
   void merge(std::size_t leg, const Address& from, const Packet& packet);
   void take(const Sender& sender, const Packet& packet);
+  MonoTime due(const Sender& sender, const Feed& feed) const;
   Feed& feed_of(const Sender& sender);
   std::unique_ptr<Feed> new_feed(Feed::Setup setup) const;
   Numberer new_numberer() const;
@@ -100,6 +107,7 @@ class Input final : Feed::Owner {
   Address stranger_;
   FrameNumber last_frame_ = 0;
   std::uint32_t last_timestamp_ = 0;
+  std::optional<std::uint32_t> picture_timestamp_;
   std::size_t last_bytes_ = 0;
   Duration latency_{};
   Counters counters_;

@@ -5,28 +5,38 @@
 namespace framelock::rtp {
 
 void LegAligner::add(MonoTime now, std::size_t leg, const Packet& packet, bool is_first_copy) {
+  constexpr int kMostMisorder = 100;  // RFC 3550, appendix A.1.
   latest_.at(leg) = packet;
-  if (!next_) next_ = packet.sequence;
-  if (is_first_copy) {
-    const int hole = ahead(packet.sequence);
-    if (hole == 0) {
-      filled_at_ = now;
-      hand_on(leg, packet);
-    } else if (hole < 0 || !held_.try_emplace(*next_ + hole, Held{now, leg, StoredPacket(packet)}).second) {
-      sink_(packet);
-    }
+  if (!is_first_copy) return;
+  // The other leg may be far behind, but the one on air goes back so far only if the encoder has restarted.
+  if (!next_ || (leg == running_on_ && ahead(packet.sequence) < -kMostMisorder)) {
+    while (!held_.empty()) hand_on_first();
+    next_ = packet.sequence;
   }
-  poll(now);
+  const int hole = ahead(packet.sequence);
+  if (hole == 0) {
+    filled_at_ = now;
+    hand_on(now, leg, packet);
+  } else if (hole < 0 || !held_.try_emplace(*next_ + hole, Held{now, leg, StoredPacket(packet)}).second) {
+    sink_(now, packet);
+  }
+  while (!held_.empty() && (held_.begin()->first == next_ || held_.size() >= kMaxHeld)) hand_on_first();
 }
 
-MonoTime LegAligner::poll(MonoTime now) {
-  for (; !held_.empty(); held_.erase(held_.begin())) {
-    const auto& [sequence, first] = *held_.begin();
-    const MonoTime due = std::max(first.arrival, filled_at_) + kPatience;
-    if (sequence != next_ && now < due && held_.size() < kMaxHeld && may_be_filled(first)) return due;
-    hand_on(first.leg, first.packet.view());
-  }
-  return kNever;
+MonoTime LegAligner::due() const {
+  if (held_.empty()) return kNever;
+  const auto& [sequence, first] = *held_.begin();
+  if (sequence == next_ || !may_be_filled(first)) return MonoTime::min();
+  return std::max(first.arrival, filled_at_) + kPatience;
+}
+
+void LegAligner::poll(MonoTime now) {
+  while (due() <= now) hand_on_first();
+}
+
+void LegAligner::hand_on_first() {
+  const auto first = held_.extract(held_.begin());
+  hand_on(first.mapped().arrival, first.mapped().leg, first.mapped().packet.view());
 }
 
 bool LegAligner::may_be_filled(const Held& after) const {
@@ -37,10 +47,10 @@ bool LegAligner::may_be_filled(const Held& after) const {
   return running_on_ != after.leg || skew <= kPatience + period_;
 }
 
-void LegAligner::hand_on(std::size_t leg, const Packet& packet) {
+void LegAligner::hand_on(MonoTime arrival, std::size_t leg, const Packet& packet) {
   next_ = next_.value() + ahead(packet.sequence) + 1;
   running_on_ = leg;
-  sink_(packet);
+  sink_(arrival, packet);
 }
 
 }  // namespace framelock::rtp

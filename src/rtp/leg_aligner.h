@@ -17,15 +17,18 @@ class LegAligner {
   static constexpr Duration kPatience = 50ms;
   static constexpr std::size_t kMaxHeld = 1 << 14;
 
-  using Sink = std::function<void(const Packet&)>;
+  using Sink = std::function<void(MonoTime arrival, const Packet&)>;
 
   LegAligner(Duration period, std::int64_t clock_rate, Sink sink)
       : period_(period), clock_rate_(clock_rate), sink_(std::move(sink)) {}
 
-  /// For each of one sender's packets, on either leg.
+  /// For each of one sender's packets, on either leg. It gives no hole up, since the other leg's socket may
+  /// hold what fills it.
   void add(MonoTime now, std::size_t leg, const Packet& packet, bool is_first_copy);
-  /// Ends any wait that is over, and returns when the next will be.
-  MonoTime poll(MonoTime now);
+  /// When the first hole is to be given up.
+  MonoTime due() const;
+  /// Gives up the holes that are due. Both legs must have been read up to `now`.
+  void poll(MonoTime now);
 
  private:
   struct Held {
@@ -34,8 +37,9 @@ class LegAligner {
     StoredPacket packet;
   };
 
+  void hand_on_first();
   bool may_be_filled(const Held& after) const;
-  void hand_on(std::size_t leg, const Packet& packet);
+  void hand_on(MonoTime arrival, std::size_t leg, const Packet& packet);
   int ahead(std::uint16_t sequence) const {
     return static_cast<std::int16_t>(sequence - next_.value_or(sequence));
   }

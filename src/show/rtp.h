@@ -39,7 +39,7 @@ struct SecondLeg {
 
 /// ST 2110-40.
 struct AncillaryFormat {
-  int fields = 1;  ///< Of an output's pictures. Data that comes in names its own field.
+  int fields = 1;  ///< Of the pictures that it goes with.
 
   static std::string to_string() { return "ancillary data"; }
   bool operator==(const AncillaryFormat&) const = default;

@@ -131,7 +131,10 @@ void read_camera_sound(Draft& draft, const Setting& table, const Setting& venue,
   }
   if (const Setting data = table["data"]) {
     const Id id = draft.claim(camera.name + "/data", first_name + "/data", data);
-    camera.data = {id, read_rtp_input(draft, data, venue, like_picture(&camera, AncillaryFormat{}))};
+    const auto* const source = std::get_if<RtpSource>(&camera.source);
+    const AncillaryFormat format{source != nullptr ? std::get<VideoFormat>(source->picture.format).fields()
+                                                   : 1};
+    camera.data = {id, read_rtp_input(draft, data, venue, like_picture(&camera, format))};
     draft.show.flows[id] = {id,           camera.id, Essence::kData,
                             camera.venue, kDataMbps, draft.show.flows.at(camera.id).intake};
   }

@@ -33,6 +33,9 @@ class Pairing {
   /// The number of a frame that has one timestamp. Empty if it must be left to the twin.
   virtual std::optional<FrameNumber> number(const Sighting& sighting) { return sighting.frame; }
 
+  /// How the twin numbers the stream, if it has it.
+  virtual std::optional<Cadence> twins_cadence() const { return std::nullopt; }
+
   virtual Guidance guide(const Sighting& sighting) {
     if (!sighting.captured) return {};
     return {ClockTie{sighting.timestamp, *sighting.captured, sighting.drift}};

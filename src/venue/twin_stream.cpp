@@ -33,6 +33,7 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   if (twins == nullptr || standing.is_gone || is_wild(*twins)) return;
   twins_ = *twins;
   twins_ssrc_ = twins->ssrc;
+  unreported_since_.reset();
   twins_tie_ = twins->tie;
   twins_tie_said_ = standing.twin_said;
   tally_.compare(standing.routers_said, twins->receipts);
@@ -50,7 +51,8 @@ const TwinReport* TwinStream::leads_report(ShowTime now) const {
 
 /// Data may come too seldom to be compared first, and a frame of it that has lost a packet still goes on.
 bool TwinStream::has_same_packets() const {
-  if (essence_ == Essence::kData) return twins_ssrc_.value_or(ssrc_) == ssrc_;
+  // A twin that has lost its feed never hears of the inserter's restart.
+  if (essence_ == Essence::kData) return twins_ssrc_.value_or(ssrc_) == ssrc_ || twins_ssrc_ == shared_ssrc_;
   return twins_ssrc_ == ssrc_ && tally_.are_alike().value_or(false);
 }
 
@@ -59,7 +61,9 @@ void TwinStream::see(ShowTime now, std::uint32_t ssrc, bool is_free) {
     run_ = {now, now, TwinNumberer(rate_)};
     ++revision_;
   }
+  if (twins_ssrc_ == ssrc_) shared_ssrc_ = ssrc_;
   if (std::exchange(ssrc_, ssrc) != ssrc) ++revision_;
+  unreported_since_ = unreported_since_.value_or(now);
   if (standing_.is_alone) {
     if (!run_.leads) claim(now, 0s);
   } else if (has_news(now)) {
@@ -93,8 +97,8 @@ void TwinStream::settle_lead(ShowTime now, bool is_free) {
   // A free stream's timing rests on both twins' arrivals. A cue can wait neither for that nor for the twin.
   const bool is_measured = twins_ || !is_free || now - run_.began >= kTimeToHear;
   const bool is_ready = essence_ == Essence::kData || (is_measured && !has_twin_followed);
-  if (standing_.is_gone || has_followed || now - run_.began >= kFirstsTurn ||
-      (standing_.is_first && is_ready))
+  const ShowTime began = essence_ == Essence::kData ? std::min(run_.began, *unreported_since_) : run_.began;
+  if (standing_.is_gone || has_followed || now - began >= kFirstsTurn || (standing_.is_first && is_ready))
     claim(now, 0s);
 }
 
@@ -150,6 +154,11 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
   if (has_decided) ++revision_;
   run_.is_in_step = run_.leads || (leads != nullptr && run_.numberer.cadence());
   return frame;
+}
+
+std::optional<Cadence> TwinStream::twins_cadence() const {
+  const std::scoped_lock lock(mutex_);
+  return twins_ ? twins_->cadence : std::nullopt;
 }
 
 Guidance TwinStream::guide(const Sighting& sighting) {

@@ -48,6 +48,7 @@ class TwinStream final : public Pairing {
   bool stands_by(ShowTime now) const;
 
   std::optional<FrameNumber> number(const Sighting& sighting) override;
+  std::optional<Cadence> twins_cadence() const override;
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;
   bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) override;
@@ -86,6 +87,10 @@ class TwinStream final : public Pairing {
   std::optional<std::uint32_t> twins_ssrc_;
   std::optional<ClockTie> twins_tie_;
   ShowTime twins_tie_said_;
+  /// The twin's SSRC, when that was last this gateway's too.
+  std::optional<std::uint32_t> shared_ssrc_;
+  /// When the first packet came that the twin has not reported on. Cues that are far apart are each a run.
+  std::optional<ShowTime> unreported_since_;
 
   ShowTime seen_at_;
   std::uint32_t ssrc_ = 0;

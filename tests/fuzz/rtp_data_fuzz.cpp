@@ -30,7 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   play(0, {data, size});
 
   rtp::Input input("v1/cam1/data", rtp::Input::Use::kData,
-                   {.format = AncillaryFormat{}, .timing = fuzz.one_of({Timing::kSt2110, Timing::kArrival})},
+                   {.format = AncillaryFormat{fuzz.one_of({1, 2})},
+                    .timing = fuzz.one_of({Timing::kSt2110, Timing::kArrival})},
                    Rate{}, [&](const rtp::Picture& grain) {
                      play(grain.frame, grain.bytes);
                      // A field with no data gets an empty payload.
@@ -41,6 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   while (!fuzz.empty()) {
     now += fuzz.byte() * 1ms;
     input.receive(now, {.locked = true}, {{10, 0, 0, 1}, 1}, fuzz.bytes(fuzz.byte()));
+    input.poll(now);
   }
   Status status;
   input.report(now, status);

@@ -254,11 +254,79 @@ TEST_F(DataIn, EachCueOfAFreeInserterAirsHoweverLongItWasSilent) {
   EXPECT_EQ(grains, sent);
 }
 
-TEST_F(DataIn, EachFieldsDataCrossesInItsFrameAndLeavesWithItsField) {
-  const auto of_field = [](int field, Buffer payload) {
-    payload[5] = field == 0 ? 0x80 : 0xc0;
-    return payload;
+Buffer of_field(int field, Buffer payload) {
+  ancillary::mark_field(payload, field);
+  return payload;
+}
+
+TEST_F(DataIn, TheVeryFirstCueIsWholeThoughItsPacketsSwap) {
+  const Datagrams two = packets(first, {data_of(1, 73, 5), data_of(2, 73, 5)});
+  send(first, {two[1], two[0]});
+  input.poll(input.due());
+  EXPECT_EQ(grains[first], unnumbered(data_of(3, 73, 5)));
+}
+
+TEST_F(DataIn, AnInserterMayMarkEveryPacket) {
+  for (FrameNumber frame = first; frame < first + 10; ++frame) {
+    for (const int count : {1, 2}) send(frame, packets(frame, {data_of(count, 73, 5)}));
+  }
+  input.poll(input.due());
+  for (FrameNumber frame = first; frame < first + 10; ++frame)
+    EXPECT_EQ(grains[frame], unnumbered(data_of(3, 73, 5)));
+}
+
+TEST_F(DataIn, FiveHalfFullPacketsAreJoinedIntoThoseThatAFrameMayHave) {
+  send(first, packets(first, Datagrams(5, data_of(26, 10))));
+  input.poll(input.due());
+  int count = 0;
+  for (const Bytes payload : ancillary::split(grains[first])) count += payload[4];
+  EXPECT_EQ(count, 5 * 26);
+}
+
+TEST_F(DataIn, ALegThatIsOverAPeriodBehindMendsALostCue) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{}, .second_leg = {{kOtherPort}}});
+  const auto bring = [&](std::size_t leg, Duration at, const Datagrams& datagrams) {
+    now = Timebase{}.mono(kNtsc.capture(first) + at);
+    input.poll(now);
+    for (const Buffer& datagram : datagrams) input.receive(now, {.locked = true}, kEncoder, datagram, leg);
   };
+  for (const FrameNumber frame : {first - 20, first - 10}) {
+    const Datagrams caption = packets(frame, {data_of(1, 8)});
+    for (const std::size_t leg : {0, 1}) bring(leg, (frame - first) * kNtsc.period() + 1ms, caption);
+  }
+  const Datagrams two = packets(first, {data_of(1, 73, 5), data_of(2, 73, 5)});
+  bring(0, 1ms, {two[0]});
+  bring(1, 46ms, two);
+  EXPECT_EQ(grains[first], unnumbered(data_of(3, 73, 5)));
+}
+
+TEST_F(DataIn, FieldBitsMeanNothingOnAProgressivePicture) {
+  std::map<FrameNumber, Buffer> sent;
+  for (FrameNumber frame = first; frame < first + 12; ++frame) {
+    sent[frame] =
+        of_field(static_cast<int>(frame % 2), unnumbered(data_of(1, 10, static_cast<int>(frame - first))));
+    send(frame, packets(frame, {sent[frame]}));
+  }
+  input.poll(now + 1s);
+  EXPECT_EQ(grains, sent);
+}
+
+TEST_F(DataIn, FieldsThatAreNotNamedAreKnownByTheirTimestamps) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{2}});
+  const Buffer caption = data_of(1, 10);
+  const Buffer cue = data_of(2, 20);
+  for (FrameNumber frame = first; frame < first + 10; ++frame) {
+    send(frame, packets(frame, {caption}));
+    send(frame, packer.frame({cue}, timestamp_of(kNtsc, frame) + 751));
+  }
+  input.poll(now + 1s);
+  ASSERT_EQ(grains.size(), 10);
+  for (const auto& [frame, grain] : grains)
+    EXPECT_EQ(grain, ancillary::join(std::vector<Bytes>{caption, of_field(1, cue)}));
+}
+
+TEST_F(DataIn, EachFieldsDataCrossesInItsFrameAndLeavesWithItsField) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{2}});
   const Buffer caption = of_field(0, data_of(1, 10));
   const Buffer cue = of_field(1, data_of(2, 20));
   const auto second_field = [&](FrameNumber frame) {
@@ -293,6 +361,7 @@ TEST_F(DataIn, WhatIsNotDataOrIsTooMuchIsRefusedByName) {
   FrameNumber frame = first;
   for (const auto& [payloads, alarm] : cases) {
     send(frame, packets(frame, payloads));
+    input.poll(now + kNtsc.period());
     EXPECT_THAT(alarms(), ElementsAre(HasSubstr(alarm)));
     frame += 100;
   }
@@ -305,6 +374,14 @@ TEST(PictureClock, DataTakesItsPicturesNumberIfTheyShareAClock) {
   clock.note(0xffff'ff00, 68);
   EXPECT_EQ(clock.number({}, {.timestamp = 1800 - 256, .frame = 70}), 69);
   EXPECT_EQ(clock.number({}, {.timestamp = 123'456'789, .frame = 70}), std::nullopt);
+}
+
+TEST(PictureClock, WithoutPicturesDataFollowsTheTwinsSlip) {
+  PictureClock clock;
+  clock.note(0, 1000);
+  const Cadence twins{.timestamp = 1800 * 490, .count = 1490, .slip_from = 1495, .slip = 1};
+  EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 494, .frame = 1495}, twins), 1494);
+  EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 500, .frame = 1500}, twins), 1501);
 }
 
 TEST(DataOut, EachFrameHasItsPicturesTimestampAMarkerAndUnbrokenNumbers) {

@@ -34,6 +34,7 @@ class TwoLegs : public testing::TestWithParam<VideoFormat> {
     for (std::size_t at = 0; at < datagrams.size(); ++at) {
       if (passes(at)) venue.input.receive(venue.now, venue.timebase, source, datagrams[at], leg);
     }
+    if (!is_stopped) venue.input.poll(venue.now);
   }
   /// Returns how many of these frames did not air.
   int play(int frames, const Passes& first, const Passes& second) {
@@ -48,6 +49,7 @@ class TwoLegs : public testing::TestWithParam<VideoFormat> {
   }
 
   Venue venue{GetParam()};
+  bool is_stopped = false;  ///< The gateway is reading what came while it stood still.
   Packer packer;
   FrameNumber next = kToday;
   std::array<Address, 2> from{kEncoder, kOnSecondNetwork};
@@ -81,6 +83,29 @@ TEST_P(TwoLegs, OneThatIsFarBehindDoesNoHarm) {
     bring(0, from[0], delayed.back(), even);
   }
   EXPECT_EQ(venue.pictures.size(), 100U);
+}
+
+TEST_P(TwoLegs, TheSecondMendsWhatCameInAStopThoughTheFirstIsReadFirst) {
+  play(2, all, all);
+  is_stopped = true;
+  const FrameNumber stopped = next;
+  std::vector<Datagrams> sent;
+  for (; next < stopped + 10; ++next)
+    bring(0, from[0], sent.emplace_back(frame(next, packer)), next == stopped + 6 ? odd : all);
+  for (next = stopped; next < stopped + 10; ++next) bring(1, from[1], sent[next - stopped], all);
+  EXPECT_EQ(venue.pictures.size(), 12U);
+}
+
+TEST_P(TwoLegs, TheLateOneStillMendsAfterAnEncoderRestartsWithLowerNumbers) {
+  play(2, all, all);
+  packer.sequence -= 20'000;
+  std::vector<Datagrams> sent;
+  for (; next < kToday + 40; ++next) {
+    bring(0, from[0], sent.emplace_back(frame(next, packer)), sent.size() > 10 && next % 5 == 0 ? odd : all);
+    if (sent.size() > 2) bring(1, from[1], sent[sent.size() - 3], all);
+  }
+  for (FrameNumber number = kToday + 10; number < next - 3; ++number)
+    EXPECT_EQ(venue.pictures[number], noise_picture(GetParam(), number)) << number - kToday;
 }
 
 TEST_P(TwoLegs, TheEarlyOneMayComeAndGo) {

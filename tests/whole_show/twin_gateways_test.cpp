@@ -374,6 +374,33 @@ TEST(TwinGateways, TheFirstSendsALoneCueThoughItsTwinStillReportsTheLast) {
   EXPECT_TRUE(stream.admit(now, 7, rtp::kToday, {}));
 }
 
+/// Which of five cues a second gateway sends, after the first reported one with SSRC 7 and then lost its
+/// feed.
+std::vector<bool> cues_sent_alone(std::uint32_t ssrc_before, std::uint32_t ssrc_after) {
+  const Rate rate;
+  TwinStream stream(rate, Essence::kData);
+  const TwinReport firsts{.ssrc = 7, .term = {rtp::kToday}, .leads = true};
+  std::vector<bool> sent;
+  for (int cue = 0; cue <= 5; ++cue) {
+    const FrameNumber frame = rtp::kToday + 40 * cue;
+    const ShowTime now = rate.capture(frame);
+    stream.hear({.is_alone = false, .is_first = false, .routers_said = now, .twin_said = now}, nullptr);
+    const bool sends = stream.admit(now, cue == 0 ? ssrc_before : ssrc_after, frame, {});
+    if (cue > 0) sent.push_back(sends);
+    if (cue == 0)
+      stream.hear({.is_alone = false, .is_first = false, .routers_said = now, .twin_said = now}, &firsts);
+  }
+  return sent;
+}
+
+TEST(TwinGateways, TheSecondSendsEveryCueOfAnInserterThatRestartsWhileTheFirstHasNoFeed) {
+  EXPECT_THAT(cues_sent_alone(7, 8), testing::Each(true));
+}
+
+TEST(TwinGateways, TheSecondTakesOverRareCuesFromAnInserterOfItsOwn) {
+  EXPECT_THAT(cues_sent_alone(8, 8), testing::ElementsAre(false, false, true, true, true));
+}
+
 TEST(TwinGateways, OneThatGainsItsTwinOnAirLosesNoPicture) {
   const Rate rate;
   TwinStreams streams(rate);
