@@ -48,7 +48,13 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
   const auto [one, other] = peers_of(self_);
   const bool on_time = slots_.last_passed_over() < closing - conditions.rate.frames_in(2 * hop) &&
                        !(hops_.is_beyond_limit(one) && hops_.is_beyond_limit(other));
-  if (voting_range().contains(closing) && on_time && slots_.is_open(closing) &&
+  // A batch needs only one peer. The other may give up on every slot early, by another clock or delay.
+  const auto waits = [&](int member) { return slots_.is_open_at(member, closing); };
+  const auto would_vote = [&](int peer) {
+    return waits(peer) && votes_from(peer, now, conditions) <= closing;
+  };
+  const bool is_open = waits(self_) && ((waits(one) && waits(other)) || would_vote(one) || would_vote(other));
+  if (voting_range().contains(closing) && on_time && is_open &&
       closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
     if (const CommandBatch batch = setup_.batch_for(closing); !batch.empty()) {
       slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));

@@ -94,7 +94,9 @@ void Slots::forget_peer(int peer) {
   }
 }
 
-bool Slots::is_open(FrameNumber tick) const { return logs_[self_].at(tick) == Slot{}; }
+bool Slots::is_open_at(int member, FrameNumber tick) const {
+  return logs_[self_].at(tick).stances[member].is_blank();
+}
 
 FrameNumber Slots::last_passed_over() const {
   const auto [one, other] = peers_of(self_);

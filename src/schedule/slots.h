@@ -37,8 +37,9 @@ class Slots {
   /// The batches that the peer has still not confirmed are taken to have been lost.
   void repeat_batches(int peer) { times_told_[peer].clear(); }
 
-  /// Whether a batch in this router's own slot could still be chosen.
-  bool is_open(FrameNumber tick) const;
+  /// Whether, as far as this router knows, the member has said nothing of this router's slot, and so would
+  /// still vote for a batch in it.
+  bool is_open_at(int member, FrameNumber tick) const;
   /// The latest tick at which both peers had given up on this router's slots.
   FrameNumber last_passed_over() const;
   void close(TickRange ticks, const BatchBytes& batch);

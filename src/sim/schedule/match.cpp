@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "sim/schedule/fault_injector.h"
 #include "sim/schedule/runs.h"
 
@@ -27,6 +29,7 @@ enum class Fault : std::uint8_t {
   kTwin,  ///< A second machine claims the member's place, and a supervisor restarts whichever of the two is
           ///< replaced.
   kPowerCut,
+  kOddTiming,  ///< Never drawn.
 };
 
 bool is_kill(Fault fault) { return fault <= Fault::kKillEmptyDisk; }
@@ -34,6 +37,7 @@ bool is_kill(Fault fault) { return fault <= Fault::kKillEmptyDisk; }
 class Match {
  public:
   explicit Match(std::uint64_t seed) : chance_(seed) {}
+  Match(std::uint64_t seed, Fault fault) : chance_(seed), fault_(fault) {}
 
   RunCounts run() {
     for (const ProcessPtr& process : cluster_.processes()) wake(process);
@@ -133,6 +137,8 @@ class Match {
       if (is_kill(fault_) || fault_ == Fault::kPowerCut) cluster_.kill(process);
       if (fault_ == Fault::kWrongClock)
         process->clock_error = (draw(2s) - 1s) * pick(chance_, {1, 3600}) / 10;
+      if (fault_ == Fault::kOddTiming)
+        process->clock_error = from_ms(std::pow(3000, chance_.share())) * pick(chance_, {1, 1, -1});
       if (fault_ == Fault::kLostClock) process->clock_locked = false;
     }
     if (fault_ == Fault::kTwin) wake(cluster_.start(victim_, std::make_shared<Stored>()));
@@ -202,6 +208,9 @@ class Match {
     for (const Press& press : cluster_.presses()) {
       if (fault_ == Fault::kPowerCut) break;
       if (!press.answered) fail("a command has no answer");
+      const Duration put_off = cluster_.due(press.answer.tick) - press.time - cluster_.setup().lead;
+      if (fault_ == Fault::kOddTiming && put_off > cluster_.setup().rate.period())
+        fail(fmt::format("a command missed the next tick, and waited {:.0f} ms", to_ms(put_off)));
       counts_.latest_answer =
           std::max(counts_.latest_answer, *press.answered - cluster_.due(press.answer.tick));
     }
@@ -239,5 +248,7 @@ class Match {
 }  // namespace
 
 RunCounts run_match(std::uint64_t seed) { return Match(seed).run(); }
+
+RunCounts run_odd_match(std::uint64_t seed) { return Match(seed, Fault::kOddTiming).run(); }
 
 }  // namespace framelock::schedule::sim

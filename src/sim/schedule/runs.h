@@ -33,6 +33,10 @@ RunCounts run_story(std::uint64_t seed);
 /// Real delays, bursts of switches and one fault, which must cost no frame and delay no answer.
 RunCounts run_match(std::uint64_t seed);
 
+/// A match in which one router closes its slots at other times, as by another clock, delay or slack. That
+/// must also put off no command.
+RunCounts run_odd_match(std::uint64_t seed);
+
 /// Messages about leases are lost, late or copied, receivers restart, and no one has a clock. No frame that
 /// is played may differ from what is decided in the end.
 RunCounts run_lease_storm(std::uint64_t seed);
