@@ -6,43 +6,66 @@
 
 namespace framelock {
 
-void LeaseHolder::hear(Lease lease) {
+/// What an older lease said up to its tick is final. It is kept, since a router whose file has a shorter
+/// window than this receiver's does not look back far enough.
+void LeaseHolder::Output::renew(const Terms& newer, const Shown& told) {
+  if (newer.tick <= terms.tick || told.empty()) return;
+  const FrameNumber first = told.begin()->first;
+  cuts.erase(first <= terms.tick + 1 ? cuts.lower_bound(first) : cuts.begin(), cuts.end());
+  while (cuts.size() > 1 && std::next(cuts.begin())->first <= newer.tick - kFurthestHold)
+    cuts.erase(cuts.begin());
+  // Each lease begins by naming the cut that is in force, which is no change.
+  const bool goes_on = !cuts.empty() && cuts.rbegin()->second == told.begin()->second;
+  cuts.insert(std::next(told.begin(), goes_on ? 1 : 0), told.end());
+  terms = newer;
+}
+
+void LeaseHolder::Output::forget_before(FrameNumber tick) {
+  if (terms.tick < tick) {
+    terms = {tick};
+    cuts.clear();
+  }
+  holds.erase(holds.begin(), holds.upper_bound(terms.tick));
+}
+
+void LeaseHolder::hear(const Lease& lease) {
   if (!is_frame(lease.tick) || !is_frame(lease.reach)) return;
-  if (lease.generation != lease_.generation) {
+  if (std::exchange(generation_, lease.generation) != lease.generation) {
     // The ticks of two generations cannot be compared, so it starts again as someone else.
     incarnation_ += 2;
+    newest_ = {};
     outputs_.clear();
-  } else if (lease.tick <= lease_.tick) {
-    return;
   }
-  lease_ = std::move(lease);
-  for (auto& [id, output] : outputs_)
-    output.holds.erase(output.holds.begin(), output.holds.upper_bound(lease_.tick));
+  const Terms terms{lease.tick, lease.reach, lease.holder};
+  for (const auto& [id, cuts] : lease.cuts) outputs_[id].renew(terms, cuts);
+  if (terms.tick <= newest_.tick) return;
+  newest_ = terms;
+  for (auto& [id, output] : outputs_) output.forget_before(newest_.tick - kFurthestHold);
 }
 
 Hold LeaseHolder::promise(Hold hold) {
-  if (hold.tick > lease_.tick + kFurthestHold) hold.outputs.clear();
+  if (hold.tick > newest_.tick + kFurthestHold) hold.outputs.clear();
   std::erase_if(hold.outputs, [&](Id id) { return outputs_[id].last_played >= hold.tick; });
-  for (const Id id : hold.outputs) {
-    if (hold.tick > lease_.tick) outputs_[id].holds.insert(hold.tick);
-  }
+  for (const Id id : hold.outputs) outputs_[id].holds.insert(hold.tick);
   return hold;
 }
 
 const Sources* LeaseHolder::expected(Id output, FrameNumber frame) const {
-  const auto* cuts = lookup(lease_.cuts, output);
-  if (cuts == nullptr || frame > lease_.tick + lease_.reach) return nullptr;
-  const auto after = cuts->upper_bound(frame);
-  return after == cuts->begin() ? nullptr : &std::prev(after)->second;
+  const Output* known = lookup(outputs_, output);
+  if (known == nullptr || frame > known->terms.tick + known->terms.reach) return nullptr;
+  const auto after = known->cuts.upper_bound(frame);
+  return after == known->cuts.begin() ? nullptr : &std::prev(after)->second;
 }
 
 const Sources* LeaseHolder::play(Id output, FrameNumber frame) {
   const Sources* sources = expected(output, frame);
-  if (sources == nullptr || frame <= lease_.tick) return sources;
-  Conduct& conduct = outputs_[output];
-  const bool is_held = !conduct.holds.empty() && *conduct.holds.begin() <= frame;
-  if (!is_listed() || is_held) return nullptr;
-  conduct.last_played = std::max(conduct.last_played, frame);
+  if (sources == nullptr) return nullptr;
+  Output& known = outputs_.at(output);
+  if (frame <= known.terms.tick) return sources;
+  const auto hold = known.holds.upper_bound(known.terms.tick);
+  const bool is_held = hold != known.holds.end() && *hold <= frame;
+  if (known.terms.holder != incarnation_ || is_held) return nullptr;
+  known.last_played = std::max(known.last_played, frame);
   return sources;
 }
 

@@ -5,36 +5,50 @@
 
 namespace framelock {
 
+/// Each output goes by the newest lease that names it, since a router leaves out those that its file lacks.
 class LeaseHolder {
  public:
-  /// A hold further than this past the newest lease is refused, which bounds what is kept.
+  /// Holds and leases further than this from the newest lease are refused, which bounds what is kept.
   static constexpr FrameNumber kFurthestHold = 256;
 
   /// `random` must differ from one process to the next.
   explicit LeaseHolder(std::uint64_t random) : incarnation_(random | 1) {}
 
   HolderIncarnation incarnation() const { return incarnation_; }
-  bool is_listed() const { return lease_.holder == incarnation_; }
+  bool is_listed() const { return newest_.holder == incarnation_; }
 
-  void hear(Lease lease);
+  void hear(const Lease& lease);
   /// Returns the part of the hold that it promises to keep.
   Hold promise(Hold hold);
 
-  /// What the newest lease has the output show, whether or not that may be played. Null if it does not say.
+  /// What the leases have the output show, whether or not that may be played. Null if they do not say.
   const Sources* expected(Id output, FrameNumber frame) const;
   /// The sources of which a copy of this frame may be played, or null. It counts as played from now on.
   const Sources* play(Id output, FrameNumber frame);
 
  private:
-  /// What it has said and done about one output, past the newest lease's tick.
-  struct Conduct {
+  /// As in Lease.
+  struct Terms {
+    FrameNumber tick = 0;
+    FrameNumber reach = 0;
+    HolderIncarnation holder = kNoHolder;
+  };
+  using Shown = std::map<FrameNumber, Sources>;
+  struct Output {
+    Terms terms;
+    Shown cuts;  ///< By that lease, and before its first frame by older ones.
+    // What the holder has said and done past that lease's tick.
     std::set<FrameNumber> holds;
     FrameNumber last_played = 0;
+
+    void renew(const Terms& newer, const Shown& told);
+    void forget_before(FrameNumber tick);
   };
 
   HolderIncarnation incarnation_;
-  Lease lease_;
-  std::map<Id, Conduct> outputs_;
+  FrameNumber generation_ = 0;
+  Terms newest_;
+  std::map<Id, Output> outputs_;
 };
 
 }  // namespace framelock

@@ -42,9 +42,10 @@ void Leasing::poll(MonoTime now) {
     return;
   for (const auto& [receiver, recipient] : recipients_) {
     node_.keep(now, receiver, Attention::kActive);
-    const FrameNumber unplayed =
-        production_->first_due_from(state.rate, node_.timebase().show(now) - recipient.window - kLookBack);
-    const FrameNumber first = std::max({ticks.first, ticks.last - state.rate.frames_in(kHistory), unplayed});
+    // It counts back from the tick, since this router's clock or delay may not be the receiver's.
+    const Duration unplayed = state.lead + production_->slack + recipient.window + kLookBack;
+    const FrameNumber first =
+        std::max(ticks.first, ticks.last - state.rate.frames_in(std::min(unplayed, kHistory)));
     node_.send(now, receiver, Topic::kLease,
                LeaseMessage{production_->id,
                             write_lease(state, ticks.first, ticks.last, receiver, recipient.outputs, first)});

@@ -150,9 +150,18 @@ class LeaseStorm {
     }
     if (chance_.happens(0.1)) saved_leases_ = state_.leases;
     const int member = static_cast<int>(chance_.below(kMembers));
-    for (const Id receiver : kReceivers)
+    for (const Id receiver : kReceivers) {
       wire_.push_back(
           {member, receiver, write_lease(state_, generation_, tick_, receiver, kOutputs, generation_)});
+      if (chance_.happens(0.5)) wire_.push_back({member, receiver, odd_lease(receiver)});
+    }
+  }
+
+  /// From a router on another file, which has one of the outputs, and another window.
+  Lease odd_lease(Id receiver) {
+    const std::array outputs{pick(kOutputs)};
+    return write_lease(state_, generation_, tick_, receiver, outputs,
+                       std::max(generation_, tick_ - up_to(3)));
   }
 
   /// The disks have every acknowledged cut, but perhaps an old list of holders.
