@@ -33,7 +33,7 @@ bool TwinWatch::shares(MonoTime now, Id hub, const Flow& flow) const {
   return is_heard;
 }
 
-TwinStanding TwinWatch::standing(MonoTime now) const {
+TwinStanding TwinWatch::standing(MonoTime now, ShowTime time) const {
   TwinStanding standing{.twin_said = latest_.said};
   int routers = 0;
   int deaf = 0;
@@ -44,7 +44,8 @@ TwinStanding TwinWatch::standing(MonoTime now) const {
     ++routers;
     deaf += is_deaf ? 1 : 0;
     doubtful += is_deaf || heard.news.is_ailing ? 1 : 0;
-    standing.routers_said = std::max(standing.routers_said, heard.news.said);
+    if (std::chrono::abs(heard.news.said - time) < std::chrono::abs(standing.routers_said - time))
+      standing.routers_said = heard.news.said;
   }
   standing.is_gone = routers > 0 && deaf == routers;
   standing.is_ailing = 2 * doubtful > routers;

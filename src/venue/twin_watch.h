@@ -18,7 +18,9 @@ class TwinWatch {
 
   /// Whether the twin is sending its part of the flow to that hub.
   bool shares(MonoTime now, Id hub, const Flow& flow) const;
-  TwinStanding standing(MonoTime now) const;
+  /// `time` is the gateway's show time. Of the routers' words it takes the nearest, as one clock may be
+  /// wrong.
+  TwinStanding standing(MonoTime now, ShowTime time) const;
   /// The latest that any router has passed on.
   const SourceStatus& status() const { return latest_; }
 

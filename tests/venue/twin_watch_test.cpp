@@ -1,0 +1,21 @@
+#include "venue/twin_watch.h"
+
+#include <gtest/gtest.h>
+
+namespace framelock {
+namespace {
+
+TEST(TwinWatch, OneRoutersWrongClockHidesNoOthersNews) {
+  const MonoTime now{1h};
+  const ShowTime time{1000h};
+  for (const Duration error : {-37s, 37s}) {
+    TwinWatch watch;
+    watch.take(now, {.id = Id{1}}, {.is_up = true, .said = time - 20ms});
+    watch.take(now, {.id = Id{2}}, {.is_up = true, .said = time + error});
+    watch.take(now, {.id = Id{3}}, {.is_up = true, .said = time - 90ms});
+    EXPECT_EQ(watch.standing(now, time).routers_said, time - 20ms);
+  }
+}
+
+}  // namespace
+}  // namespace framelock
