@@ -201,7 +201,7 @@ std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
   const Opinion middle = median(hosts, present);
   // Its own host is read exactly, so it stands for the median whenever the probes cannot tell them apart.
   const bool same = std::abs(middle.offset - survey.own_host.offset) <= middle.error;
-  return Target{same ? survey.own_host : middle, Reference::kHosts};
+  return Target{same ? survey.own_host : middle, Reference::kHosts, true};
 }
 
 std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& survey,
@@ -211,14 +211,15 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
   if (self().clock != ClockSource::kHost) return probed;
 
   Target own{survey.own_host, Reference::kOwnHost};
+  // A host is not believed when it steps, even if the probes cannot prove it wrong.
+  if (timebase_.locked && !agree(own.time, {})) return probed;
   if (probed) {
     own.time.bound = probed->time.bound;
+    own.leading = probed->leading;
     const bool proved_wrong = std::abs(own.time.offset - probed->time.offset) > probed->time.bound;
     return proved_wrong ? probed : own;
   }
-  // With nothing to check it against, the host is believed at the start but not when it steps.
-  const bool believed = timebase_.locked ? agree(own.time, {}) : now - *changed_at_ >= kWaitWithFew;
-  return believed ? std::optional(own) : std::nullopt;
+  return timebase_.locked || now - *changed_at_ >= kWaitWithFew ? std::optional(own) : std::nullopt;
 }
 
 void Clock::update(MonoTime now, ShowTime host) {
@@ -256,7 +257,7 @@ void Clock::lock(MonoTime now, const Target& target) {
 
 void Clock::steer(MonoTime now, const Target& target) {
   const double offset = target.time.offset;
-  const bool leading = target.reference == Reference::kHosts;
+  const bool leading = target.leading;
   const double most = leading ? kMaxSlewToHosts : kMaxSlew;
   bend(now, steady_skew_ + std::clamp(offset / kSlewSeconds, -most, most));
   state_.correction = from_seconds(offset);

@@ -71,6 +71,7 @@ class Clock {
   struct Target {
     Opinion time;
     Reference reference = Reference::kNothing;
+    bool leading = false;  ///< This node is the senior timekeeper, so the whole show follows it.
   };
 
   const NodeConfig& self() const { return show_->nodes.at(self_); }

@@ -6,6 +6,17 @@
 #include "clock/statistics.h"
 
 namespace framelock {
+namespace {
+
+/// Their dates cannot be compared if they keep different times, so each is put into this node's. That is only
+/// an estimate, and all nodes must choose alike between two that locked together.
+bool has_been_on_air_longer(const Opinion& one, const Opinion& other) {
+  if (agree(one, other)) return one.rank < other.rank;
+  const double longer = to_seconds(other.rank.first - one.rank.first) + one.offset - other.offset;
+  return std::abs(longer) > to_seconds(kGrossError) ? longer > 0 : one.rank.second < other.rank.second;
+}
+
+}  // namespace
 
 bool agree(const Opinion& one, const Opinion& other, Duration within) {
   return std::abs(one.offset - other.offset) <= to_seconds(within);
@@ -19,7 +30,9 @@ std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration
     std::vector<Opinion> camp;
     std::ranges::copy_if(by_rank, std::back_inserter(camp),
                          [&](const Opinion& other) { return agree(centre, other, within); });
-    if (camp.size() > largest.size()) largest = std::move(camp);
+    if (camp.size() > largest.size() ||
+        (camp.size() == largest.size() && has_been_on_air_longer(camp.front(), largest.front())))
+      largest = std::move(camp);
   }
   return largest;
 }

@@ -18,12 +18,13 @@ struct Opinion {
   double error = 0;   ///< If the paths are symmetric.
   double bound = 0;   ///< However lopsided they are.
   double weight = 1;
-  std::pair<ShowTime, Id> rank;  ///< Whoever locked first is senior, and has the lower rank.
+  /// Among clocks that agree, whoever locked first is senior, and has the lower rank. The time is its own.
+  std::pair<ShowTime, Id> rank;
 };
 
 bool agree(const Opinion& one, const Opinion& other, Duration within = kGrossError);
 
-/// The largest group that keeps one time, or of equal groups the one with the most senior member.
+/// The largest group that keeps one time, or of equal groups the one whose senior has been on air longest.
 std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration within = kGrossError);
 
 /// The weighted mean of those near the weighted median. There must be at least one.

@@ -340,6 +340,42 @@ TEST(Clock, AHubThatStartedAloneOnAWrongClockRejoins) {
   EXPECT_EQ(rig.metric("madrid/r1", "clock_locks_total"), 1);
 }
 
+// London and Madrid are camps of one size, so the one that has been on air longer must win.
+TEST(Clock, AHubThatRestartsAloneOnAWrongClockRejoinsWhileAnotherIsLost) {
+  for (const Duration error : {-1h, 1h}) {
+    ClockRig rig;
+    rig.settle();
+    for (sim::Machine* each : rig.machines("oslo")) each->kill();
+    rig.set_clocks("london", error);
+    rig.world.impair({.kind = Kind::kCut, .lasts = 5s, .site = id_of("london")});
+    rig.start_site("london");
+    EXPECT_THAT(rig.watch(15s, "madrid"), StaysWithin(1ms));
+    EXPECT_THAT(rig.watch(5s), StaysWithin(2ms));
+  }
+}
+
+TEST(Clock, TwoHubsThatStartedApartAtOneMomentAgreeOnOneTime) {
+  ClockRig rig;
+  rig.set_clocks("london", -60s);
+  rig.world.impair({.kind = Kind::kCut, .lasts = 6s, .site = id_of("london")});
+  rig.start_site("london");
+  rig.start_site("madrid");
+  rig.world.run_for(12s);
+  EXPECT_THAT(rig.watch(5s, "", "madrid/r1"), StaysWithin(2ms));
+}
+
+TEST(HostClock, StepsOfTheTimekeepersHostsMoveShowTimeOnlyGently) {
+  for (const Duration step : {-1000ms, 45ms}) {
+    ClockRig rig;
+    const auto show = std::make_shared<Show>(*rig.show);
+    for (auto& [id, node] : show->nodes) node.clock = node.timekeeper ? ClockSource::kHost : node.clock;
+    rig.show = show;
+    rig.settle();
+    for (const auto* hub : {"london", "madrid", "oslo"}) rig.set_clocks(hub, step);
+    EXPECT_THAT(rig.watch(10s), StaysWithin(2ms)) << to_ms(step);
+  }
+}
+
 TEST(HostClock, IsFollowedOverLopsidedPathsWithAnAlarm) {
   ClockRig rig(with_host_clock_at_v1() +
                "[[link]]\nbetween = [\"v1\", \"*\"]\ndelay_ms = 80\nreturn_delay_ms = 40\n");
