@@ -65,17 +65,14 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
 
 MonoTime Member::give_up(int owner, MonoTime now, const Conditions& conditions) {
   // It takes both peers. Giving up alone, or with a slow one, would only refuse a late batch that could have
-  // been decided sooner. A silent owner has no batch coming, and the third may be quick again before it is
-  // measured so.
+  // been decided sooner.
   const int third = third_of(self_, owner);
-  const TickRange useful = voting_range().from(hops_.is_slow(owner) && is_heard(owner, now, conditions)
-                                                   ? kForever
-                                                   : votes_from(third, now, conditions));
+  const TickRange useful = voting_range().from(votes_from(third, now, conditions));
   const Duration wait = hops_.waits()[third] + kGiveUpAfter;
   const FrameNumber late = conditions.closed_by(now - wait);
-  // An owner that is known to have no vote is not waited for.
+  // An owner that is silent, or has no vote yet, has no batch coming, and is not waited for.
   const FrameNumber absent = std::min(*closing_, votes_from(owner, now, conditions) - 1);
-  slots_.give_up(owner, useful.up_to(std::max(late, absent)));
+  slots_.give_up(owner, useful.up_to(hops_.is_slow(owner) ? absent : std::max(late, absent)));
   return conditions.closes(std::max(late + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
 }
 
