@@ -10,6 +10,9 @@ import { isGone, PersonalPages } from "./personal.js";
 const TILES_PER_PAGE = 24;
 /** No venue's name has one, so it keeps a personal page's title apart from theirs. */
 const PERSONAL = "* ";
+const TAKEN = "You have a page of that name already.";
+const CHANGED =
+  "Not saved: this page has been changed elsewhere. Both edits are ticked now. Check them, and press again.";
 
 /** @typedef {{title: string, cameras: string[]}} Page */
 
@@ -33,11 +36,7 @@ export class Pages {
     };
     byId("new-page").onclick = () => this.#edit("", []);
     byId("edit-page").onclick = () =>
-      this.#page &&
-      this.#edit(
-        nameOf(this.#page),
-        this.#page.cameras.filter((camera) => !isGone(camera)),
-      );
+      this.#page && this.#edit(nameOf(this.#page), present(this.#page.cameras));
     byId("leave-page").onclick = () => byId("page-editor", HTMLDialogElement).close();
   }
 
@@ -107,11 +106,17 @@ export class Pages {
     this.#switcher.choosePage(title);
   }
 
-  /** @param {string} oldName Empty for a new page. @param {string[]} cameras */
-  #edit(oldName, cameras) {
+  /**
+   * @param {string} oldName Empty for a new page.
+   * @param {string[]} saved Its cameras, as they were last read.
+   * @param {string[]} cameras Those to tick.
+   */
+  #edit(oldName, saved, cameras = saved, newName = oldName) {
     const [name, filter] = [byId("page-name", HTMLInputElement), byId("page-filter", HTMLInputElement)];
     const picked = new Set(cameras);
-    const offered = [...new Set([...cameras, ...this.#switcher.cameras])];
+    const offered = [...new Set([...cameras, ...saved, ...this.#switcher.cameras])];
+    /** @param {PersonalPages["all"]} pages @param {string} wanted */
+    const isTaken = (pages, wanted) => wanted !== oldName && pages.some((page) => page.name === wanted);
     const update = () => {
       const [found, order] = [new Set(search(offered, filter.value)), [...picked]];
       for (const { camera, box, place, row } of rows) {
@@ -119,10 +124,9 @@ export class Pages {
         box.disabled = !picked.has(camera) && picked.size >= TILES_PER_PAGE;
         place.textContent = String(order.indexOf(camera) + 1 || "");
       }
-      const isTaken = this.#own.some((page) => page.name !== oldName && page.name === name.value.trim());
-      name.setCustomValidity(isTaken ? "You have a page of that name already." : "");
+      name.setCustomValidity(isTaken(this.#own, name.value.trim()) ? TAKEN : "");
       setText("page-count", `${picked.size} of at most ${TILES_PER_PAGE}, in the order that you tick them`);
-      byId("save-page", HTMLButtonElement).disabled = picked.size === 0;
+      byId("save-page", HTMLButtonElement).disabled = picked.size === 0 || picked.size > TILES_PER_PAGE;
     };
     const rows = offered.map((camera) => {
       const box = document.createElement("input");
@@ -135,7 +139,7 @@ export class Pages {
       return { camera, box, place, row };
     });
     byId("page-cameras").replaceChildren(...rows.map(({ row }) => row));
-    [name.value, filter.value] = [oldName, this.#query.value];
+    [name.value, filter.value] = [newName, this.#query.value];
     // Enter would save a page that is only half made.
     filter.onkeydown = ({ key }) => key !== "Enter";
     byId("delete-page").hidden = !oldName;
@@ -148,6 +152,14 @@ export class Pages {
       event.preventDefault();
       const kept = event.submitter?.id === "save-page" ? name.value.trim() : "";
       try {
+        // A save replaces the whole page, and another tab may have changed it since this editor opened.
+        const pages = await this.#personal.reread();
+        if (isTaken(pages, kept)) return setText("page-refusal", `Not saved. ${TAKEN}`);
+        const now = present(pages.find((page) => page.name === oldName)?.cameras ?? saved);
+        if (now.join("\n") !== saved.join("\n")) {
+          this.#edit(oldName, now, withBothEdits(saved, now, [...picked]), name.value);
+          return setText("page-refusal", CHANGED);
+        }
         await this.#personal.save({
           ...(oldName && { [oldName]: [] }),
           ...(kept && { [kept]: [...picked] }),
@@ -160,12 +172,21 @@ export class Pages {
       }
     };
     update();
-    dialog.showModal();
+    if (!dialog.open) dialog.showModal();
   }
 }
 
 /** @param {Page} page */
 const nameOf = ({ title }) => title.slice(PERSONAL.length);
+
+/** @param {string[]} cameras */
+const present = (cameras) => cameras.filter((camera) => !isGone(camera));
+
+/** Their cameras, less those that I took off, and then those that I added. @param {string[]} before @param {string[]} theirs @param {string[]} mine */
+const withBothEdits = (before, theirs, mine) => [
+  ...theirs.filter((camera) => mine.includes(camera) || !before.includes(camera)),
+  ...mine.filter((camera) => !theirs.includes(camera) && !before.includes(camera)),
+];
 
 /** Cameras, a screenful at a time. A venue is split only if it fills more than one. @param {string[]} all */
 function paginate(all) {

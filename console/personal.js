@@ -33,12 +33,17 @@ export class PersonalPages {
     const { show, connected } = this.#desk;
     if (!show || !connected || (show === this.#readFor && performance.now() < this.#readAt)) return;
     [this.#readFor, this.#readAt] = [show, performance.now() + REREAD_MS];
-    this.#adopt(this.#desk.get("/v1/pages"))
+    this.reread()
       .then(() => this.#moveOldPages(show))
       .catch(() => {
         this.areMissing = this.all.length === 0;
         this.#readAt = performance.now() + RETRY_MS;
       });
+  }
+
+  /** The pages as they are now, whatever another tab has done. It throws the cause if they cannot be read. */
+  reread() {
+    return this.#adopt(this.#desk.get("/v1/pages"));
   }
 
   /** A page with no cameras is deleted. It throws the cause if they are not saved. @param {Cameras} pages */
@@ -51,12 +56,12 @@ export class PersonalPages {
     const number = ++this.#requests;
     /** @type {{pages: Cameras}} */
     const { pages } = await (await request).json();
-    if (number !== this.#requests) return;
-    this.areMissing = false;
-    this.all = Object.entries(pages).map(([name, cameras]) => ({
+    const all = Object.entries(pages).map(([name, cameras]) => ({
       name,
       cameras: cameras.map((camera, place) => camera ?? `${GONE}${place}/`),
     }));
+    if (number === this.#requests) [this.all, this.areMissing] = [all, false];
+    return all;
   }
 
   /**

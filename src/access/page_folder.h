@@ -6,23 +6,23 @@
 
 namespace framelock {
 
-/// Past this many, the pages that were saved longest ago go.
-inline constexpr std::size_t kMaxPageBooks = 1000;
-
 /// A router's copies of operators' pages: a file for each operator, beside the schedules and apart from them.
 class PageFolder {
  public:
-  explicit PageFolder(std::filesystem::path folder, std::size_t most_books = kMaxPageBooks)
-      : folder_(std::move(folder)), most_books_(most_books) {}
+  explicit PageFolder(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  /// The newer of the offered book and the saved one, once that is on the disk. Throws if it cannot be saved.
-  PageBook keep_newer(const std::string& operator_name, const PageBook& offered) const;
+  static std::string file_of(const std::string& operator_name);
+  /// Whether `file_of` could have given it.
+  static bool is_file(const std::string& name);
+
+  std::vector<std::string> files() const;
+  /// A copy that is missing or damaged is empty, since the other routers have the same.
+  PageBook read(const std::string& file) const;
+  /// Returns once it is on the disk. Throws if it cannot be saved.
+  void write(const std::string& file, const PageBook& book) const;
 
  private:
-  void make_room() const;
-
   std::filesystem::path folder_;
-  std::size_t most_books_;
 };
 
 }  // namespace framelock

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "access/page_folder.h"
+#include "access/page_sync.h"
 #include "io/service_thread.h"
 #include "node/node.h"
 
 namespace framelock {
 
-/// Answers desks from a router's folder of pages. It has a thread of its own, so that a slow disk holds up no
-/// take. Construct it before the node's threads start, and destroy it after they stop.
+/// Runs a router's PageSync. It has a thread of its own, so that a slow disk holds up no take. Construct it
+/// before the node's threads start, and destroy it after they stop.
 class PageKeeper {
  public:
   explicit PageKeeper(Node& node);
@@ -17,8 +17,13 @@ class PageKeeper {
   void on_message(const Message& message);
 
  private:
+  void poll(MonoTime now);
+  void enqueue(std::function<void()> job);
+  void send(Id to, const PageMessage& message);
+
   Node& node_;
-  PageFolder folder_;
+  PageSync sync_;
+  std::string last_failure_;
   std::atomic<int> waiting_ = 0;
   ServiceThread thread_;
 };

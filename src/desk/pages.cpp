@@ -1,6 +1,6 @@
 #include "desk/pages.h"
 
-#include <set>
+#include <algorithm>
 
 namespace framelock {
 namespace {
@@ -11,13 +11,6 @@ constexpr Duration kAskEvery = 200ms;
 /// With enough answers in hand, this is how long the others are waited for.
 constexpr Duration kWaitForAll = 500ms;
 constexpr Duration kGiveUp = 3s;
-
-std::set<Id> keepers(const Show& show) {
-  std::set<Id> routers;
-  for (const auto& [id, production] : show.productions)
-    routers.insert(production.routers.begin(), production.routers.end());
-  return routers;
-}
 
 }  // namespace
 
@@ -32,8 +25,9 @@ void DeskPages::edit(MonoTime now, const std::string& operator_name, Pages edits
 }
 
 bool DeskPages::on_message(MonoTime now, const Message& message) {
-  auto answer = decode<PageExchange>(message.body);
-  if (!answer) return false;
+  auto body = decode<PageMessage>(message.body);
+  auto* answer = body ? std::get_if<PageExchange>(&*body) : nullptr;
+  if (answer == nullptr) return false;
   Queue* queue = lookup(queues_, answer->operator_name);
   if (queue == nullptr || queue->round.number != answer->number) return true;
   queue->round.answers[message.from] = std::move(answer->book);
@@ -57,33 +51,32 @@ void DeskPages::begin_round(MonoTime now, Queue& queue, PageBook offered, bool i
 
 void DeskPages::advance(MonoTime now, const std::string& operator_name, Queue& queue) {
   Round& round = queue.round;
-  std::set<Id> silent = keepers(node_.show());
-  std::erase_if(silent, [&](Id router) { return round.answers.contains(router); });
+  std::vector<Id> silent;
+  for (const auto& [id, node] : node_.show().nodes) {
+    if (node.role == Role::kRouter && !round.answers.contains(id) && node_.link(now, id).up)
+      silent.push_back(id);
+  }
   if (round.answers.size() < kDisksNeeded || (!silent.empty() && now < round.began + kWaitForAll)) {
     if (now >= round.began + kGiveUp) return finish(now, queue, Failure::kNoRouters);
     if (now < round.next_ask) return;
     round.next_ask = now + kAskEvery;
-    for (const Id router : silent)
-      node_.send(now, router, Topic::kPages, PageExchange{round.number, operator_name, round.offered});
+    const PageMessage ask = PageExchange{round.number, operator_name, round.offered};
+    for (const Id router : silent) node_.send(now, router, Topic::kPages, ask);
     return;
   }
+  if (round.is_writing) return finish(now, queue, Failure::kNone, round.offered.pages());
 
   PageBook book;
-  for (const auto& [router, held] : round.answers) book = std::max(book, held);
-  const Pages& edits = queue.jobs.front().edits;
-  if (!edits.empty() && !round.is_writing) {
-    for (const auto& [name, cameras] : edits) book.pages[name] = cameras;
-    std::erase_if(book.pages, [](const auto& page) { return page.second.empty(); });
-    if (book.pages.size() > kMaxPages) return finish(now, queue, Failure::kTooManyPages);
-    // The time decides between edits that were made on two sides of a broken network.
-    const Timebase& timebase = node_.timebase();
-    book.version = std::max<std::uint64_t>(book.version + 1,
-                                           timebase.locked ? timebase.show(now).time_since_epoch() / 1us : 0);
-  }
-  const auto is_behind = [&](const auto& answer) { return answer.second != book; };
-  if (!round.is_writing && std::ranges::any_of(round.answers, is_behind))
+  for (const auto& [router, held] : round.answers) book.merge(held);
+  // Edits at two desks at once may together have passed the limit. Those pages can still be changed.
+  const std::size_t most = std::max(kMaxPages, book.pages().size());
+  // The time decides between edits of one page that were made on two sides of a broken network.
+  const Timebase& timebase = node_.timebase();
+  book.edit(queue.jobs.front().edits, timebase.locked ? timebase.show(now).time_since_epoch() / 1us : 0);
+  if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages);
+  if (std::ranges::any_of(round.answers, [&](const auto& answer) { return answer.second != book; }))
     return begin_round(now, queue, std::move(book), true);
-  finish(now, queue, Failure::kNone, book.pages);
+  finish(now, queue, Failure::kNone, book.pages());
 }
 
 void DeskPages::finish(MonoTime now, Queue& queue, Failure failure, const Pages& pages) {

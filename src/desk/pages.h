@@ -7,8 +7,8 @@
 
 namespace framelock {
 
-/// Reads and edits operators' pages, which the routers keep. It reads from all of them, and writes the newest
-/// back to those that lack it, so a router that was away or lost its disk catches up at the next look.
+/// Reads and edits operators' pages, which the routers keep. It merges the copies of all that it has a link
+/// to, and writes the result back unless they agree.
 class DeskPages {
  public:
   enum class Failure : std::uint8_t { kNone, kTooManyPages, kBusy, kNoRouters };

@@ -1,10 +1,12 @@
-// A desk's edits of operators' pages, against the folders of three routers that come and go.
+// A desk's edits of operators' pages, against the folders of routers that come and go.
 #include "desk/pages.h"
 
 #include <fstream>
 
-#include "access/page_folder.h"
+#include "access/page_sync.h"
 #include "link/rig.h"
+#include "show/private_file.h"
+#include "show/setting.h"
 #include "support/scratch.h"
 
 namespace framelock {
@@ -16,57 +18,168 @@ using enum DeskPages::Failure;
 const Pages kGoals{{"Goals", {Id{1}, Id{2}}}};
 const Pages kBenches{{"Benches", {Id{3}}}};
 const Pages kBoth{*kGoals.begin(), *kBenches.begin()};
+const std::set<std::string> kLondon{"london/r1", "london/r2", "london/r3"};
+const std::set<std::string> kMadrid{"madrid/r1", "madrid/r2", "madrid/r3"};
 
+using Outcome = std::pair<DeskPages::Failure, Pages>;
+
+/// Only London's routers have a production. One that is not `up_` has its links, and does nothing.
 class PagesOfAnOperator : public testing::Test {
  protected:
   PagesOfAnOperator() {
-    for (const char* name : {"london/r1", "london/r2", "london/r3"}) {
-      rig_.start(name).idle = {id_of("london/desk")};
-      desk_.idle.push_back(id_of(name));
-      up_.insert(name);
+    for (const char* desk : {"london/desk", "madrid/desk"}) desks_.emplace(desk, rig_.start(desk));
+    for (const std::string& name : all_routers()) {
+      rig_.start(name).idle = {id_of("london/desk"), id_of("madrid/desk")};
+      for (const auto& [desk, pages] : desks_) rig_.node(desk).idle.push_back(id_of(name));
+      restart(name);
     }
     rig_.world.run_for(2s);
+    run(3s);
   }
 
-  /// Makes all the edits at once, and gives the outcome of the last.
-  std::pair<DeskPages::Failure, Pages> edit(const std::vector<Pages>& edits = {{}}) {
-    std::vector<std::pair<DeskPages::Failure, Pages>> outcomes;
-    for (const Pages& each : edits)
-      pages_.edit(now(), "anna", each,
-                  [&](auto failure, const Pages& pages) { outcomes.emplace_back(failure, pages); });
-    while (outcomes.size() < edits.size()) {
-      pages_.poll(now());
-      rig_.world.run_for(10ms);
-      for (const char* name : {"london/r1", "london/r2", "london/r3"}) serve(name);
+  static std::set<std::string> all_routers() {
+    std::set<std::string> all = kLondon;
+    all.insert(kMadrid.begin(), kMadrid.end());
+    return all;
+  }
+  fs::path folder(const std::string& router) const { return scratch_.path() / router; }
+  void restart(const std::string& router) {
+    routers_.insert_or_assign(router, PageSync(PageFolder(folder(router)), ++runs_));
+  }
+  void replace_disk(const std::string& router) {
+    fs::remove_all(folder(router));
+    restart(router);
+  }
+
+  void begin(const std::string& desk, const Pages& edits, const std::string& name = "anna") {
+    ++unanswered_;
+    desks_.at(desk).edit(rig_.machine(desk).now(), name, edits, [this](auto failure, const Pages& pages) {
+      --unanswered_;
+      outcome_ = {failure, pages};
+    });
+  }
+  /// Gives the outcome of the last.
+  Outcome finish() {
+    while (unanswered_ > 0) run(kStep);
+    return outcome_;
+  }
+  /// Makes all the edits at once.
+  Outcome edit(const std::vector<Pages>& edits = {{}}, const std::string& name = "anna") {
+    for (const Pages& each : edits) begin("london/desk", each, name);
+    return finish();
+  }
+
+  void run(Duration time) {
+    for (; time > 0s; time -= kStep) {
+      for (auto& [desk, pages] : desks_) pages.poll(rig_.machine(desk).now());
+      rig_.world.run_for(kStep);
+      for (const std::string& router : all_routers()) serve(router);
+      if (++steps_ % (PageSync::kPollPeriod / kStep) == 0)
+        std::ranges::for_each(up_, [&](auto& up) { copy(up); });
     }
-    return outcomes.back();
   }
 
-  Scratch scratch_;
-  std::set<std::string> up_;
+  std::set<std::string> up_ = kLondon;
 
  private:
-  MonoTime now() { return rig_.machine("london/desk").now(); }
+  static constexpr Duration kStep = 10ms;
+
   void serve(const std::string& router) {
     for (const Message& message : std::exchange(rig_.node(router).inbox, {})) {
       if (message.topic != Topic::kPages || !up_.contains(router)) continue;
-      PageExchange exchange = *decode<PageExchange>(message.body);
-      exchange.book = PageFolder(scratch_.path() / router).keep_newer(exchange.operator_name, exchange.book);
-      EXPECT_TRUE(pages_.on_message(now(), {id_of(router), Topic::kPages, encode(exchange)}));
+      const auto reply = routers_.at(router).on_message(message.from, *decode<PageMessage>(message.body));
+      if (!reply) continue;
+      DeskPages& desk = desks_.at(rig_.show->name_of(message.from));
+      EXPECT_TRUE(desk.on_message(rig_.machine(rig_.show->name_of(message.from)).now(),
+                                  {id_of(router), Topic::kPages, encode(*reply)}));
     }
   }
+  /// One question and its answer for each poll, so that a long copy takes time.
+  void copy(const std::string& router) {
+    std::vector<Id> linked;
+    for (const std::string& other : up_) {
+      if (other != router) linked.push_back(id_of(other));
+    }
+    for (const auto& [other, ask] : routers_.at(router).poll(linked, all_routers().size() - 1))
+      routers_.at(router).on_message(other,
+                                     *routers_.at(rig_.show->name_of(other)).on_message(id_of(router), ask));
+  }
 
-  Rig rig_{small_show()};
-  BareNode& desk_ = rig_.start("london/desk");
-  DeskPages pages_{desk_};
+  Scratch scratch_;
+  Rig rig_{small_show() + hub_text("madrid", 2)};
+  std::map<std::string, DeskPages> desks_;
+  std::map<std::string, PageSync> routers_;
+  std::uint64_t runs_ = 0;
+  std::int64_t steps_ = 0;
+  int unanswered_ = 0;
+  Outcome outcome_;
 };
 
-TEST_F(PagesOfAnOperator, OutlastTheLossOfEachRoutersDiskInTurn) {
+TEST_F(PagesOfAnOperator, OutlastTheLossOfEachRoutersDiskInTurnThoughNobodyLooks) {
   EXPECT_EQ(edit({kGoals}), std::pair(kNone, kGoals));
-  for (const std::string& router : up_) {
-    fs::remove_all(scratch_.path() / router);
-    EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+  for (const std::string& router : kLondon) {
+    replace_disk(router);
+    run(500ms);
   }
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+}
+
+TEST_F(PagesOfAnOperator, ReachRoutersThatWereAwayOrHaveNoProduction) {
+  edit({kGoals});
+  up_ = all_routers();
+  run(1s);
+  up_ = kMadrid;
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+}
+
+TEST_F(PagesOfAnOperator, KeepTheEditsOfTwoHubsThatNeverRanTogether) {
+  edit({kGoals});
+  up_ = kMadrid;
+  run(3s);
+  EXPECT_EQ(edit({kBenches}).first, kNone);
+  up_ = all_routers();
+  EXPECT_EQ(edit(), std::pair(kNone, kBoth));
+}
+
+TEST_F(PagesOfAnOperator, KeepTheEditsOfTwoDesksInOneMoment) {
+  begin("london/desk", kGoals);
+  begin("madrid/desk", kBenches);
+  EXPECT_EQ(finish().first, kNone);
+  EXPECT_EQ(edit(), std::pair(kNone, kBoth));
+}
+
+TEST_F(PagesOfAnOperator, AreKeptForAnyNumberOfOperatorsAndNotToldFromHalfACopy) {
+  constexpr int kOperators = 1100;
+  edit({kGoals});
+  PageBook book;
+  book.edit({{std::string(kMaxPageNameBytes, 'x'), {Id{1}}}}, 1);
+  const auto file = [&](int number) {
+    return folder("london/r1") / PageFolder::file_of(std::to_string(number));
+  };
+  PageFolder(folder("london/r1")).write(file(0).filename(), book);
+  for (int number = 1; number < kOperators; ++number) fs::copy_file(file(0), file(number));
+  restart("london/r1");
+  replace_disk("london/r2");
+  up_ = {"london/r1", "london/r2"};
+  EXPECT_EQ(edit().first, kNoRouters);
+  run(3s);
+  EXPECT_EQ(edit({kBenches}, "one more"), std::pair(kNone, kBenches));
+  EXPECT_EQ(PageFolder(folder("london/r2")).files().size(), kOperators + 2);
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+}
+
+TEST_F(PagesOfAnOperator, OpenAsD6471daWroteThemAndARouterThatWasBehindBringsNoneBack) {
+  const std::string file = PageFolder::file_of("boss");
+  for (const std::string& router : kLondon) {
+    const fs::path fixtures = SOURCE_DIR "/tests/access/fixtures/pages-d6471da";
+    write_private_file(folder(router) / file,
+                       read_text_file(fixtures / (router == "london/r2" ? "current" : "behind") / file));
+    restart(router);
+  }
+  Pages pages{{"Goals", {id_of("v/cam2"), id_of("v/cam1")}}, {"Bänke & <more>", {id_of("v/cam3")}}};
+  EXPECT_EQ(edit({{}}, "boss"), std::pair(kNone, pages));
+  pages["Goals"] = kGoals.at("Goals");
+  EXPECT_EQ(edit({kGoals}, "boss"), std::pair(kNone, pages));
 }
 
 TEST_F(PagesOfAnOperator, AreNotBroughtBackByARouterThatMissedTheirDeletion) {
@@ -98,19 +211,27 @@ TEST_F(PagesOfAnOperator, AreLimitedInNumber) {
   EXPECT_EQ(edit(), std::pair(kNone, most));
 }
 
-TEST(PageFolder, PassesOverADamagedFileAndKeepsOnlySoManyOperators) {
-  const Scratch scratch;
-  const PageFolder folder(scratch.path(), 2);
-  folder.keep_newer("anna", {5, kGoals});
-  const fs::path file = *fs::directory_iterator(scratch.path());
-  std::fstream(file).seekp(-1, std::ios::end).put(9);
-  EXPECT_EQ(folder.keep_newer("anna", {}), PageBook{});
+TEST(PageBook, RemembersOnlyTheLatestDeletions) {
+  PageBook book;
+  book.edit(kGoals, 0);
+  for (std::size_t number = 0; number < 2 * kMaxDeletedPages; ++number) {
+    book.edit({{std::to_string(number), {Id{1}}}}, 0);
+    const PageBook before = book;
+    book.edit({{std::to_string(number), {}}}, 0);
+    book.merge(before);
+  }
+  EXPECT_EQ(book.pages(), kGoals);
+  EXPECT_EQ(book.entries.size(), kMaxDeletedPages + 1);
+}
 
-  folder.keep_newer("anna", {5, kGoals});
-  fs::last_write_time(file, fs::last_write_time(file) - 1h);
-  for (const char* name : {"ben", "../carla"}) folder.keep_newer(name, {1, kBenches});
-  EXPECT_EQ(folder.keep_newer("anna", {}), PageBook{});
-  EXPECT_EQ(folder.keep_newer("../carla", {}).pages, kBenches);
+TEST_F(PagesOfAnOperator, ReplaceADamagedFileAtTheNextStart) {
+  edit({kGoals}, "../carla");
+  const std::string file = PageFolder::file_of("../carla");
+  std::fstream(folder("london/r1") / file).seekp(-1, std::ios::end).put(9);
+  EXPECT_EQ(PageFolder(folder("london/r1")).read(file), PageBook{});
+  restart("london/r1");
+  run(1s);
+  EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kGoals);
 }
 
 }  // namespace

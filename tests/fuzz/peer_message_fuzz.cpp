@@ -45,7 +45,7 @@ void fuzz(Draws draws) {
         form<MonoTime>(Topic::kAirRequest),        form<AirReport>(Topic::kAir),
         form<ReachRequest>(Topic::kReachRequest),  form<Reach>(Topic::kReach),
         form<SoundRequest>(Topic::kSoundRequest),  form<SoundReport>(Topic::kSound),
-        form<PageExchange>(Topic::kPages),         form<Submission>(Topic::kCommand),
+        form<PageMessage>(Topic::kPages),          form<Submission>(Topic::kCommand),
         form<std::vector<Answer>>(Topic::kAnswer), form<ViewRequest>(Topic::kWatch),
         form<ViewMessage>(Topic::kView),
     });

@@ -29,7 +29,7 @@ void fuzz(const std::string& text) {
   show.secrets = scratch.path();
 
   put(scratch / hash_token("anna"), text);
-  PageFolder(scratch.path()).keep_newer("anna", {});
+  PageFolder(scratch.path()).read(hash_token("anna"));
 
   const NodeConfig& router = show.nodes.at(id_of("a/r1"));
   put(bundle_file(show, router), text);

@@ -150,6 +150,41 @@ describe("the director's page", () => {
     assert.deepEqual((await show.call("/v1/pages", undefined, tokens.anna)).body.pages, {});
   });
 
+  test("two tabs that edit one page, or make pages of one name, lose neither edit", async () => {
+    const [first, mine, theirs] = [camera(0, 1), camera(0, 2), camera(0, 3)];
+    const saved = async () => (await show.call("/v1/pages", undefined, tokens.anna)).body.pages;
+    await show.call("/v1/page-edits", { pages: { Shared: [first] } }, tokens.anna);
+    const [one, other] = [await openTab(), await openTab()];
+    const both = /** @type {const} */ ([
+      [one, theirs],
+      [other, mine],
+    ]);
+    for (const [{ page }, name] of both) {
+      await page.click("text=★ Shared");
+      await page.click("#edit-page");
+      await page.getByRole("checkbox", { name }).check();
+    }
+    await one.page.click("#save-page");
+    await showsTiles(one.page, [first, theirs]);
+    await other.page.click("#save-page");
+    await other.says("#page-refusal", "changed elsewhere");
+    assert.deepEqual(await saved(), { Shared: [first, theirs] });
+    await other.page.click("#save-page");
+    await showsTiles(other.page, [first, theirs, mine]);
+
+    for (const [{ page }, name] of both) {
+      await page.click("#new-page");
+      await page.fill("#page-name", "New");
+      await page.getByRole("checkbox", { name }).check();
+    }
+    await one.page.click("#save-page");
+    await showsTiles(one.page, [theirs]);
+    await other.page.click("#save-page");
+    await other.says("#page-refusal", "a page of that name already");
+    assert.deepEqual(await saved(), { New: [theirs], Shared: [first, theirs, mine] });
+    await show.call("/v1/page-edits", { pages: { New: [], Shared: [] } }, tokens.anna);
+  });
+
   test("pages that an earlier release left in the browser or a bookmark are taken over, once", async () => {
     const anna = await openTab();
     const old = (/** @type {string} */ name) => JSON.stringify([[name, 5, camera(2, 2), "no/such"]]);

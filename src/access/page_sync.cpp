@@ -1,0 +1,91 @@
+#include "access/page_sync.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+/// One answer at a time is on its way, and it comes in by the socket that takes use.
+constexpr std::size_t kAnswerBytes = 12'000;
+/// Of a router that has been read to its end.
+constexpr std::int64_t kPollsBetweenAsks = 1s / PageSync::kPollPeriod;
+/// After a start, a router that is silent for this long is taken to be down.
+constexpr std::int64_t kPollsForAll = 2s / PageSync::kPollPeriod;
+
+}  // namespace
+
+std::vector<std::pair<Id, PageMessage>> PageSync::poll(const std::vector<Id>& linked, std::size_t others) {
+  ++polls_;
+  std::vector<std::pair<Id, PageMessage>> asks;
+  std::size_t read = 0;
+  bool is_copying = false;
+  for (const Id router : linked) {
+    const auto known = sources_.find(router);
+    const Source source = known == sources_.end() ? Source{} : known->second;
+    read += source.is_read ? 1 : 0;
+    is_copying = is_copying || (known != sources_.end() && !source.is_read);
+    if (!source.is_read || polls_ % kPollsBetweenAsks == 0) asks.emplace_back(router, source.cursor);
+  }
+  if (read == others || (read > 0 && !is_copying && polls_ >= kPollsForAll)) has_caught_up_ = true;
+  return asks;
+}
+
+std::optional<PageMessage> PageSync::on_message(Id from, PageMessage message) {
+  if (const auto* cursor = std::get_if<PageCursor>(&message)) return copies_after(*cursor);
+  if (const auto* copies = std::get_if<PageCopies>(&message)) return take(from, *copies);
+  if (!has_caught_up_) return std::nullopt;
+  auto& exchange = std::get<PageExchange>(message);
+  exchange.book = keep(PageFolder::file_of(exchange.operator_name), exchange.book);
+  return message;
+}
+
+PageBook PageSync::keep(const std::string& file, const PageBook& offered) {
+  const PageBook saved = folder_.read(file);
+  PageBook merged = saved;
+  merged.merge(offered);
+  if (merged != saved) {
+    folder_.write(file, merged);
+    note_change(file);
+  }
+  return merged;
+}
+
+void PageSync::note_change(const std::string& file) {
+  changes_.erase(std::exchange(revisions_[file], ++revision_));
+  changes_[revision_] = file;
+}
+
+PageCopies PageSync::copies_after(PageCursor asked) {
+  if (!is_listed_) {
+    for (const std::string& file : folder_.files()) note_change(file);
+    is_listed_ = true;
+  }
+  PageCopies copies{asked, {run_, revision_}, true, {}};
+  std::size_t bytes = 0;
+  for (auto at = changes_.upper_bound(asked.run == run_ ? asked.revision : 0); at != changes_.end(); ++at) {
+    PageBook book = folder_.read(at->second);
+    bytes += at->second.size() + encode(book).size();
+    if (bytes > kAnswerBytes && !copies.books.empty()) {
+      copies.next.revision = at->first - 1;
+      copies.is_last = false;
+      break;
+    }
+    copies.books[at->second] = std::move(book);
+  }
+  return copies;
+}
+
+std::optional<PageMessage> PageSync::take(Id from, const PageCopies& copies) {
+  Source& source = sources_[from];
+  if (copies.asked != source.cursor) return std::nullopt;
+  for (const auto& [file, book] : copies.books) {
+    if (PageFolder::is_file(file)) keep(file, book);
+  }
+  source = {copies.next, source.is_read || copies.is_last};
+  if (copies.is_last) return std::nullopt;
+  return source.cursor;
+}
+
+}  // namespace framelock
