@@ -14,6 +14,7 @@
 #include "io/metrics_server.h"
 #include "io/process_host.h"
 #include "io/store.h"
+#include "io/store_moves.h"
 #include "nmos/server.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
@@ -68,6 +69,7 @@ class NodeProcess {
     return {nmos_ ? nmos_->show() : running_.show(), config_.id, platform()};
   }
   const NodeConfig& config() const { return config_; }
+  std::filesystem::path show_file() const { return options_.show_file; }
   bool follows_crash() const { return running_.follows_crash(); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
@@ -191,6 +193,7 @@ void run_router(NodeProcess& process) {
   // The store's thread calls back into the router, so it must end first.
   std::optional<Router> router;
   SqliteStore store(process.config().store, process.platform(), *process.setup().show);
+  note_store_moves(process.show_file(), *process.setup().show, process.config(), store);
   router.emplace(process.setup(), store);
   process.before_reload = [&](const Show& show) {
     router->set_stills(rtp::make_stills(show, *router->stills()));

@@ -4,6 +4,7 @@
 
 #include "desk/as_run.h"
 #include "desk/commands.h"
+#include "desk/start_orders.h"
 #include "desk/status_round.h"
 #include "desk/views.h"
 
@@ -14,6 +15,7 @@ struct Desk::Parts {
       : tokens(node),
         commands(node, tokens),
         views(node),
+        orders(node),
         air(node),
         sound(node, air),
         pages(node),
@@ -52,6 +54,7 @@ struct Desk::Parts {
   TokenSync tokens;
   DeskCommands commands;
   DeskViews views;
+  StartOrders orders;
   AirWatch air;
   SoundWatch sound;
   DeskPages pages;
@@ -92,10 +95,8 @@ void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function
 }
 
 void Desk::order_start(MonoTime now, Id production) {
-  if (const Production* config = lookup(show().productions, production)) {
-    for (const Id router : config->routers)
-      send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{}});
-  }
+  parts_->views.watch(now, production);
+  parts_->orders.give(now, production);
 }
 
 void Desk::on_show(MonoTime now) {
@@ -113,7 +114,8 @@ void Desk::on_message(MonoTime now, const Message& message) {
 MonoTime Desk::on_poll(MonoTime now) {
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->air.poll(now),
                    parts_->sound.poll(now), parts_->pages.poll(now), parts_->statuses.poll(now),
-                   parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now)});
+                   parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now),
+                   parts_->orders.poll(now, shared_views())});
 }
 
 void Desk::on_status(MonoTime now, Status& status) {

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 #include "io/cores.h"
 #include "io/priority.h"
@@ -23,13 +26,25 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
   return lock;
 }
 
+/// A lock is one kernel's, on one inode. A copy of the store, or of the whole machine, has another.
+std::optional<schedule::LockId> name_of_lock(const Descriptor& lock) {
+  std::string boot;
+  struct stat directory {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || ::fstat(lock.get(), &directory) != 0)
+    return std::nullopt;
+  return static_cast<std::uint32_t>(
+             id_of(fmt::format("{} {} {}", boot, directory.st_dev, directory.st_ino))) %
+         schedule::kLockIds;
+}
+
 }  // namespace
 
 SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
     : path_(directory / "schedule.db"),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
-      lock_(lock_directory(directory)) {
+      lock_(lock_directory(directory)),
+      lock_id_(name_of_lock(lock_)) {
   const std::filesystem::path as_run_folder = directory / "as-run";
   try {
     file_.emplace(path_).migrate(show, as_run_folder);
@@ -67,7 +82,11 @@ void SqliteStore::set_aside(const CorruptStore& error) {
 schedule::Stored SqliteStore::load(Id production) {
   const std::scoped_lock lock(mutex_);
   const auto found = contents_.find(production);
-  return found == contents_.end() ? schedule::Stored{} : found->second;
+  schedule::Stored stored = found == contents_.end() ? schedule::Stored{} : found->second;
+  for (const Waiting& waiting : waiting_) {
+    if (waiting.production == production) stored.add(*waiting.save);
+  }
+  return stored;
 }
 
 void SqliteStore::save(Id production, schedule::Save save, std::function<void()> done) {

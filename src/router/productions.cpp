@@ -28,23 +28,29 @@ bool pass_on(Members& members, const Message& message, const Take& take) {
 }  // namespace
 
 Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& store)
-    : node_(node), outlook_(outlook), store_(store), as_run_(node, store) {}
+    : node_(node),
+      outlook_(outlook),
+      store_(store),
+      as_run_(node, store),
+      custodian_(store, node.self().id) {}
 
 Productions::~Productions() = default;
 
-void Productions::on_show(MonoTime /*now*/) {
+void Productions::on_show(MonoTime now) {
   as_run_.on_show();
   const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
     return production == nullptr || place_of(*production, self) != member.second->place();
   });
+  custodian_.on_show(node_.show(), node_.host().wall(now));
   cut_lists_.clear();
   for (const auto& [id, production] : node_.show().productions) {
     const int place = place_of(production, self);
     if (place == schedule::kMembers) continue;
     auto& member = members_[id];
-    if (!member) member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, id, place);
+    if (!member)
+      member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
     member->on_show();
     cut_lists_[id] = member->cut_list();
   }

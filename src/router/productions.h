@@ -6,6 +6,7 @@
 
 #include "node/node.h"
 #include "router/as_run_log.h"
+#include "router/custodian.h"
 #include "router/router_plan.h"
 #include "schedule/store.h"
 
@@ -42,6 +43,7 @@ class Productions {
   CameraOutlook& outlook_;
   schedule::Store& store_;
   AsRunLog as_run_;
+  Custodian custodian_;
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;

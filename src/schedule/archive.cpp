@@ -7,6 +7,7 @@ namespace framelock::schedule {
 
 void Archive::reset() {
   marks_.fill(kNoTick);
+  is_vouched_for_ = false;
   if (writing_) writing_->next = kNoTick;
   need_snapshot();
 }

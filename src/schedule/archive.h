@@ -37,7 +37,11 @@ class Archive {
   /// Every tick before this one is on two disks.
   FrameNumber saved_twice() const;
   /// Whether all three disks have held this generation.
-  bool saved_by_all() const { return std::ranges::min(marks_) != kNoTick; }
+  bool saved_by_all() const {
+    return std::ranges::min(marks_) != kNoTick || (is_vouched_for_ && saved() != kNoTick);
+  }
+  /// A peer votes, so it knows that they have, though one of them may have saved nothing since.
+  void vouch() { is_vouched_for_ = true; }
 
  private:
   struct Writing {
@@ -52,6 +56,7 @@ class Archive {
   std::optional<Writing> writing_;
   MonoTime next_ticks_at_ = MonoTime::min();
   bool needs_snapshot_ = true;
+  bool is_vouched_for_ = false;
   std::vector<Buffer> unsaved_;
   std::size_t log_bytes_ = 0;
   std::size_t snapshot_bytes_ = 0;

@@ -8,19 +8,19 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
     : setup_(std::move(setup)),
       self_(setup_.member),
       found_damage_(!restored),
-      membership_(self_, disk.roster, setup_.random, setup_.rate),
+      membership_(self_, disk.roster, setup_.life),
       archive_(self_, disk.roster, found_damage_ ? Custody::kLost : disk.custody),
       ledger_(std::move(restored).value_or(Ledger{})),
       slots_(self_, ledger_.next) {}
 
 void Member::receive(MonoTime now, int from, const Report& report) {
-  if (report.from != from || report.to != self_ || from == self_ || report.rate != setup_.rate ||
+  if (report.from != from || report.to != self_ || from == self_ || report.rate != setup_.life.rate ||
       !report.is_valid()) {
     ++counters_.bad_reports;
     return;
   }
   const Roster before = membership_.roster();
-  const bool current = membership_.admit(report);
+  const bool current = membership_.admit(report, ledger_.origin);
   for (const int peer : peers_of(self_)) {
     if (membership_.roster()[peer] == before[peer]) continue;
     peers_[peer] = {};
@@ -53,10 +53,14 @@ void Member::learn(int peer, const Report& report) {
   cross_check_.hear(peer, report.standing.next - 1, report.checksum);
   // The peer's disk may be lost next. It counts only for ticks that this router could hand to its successor.
   archive_.mark(peer, std::min(report.standing.saved, ledger_.next));
+  if (report.standing.closing) archive_.vouch();
 }
 
 void Member::commit() {
+  const bool had_run = ledger_.next > ledger_.first;
   const CommitResult committing = slots_.commit(ledger_);
+  // Even in a quiet show. It is how a cold start knows that a disk of an earlier generation was rolled back.
+  if (!had_run && ledger_.next > ledger_.first) archive_.need_snapshot();
   for (const CommittedTick& committed : committing.filled) archive_.add(committed);
   stopped_ |= committing.unreadable;
   cross_check_.follow(ledger_);
@@ -142,11 +146,20 @@ Duration Member::time_to_tell(int member) const {
   return std::max(hops[third_of(self_, member)], hops[member] + hops[self_]);
 }
 
+/// A cold start needs the very roster on disk, since that orders the generations. A rejoin needs it only so
+/// that a process that has been replaced, and wakes later, is known for what it is. None can wake whose lock
+/// has passed on, so a router that restarts in place does not wait for its peers' disks.
+bool Member::is_firm() const {
+  const Roster& on_disk = archive_.roster_on_disk();
+  return on_disk == roster() ||
+         (joined() && std::ranges::equal(on_disk, roster(), {}, &Incarnation::lock, &Incarnation::lock));
+}
+
 Standing Member::standing() const {
-  Standing standing{.firm = archive_.roster_on_disk() == membership_.roster(),
+  Standing standing{.firm = is_firm(),
+                    .origin = ledger_.origin,
                     .generation = ledger_.generation,
                     .next = ledger_.next,
-                    .used = ledger_.state.commands > 0,
                     .custody = archive_.custody()};
   membership_.describe(standing);
   if (!joined()) return standing;

@@ -17,11 +17,10 @@ inline constexpr Duration kMaxBacklog = 2s;
 struct MemberSetup {
   Id production{};
   int member = 0;
-  Random random;
+  Life life;
   /// Asked, from within `poll`, for the batch with which to close this router's slot. It is not asked for a
   /// slot that has no chance. The batch may still lose: then the tick is committed without it.
   std::function<CommandBatch(FrameNumber tick)> batch_for;
-  Rate rate;  ///< The show file's. A cold start brings the schedule to it.
 };
 
 /// What the caller must do after a poll.
@@ -49,7 +48,7 @@ class Member {
   void receive(MonoTime now, int from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a cold start go ahead from one disk. It does nothing unless `needs_order()`.
+  /// Lets a cold start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
   void give_order() { membership_.give_order(); }
 
   Effects poll(MonoTime now, const Conditions& conditions);
@@ -66,8 +65,9 @@ class Member {
   bool trusted() const { return joined() && !in_dispute_ && !cross_check_.is_outvoted(); }
   /// Another process has taken this member's place, and this one must exit.
   bool replaced() const { return membership_.replaced(); }
-  /// Two disks are empty and the third holds commands. Nothing starts until an engineer says so.
-  bool needs_order() const { return membership_.needs_order(); }
+  /// Nothing starts until an engineer says so.
+  bool needs_order() const { return doubt() != Doubt::kNone; }
+  Doubt doubt() const { return membership_.doubt(); }
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {
@@ -100,6 +100,7 @@ class Member {
  private:
   Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored);
 
+  bool is_firm() const;
   Standing standing() const;
   /// The ticks on which it may close, give up, promise and vote.
   TickRange voting_range() const { return {std::max(floor_ + 1, ledger_.next), ceiling_}; }

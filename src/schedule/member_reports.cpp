@@ -48,7 +48,7 @@ std::optional<Report> Member::report_to(int peer, MonoTime now, const Conditions
   Report report{.production = setup_.production,
                 .from = static_cast<std::uint8_t>(self_),
                 .to = static_cast<std::uint8_t>(peer),
-                .rate = setup_.rate,
+                .rate = setup_.life.rate,
                 .third_delay_us = static_cast<std::uint32_t>(hops_.measured()[peer] / 1us),
                 .third_up = conditions.links[third_of(self_, peer)].up};
   if (joined()) {

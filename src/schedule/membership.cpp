@@ -1,15 +1,7 @@
 #include "schedule/membership.h"
 
-#include <tuple>
-
-#include "schedule/retime.h"
-
 namespace framelock::schedule {
 namespace {
-
-bool less_advanced(const Standing& one, const Standing& other) {
-  return std::tie(one.generation, one.next) < std::tie(other.generation, other.next);
-}
 
 /// How many of these routers may vote on the first tick that none of them has committed.
 int count_voters(std::initializer_list<const Standing*> routers) {
@@ -23,34 +15,69 @@ int count_voters(std::initializer_list<const Standing*> routers) {
 
 }  // namespace
 
-Membership::Membership(int self, const Roster& on_disk, Random random, Rate rate)
-    : self_(self), random_(std::move(random)), rate_(rate), roster_(on_disk) {
+Membership::Membership(int self, const Roster& on_disk, Life life)
+    : self_(self), life_(std::move(life)), roster_(on_disk) {
   outbid(on_disk[self]);
 }
 
 void Membership::raise(int member, Incarnation incarnation) {
+  ordered_ &= roster_[member].tag == incarnation.tag;
   roster_[member] = incarnation;
   views_ = {};
   replies_ = {};
   first_.reset();
-  needs_order_ = false;
-  ordered_ = false;
+  doubt_ = Doubt::kNone;
 }
 
 void Membership::outbid(const Incarnation& rival) {
-  raise(self_, {.number = rival.number + 1, .tag = static_cast<std::uint32_t>(random_())});
+  raise(self_, {.number = std::max(rival.number + 1, life_.began),
+                .tag = std::uint64_t{life_.lock} << 32 | static_cast<std::uint32_t>(life_.random())});
 }
 
-bool Membership::admit(const Report& report) {
+/// Makes a roster that nobody has held, so nothing that was said under an earlier one counts.
+void Membership::renew() {
+  Incarnation renewed = roster_[self_];
+  ++renewed.freezes;
+  raise(self_, renewed);
+}
+
+/// The first ticks on offer are as old as the wait, so they are asked for again.
+void Membership::give_order() {
+  if (doubt_ == Doubt::kNone || ordered_) return;
+  ordered_ = true;
+  renew();
+}
+
+/// A disk from another show lists lives that never were in this one. So a peer of another origin speaks only
+/// for itself. To ignore the rest is always safe, since nothing happens until the three rosters are the same.
+bool Membership::admit(const Report& report, Origin origin) {
   const Roster& theirs = report.standing.roster;
+  const bool is_kin = report.standing.origin == origin;
+  last_heard_[report.from] = report.standing;
   for (const int peer : peers_of(self_)) {
-    if (theirs[peer] > roster_[peer]) raise(peer, theirs[peer]);
+    if ((is_kin || peer == report.from) && theirs[peer] > roster_[peer]) raise(peer, theirs[peer]);
   }
   if (theirs[self_] > roster_[self_]) {
-    replaced_ = has_joined_;
-    if (!replaced_) outbid(theirs[self_]);
+    if (has_joined_) {
+      replaced_ |= is_kin || last_heard_[third_of(self_, report.from)].roster[self_] > roster_[self_];
+    } else {
+      outbid(theirs[self_]);
+    }
   }
+  shed_another_shows_roster(origin);
   return !replaced_ && theirs[report.from] == roster_[report.from] && theirs[self_] == roster_[self_];
+}
+
+/// Peers with one roster that names this life have both run beside it, and beside each other. If neither has
+/// its origin then its disk is the bad one, and may as well have been empty.
+void Membership::shed_another_shows_roster(Origin origin) {
+  const Standing& one = last_heard_[peers_of(self_)[0]];
+  const Standing& other = last_heard_[peers_of(self_)[1]];
+  if (!starting_ || one.origin == origin || other.origin == origin || one.roster != other.roster ||
+      one.roster[self_] != roster_[self_] || one.roster == roster_)
+    return;
+  for (const int peer : peers_of(self_)) raise(peer, one.roster[peer]);
+  renew();
 }
 
 void Membership::note(const Report& report) {
@@ -73,8 +100,8 @@ void Membership::describe(Standing& standing) const {
   const auto peers = peers_of(self_);
   const auto has_view = [&](int peer) { return views_[peer].has_value(); };
   const auto has_begun = [&](int peer) { return views_[peer] && views_[peer]->generation == roster_; };
-  standing.wants_ledger =
-      (std::ranges::all_of(peers, has_view) && !needs_order_) || std::ranges::any_of(peers, has_begun);
+  standing.wants_ledger = (std::ranges::all_of(peers, has_view) && (doubt_ == Doubt::kNone || ordered_)) ||
+                          std::ranges::any_of(peers, has_begun);
 }
 
 std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer) {
@@ -87,8 +114,9 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
   if (has_begun(one) || has_begun(other)) {
     // This incarnation is one of those that began the generation, so no earlier one has voted in it.
     entry = load(has_begun(one) ? *one : *other, kNoTick);
-  } else if (one && other && count_voters({&one->standing, &other->standing}) == 2) {
-    entry = load(less_advanced(one->standing, other->standing) ? *other : *one,
+  } else if (one && other && count_voters({&one->standing, &other->standing}) == 2 &&
+             one->standing.generation == other->standing.generation) {
+    entry = load(one->standing.next < other->standing.next ? *other : *one,
                  std::max(one->standing.high, other->standing.high));
   } else if (one && other && one->standing.first && other->standing.first && mine.first && mine.firm) {
     entry = cold_start(mine, offer);
@@ -96,7 +124,7 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
   if (!entry) return entry;
   starting_ = false;
   has_joined_ = true;
-  needs_order_ = false;
+  doubt_ = Doubt::kNone;
   replies_ = {};
   return entry;
 }
@@ -114,26 +142,24 @@ std::optional<Entry> Membership::load(const Reply& from, FrameNumber floor) cons
 }
 
 std::optional<Entry> Membership::cold_start(const Standing& mine, const Ledger& offer) {
-  PerMember<Standing> offers;
-  for (int member = 0; member < kMembers; ++member)
-    offers[member] = member == self_ ? mine : replies_[member]->standing;
-  const auto best = static_cast<int>(std::ranges::max_element(offers, less_advanced) - offers.begin());
-  const auto empty_disks = std::ranges::count(offers, Generation{}, &Standing::generation);
-  const bool any_lost = std::ranges::count(offers, Custody::kLost, &Standing::custody) > 0;
-  needs_order_ = (empty_disks >= 2 && any_lost) || (empty_disks == 2 && offers[best].used);
-  if (needs_order_ && !ordered_) return std::nullopt;
-
-  auto entry = best == self_ ? Entry{offer} : load(*replies_[best], kNoTick);
-  if (!entry) return entry;
+  if (doubt_ != Doubt::kNone) return std::nullopt;  // Offers are fixed for the roster.
+  PerMember<Offer> offers;
+  PerMember<FrameNumber> firsts{};
+  for (int member = 0; member < kMembers; ++member) {
+    const Standing& standing = member == self_ ? mine : replies_[member]->standing;
+    auto ledger = member == self_ ? offer : Ledger::read(replies_[member]->ledger);
+    if (!ledger || !standing.first) return std::nullopt;
+    offers[member] = {*std::move(ledger), standing.custody};
+    firsts[member] = *standing.first;
+  }
   // The median, so that one wrong clock neither darkens the show nor airs a frame again.
-  std::ranges::sort(offers, {}, &Standing::first);
-  FrameNumber first = *offers[1].first;
-  Ledger& ledger = entry->ledger;
-  if (ledger.state.rate != rate_)
-    retime(ledger, rate_, ledger.state.rate.frame_from(rate_.capture(first)) - 1);
-  first = std::max(first, ledger.next);
-  ledger.begin(roster_, first);
-  return entry;
+  std::ranges::sort(firsts);
+  Opening opening = open_generation(offers, roster_, life_.rate, firsts[1]);
+  if (opening.doubt == Doubt::kNone && life_.would_lose(opening.ledger.state))
+    opening.doubt = Doubt::kLayersChanged;
+  if (opening.doubt == Doubt::kNone || ordered_) return Entry{std::move(opening.ledger)};
+  doubt_ = opening.doubt;
+  return std::nullopt;
 }
 
 bool Membership::must_freeze(const Standing& mine) const {
@@ -143,9 +169,7 @@ bool Membership::must_freeze(const Standing& mine) const {
 }
 
 void Membership::freeze() {
-  Incarnation frozen = roster_[self_];
-  ++frozen.freezes;
-  raise(self_, frozen);
+  renew();
   starting_ = true;
 }
 

@@ -2,11 +2,21 @@
 
 #include <functional>
 
-#include "schedule/ledger.h"
+#include "schedule/cold_start.h"
 
 namespace framelock::schedule {
 
 using Random = std::function<std::uint64_t()>;
+
+/// What a process knows of itself.
+struct Life {
+  Random random;
+  LockId lock = 0;
+  std::uint64_t began = 0;  ///< In seconds, by its host's clock. No promise rests on it.
+  Rate rate;                ///< The show file's. A cold start brings the schedule to it.
+  /// Whether the show file would make an output of this state begin afresh, and lose something by it.
+  std::function<bool(const ScheduleState&)> would_lose = [](const ScheduleState& /*state*/) { return false; };
+};
 
 /// What a starting router takes into a generation.
 struct Entry {
@@ -19,18 +29,20 @@ struct Entry {
 /// Each of those rests only on peers that have saved the same roster as this router holds.
 class Membership {
  public:
-  Membership(int self, const Roster& on_disk, Random random, Rate rate);
+  Membership(int self, const Roster& on_disk, Life life);
 
   const Roster& roster() const { return roster_; }
   bool starting() const { return starting_; }
   /// Another process has taken this member's place.
   bool replaced() const { return replaced_; }
-  /// Two disks are empty and the third holds commands, so nobody can tell whether it holds them all.
-  bool needs_order() const { return needs_order_; }
-  void give_order() { ordered_ = needs_order_; }
+  /// Why the cold start that it could make waits for an order.
+  Doubt doubt() const { return doubt_; }
+  /// It counts only while there is a doubt, and then until one of the three processes ends.
+  void give_order();
 
   /// Raises the roster. Returns whether the report is between the current incarnations of both members.
-  bool admit(const Report& report);
+  /// `origin` is that of this router's ledger.
+  bool admit(const Report& report, Origin origin);
   /// Keeps an admitted report for `enter` and `must_freeze`.
   void note(const Report& report);
 
@@ -54,23 +66,25 @@ class Membership {
 
   void raise(int member, Incarnation incarnation);
   void outbid(const Incarnation& rival);
+  void renew();
+  void shed_another_shows_roster(Origin origin);
   std::optional<Entry> load(const Reply& from, FrameNumber floor) const;
   std::optional<Entry> cold_start(const Standing& mine, const Ledger& offer);
 
   int self_;
-  Random random_;
-  Rate rate_;
+  Life life_;
   Roster roster_;
   bool starting_ = true;
   bool has_joined_ = false;
   bool replaced_ = false;
+  bool ordered_ = false;
+  PerMember<Standing> last_heard_;  ///< From each peer, admitted or not.
 
   // All these belong to the present roster, and go with it.
   PerMember<std::optional<Standing>> views_;
   PerMember<std::optional<Reply>> replies_;
   std::optional<FrameNumber> first_;
-  bool needs_order_ = false;
-  bool ordered_ = false;
+  Doubt doubt_ = Doubt::kNone;
 };
 
 }  // namespace framelock::schedule

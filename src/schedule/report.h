@@ -16,16 +16,17 @@ inline constexpr FrameNumber kLastTick = FrameNumber{1} << 40;
 
 struct Standing {
   Roster roster{};
-  bool firm = false;  ///< The roster is on the sender's disk.
+  /// The roster is on the sender's disk. In a generation, it is enough that the disk names the same locks.
+  bool firm = false;
   bool starting = true;
 
   // Of the sender's ledger: the one that it offers, if it is starting.
+  Origin origin = kNoOrigin;
   Generation generation{};
   FrameNumber next = 0;
-  bool used = false;
-  Custody custody = Custody::kKept;
 
   // Only while starting.
+  Custody custody = Custody::kKept;
   bool wants_ledger = false;
   std::optional<FrameNumber> first;  ///< The first tick that it offers. It is fixed for the roster.
 

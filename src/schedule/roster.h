@@ -17,12 +17,20 @@ constexpr std::array<int, 2> peers_of(int member) {
 }
 constexpr int third_of(int one, int other) { return kMembers - one - other; }
 
+/// Names the lock on a store, which one process holds at a time. So of two lives with the same, one has
+/// ended.
+using LockId = std::uint32_t;
+/// Every report carries six.
+inline constexpr LockId kLockIds = 1 << 24;
+
 /// One life of one router. A later life compares higher.
 struct Incarnation {
-  std::uint64_t number = 0;
-  std::uint64_t tag = 0;  ///< Random, since a router on an old disk picks a number that has been used.
+  std::uint64_t number = 0;  ///< At least its host's time in seconds, so that it outranks a backup's future.
+  /// Its store's LockId, and then 32 random bits, since a router on an old disk may pick a used number.
+  std::uint64_t tag = 0;
   std::uint64_t freezes = 0;
 
+  LockId lock() const { return static_cast<LockId>(tag >> 32); }
   auto operator<=>(const Incarnation&) const = default;
 };
 
@@ -44,8 +52,9 @@ inline constexpr Origin kOriginOfOlderFormats = 1;
 enum class Custody : std::uint8_t {
   kKept = 0,       ///< Nothing. A new disk has this too.
   kLost = 1,       ///< There may have been one that this disk cannot give.
-  kElsewhere = 2,  ///< The router has run a show file that gave the production to others.
+  kElsewhere = 2,  ///< The router has run a show file that gave the production to other routers or stores.
   kRemoved = 3,    ///< The router has run a show file without the production.
+  kSuccessor = 4,  ///< The production came in the same file that removed another, which had bookings.
 };
 
 }  // namespace framelock::schedule

@@ -52,10 +52,18 @@ class Store {
  public:
   virtual ~Store() = default;
 
+  /// Empty if it cannot tell its lock from another's.
+  virtual std::optional<LockId> lock() const = 0;
+  /// With the saves that still wait.
   virtual Stored load(Id production) = 0;
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
   /// A save that fails is tried again until it succeeds, so `done` may outlive the member that asked.
   virtual void save(Id production, Save save, std::function<void()> done) = 0;
+  /// Notes what has become of a production's schedule, and changes nothing else.
+  void set_custody(Id production, Custody custody) {
+    if (const Stored stored = load(production); stored.custody != custody)
+      save(production, {.roster = stored.roster, .custody = custody}, [] {});
+  }
   virtual AsRunDisk& as_run() = 0;
   virtual void add_status(Status& status) const = 0;
 };

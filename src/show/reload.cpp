@@ -67,6 +67,15 @@ void check_routers(const Show& running, const Production& was, const Production&
           running.name_of(was.routers[2])));
 }
 
+/// A router on a new store is filled by its two peers.
+void check_stores(const Show& running, const Show& next, const Production& production) {
+  const auto moves = [&](Id router) { return running.nodes.at(router).store != next.nodes.at(router).store; };
+  require(std::ranges::count_if(production.routers, moves) < 2,
+          fmt::format("several routers of {} would get new stores, and lose its schedule and log; give one "
+                      "router at a time its own `store`",
+                      production.name));
+}
+
 /// Frames that are already on their way must keep their delay, or the output would jump.
 void check_delay(Rate rate, const Production& was, const Production& production, ShowTime now) {
   for (FrameNumber frame = rate.frame_at(now - kMaxDelay); frame <= rate.frame_at(now); ++frame) {
@@ -201,6 +210,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     const Production* was = lookup(running.productions, id);
     if (was == nullptr) continue;
     check_routers(running, *was, production);
+    check_stores(running, next, production);
     if (now) check_delay(next.rate, *was, production, *now);
   }
   for (const auto& [id, output] : next.outputs) {

@@ -160,10 +160,14 @@ void RunningShow::note_stopped() const {
 
 /// systemd names the one folder where a unit may write. The show's own `stores` may be the line that is
 /// broken.
+fs::path RunningShow::notes_folder(const fs::path& file) {
+  const char* const state = secure_getenv("STATE_DIRECTORY");
+  return (state != nullptr ? fs::path(state) : file.parent_path() / "stores") / ".last-good";
+}
+
 fs::path RunningShow::place_of(Note note, std::string_view name) const {
   constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts"};
-  const char* const state = secure_getenv("STATE_DIRECTORY");
-  return (state != nullptr ? fs::path(state) : file_.parent_path() / "stores") / ".last-good" /
+  return notes_folder(file_) /
          (digest_of(fs::absolute(file_).lexically_normal().string() + "\n" + std::string(name)) +
           kExtensions.at(static_cast<std::size_t>(note)));
 }

@@ -42,6 +42,8 @@ class RunningShow {
   bool reload(const NodeConfig& self, std::optional<ShowTime> now, const JudgeRemoval& judge = {});
   /// The node is running on this show, which makes it the last good one.
   void note_started();
+  /// The one folder where a node may write, whatever its show file says.
+  static std::filesystem::path notes_folder(const std::filesystem::path& file);
   /// A person has stopped the node, so its next start may take a file that is not allowed on air.
   void note_stopped() const;
 

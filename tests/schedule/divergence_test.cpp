@@ -25,7 +25,7 @@ class Divergence : public testing::Test {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
       return member == 0 ? std::exchange(next_batch, {}) : CommandBatch{};
     };
-    members[member].emplace(MemberSetup{.member = member, .random = [] { return 1; }, .batch_for = batch_for},
+    members[member].emplace(MemberSetup{.member = member, .life = {[] { return 1; }}, .batch_for = batch_for},
                             Stored{});
   }
 

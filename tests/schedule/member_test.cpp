@@ -52,8 +52,10 @@ class MemberTest : public testing::Test {
   /// From a peer in the same generation that has nothing to say.
   Report report_from(int member) const {
     return {.from = static_cast<std::uint8_t>(member),
-            .standing = {
-                .roster = logic(0).roster(), .starting = false, .generation = logic(0).ledger().generation}};
+            .standing = {.roster = logic(0).roster(),
+                         .starting = false,
+                         .origin = logic(0).ledger().origin,
+                         .generation = logic(0).ledger().generation}};
   }
 
   Chance chance{1};
@@ -148,6 +150,51 @@ TEST_F(MemberTest, DisksThatMakeNoSenseWaitForAnOrderThroughRestarts) {
   }
 }
 
+TEST_F(MemberTest, ADiskFromAnotherShowPutsNobodyOut) {
+  const std::uint64_t take = press();
+  run(100ms);
+  const Roster restarted_often{{{50, 1, 0}, {50, 2, 0}, {50, 3, 0}}};
+  Ledger rehearsal;
+  rehearsal.begin(restarted_often, 100);
+  replace(2, {restarted_often, encode(rehearsal)});
+  for (int turns = 0; turns < 500; ++turns) {
+    run(2ms);
+    ASSERT_TRUE(logic(0).counters().joins == 1 && logic(1).counters().joins == 1 && on_time(0) && on_time(1));
+  }
+  EXPECT_TRUE(logic(2).votes() && logic(2).state().answers.contains(cluster.pressed(take).key));
+}
+
+TEST_F(MemberTest, TwoDisksFromBeforeAQuietGenerationWaitForAnOrder) {
+  const std::array backups{*process(0)->disk, *process(1)->disk};
+  for (int member = 0; member < kMembers; ++member) replace(member, Stored(*process(member)->disk));
+  run(400ms);
+  replace(0, backups[0]);
+  replace(1, backups[1]);
+  replace(2, Stored(*process(2)->disk));
+  run(1s);
+  EXPECT_EQ(logic(2).doubt(), Doubt::kDisksLost);
+}
+
+TEST_F(MemberTest, AHungDiskHoldsUpOnlyARouterThatMayHaveReplacedAnother) {
+  const auto votes_while_disk_2_hangs = [&] {
+    for (int turns = 0; turns < 500; ++turns) {
+      cluster.pass(2ms);
+      injector.converse({process(0), process(1), process(2)}, Hitch::kLastsDiskStalled);
+    }
+    return logic(0).votes();
+  };
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    injector.crash(process(0), true);
+    const std::uint64_t take = press();
+    EXPECT_TRUE(votes_while_disk_2_hangs());
+    EXPECT_TRUE(cluster.pressed(take).answered);
+  }
+  replace(0, *process(0)->disk);
+  EXPECT_FALSE(votes_while_disk_2_hangs());
+  run(1s);
+  EXPECT_TRUE(logic(0).votes());
+}
+
 // Its peers close those slots only once they too have committed the new lead.
 TEST_F(MemberTest, EachRiseOfTheLeadGetsItsOwnTimeToSettle) {
   const auto gives_up_within = [&](Duration span) {
@@ -205,6 +252,17 @@ TEST_F(MemberTest, AReplacedRouterStopsAtOnce) {
   EXPECT_TRUE(old->logic->airable().empty());
   EXPECT_EQ(old->logic->durable(), kNoTick);
   EXPECT_TRUE(fresh->logic->joined());
+}
+
+TEST(Membership, ARestoredShowOutranksWhatFollowedItsBackup) {
+  const auto life_at = [](std::uint64_t seconds) {
+    return Life{.random = [] { return 1; }, .began = seconds};
+  };
+  const Roster backup = Membership(0, {}, life_at(1000)).roster();
+  Roster abandoned = backup;
+  for (std::uint64_t start = 2000; start < 2005; ++start)
+    abandoned = Membership(0, abandoned, life_at(start)).roster();
+  EXPECT_GT(Membership(0, backup, life_at(3000)).roster(), abandoned);
 }
 
 TEST_F(MemberTest, ReportsThatMakeNoSenseAreCounted) {

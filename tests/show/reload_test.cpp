@@ -128,6 +128,11 @@ TEST(Reload, ARefusalGivesTheLineThatMakesTheChangeAcceptable) {
             kAccepted);
 }
 
+TEST(Reload, GivesNewStoresToOneRouterAtATime) {
+  EXPECT_THAT(verdict(small_show(), "stores = \"bigger\"\n" + small_show(), "v1"),
+              HasSubstr("several routers of world would get new stores"));
+}
+
 TEST(Reload, ADelayChangesOnlyFromAFrameToCome) {
   EXPECT_THAT(verdict(small_show(), small_show() + "delay_ms = 300"),
               HasSubstr("delay_change = { frame = 1003000, delay_ms = 300 }"));

@@ -17,15 +17,43 @@ constexpr Duration kFurthestAhead = kMaxLead + 3s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
 constexpr Duration kMendedAlarmLasts = 10min;
 
+/// What is in doubt, the way to lose nothing, and what an order would do.
+std::string explain(schedule::Doubt doubt) {
+  switch (doubt) {
+    case schedule::Doubt::kNone:
+    case schedule::Doubt::kDisksLost:
+      break;
+    case schedule::Doubt::kLaterShow:
+      return "Two routers have disks from one show, and the third from another that ran later. Restore the "
+             "right disks, or order a start from the two, which drops the third's switches, bookings and "
+             "locks.";
+    case schedule::Doubt::kMoved:
+      return "The production has been on other routers or stores, so its switches, bookings and locks may be "
+             "there. Give it those again, or order a start from whatever these three last held.";
+    case schedule::Doubt::kRenamed:
+      return "It came in the show file that removed a production with bookings. Put that name back, or order "
+             "a "
+             "start on the initial cameras, without those bookings and locks.";
+    case schedule::Doubt::kRemoved:
+      return "A production of this name left the show, and has bookings still to come. Use another name, or "
+             "order a start, which brings back its cameras, bookings and locks.";
+    case schedule::Doubt::kLayersChanged:
+      return "An output has a new number of layers. Put the number back, or order a start, which drops that "
+             "output's switches, bookings and lock.";
+  }
+  return "Two routers have empty, damaged or old disks, so acknowledged switches may be missing. Restore a "
+         "disk, or order a start from what is left.";
+}
+
 }  // namespace
 
 ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log,
-                                   Id production, int place)
+                                   MonoTime now, Id production, int place)
     : node_(node),
       id_(production),
       place_(place),
-      member_({production, place, [&node] { return node.host().random(); },
-               [this](FrameNumber tick) { return batch_for(tick); }, node.show().rate},
+      began_(now),
+      member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
               store.load(production)),
       saver_(store, node.host().port(kControlThread)),
       cold_takes_(node, outlook, member_, place),
@@ -33,6 +61,24 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       fallbacks_(node, outlook, member_, place),
       watchers_(node, production),
       log_(log) {}
+
+schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime now) {
+  Host& host = node_.host();
+  const auto lock = store.lock();
+  return {.random = [&host] { return host.random(); },
+          .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
+          .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
+          .rate = node_.show().rate,
+          .would_lose = [this](const ScheduleState& state) { return would_lose(state); }};
+}
+
+bool ProductionMember::would_lose(const ScheduleState& state) const {
+  return std::ranges::any_of(production_->outputs, [&](Id id) {
+    const OutputState* held = lookup(state.outputs, id);
+    return held != nullptr && held->layers() != node_.show().outputs.at(id).initial.size() &&
+           (!held->locked_by.empty() || !held->cuts.rbegin()->second.id.sender.empty());
+  });
+}
 
 void ProductionMember::on_show() {
   const Show& show = node_.show();
@@ -77,7 +123,6 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
 
 MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
-  if (!first_poll_) first_poll_ = now;
   slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
@@ -225,7 +270,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
-  if (member_.found_damage() && now < first_poll_.value_or(now) + kMendedAlarmLasts) {
+  if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
         "store_corrupt", name,
         "The stored schedule made no sense, so this router counts it as lost, and needs its peers'.");
@@ -239,10 +284,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "This router's schedule differs from a peer's, so it sends no pictures until the third "
                  "router is back.");
   } else if (member_.needs_order()) {
-    status.alarm(
-        "start_needs_order", name,
-        "Two routers have empty disks, so the third may lack acknowledged switches. Restore a disk, or "
-        "order a start from the one that is left.");
+    status.alarm("start_needs_order", name, explain(member_.doubt()));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for both of the production's other routers.");

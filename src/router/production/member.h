@@ -14,8 +14,8 @@ namespace framelock {
 /// Joins one production's Member to the router's links, disk, clock and media.
 class ProductionMember {
  public:
-  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log, Id production,
-                   int place);
+  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log, MonoTime now,
+                   Id production, int place);
 
   /// This router's index among the production's three.
   int place() const { return place_; }
@@ -47,6 +47,8 @@ class ProductionMember {
   const CutList& cut_list() const { return cut_list_; }
 
  private:
+  schedule::Life life_of(const schedule::Store& store, MonoTime now);
+  bool would_lose(const ScheduleState& state) const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -59,6 +61,7 @@ class ProductionMember {
   Node& node_;
   Id id_;
   int place_;
+  MonoTime began_;
   schedule::Member member_;
   Saver saver_;
   Leasing leasing_{node_, member_};
@@ -83,7 +86,6 @@ class ProductionMember {
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
-  std::optional<MonoTime> first_poll_;
 
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;

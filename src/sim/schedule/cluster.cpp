@@ -43,13 +43,24 @@ void Cluster::pass(Duration span, bool show_time_too) {
   if (show_time_too) show_time_ += span;
 }
 
+Life Cluster::life_on(const Disk& disk) {
+  if (std::ranges::count(disks_, disk) == 0) disks_.push_back(disk);
+  Life life{.random = [this] { return chance_.below(UINT32_MAX); },
+            .lock = static_cast<LockId>(std::ranges::find(disks_, disk) - disks_.begin() + 1)};
+  if (const auto error = setup_.host_clock_error) {
+    const ShowTime wall = show_time_ + std::chrono::round<Duration>(*error * (2 * chance_.share() - 1));
+    life.began = static_cast<std::uint64_t>(wall.time_since_epoch() / 1s);
+  }
+  return life;
+}
+
 ProcessPtr Cluster::start(int member, Disk disk) {
   const ProcessPtr& process = processes_.emplace_back(std::make_shared<Process>());
   process->member = member;
   process->disk = std::move(disk);
   process->owed = checker_.answers();
   process->logic.emplace(MemberSetup{.member = member,
-                                     .random = [this] { return chance_.below(UINT32_MAX); },
+                                     .life = life_on(process->disk),
                                      .batch_for = [this, self = process.get()](
                                                       FrameNumber tick) { return batch_for(*self, tick); }},
                          *process->disk);

@@ -52,6 +52,7 @@ struct ClusterSetup {
   Hops hops{};  ///< As the routers measure them.
   Duration lead = kLeastLead;
   bool clocks_mostly_true = true;
+  std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
 };
 
 struct Press {
@@ -117,6 +118,7 @@ class Cluster {
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
+  Life life_on(const Disk& disk);
   void observe(Process& process);
   void release_answers(Process& process);
   void settle(const Process& process, Step joined);
@@ -132,6 +134,7 @@ class Cluster {
   std::vector<ProcessPtr> processes_;
   MemberCounters of_the_dead_;
   Traffic traffic_;
+  std::vector<Disk> disks_;  ///< Each has a lock of its own.
   PerMember<Home> homes_;
   PerMember<std::vector<Stored>> past_disks_;
   std::vector<Press> presses_;

@@ -43,7 +43,27 @@ void FaultInjector::crash(const ProcessPtr& victim, bool restart) {
   if (needed || (restart && (at_home || spare))) cluster_.start(victim->member, victim->disk);
 }
 
+/// It may have run before this one, since, or by clocks that were far ahead, and after any number of
+/// restarts.
+Stored FaultInjector::disk_of_another_show() {
+  if (!other_shows_.empty() && chance_.happens(0.7)) return pick(chance_, other_shows_);
+  Roster roster = pick(chance_, cluster_.processes())->logic->roster();
+  for (Incarnation& life : roster) {
+    life = {.number = (chance_.happens(0.8) ? life.number : 0) +
+                      chance_.below(pick<std::uint64_t>(chance_, {3, 1000})),
+            .tag = chance_.below(UINT32_MAX)};
+  }
+  Ledger ledger;
+  ledger.begin(roster, cluster_.next_due() + pick<FrameNumber>(chance_, {-1'000'000, 0, 1'000'000'000}));
+  ++ledger.next;
+  ++ledger.state.commands;
+  return other_shows_.emplace_back(Stored{roster, encode(ledger)});
+}
+
 Disk FaultInjector::spoiled_disk(int member) {
+  // Beside two disks that have never run, it would rightly be taken for the only one left.
+  if (cluster_.checker().answers() > 0 && chance_.happens(0.3))
+    return std::make_shared<Stored>(disk_of_another_show());
   const std::vector<Stored>& past = cluster_.past_disks(member);
   if (chance_.happens(1.0 / 3)) return std::make_shared<Stored>();
   if (chance_.happens(0.5)) return std::make_shared<Stored>(pick(chance_, past));
@@ -57,9 +77,11 @@ Disk FaultInjector::spoiled_disk(int member) {
 void FaultInjector::alarm(Process& victim) {
   if (!victim.logic->joined()) return;
   for (const int peer : peers_of(victim.member)) {
-    const Report report{.from = static_cast<std::uint8_t>(peer),
-                        .to = static_cast<std::uint8_t>(victim.member),
-                        .standing = {.roster = victim.logic->roster(), .firm = true}};
+    const Report report{
+        .from = static_cast<std::uint8_t>(peer),
+        .to = static_cast<std::uint8_t>(victim.member),
+        .standing = {
+            .roster = victim.logic->roster(), .firm = true, .origin = victim.logic->ledger().origin}};
     victim.logic->receive(cluster_.now(), peer, report);
   }
 }
@@ -87,7 +109,9 @@ void FaultInjector::deliver(const Packet& packet, const ProcessPtr& process) {
 void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) {
   for (const ProcessPtr& sender : group) {
     if (!sender->alive) continue;
-    if (hitch != Hitch::kDisksStalled) cluster_.finish_save(*sender);
+    const bool is_stalled =
+        hitch == Hitch::kDisksStalled || (hitch == Hitch::kLastsDiskStalled && sender == group.back());
+    if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
       if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
@@ -122,6 +146,8 @@ void FaultInjector::require_recovery() {
     for (const ProcessPtr& process : everyone) {
       process->clock_error = process->extra_lead = {};
       process->clock_locked = true;
+      // No other doubt can arise from one bad disk.
+      if (process->logic->doubt() == Doubt::kLaterShow) process->logic->give_order();
     }
     if (tick % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, everyone));
     for (int round = 0; round < 3; ++round) {

@@ -8,7 +8,7 @@ inline constexpr std::size_t kMostProcesses = 6;
 
 enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
 
-enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kDisksStalled };
+enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kDisksStalled, kLastsDiskStalled };
 
 /// Does to a cluster all that docs/schedule.md says it survives. Its one restraint is one bad disk at a time.
 class FaultInjector {
@@ -36,11 +36,13 @@ class FaultInjector {
   std::vector<ProcessPtr> contenders(int member) const;
   void alarm(Process& victim);
   Disk spoiled_disk(int member);
+  Stored disk_of_another_show();
   bool has_recovered(std::size_t first_fresh_press) const;
 
   Cluster& cluster_;
   Chance& chance_;
   bool restarts_replaced_;
+  std::vector<Stored> other_shows_;
 };
 
 template <class Items>

@@ -24,6 +24,9 @@ struct Mix {
   Duration hop = pick(chance, {0ns, stride, 4 * stride});
   int wrong_clocks = pick(chance, {0, 1, 1, kMembers});
   bool restarts_replaced = chance.happens(0.2);
+  std::optional<Duration> host_clock_error =
+      pick<std::optional<Duration>>(chance, {std::nullopt, std::nullopt, 0s, 24h});
+  bool has_hung_disk = chance.happens(0.2);  ///< The last member's, whose saves seldom end.
 
   // How likely each is, at a step or a change of spell.
   double mishap = pick(chance, {0.0, 0.05, 0.15, 0.3});
@@ -79,6 +82,8 @@ class Storm {
       for (std::size_t to = 0; to < awake_.size(); ++to) {
         works_[from][to] = !chance_.happens(from == to ? mix_.stalled_disk : mix_.cut_link);
       }
+      if (mix_.has_hung_disk && awake_[from]->member == kMembers - 1 && chance_.happens(0.9))
+        works_[from][from] = false;
     }
     if (Process& process = *pick(chance_, awake_); process.member < mix_.wrong_clocks) upset_clock(process);
   }
@@ -119,7 +124,8 @@ class Storm {
   Mix mix_{chance_};
   Cluster cluster_{{.rate = mix_.rate,
                     .hops = {mix_.hop, mix_.hop, mix_.hop},
-                    .clocks_mostly_true = mix_.wrong_clocks <= 1},
+                    .clocks_mostly_true = mix_.wrong_clocks <= 1,
+                    .host_clock_error = mix_.host_clock_error},
                    chance_};
   FaultInjector injector_{cluster_, chance_, mix_.restarts_replaced};
   std::vector<ProcessPtr> awake_;

@@ -10,7 +10,7 @@ namespace {
 //   AB    they talk and save, while show time stands still
 //   AB+   they also close slots, with commands in them
 //   AB?   the ledgers that A sends are lost
-//   AB~   no save finishes
+//   AB~   no save finishes             AB.  none of B's does
 //   !A    restarts                      -a   dies
 //   0A    starts on an empty disk       ^A   starts on the member's first disk
 //   *A    takes a long lead             >A   its clock jumps ahead
@@ -25,6 +25,9 @@ constexpr std::array kStories = {
     "*C ABC ABC+ !C ABC ABC+ >B B !B ABC ABC+ ABC+",
     // A second disk is lost just as the first one's router has joined, if that is allowed.
     "ABC AB+ 0A -a AB AC ABC~ 0B -b !A !C ABC",
+    // A disk that hangs never learns that a zombie has been replaced, and is then the only one that could
+    // tell.
+    "ABC ABC+ 0B ABC. AB+ AB+ 0A -a !C AbC",
 };
 
 constexpr int kLeapTicks = 40;
@@ -75,6 +78,7 @@ class Story {
     Hitch hitch = Hitch::kNone;
     if (manner == '?') hitch = Hitch::kFirstsLedgersLost;
     if (manner == '~') hitch = Hitch::kDisksStalled;
+    if (manner == '.') hitch = Hitch::kLastsDiskStalled;
     for (int round = 0; round < 32; ++round) {
       if (committing && round % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, cast));
       cluster_.pass(hop_, committing);

@@ -9,11 +9,12 @@ constexpr Duration kRetryWhenFull = 100ms;
 }  // namespace
 
 schedule::Stored Disk::load(Id production) {
-  for (Waiting& waiting : waiting_) {
-    waiting.abandoned |=
-        waiting.production == production && std::holds_alternative<schedule::Save>(waiting.what);
+  schedule::Stored stored = contents.schedules[production];
+  for (const Waiting& waiting : waiting_) {
+    const auto* save = std::get_if<schedule::Save>(&waiting.what);
+    if (save != nullptr && waiting.production == production) stored.add(*save);
   }
-  return contents.schedules[production];
+  return stored;
 }
 
 void Disk::save(Id production, schedule::Save save, std::function<void()> done) {
@@ -81,7 +82,6 @@ void Disk::begin_sync() {
 void Disk::end_sync() {
   for (; full == 0 && syncing_ > 0; --syncing_, waiting_.pop_front()) {
     const Waiting& saved = waiting_.front();
-    if (saved.abandoned) continue;
     write(saved);
     saved.done();
   }

@@ -1,0 +1,51 @@
+#include "router/custodian.h"
+
+#include <spdlog/spdlog.h>
+
+#include "schedule/cold_start.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+using schedule::Custody;
+
+/// Stands where a production's id would. Its snapshot is a list of them.
+Id list_key() { return id_of("productions of the last show file"); }
+
+}  // namespace
+
+Custodian::Custodian(schedule::Store& store, Id self)
+    : store_(store),
+      self_(self),
+      productions_(decode<std::set<Id>>(store.load(list_key()).snapshot).value_or(std::set<Id>())) {}
+
+/// Saves reach the disk in order, so after a power cut midway the next start finishes the work.
+void Custodian::on_show(const Show& show, ShowTime now) {
+  std::vector<Id> removed;
+  bool drops_bookings = false;
+  for (const Id id : productions_) {
+    if (show.productions.contains(id)) continue;
+    removed.push_back(id);
+    const schedule::Stored stored = store_.load(id);
+    const auto ledger = schedule::Ledger::restore(stored);
+    drops_bookings |=
+        stored.custody == Custody::kKept && ledger && schedule::has_bookings_from(ledger->state, now);
+  }
+  if (drops_bookings) spdlog::warn("a production has left the show with bookings, which will not air");
+
+  std::set<Id> productions;
+  for (const auto& [id, production] : show.productions) {
+    productions.insert(id);
+    if (std::ranges::count(production.routers, self_) == 0) {
+      store_.set_custody(id, Custody::kElsewhere);
+    } else if (drops_bookings && !productions_.contains(id)) {
+      store_.set_custody(id, Custody::kSuccessor);
+    }
+  }
+  for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
+  if (std::exchange(productions_, productions) != productions)
+    store_.save(list_key(), {.snapshot = encode(productions)}, [] {});
+}
+
+}  // namespace framelock

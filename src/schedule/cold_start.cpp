@@ -1,0 +1,96 @@
+#include "schedule/cold_start.h"
+
+#include <tuple>
+
+#include "schedule/retime.h"
+
+namespace framelock::schedule {
+namespace {
+
+/// Nobody votes until all three have saved the generation, so all three disks have held this one.
+bool has_run(const Ledger& ledger) { return ledger.next > ledger.first; }
+
+bool has_history(const Ledger& ledger) { return has_run(ledger) || ledger.state.commands > 0; }
+
+ShowTime reached(const Ledger& ledger) { return ledger.state.rate.capture(ledger.next); }
+
+bool is_shared(const PerMember<Offer>& offers, Origin origin) {
+  const auto has_it = [&](const Offer& offer) { return offer.ledger.origin == origin; };
+  return origin != kNoOrigin && std::ranges::count_if(offers, has_it) >= 2;
+}
+
+/// Generations can be compared only within one origin. With one bad disk at most, two have the right one.
+const Ledger& most_advanced(const PerMember<Offer>& offers) {
+  const auto rank = [&](const Offer& offer) {
+    const Ledger& ledger = offer.ledger;
+    const int claim = is_shared(offers, ledger.origin) ? 2 : has_history(ledger) ? 1 : 0;
+    return std::tuple(claim, ledger.generation, ledger.next);
+  };
+  return std::ranges::max_element(offers, {}, rank)->ledger;
+}
+
+bool any_is(const PerMember<Offer>& offers, Custody custody) {
+  return std::ranges::count(offers, custody, &Offer::custody) > 0;
+}
+
+/// An answer is on two disks, so any two that have never lost anything have them all.
+bool has_every_answer(const PerMember<Offer>& offers, const Ledger& best) {
+  const auto is_sound = [&](const Offer& offer) {
+    return offer.custody == Custody::kKept && offer.ledger.origin == best.origin &&
+           (offer.ledger.generation == best.generation || !has_run(best));
+  };
+  return best.origin != kNoOrigin && std::ranges::count_if(offers, is_sound) >= 2;
+}
+
+/// One router cannot run it alone.
+bool has_ended(const PerMember<Offer>& offers, const Ledger& best) {
+  return std::ranges::count_if(offers, [&](const Offer& offer) {
+           return offer.custody == Custody::kRemoved && offer.ledger.generation == best.generation;
+         }) >= 2;
+}
+
+Doubt doubt_of(const PerMember<Offer>& offers, const Ledger& best, ShowTime now) {
+  if (has_every_answer(offers, best)) {
+    // The two may be the ones that do not belong. A time to come is only that of wrong clocks.
+    const auto ran_later = [&](const Offer& offer) {
+      const Ledger& other = offer.ledger;
+      return other.origin != best.origin && has_history(other) && reached(other) > reached(best) &&
+             reached(other) <= now;
+    };
+    return std::ranges::any_of(offers, ran_later) ? Doubt::kLaterShow : Doubt::kNone;
+  }
+  if (any_is(offers, Custody::kElsewhere)) return Doubt::kMoved;
+  if (any_is(offers, Custody::kSuccessor)) return Doubt::kRenamed;
+  if (has_ended(offers, best)) return has_bookings_from(best.state, now) ? Doubt::kRemoved : Doubt::kNone;
+  const bool is_first_start = !any_is(offers, Custody::kLost) && !has_history(best);
+  return is_first_start ? Doubt::kNone : Doubt::kDisksLost;
+}
+
+}  // namespace
+
+Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
+                        FrameNumber first) {
+  const ShowTime now = rate.capture(first);
+  const Ledger& best = most_advanced(offers);
+  Opening opening{best, doubt_of(offers, best, now)};
+  Ledger& ledger = opening.ledger;
+  const bool is_whole = has_every_answer(offers, best);
+  if (!is_whole && opening.doubt == Doubt::kNone) ledger = {};
+
+  // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
+  const bool was_set_aside =
+      !is_whole && (any_is(offers, Custody::kElsewhere) || any_is(offers, Custody::kRemoved));
+  if (was_set_aside || ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
+  ledger.begin(fresh, std::max(first, ledger.next));
+  return opening;
+}
+
+bool has_bookings_from(const ScheduleState& state, ShowTime time) {
+  return std::ranges::any_of(state.outputs, [&](const auto& output) {
+    const Cuts& cuts = output.second.cuts;
+    return std::any_of(cuts.lower_bound(state.rate.frame_from(time)), cuts.end(),
+                       [](const auto& cut) { return cut.second.is_booking(); });
+  });
+}
+
+}  // namespace framelock::schedule

@@ -1,0 +1,37 @@
+// What a generation begins with, given the three disks. Every router that has the same offers chooses alike.
+#pragma once
+
+#include "schedule/ledger.h"
+
+namespace framelock::schedule {
+
+/// What one router brings to a cold start.
+struct Offer {
+  Ledger ledger;
+  Custody custody = Custody::kKept;
+};
+
+/// Why a cold start could drop what was acknowledged, or bring back what has ended. It then needs an order.
+enum class Doubt : std::uint8_t {
+  kNone,
+  kDisksLost,      ///< Two disks are empty, damaged, rolled back or from other shows.
+  kLaterShow,      ///< Two are from one show, and the third from another that ran after it.
+  kMoved,          ///< The production has been given to other routers or stores.
+  kRenamed,        ///< It may be one with bookings, under a new name.
+  kRemoved,        ///< It had left the show, with bookings that are still to come.
+  kLayersChanged,  ///< An output that has been cut or locked would begin afresh.
+};
+
+struct Opening {
+  Ledger ledger;
+  Doubt doubt = Doubt::kNone;
+};
+
+/// The ledger has begun generation `fresh`, at `rate`, on tick `first` unless it was already past that.
+Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
+                        FrameNumber first);
+
+/// Whether it has a booking for that time or later.
+bool has_bookings_from(const ScheduleState& state, ShowTime time);
+
+}  // namespace framelock::schedule

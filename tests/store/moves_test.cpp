@@ -1,0 +1,85 @@
+// Real stores, under show files that move a production to other routers or its routers to other stores.
+#include <gtest/gtest.h>
+
+#include "io/store.h"
+#include "io/store_moves.h"
+#include "router/custodian.h"
+#include "support/scratch.h"
+
+namespace framelock::schedule {
+namespace {
+
+const Id kRouter = id_of("h/r1");
+const Id kProduction = id_of("p");
+
+class Moves : public testing::Test {
+ protected:
+  Moves() { show.productions[kProduction].routers = {kRouter}; }
+
+  /// Starts the router on a store, and gives what that then says of the production.
+  Custody start(const std::string& folder) {
+    NodeConfig& router = show.nodes[kRouter];
+    router.role = Role::kRouter;
+    router.store = scratch / folder;
+    store.emplace(router.store, real_platform(), show);
+    note_store_moves(scratch / "show.toml", show, router, *store);
+    Custodian(*store, kRouter).on_show(show, {});
+    return store->load(kProduction).custody;
+  }
+
+  void join() {
+    store->save(kProduction, {.snapshot = Buffer{1}}, [] {});
+  }
+
+  Scratch scratch;
+  Show show;
+  std::optional<SqliteStore> store;
+};
+
+TEST_F(Moves, AnEmptyStoreInPlaceOfAUsedOneIsNoFirstStart) {
+  EXPECT_EQ(start("old"), Custody::kKept);
+  join();
+  EXPECT_EQ(start("new"), Custody::kElsewhere);
+  EXPECT_EQ(start("new"), Custody::kElsewhere);
+  join();
+  EXPECT_EQ(start("new"), Custody::kKept);
+  EXPECT_EQ(start("old"), Custody::kElsewhere) << "it has ended, and must not come back by itself";
+}
+
+TEST_F(Moves, AStoreThatIsCopiedOrEmptiedByHandNeedsNoOrder) {
+  start("old");
+  join();
+  store.reset();
+  std::filesystem::copy(scratch / "old", scratch / "new", std::filesystem::copy_options::recursive);
+  EXPECT_EQ(start("new"), Custody::kKept);
+  store.reset();
+  std::filesystem::remove_all(scratch / "new");
+  EXPECT_EQ(start("new"), Custody::kKept);
+}
+
+TEST_F(Moves, ARouterRemembersThatAProductionRanOnOthers) {
+  show.productions[kProduction].routers = {id_of("h/r4")};
+  start("store");
+  show.productions[kProduction].routers = {kRouter};
+  EXPECT_EQ(start("store"), Custody::kElsewhere);
+}
+
+TEST_F(Moves, AScheduleThatLeavesTheShowStaysOnTheDisk) {
+  start("store");
+  join();
+  show.productions.clear();
+  EXPECT_EQ(start("store"), Custody::kRemoved);
+  EXPECT_EQ(store->load(kProduction).snapshot, Buffer{1});
+}
+
+TEST_F(Moves, OnlyARestartInPlaceHasTheSameLock) {
+  start("store");
+  const auto lock = store->lock();
+  start("store");
+  EXPECT_TRUE(lock && store->lock() == lock);
+  start("other");
+  EXPECT_NE(store->lock(), lock);
+}
+
+}  // namespace
+}  // namespace framelock::schedule

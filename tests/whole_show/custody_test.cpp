@@ -1,0 +1,124 @@
+// What becomes of a production's schedule when the show file changes under it.
+#include "router/router.h"
+#include "schedule/ledger.h"
+#include "show/show_file.h"
+#include "whole_show/studio.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::array<Id, 3> kHomesRouters{id_of("a/r1"), id_of("a/r2"), id_of("a/r3")};
+
+class Custody : public testing::Test {
+ protected:
+  Custody() {
+    studio.press(Take{to(2)});
+    studio.press(Lock{kOutput});
+  }
+
+  FrameNumber book(Duration ahead) {
+    const FrameNumber frame = studio.leaving_in(ahead);
+    EXPECT_EQ(studio.press(Take{to(3), frame, frame, true}).result, Result::kAck);
+    return frame;
+  }
+
+  /// The studio's show file, with the production's table changed.
+  ShowPtr changed(const std::string& from, const std::string& to) const {
+    std::string text = studio.staging.show_text(studio.staging.opening());
+    return parse_show(text.replace(text.find(from, text.find("[[production]]")), from.size(), to));
+  }
+
+  void restart_routers(const ShowPtr& show) {
+    for (const Id router : kHomesRouters) {
+      studio.cluster.machine(router).kill();
+      studio.cluster.disk(router).crash();
+    }
+    studio.world.run_for(1s);
+    for (const Id router : kHomesRouters)
+      studio.cluster.machine(router).start<Router>(show, studio.cluster.disk(router));
+    studio.world.run_for(4s);
+  }
+
+  /// Why a router waits for an order, or nothing.
+  std::string doubt() {
+    Machine& machine = studio.cluster.machine(kHomesRouters[0]);
+    for (const Alarm& alarm : machine.node()->status(machine.now()).alarms) {
+      if (alarm.kind == "start_needs_order") return alarm.text;
+    }
+    return "";
+  }
+
+  void order() {
+    studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
+    studio.world.run_for(3s);
+  }
+
+  void expect_all_kept(FrameNumber booking) {
+    EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+    const OutputView output = studio.view().view->outputs.at(kOutput);
+    EXPECT_EQ(output.locked_by, "anna");
+    EXPECT_TRUE(output.cuts.contains(booking));
+  }
+
+  Studio studio;
+  ShowPtr renamed = changed("home", "final");
+};
+
+TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereAreBookingsAndTheOldOneGetsThemBack) {
+  const FrameNumber booking = book(1h);
+  for (int starts = 0; starts < 2; ++starts) {
+    restart_routers(renamed);
+    EXPECT_THAT(doubt(), HasSubstr("removed a production with bookings"));
+  }
+  restart_routers(studio.show);
+  EXPECT_THAT(doubt(), HasSubstr("has bookings still to come"));
+  order();
+  expect_all_kept(booking);
+  restart_routers(studio.show);
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
+  const FrameNumber booking = book(3s);
+  restart_routers(renamed);
+  restart_routers(studio.show);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
+  for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>()))
+    EXPECT_NE(row.frame(), booking);
+}
+
+TEST_F(Custody, ANewNumberOfLayersWaitsForAnOrder) {
+  const FrameNumber booking = book(1h);
+  Show show = *studio.show;
+  show.outputs.at(kOutput).initial.push_back(id_of("v1/cam4"));
+  restart_routers(std::make_shared<const Show>(std::move(show)));
+  EXPECT_THAT(doubt(), HasSubstr("new number of layers"));
+  restart_routers(studio.show);
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
+  for (const Id router : {kHomesRouters[1], kHomesRouters[2]}) studio.cluster.disk(router).contents = {};
+  restart_routers(studio.show);
+  studio.world.run_for(10s);
+  ASSERT_THAT(doubt(), HasSubstr("disks"));
+  const FrameNumber ordered = studio.leaving_in(0s);
+  const Machine* desk = &studio.cluster.machine(id_of("a/desk"));
+  const ShowTime mended = studio.world.now() + 500ms;
+  studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& /*batch*/) {
+    return &sender != desk || studio.world.now() >= mended;
+  };
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+  EXPECT_GT(schedule::Ledger::restore(studio.cluster.disk(kHomesRouters[0]).load(kHome)).value().first,
+            ordered);
+  studio.world.tap = {};
+}
+
+}  // namespace
+}  // namespace framelock::sim
