@@ -262,7 +262,7 @@ Buffer of_field(int field, Buffer payload) {
 TEST_F(DataIn, TheVeryFirstCueIsWholeThoughItsPacketsSwap) {
   const Datagrams two = packets(first, {data_of(1, 73, 5), data_of(2, 73, 5)});
   send(first, {two[1], two[0]});
-  input.poll(input.due());
+  input.poll(now + 1s);
   EXPECT_EQ(grains[first], unnumbered(data_of(3, 73, 5)));
 }
 
@@ -270,17 +270,17 @@ TEST_F(DataIn, AnInserterMayMarkEveryPacket) {
   for (FrameNumber frame = first; frame < first + 10; ++frame) {
     for (const int count : {1, 2}) send(frame, packets(frame, {data_of(count, 73, 5)}));
   }
-  input.poll(input.due());
+  input.poll(now + 1s);
   for (FrameNumber frame = first; frame < first + 10; ++frame)
     EXPECT_EQ(grains[frame], unnumbered(data_of(3, 73, 5)));
 }
 
 TEST_F(DataIn, FiveHalfFullPacketsAreJoinedIntoThoseThatAFrameMayHave) {
-  send(first, packets(first, Datagrams(5, data_of(26, 10))));
-  input.poll(input.due());
+  send(first, packets(first, Datagrams(5, data_of(31, 10))));
+  input.poll(now + 1s);
   int count = 0;
   for (const Bytes payload : ancillary::split(grains[first])) count += payload[4];
-  EXPECT_EQ(count, 5 * 26);
+  EXPECT_EQ(count, 5 * 31);
 }
 
 TEST_F(DataIn, ALegThatIsOverAPeriodBehindMendsALostCue) {
@@ -301,14 +301,12 @@ TEST_F(DataIn, ALegThatIsOverAPeriodBehindMendsALostCue) {
 }
 
 TEST_F(DataIn, FieldBitsMeanNothingOnAProgressivePicture) {
-  std::map<FrameNumber, Buffer> sent;
-  for (FrameNumber frame = first; frame < first + 12; ++frame) {
-    sent[frame] =
-        of_field(static_cast<int>(frame % 2), unnumbered(data_of(1, 10, static_cast<int>(frame - first))));
-    send(frame, packets(frame, {sent[frame]}));
+  send(first, packets(first, {data_of(0, 0)}));
+  for (FrameNumber frame = first + 1; frame < first + 12; ++frame) {
+    const Buffer cue = of_field(static_cast<int>(frame % 2), unnumbered(data_of(1, 10)));
+    send(frame, packets(frame, {cue}));
+    EXPECT_EQ(grains[frame], cue) << frame - first;
   }
-  input.poll(now + 1s);
-  EXPECT_EQ(grains, sent);
 }
 
 TEST_F(DataIn, FieldsThatAreNotNamedAreKnownByTheirTimestamps) {
