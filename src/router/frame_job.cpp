@@ -69,7 +69,8 @@ ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, cons
                        FrameNumber frame) {
   const Show& show = *plan.show;
   const std::vector<Route>* routes = lookup(plan.routes, need.output);
-  if (routes == nullptr) return ShowTime::min();
+  // With no receiver in reach there are no receipts, and a frame that was not fetched would pass for lost.
+  if (routes == nullptr || routes->empty()) return ShowTime::min();
   const Output& output = show.outputs.at(need.output);
   // A receipt may come before this router knows the frame's tick, so it goes by the cuts that it has.
   const OutputCuts* cuts = cuts_of(lookup(plan.cut_lists, output.production), output.id);

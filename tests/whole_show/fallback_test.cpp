@@ -119,6 +119,14 @@ TEST(Fallback, IsNotMadeForAShorterGap) {
   EXPECT_THAT(studio.fallbacks(), IsEmpty());
 }
 
+// Frames of 10 Mbit/s come in shares, which a replica must fetch.
+TEST(Fallback, IsNotMadeWhileTheReceiverIsAway) {
+  Guarded studio(R"("bars")", killed("a/receiver", 0.5, 13), {"v1/cam2"}, 10);
+  studio.world.run_for(16s);
+  EXPECT_EQ(studio.on_air(), "v1/cam2");
+  EXPECT_THAT(studio.fallbacks(), IsEmpty());
+}
+
 TEST(Fallback, ReplacesOnlyTheDeadLayer) {
   Guarded studio(R"("bars")", off(3, 1), {"v1/cam2", "v1/cam3"});
   studio.world.run_for(3s);
