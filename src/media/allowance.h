@@ -14,7 +14,8 @@ struct Allowance {
   static constexpr Duration kLife = 500ms;
   /// A replica never sends this fast, so it means no limit.
   static constexpr double kOpen = 2.5;
-  /// The first replica gets this much before the standby gets any.
+  /// The first replica gets this much before the standby gets any. At this pace or more nothing is shed: a
+  /// frame that cannot wait for its turn goes ahead of it.
   static constexpr double kCatchingUp = 1.2;
   /// A frame may still be crossing the port for this long after it is due, which any receiver's window
   /// covers.
@@ -22,14 +23,13 @@ struct Allowance {
 
   Id flow{};
   ShowTime given;
-  double pace = kOpen;  ///< Frames in each period.
-  Duration queue{};     ///< How long a packet may wait at the receiver.
-  /// The other replica is sending the same frames, so one for which there is no room now is not kept.
-  bool is_spare = false;
+  /// Frames in each period. At 0 the other replica is sending the same frames, and this one keeps none.
+  double pace = kOpen;
+  Duration queue{};  ///< How long a packet may wait at the receiver.
   /// Goes up when it is this output's turn to shed a frame that cannot wait for the pace. Outputs that all
   /// shed at once would leave the port idle.
   std::uint32_t shed_turns = 0;
-  /// Bursts have overflowed the receiver's queue, so every frame is spread out at the pace.
+  /// Bursts have overflowed the receiver's queue, or may, so every frame is spread out at the pace.
   bool is_smooth = false;
 };
 

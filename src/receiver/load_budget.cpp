@@ -32,8 +32,10 @@ bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period
   std::shift_right(recent_.begin(), recent_.end(), 1);
   const Period& latest = recent_[0] = {load.burst_rate / one_copy, load.rate / one_copy, load.standing};
   // A longer way comes in one step, and a queue grows.
-  const bool is_growing = latest.standing > std::max(kKeptQueue, recent_[1].standing + kLeastGrowth) &&
-                          recent_[1].standing > recent_[2].standing + kLeastGrowth;
+  const bool is_growing =
+      !load.was_idle &&
+      latest.standing > std::max({kKeptQueue, load.noise, recent_[1].standing + kLeastGrowth}) &&
+      recent_[1].standing > recent_[2].standing + kLeastGrowth;
   // Frames that may leave only late in their period can overrun the window, at a port that then stands idle.
   const bool has_overrun = has_broken_frame_ && std::max(latest.standing, recent_[1].standing) <= kKeptQueue;
   overrun_ = std::max(scaled(overrun_, kOverrunKept),
@@ -64,7 +66,9 @@ bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period
   if (load.is_sudden) copies_ = std::min(copies_, std::max(latest.burst_copies, Allowance::kCatchingUp));
   // Smooth frames wait nowhere, which would soon pass for room.
   if (is_smooth()) copies_ = std::min(copies_, std::max(before, Allowance::kCatchingUp));
-  copies_ = std::clamp(copies_, kLeastCopies, kOpen);
+  const bool lacks_one_copy = (std::exchange(has_gap_, false) || !load.was_idle) && copies_ < 1;
+  is_port_short_ = is_smooth() || lacks_one_copy || ((steady_ || is_port_short_) && copies_ < 2);
+  copies_ = std::clamp(copies_, is_port_short_ ? kLeastCopies : Allowance::kCatchingUp, kOpen);
   return !is_no_queue;
 }
 

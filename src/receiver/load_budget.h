@@ -16,6 +16,8 @@ class LoadBudget {
 
   /// `one_copy` is in bytes a second. Returns false if the standing wait has proved to be no queue.
   [[nodiscard]] bool update(const LoadSample& load, double one_copy, Duration period);
+  /// Part of a frame has not come when it should have.
+  void on_gap() { has_gap_ = true; }
   /// Part of a frame never came, or came too late. `may_be_overflow` is false if its sender is to blame.
   void on_broken_frame(bool may_be_overflow) {
     has_broken_frame_ = true;
@@ -23,9 +25,11 @@ class LoadBudget {
   }
 
   double copies() const { return copies_; }
-  bool is_overloaded() const { return steady_.has_value(); }
   /// Bursts have lately overflowed the queue, so frames must be spread out.
   bool is_smooth() const { return periods_since_overflow_ < kSmoothPeriods; }
+  /// Frames have broken there, or less than one copy comes through while it is busy or loses packets, or a
+  /// queue has grown and it has no room for two. Without such proof the budget is never under kCatchingUp.
+  bool is_port_short() const { return is_port_short_; }
   bool is_open() const { return copies_ >= kOpen; }
 
  private:
@@ -44,6 +48,8 @@ class LoadBudget {
 
   double copies_ = kOpen;
   std::array<Period, 3> recent_;  ///< The newest first.
+  bool is_port_short_ = false;
+  bool has_gap_ = false;
   bool has_broken_frame_ = false;
   bool may_have_overflowed_ = false;
   /// Set while overloaded: the first period in which the queue was as long as it is now.

@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kGone = 300ms;
 /// A port that lets short bursts through looks quicker than it is, so this is well over two.
 constexpr double kRoomForTwo = 3;
-/// What is left for the second replica at a port with room for just two copies.
-constexpr double kLeastSecondPace = 2 - Allowance::kCatchingUp;
 constexpr Duration kLongLag = 10ms;
 /// A thread that is behind reads again within this.
 constexpr Duration kNextRead = 1ms;
@@ -19,20 +17,18 @@ constexpr Duration kForgotten = 10s;
 constexpr Duration kRetell = 100ms;
 /// In one period. Batches that meet by chance add less.
 constexpr Duration kFastGrowth = 6ms;
-constexpr int kMostFramesNotSaved = 3;
-/// A frame that is further behind the newest shows that the clock has stepped.
-constexpr FrameNumber kMostFramesPassed = 100;
 
 }  // namespace
 
-void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas replicas) {
+void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas replicas, bool is_new) {
   const PacketHeader& header = packet.header;
   if (const std::tuple batch(header.sender, header.flow, header.sent_us, arrived); batch != batch_) {
-    if (!decryptor_.is_authentic(packet)) return;
+    if (!is_new && !decryptor_->is_authentic(packet)) return;
     batch_ = batch;
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
-    meter_.begin_batch(header.sender, packet.path, arrived - way, arrived);
-    if (packet.path != kLan) far_replicas_.insert(header.sender);
+    const ShowTime sent = std::chrono::floor<std::chrono::microseconds>(arrived) - way;
+    meter_.begin_batch(header.sender, packet.path, sent, arrived);
+    if (is_new) meter_.on_new_packet(header);
     Flow& flow = flows_[header.flow];
     flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
@@ -45,21 +41,20 @@ void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas rep
 }
 
 void LoadControl::Cost::on_batch(const Packet& first) {
-  if (first.header.frame() <= newest && first.header.frame() + kMostFramesPassed > newest) return;
+  if (first.header.frame() <= newest) return;
   newest = first.header.frame();
   const double with_parity = std::exchange(bytes_since, 0);
   const double bytes = std::max<double>(first.header.frame_bytes, first.path == kLan ? 0 : with_parity);
   mean += (bytes - mean) / (mean > 0 ? 8 : 1);
 }
 
-/// A short queue hides in the jitter of a standby in another hub. But if its copies do not save the frames
+/// A short queue hides in the jitter of a standby in another hub. But if its copy did not save the frame
 /// either, it is no sounder than the first replica.
 void LoadControl::on_broken_frame(Id id, FrameNumber frame) {
   replicas_.on_broken_frame(id);
   budget_.on_broken_frame(!replicas_.breaks_only_one_router());
   const Flow* flow = lookup(flows_, id);
-  if (flow == nullptr || budget_.is_open() || flow->of_standby.newest < frame) return;
-  if (++frames_not_saved_[flow->replicas.standby] >= kMostFramesNotSaved)
+  if (flow != nullptr && budget_.is_port_short() && flow->of_standby.newest >= frame)
     limited_.insert(flow->replicas.standby);
 }
 
@@ -83,8 +78,7 @@ std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
 bool LoadControl::watch_replicas(ShowTime now, Duration period) {
   using enum ReplicaWatch::Proof;
   const Duration patience = scaled(period, 1.5 / std::min(budget_.copies(), 1.0)) + queue_;
-  const bool is_port_at_fault = budget_.is_overloaded() || budget_.is_smooth() || lacks_room();
-  return replicas_.poll(now, period, patience, is_port_at_fault ? kAnyPacket : kWholeFrame);
+  return replicas_.poll(now, period, patience, budget_.is_port_short() ? kAnyPacket : kWholeFrame);
 }
 
 void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load) {
@@ -99,16 +93,9 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
   queue_ = std::min(load.longest, load.last + period / 2) + (growth > kFastGrowth ? growth : 0ns);
   measured_ = now;
   deal_shed_turns(period);
-  // A LAN's jitter passes for a slow port when frames are small. A replica in another hub cannot live on that
-  // guess: it hears too late that it is needed, and its parity takes it under a frame a period.
-  const bool is_port_short = budget_.is_overloaded() || budget_.copies() < Allowance::kCatchingUp;
-  for (const Id sender : load.senders) {
-    if (is_port_short || !far_replicas_.contains(sender)) limited_.insert(sender);
-  }
+  limited_.insert(load.senders.begin(), load.senders.end());
   if (!budget_.is_open()) tell_until_ = now + kRetell;
-  if (now < tell_until_) return;
-  limited_.clear();
-  frames_not_saved_.clear();
+  if (now >= tell_until_) limited_.clear();
 }
 
 void LoadControl::deal_shed_turns(Duration period) {
@@ -140,6 +127,8 @@ double LoadControl::one_copy(Duration period) const {
 std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
   const double copies = budget_.copies();
   const double pace = std::max(std::min(copies, Allowance::kCatchingUp), copies / 2);
+  const bool is_short = budget_.is_port_short();
+  const bool is_smooth = budget_.is_smooth() || copies <= Allowance::kCatchingUp;
   const bool is_catching_up = copies < kRoomForTwo && replicas_.is_catching_up(now);
   std::map<Id, Allowances> allowances;
   for (const auto& [id, flow] : flows_) {
@@ -149,11 +138,9 @@ std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
     const auto allow = [&, &id = id, &flow = flow](Id replica, bool has_pace, double dearer) {
       if (!limited_.contains(replica)) return;
       const double left = (has_pace ? pace : copies - pace) / (budget_.is_open() ? 1 : dearer);
-      const bool is_spare = !has_pace && (left < kLeastSecondPace || is_catching_up);
-      // Half of what is left over is kept for the other's resends, and all while it catches up.
-      const double spare = is_catching_up || budget_.is_overloaded() || budget_.is_smooth() ? 0 : left / 2;
-      allowances[replica].push_back(
-          {id, now, is_spare ? spare : left, queue(now), is_spare, flow.shed_turns, budget_.is_smooth()});
+      const bool is_spare = !has_pace && ((is_short && left < 1) || is_catching_up);
+      const double given = is_short ? left : std::max(left, Allowance::kCatchingUp);
+      allowances[replica].push_back({id, now, is_spare ? 0 : given, queue(now), flow.shed_turns, is_smooth});
     };
     allow(first, !is_first_slow, 1);
     allow(standby, replicas_.is_standby_needed(id) || is_first_slow, flow.standby_dearer());

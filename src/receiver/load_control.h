@@ -1,5 +1,9 @@
 // Keeps what is sent to one of a receiver's workers within what it can take. It measures the load, sets the
 // budget, and shares that out between each output's replicas.
+//
+// A measure alone may delay a frame within its slack, and never costs one. So until the port has proved
+// short, no replica's pace is under Allowance::kCatchingUp. The one exception is for standbys after several
+// routers have stopped at once, which is more than one fault.
 #pragma once
 
 #include "media/decryptor.h"
@@ -12,12 +16,15 @@ class LoadControl {
  public:
   using Replicas = ReplicaWatch::Replicas;
 
-  explicit LoadControl(Decryptor& decryptor) : decryptor_(decryptor) {}
+  explicit LoadControl(Decryptor& decryptor) : decryptor_(&decryptor) {}
 
-  /// Any packet of a picture from one of its replicas, which may yet be forged.
-  void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas);
+  /// A packet of a picture in the frame window, from one of its replicas. Unless the frame has taken it as
+  /// new, it may be forged or replayed.
+  void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas, bool is_new);
   /// That packet was the last that its frame needed.
   void on_whole_frame(const PacketHeader& header) { replicas_.on_whole_frame(header.flow, header.sender); }
+  /// Part of a picture has come, and the rest has been asked for again.
+  void on_gap() { budget_.on_gap(); }
   /// A frame of that flow was repeated, though part of it had come.
   void on_broken_frame(Id id, FrameNumber frame);
   /// Returns what to tell each replica. Call it after reading packets, and at least once a period.
@@ -58,7 +65,7 @@ class LoadControl {
   Duration queue(ShowTime now) const { return std::max(queue_ - (now - measured_), 0ns); }
   std::map<Id, Allowances> share_out(ShowTime now) const;
 
-  Decryptor& decryptor_;
+  Decryptor* decryptor_;
   LoadMeter meter_;
   LoadBudget budget_;
   ReplicaWatch replicas_;
@@ -71,8 +78,6 @@ class LoadControl {
   ShowTime behind_until_;
   /// Those whose packets have waited. One that has not may be the only sound replica, and is left free.
   std::set<Id> limited_;
-  std::set<Id> far_replicas_;
-  std::map<Id, int> frames_not_saved_;  ///< By each standby, since the budget was last open.
   double bytes_to_shed_ = 0;
   Id last_to_shed_{};
   Duration queue_{};

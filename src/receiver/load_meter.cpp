@@ -16,15 +16,16 @@ constexpr Duration kFarJitter = 6ms;
 constexpr Duration kSuddenQueue = 8ms;
 /// No queue lets one sender's batch pass another's. By less than this, it may be an error of their clocks.
 constexpr Duration kOvertaken = 5ms;
-/// A sender that was overtaken has a slow way of its own, so its waits say nothing of the queue for this
-/// long.
-constexpr Duration kSlowFor = 250ms;
 constexpr double kBoundless = std::numeric_limits<double>::infinity();
 
 }  // namespace
 
 void LoadMeter::begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrived) {
   batches_.push_back({sender, path, sent, arrived});
+}
+
+void LoadMeter::on_new_packet(const PacketHeader& header) {
+  if (const Batch& batch = batches_.back(); batch.path == kLan) jitter_.add(header, batch.sent, batch.taken);
 }
 
 std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
@@ -34,13 +35,14 @@ std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
   }
   for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) time(now, batch);
   last_wait_ = !batches_.empty() && is_near(now, batches_.back()) ? batches_.back().wait() : 0ns;
-  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue;
+  const Duration jitter = jitter_.jitter([&](Id sender) { return !is_slow(now, sender); });
+  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue + jitter;
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;
-  LoadSample load = sum_up(now);
+  LoadSample load = sum_up(now, jitter);
   load.is_sudden = is_sudden;
-  was_long_ = is_sudden || load.longest > kSuddenQueue / 2;
+  was_long_ = is_sudden || load.longest > kSuddenQueue / 2 + jitter;
   last_taken_ = batches_.back().taken;
   batches_.clear();
   read_ = 0;
@@ -59,7 +61,7 @@ void LoadMeter::time(ShowTime now, Batch& batch) {
   if (is_far) return;
   newest_due_ = batch.queued;
   ShowTime& own_newest = newest_of_[batch.sender];
-  const bool is_news = batch.sent > own_newest || own_newest > now + kOvertaken;
+  const bool is_news = batch.sent > own_newest;
   if (is_news) own_newest = batch.sent;
   if (newest_sent_ - batch.sent < kOvertaken) return;
   // A replay is overtaken too, and must not be held against its sender.
@@ -78,15 +80,17 @@ bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
   return batch.path == kLan && !batch.is_stale && !is_slow(now, batch.sender);
 }
 
-LoadSample LoadMeter::sum_up(ShowTime now) {
-  LoadSample load{.standing = Duration::max()};
+LoadSample LoadMeter::sum_up(ShowTime now, Duration jitter) {
+  LoadSample load{.standing = Duration::max(), .noise = kNoise + jitter};
   std::map<Id, Duration> longest;
   // Packets from another hub are timed only if no near ones came, which show a queue far better.
   const bool has_near =
       std::ranges::any_of(batches_, [&](const Batch& batch) { return is_near(now, batch); });
   std::map<Id, bool> have_all_waited;  // For each of the others.
+  ShowTime busy_until = last_taken_;
   for (Batch& batch : batches_) {
     const Duration wait = batch.wait();
+    const ShowTime one_ahead_left = std::exchange(busy_until, batch.taken);
     if (has_near ? !is_near(now, batch) : batch.path == kLan) {
       have_all_waited.try_emplace(batch.sender, true).first->second &= wait > kNoise;
       // A slow sender's bytes fill the queue, but it has waited there no longer than the batch before.
@@ -95,6 +99,7 @@ LoadSample LoadMeter::sum_up(ShowTime now) {
     }
     if (batch.path != kLan) load.way = std::max(load.way, batch.way);
     load.standing = std::min(load.standing, wait);
+    load.was_idle |= batch.queued > one_ahead_left;
     load.last = wait;
     load.longest = std::max(load.longest, wait);
     longest[batch.sender] = std::max(longest[batch.sender], wait);
@@ -104,7 +109,7 @@ LoadSample LoadMeter::sum_up(ShowTime now) {
     if (have_waited) load.senders.insert(sender);
   }
   // A queue here holds up every sender. If one is spared, the trouble is the others' own.
-  if (longest.empty() ||
+  if (load.longest <= load.noise ||
       std::ranges::any_of(longest, [](const auto& entry) { return entry.second <= kNoise; }))
     return {.burst_rate = kBoundless, .rate = kBoundless};
   load.burst_rate = rate_beyond(load.standing);

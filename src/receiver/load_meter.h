@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "receiver/jitter_meter.h"
 #include "time/time.h"
 #include "wire/id.h"
 #include "wire/port.h"
@@ -23,6 +24,8 @@ struct LoadSample {
   Duration standing{};  ///< How much longer than usual even the quickest packet took.
   Duration longest{};   ///< And the slowest.
   Duration last{};
+  Duration noise{};        ///< A wait this long shows nothing.
+  bool was_idle = false;   ///< Some packet found no other ahead of it, so no queue stood.
   bool is_sudden = false;  ///< A long wait has come from nothing, so the period was cut short.
   Duration way{};          ///< From the farthest sender, if none is in this hub.
   std::set<Id> senders;    ///< Those whose packets waited.
@@ -35,6 +38,8 @@ class LoadMeter {
 
   /// Authentic packets that left together, and arrived together.
   void begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrived);
+  /// The first packet of that batch was new to its frame, and so is no replay.
+  void on_new_packet(const PacketHeader& header);
   void add_bytes(std::size_t bytes) { batches_.back().bytes += bytes; }
   /// The thread has read all batches so far. Returns a result once in each period that brought any.
   std::optional<LoadSample> poll(ShowTime now, Duration period);
@@ -48,6 +53,10 @@ class LoadMeter {
   void forget_usual_delays() { usual_.clear(); }
 
  private:
+  /// A sender that was overtaken has a slow way of its own, so its waits say nothing of the queue for this
+  /// long.
+  static constexpr Duration kSlowFor = 250ms;
+
   struct Batch {
     Id sender{};
     Path path = kLan;
@@ -69,7 +78,7 @@ class LoadMeter {
   void time(ShowTime now, Batch& batch);
   /// From this hub, in its order, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
-  LoadSample sum_up(ShowTime now);
+  LoadSample sum_up(ShowTime now, Duration jitter);
   double rate_beyond(Duration wait) const;
 
   std::vector<Batch> batches_;
@@ -79,6 +88,7 @@ class LoadMeter {
   ShowTime newest_sent_;  ///< Of any batch.
   std::map<Id, ShowTime> newest_of_;  ///< The same for each sender in this hub.
   std::map<Id, ShowTime> overtaken_;  ///< When each sender in this hub last was.
+  JitterMeter jitter_{kSlowFor};
   Duration last_wait_{};
   ShowTime period_ends_;
   bool was_long_ = false;  ///< A wait in the last period.

@@ -74,7 +74,8 @@ void ReceiverWorker::on_relock() {
     feed.twin.reset();
     pair_up(*show_, feed);
   }
-  next_due_ = next_keepalives_ = {};
+  load_ = LoadControl(kit_.decryptor);
+  next_due_ = next_asking_ = next_keepalives_ = {};
 }
 
 void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
@@ -87,12 +88,15 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
     return kit_.counters.add(Count::kForged);
   if (header.kind == PacketKind::kOutput) {
-    if (feed->flow.essence == Essence::kPicture)
-      load_.on_packet(kit_.timebase.show(now), packet, feed->replicas());
+    const bool is_late = header.frame() < feed->next;
+    const FrameSlot* slot = is_late ? nullptr : merger_.take(now, packet, window_);
+    // A stamp has only the low bits of its time, so an old replay may seem to be of any age.
+    if (feed->flow.essence == Essence::kPicture && window_.contains(header.frame()))
+      load_.on_packet(kit_.timebase.show(now), packet, feed->replicas(), slot != nullptr);
     Packet seen = packet;
-    if (header.frame() < feed->next) {
+    if (is_late) {
       kit_.counters.add(Count::kUntimely);
-    } else if (const FrameSlot* slot = merger_.take(now, packet, window_)) {
+    } else if (slot != nullptr) {
       if (header.scan == 0) seen.taken_by = &*slot->assembly;
       if (slot->assembly->has_enough()) load_.on_whole_frame(header);
       const ShowTime time = kit_.timebase.show(now);
@@ -100,7 +104,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
       next_asking_ = std::min(next_asking_, feed->next_asking = time);
       if (feed->twin) feed->twin->hear_replica();
     }
-    if (header.frame() >= feed->next && window_.contains(header.frame()))
+    if (!is_late && window_.contains(header.frame()))
       feed->receipts->on_packet(header.frame(), header.sender == feed->standby);
     kit_.observer->on_picture_packet(now, seen, window_);
   } else if (header.kind != PacketKind::kRepeat || packet.payload_bytes() != 0) {
@@ -202,6 +206,7 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
       if (time <= now && merger_.has_all(*feed.output, feed.id, frame, true)) break;
       wake = std::min(wake, time > now ? time : now + NackTimer::kQuiet);
       if (time > now) continue;
+      if (feed.flow.essence == Essence::kPicture && merger_.has_any(output, frame)) load_.on_gap();
       feed.nacks.on_asked(now, replica, frame);
       shared_.nacks.post({replica, merger_.nack(output, frame)});
       kit_.host.port(kControlThread).wake();

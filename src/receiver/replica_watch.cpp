@@ -51,7 +51,8 @@ void ReplicaWatch::note_signs(ShowTime now, Duration patience) {
 
 bool ReplicaWatch::poll(ShowTime now, Duration period, Duration patience, Proof proof) {
   note_signs(now, patience);
-  const bool has_stop = now - any_packet_.last > patience && now - any_packet_.last < kCatchUpTime;
+  const bool has_stop =
+      routers_.size() > 1 && now - any_packet_.last > patience && now - any_packet_.last < kCatchUpTime;
   bool has_changed = has_stop && !is_catching_up(now);
   if (has_stop) catching_up_until_ = now + kCatchUpTime;
   for (auto& [id, flow] : flows_) {

@@ -29,7 +29,7 @@ class ReplicaWatch {
   bool poll(ShowTime now, Duration period, Duration patience, Proof proof);
 
   bool is_standby_needed(Id flow) const { return flows_.at(flow).is_standby_needed; }
-  /// Everything has lately stopped, so there is a backlog.
+  /// Several routers, and all else, have lately stopped, so there is a backlog.
   bool is_catching_up(ShowTime now) const { return now < catching_up_until_; }
   /// Frames of just one router among several have been breaking, so its own way may be to blame.
   bool breaks_only_one_router() const;

@@ -121,11 +121,10 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
   const Duration period = kit_.rate.period();
   const FrameNumber longest_line = std::max<FrameNumber>(kLongestLine / period, 1);
   const double pace = ration.allowance.pace;
+  if (pace == 0) ration.waiting.clear();
   const Duration queue = std::max(ration.allowance.queue - (now - ration.given), 0ns);
   // A shorter one is over within the window, even for a frame that leaves as late as it may.
   const bool is_queue_long = pace < 1 && queue > kInHand + Allowance::kInWindow;
-  // With nothing waiting there, the port may well be quicker than the pace has yet grown to.
-  const bool may_hurry = pace >= Allowance::kCatchingUp && ration.allowance.queue == 0ns;
   if (ration.waiting.size() > 1 || (!ration.waiting.empty() && ration.debt > kSmallRepair))
     ration.behind_until = now + 2 * period;
   const auto time_for = [&](double frames, double least_pace) {
@@ -149,18 +148,16 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
         is_ahead && pace < Allowance::kCatchingUp && (is_its_turn_to_shed || ration.debt > kMostDebt);
     // It has the port to itself for part of its time, since other outputs shed.
     const Duration needs = is_queue_long ? queue + takes : takes / 2;
-    const MonoTime last_start = transmission.deadline + (may_hurry ? 0ns : Allowance::kInWindow - needs);
+    const MonoTime last_start =
+        transmission.deadline + (pace >= Allowance::kCatchingUp ? 0ns : Allowance::kInWindow - needs);
     // Below a pace of one, some must be. Doing it early leaves the later frames time for a resend.
     const bool gives_way = pace < 1 && !is_repair && start <= now + kEarly &&
                            ration.waiting.rbegin()->first >= frame + longest_line &&
                            now > transmission.deadline - kLongestLine;
-    // An allowance is renewed every period. After a stop, whatever was spare is needed for catching up.
-    const bool is_spare = ration.allowance.is_spare;
-    const bool has_no_room = is_spare && (ration.debt > 0 || pace == 0 || now - ration.given > 2 * period);
     // Where frames come too late for this pace, all would be shed, and nothing would show when there is room.
     const bool is_probe = ration.idle_sheds >= kMostIdleSheds && size == 1 && now < transmission.deadline;
-    if (((now > last_start || makes_room || gives_way) && !is_probe) || has_no_room) {
-      if (size < 1 || is_spare) continue;
+    if ((now > last_start || makes_room || gives_way) && !is_probe) {
+      if (size < 1) continue;
       ration.idle_sheds += ration.debt == 0 && !is_queue_long ? 1 : 0;
       ration.turns_shed = ration.allowance.shed_turns;
       kit_.counters.add(Count::kFramesShed);

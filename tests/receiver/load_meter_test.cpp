@@ -45,6 +45,32 @@ TEST_F(LoadMeterTest, ASenderThatWasOvertakenIsNotTimedEvenWhenItAloneIsHeard) {
   EXPECT_FALSE(meter_.is_slow(kStart + 500ms, kFirst));
 }
 
+TEST_F(LoadMeterTest, WaitsAreNoQueueAsFarAsPacketsPassEachOther) {
+  const auto rate_when = [&](FrameNumber frame, std::array<std::uint32_t, 2> order) {
+    const Duration sent = frame * kPeriod + 1ms;
+    PacketHeader header = PacketHeader::of(PacketKind::kOutput, Id{7}, frame);
+    header.sender = kFirst;
+    Duration arrived = sent;
+    for (const std::uint32_t index : order) {
+      header.index = index;
+      meter_.begin_batch(kFirst, kLan, kStart + sent, kStart + arrived);
+      meter_.on_new_packet(header);
+      meter_.add_bytes(1000);
+      arrived += 6ms;
+    }
+    return meter_.poll(kStart + sent + 6ms, kPeriod).value_or(LoadSample{}).rate;
+  };
+  EXPECT_NEAR(rate_when(6, {0, 1}), 2000 / 0.006, 1);
+  EXPECT_GT(rate_when(7, {1, 0}), 1e12);
+}
+
+TEST_F(LoadMeterTest, AWaitBehindNoOtherPacketIsNoStandingQueue) {
+  const LoadSample load = take(kFirst, 120ms, 125ms).value_or(LoadSample{});
+  EXPECT_EQ(load.standing, 5ms);
+  EXPECT_TRUE(load.was_idle);
+  EXPECT_FALSE(take(kFirst, 124ms, 145ms).value_or(load).was_idle);
+}
+
 TEST_F(LoadMeterTest, AReplayIsNoQueueAndMakesNoSenderSlow) {
   EXPECT_FALSE(take(kFirst, 0ms, 112ms).has_value());
   EXPECT_FALSE(meter_.is_slow(kStart + 112ms, kFirst));

@@ -56,6 +56,15 @@ TEST_F(ReplicaWatchTest, WhenBothStopTheFirstIsLeftToCatchUp) {
   EXPECT_TRUE(watch_.is_catching_up(now_));
 }
 
+TEST(ReplicaWatch, TheSilenceOfTheOnlyFirstReplicaIsNoStopOfAll) {
+  ReplicaWatch watch;
+  watch.on_batch(kOne, replicas_of(kOne), kOne);
+  watch.poll(kStart, 20ms, 30ms, kWholeFrame);
+  watch.poll(kStart + 60ms, 20ms, 30ms, kWholeFrame);
+  EXPECT_TRUE(watch.is_standby_needed(kOne));
+  EXPECT_FALSE(watch.is_catching_up(kStart + 60ms));
+}
+
 TEST_F(ReplicaWatchTest, OneRoutersBrokenFramesAreItsOwnUntilAnothersBreak) {
   watch_.on_broken_frame(kOne);
   EXPECT_TRUE(watch_.breaks_only_one_router());

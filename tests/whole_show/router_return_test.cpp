@@ -52,5 +52,25 @@ TEST(RouterReturn, JitterOnTheLanDoesNotHoldBackTheStandbyInAnotherHub) {
   }
 }
 
+TEST(RouterReturn, NoJitterThatFitsTheWindowMakesADeathCostFrames) {
+  spdlog::set_level(spdlog::level::off);
+  for (const auto* hubs :
+       {R"({ name = "a" })",
+        R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })"}) {
+    for (const auto& [mbps, jitter_ms] : {std::pair(1, 15), {10, 6}}) {
+      const Outcome outcome = play(drill::parse_drill(fmt::format(R"(
+          duration_s = 3
+          video = {{ mbps = {} }}
+          venue = [{{ name = "v1", cameras = 4 }}]
+          hub = [{}]
+          production = [{{ name = "world", outputs = 8 }}]
+          event = [{{ at_s = 0, do = "jitter", node = "a/receiver", extra_ms = {} }},
+                   {{ at_s = 1.5, for_s = 1, do = "kill", node = "a/r1" }}])",
+                                                                  mbps, hubs, jitter_ms)));
+      EXPECT_TRUE(outcome.passed()) << hubs << ", " << mbps << " Mbit/s\n" << outcome.to_string();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace framelock::sim
