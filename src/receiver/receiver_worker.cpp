@@ -84,7 +84,8 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   if (feed != nullptr && feed->twin &&
       (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord))
     return feed->twin->hear(packet, window_);
-  if (header.kind == PacketKind::kTwinNote) return kit_.counters.add(Count::kCopies);
+  if (header.kind == PacketKind::kTwinNote)
+    return kit_.counters.add(show_->nodes.contains(header.sender) ? Count::kCopies : Count::kForged);
   if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
     return kit_.counters.add(Count::kForged);
   if (header.kind == PacketKind::kOutput) {
