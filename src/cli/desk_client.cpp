@@ -12,6 +12,11 @@
 namespace framelock {
 namespace {
 
+/// The desk's own word that it did nothing.
+struct DeskError : InputError {
+  using InputError::InputError;
+};
+
 constexpr Duration kTimeout = kAnswerTimeout + 7s;
 
 /// The one that is named, or else the first in the file.
@@ -93,6 +98,7 @@ nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json&
 
 nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json body) const {
   const auto pressed = std::chrono::steady_clock::now();
+  bool was_sent = false;
   const auto date = [&](const http::Response& response) -> std::optional<http::Request> {
     if (response.status != 200) return std::nullopt;
     const auto clock = nlohmann::json::parse(response.body);
@@ -102,9 +108,17 @@ nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json 
       body["pressed_frame"] =
           clock.at("frame").get<FrameNumber>() - rate.frames_in(std::chrono::steady_clock::now() - pressed);
     }
+    was_sent = true;
     return json_post(target, body);
   };
-  return nlohmann::json::parse(call({.target = "/v1/clock"}, {}, date).body);
+  try {
+    return nlohmann::json::parse(call({.target = "/v1/clock"}, {}, date).body);
+  } catch (const DeskError&) {
+    throw;
+  } catch (const std::exception& error) {
+    if (!was_sent) throw;
+    return {{"result", "unknown"}, {"reason", fmt::format("the desk did not answer: {}", error.what())}};
+  }
 }
 
 std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk) const {
@@ -137,7 +151,7 @@ http::Response DeskClient::call(http::Request request, const http::TakePart& tak
       });
   if (response.status / 100 == 2) return response;
   const auto body = nlohmann::json::parse(response.body, nullptr, false);
-  if (body.contains("error")) throw InputError(body["error"].get<std::string>());
+  if (body.contains("error")) throw DeskError(body["error"].get<std::string>());
   throw InputError(fmt::format("{}:{} answers {}: is it a desk?", remote.host, remote.port, response.status));
 }
 

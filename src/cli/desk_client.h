@@ -19,6 +19,7 @@ class DeskClient {
   }
   nlohmann::json post(const std::string& target, const nlohmann::json& body) const;
   /// Adds the frame of this moment as `pressed_frame`, so that the command ages wherever it is held up.
+  /// If it has left and no answer comes, that is the answer `unknown`.
   nlohmann::json post_dated(const std::string& target, nlohmann::json body) const;
 
   /// Where that desk is, by its name in the show or its URL, and the token for it. `--desk` comes first.

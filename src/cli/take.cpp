@@ -99,7 +99,7 @@ struct Request {
   DeskClient desk;
   json body = json::object();
   bool as_json = false;
-  bool is_dated = false;
+  bool is_dated = true;
 };
 
 Request& add_request(CLI::App& app, const std::string& name, const std::string& description,
@@ -141,7 +141,6 @@ void add_lock(CLI::App& app, const std::string& name, const std::string& descrip
 
 void add_take(CLI::App& app) {
   Request& take = add_request(app, "take", "Cut outputs to cameras, all on one frame", "/v1/takes", "cut on");
-  take.is_dated = true;
   take.add_changes(
       "An output and its camera (CAMERA+CAMERA for layers, keep+CAMERA to leave one); more pairs make a "
       "salvo");
@@ -162,10 +161,11 @@ void add_take(CLI::App& app) {
   add_lock(app, "lock", "Keep other operators off an output");
   add_lock(app, "unlock", "Open an output to other operators again");
 
-  add_request(app, "start", "Start a production from its one remaining disk, at the alarm start_needs_order",
-              "/v1/starts", "ordered: `framelock status` shows when it is live")
-      .add_field<std::string>("production", "/production", "Such as world")
-      ->required();
+  Request& start = add_request(
+      app, "start", "Start a production from its one remaining disk, at the alarm start_needs_order",
+      "/v1/starts", "ordered: `framelock status` shows when it is live");
+  start.is_dated = false;
+  start.add_field<std::string>("production", "/production", "Such as world")->required();
 }
 
 }  // namespace framelock

@@ -11,6 +11,12 @@ constexpr Duration kLongestPatience = 24h;
 constexpr Duration kMostJitter = 10ms;
 /// For a client whose idea of the frame being captured is a little out.
 constexpr Duration kPressError = 100ms;
+/// Routers stop offering a command this long before the desk gives it up, and lets later ones go ahead.
+constexpr Duration kExpiryMargin = 250ms;
+/// The weight of the commands that travel together: eight takes, or one of the widest salvos.
+constexpr std::size_t kMostInTrain = 72;
+/// A turn is a time in microseconds, times this, plus a number that tells desks apart.
+constexpr std::uint64_t kTurnsPerMicrosecond = 4096;
 
 Duration quickest_path(const LinkHealth& link) {
   Duration quickest = link.delay;
@@ -39,61 +45,87 @@ Duration spread(Node& node, MonoTime now, const Production& production, Id route
   return std::max(0ns, last - quickest_path(node.link(now, router)));
 }
 
-/// Routers forget what they answered long ago, and would call such a take `unknown`. But one that the desk is
-/// to number has never been sent, so the desk knows that it has not aired.
-bool is_spent(const Press& press, MonoTime now) {
+bool is_spent(const Press& press, Duration age) {
   const auto* take = std::get_if<Take>(&press.action);
-  return take != nullptr && !press.sequence && take->not_before == 0 && take->not_after == kForever &&
-         now - press.arrived.value_or(now) > std::max(press.patience, kUsualPatience);
+  return take != nullptr && take->not_before == 0 && take->not_after == kForever &&
+         age > std::max(press.patience, kUsualPatience);
+}
+
+/// Of the client's own words, since what the desk makes of them changes with its clock and its show file.
+std::uint32_t fingerprint_of(const Press& press) {
+  Action action = press.action;
+  Buffer details;
+  if (auto* preview = std::get_if<Preview>(&action); preview != nullptr && !press.salvo.empty())
+    preview->changes.clear();
+  if (auto* take = std::get_if<Take>(&action)) {
+    if (!press.salvo.empty()) take->changes.clear();
+    if (!take->exact &&
+        (take->not_before != 0 || take->not_after != kForever || press.patience != kUsualPatience))
+      details = encode(std::array{take->not_before, take->not_after, press.patience.count()});
+  }
+  details.insert(details.end(), press.salvo.begin(), press.salvo.end());
+  return fingerprint_of(press.operator_name, std::move(action),
+                        details.empty() ? 0 : XXH32(details.data(), details.size(), 0));
 }
 
 }  // namespace
 
 void DeskCommands::submit(MonoTime now, Press press, Done done) {
   const Id production = press.production;
-  const bool fits = !find_mistake(node_.show(), production, press.action);
-  const auto answer_here = [&](const CommandKey& key, Result result, Reason reason) {
+  const bool may_be_retry = press.sequence.has_value();
+  number(now, press);
+  const CommandKey key{
+      {press.sender, *press.sequence}, fingerprint_of(press), press.pressed_frame.value_or(0)};
+  const auto answer_here = [&](Result result, Reason reason) {
     answered_here_.emplace_back(Answer{key, result, reason}, std::move(done));
   };
-  // A numbered command may be a retry of one that was obeyed, even before a reload took its output away.
-  const CommandKey unsent{{press.sender, press.sequence.value_or(0)}};
-  if (!fits)
-    return answer_here(unsent, press.sequence ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
-  if (is_spent(press, now)) return answer_here(unsent, Result::kRefused, Reason::kTooLate);
-  if (!node_.timebase().locked) return answer_here(unsent, Result::kUnknown, Reason::kNoClock);
-  if (in_flight_.size() >= kMaxCommandsInFlight)
-    return answer_here(unsent, Result::kUnknown, Reason::kDeskBusy);
+  // A retry may have been obeyed, even before a reload took its output away.
+  if (find_mistake(node_.show(), production, press.action))
+    return answer_here(may_be_retry ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
+  if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);
+  // Routers may have to call these `unknown`. But of one that it has just numbered, the desk knows that it
+  // has not aired.
+  const Duration age = node_.timebase().show(now) - time_of(now, press);
+  if (!may_be_retry && is_spent(press, age)) return answer_here(Result::kRefused, Reason::kTooLate);
+  if (!may_be_retry && age < -kMaxPressAhead) return answer_here(Result::kRefused, Reason::kPressedInFuture);
+  if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
 
   std::string token_hash = std::move(press.token_hash);
-  Command command = make_command(now, std::move(press));
-  const CommandKey key = key_of(command);
-  if (!is_well_formed(command)) return answer_here(key, Result::kRefused, Reason::kMalformed);
+  Command command = make_command(now, std::move(press), key);
+  if (!is_well_formed(command)) return answer_here(Result::kRefused, Reason::kMalformed);
   if (std::holds_alternative<Take>(command.action) &&
       std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
     last_takes_.push_back({key, now});
-  const auto entry =
-      in_flight_.emplace(key, InFlight{production, std::move(command), now + kAnswerTimeout, now, kFirstRetry,
-                                       std::move(done), std::move(token_hash)});
-  send(now, entry);
-  next_due_ = std::min(next_due_, entry->second.next_try);
+  const std::uint64_t turn = command.order.turn;
+  turns_.emplace(key, turn);
+  order_.add(node_.show().productions.at(production), command);
+  InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
+                                         kFirstRetry, std::move(done),    std::move(token_hash)};
+  send(now, flight);
+  next_due_ = std::min(next_due_, flight.next_try);
 }
 
-Command DeskCommands::make_command(MonoTime now, Press press) {
+void DeskCommands::number(MonoTime now, Press& press) {
+  if (press.sequence) return;
+  // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
+  const ShowTime time = node_.timebase().locked ? node_.timebase().show(now) : node_.host().wall(now);
+  last_sequence_ = std::max<std::uint64_t>(last_sequence_ + 1, time.time_since_epoch() / 1us);
+  press.sequence = last_sequence_;
+  press.sender += "@" + node_.self().name;
+}
+
+ShowTime DeskCommands::time_of(MonoTime now, const Press& press) const {
+  const Rate rate = node_.show().rate;
+  const ShowTime time = node_.timebase().show(now);
+  if (!press.pressed_frame) return time - (now - press.arrived.value_or(now));
+  // Held to the frames that have a capture time.
+  return rate.capture(std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h)));
+}
+
+Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key) {
   const Rate rate = node_.show().rate;
   const Production& production = node_.show().productions.at(press.production);
-  ShowTime pressed = node_.timebase().show(now);
-  if (!press.sequence) {
-    // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
-    last_sequence_ = std::max<std::uint64_t>(last_sequence_ + 1, pressed.time_since_epoch() / 1us);
-    press.sequence = last_sequence_;
-    press.sender += "@" + node_.self().name;
-  }
-  if (press.pressed_frame) {  // Held to the frames that have a capture time.
-    pressed =
-        rate.capture(std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(pressed + 24h)));
-  } else if (press.arrived) {
-    pressed -= now - *press.arrived;
-  }
+  const ShowTime pressed = time_of(now, press);
   const FrameNumber leaving = production.first_due_from(rate, pressed);
   auto* take = std::get_if<Take>(&press.action);
   // Its sender's next take would be refused behind it, and it is not a cut on a frame that was on screen.
@@ -107,21 +139,46 @@ Command DeskCommands::make_command(MonoTime now, Press press) {
                           ? std::min(kForever, take->not_before + rate.frame_at(ShowTime(patience)))
                           : production.first_due_from(rate, pressed + patience + 1ns) - 1;
   }
-  return {{std::move(press.sender), *press.sequence},
-          std::move(press.operator_name),
-          leaving,
-          std::move(press.action),
-          distant};
+  const ShowTime time = node_.timebase().show(now);
+  last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,
+                        static_cast<std::uint64_t>(time.time_since_epoch() / 1us) * kTurnsPerMicrosecond +
+                            static_cast<std::uint64_t>(node_.self().id) % kTurnsPerMicrosecond);
+  if (first_turn_ == 0) first_turn_ = last_turn_;
+  return {.id = key.id,
+          .operator_name = std::move(press.operator_name),
+          .pressed = leaving,
+          .action = std::move(press.action),
+          .distant = distant,
+          .fingerprint = key.fingerprint,
+          .dated = key.dated,
+          .order = {.turn = last_turn_,
+                    .connection = press.connection == 0
+                                      ? 0
+                                      : XXH64(&press.connection, sizeof press.connection, first_turn_),
+                    .expires = time + kAnswerTimeout - kExpiryMargin}};
 }
 
-void DeskCommands::send(MonoTime now, Flights::iterator entry) {
-  InFlight& flight = entry->second;
+std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {
+  std::vector<InFlight*> train;
+  std::set<std::uint64_t> wanted{flight.command.order.turn};
+  for (std::size_t weight = 0; !wanted.empty() && weight < kMostInTrain;) {
+    InFlight& each = in_flight_.at(wanted.extract(std::prev(wanted.end())).value());
+    Order& order = each.command.order;
+    order.after = order_.waited_for_by(order.turn);
+    wanted.insert(order.after.begin(), order.after.end());
+    weight += weight_of(each.command);
+    train.insert(train.begin(), &each);
+  }
+  return train;
+}
+
+void DeskCommands::send(MonoTime now, InFlight& flight) {
   const Haste haste = flight.interval == kFirstRetry ? Haste::kUrgent : Haste::kRoutine;
   flight.next_try = std::min(now + flight.interval, flight.expires);
   flight.interval = std::min(2 * flight.interval, kLongestRetry);
   const Production* production = lookup(node_.show().productions, flight.production);
   if (production == nullptr) return;
-  const auto train = with_earlier_takes(in_flight_, entry);
+  const auto train = train_of(flight);
   const bool is_in_burst = last_takes_.full() && now - last_takes_.front().at < kBurstSpan;
   for (const Id router : production->routers) {
     Submission submission{production->id, {}, spread(node_, now, *production, router), is_in_burst};
@@ -133,11 +190,17 @@ void DeskCommands::send(MonoTime now, Flights::iterator entry) {
   }
 }
 
+DeskCommands::Done DeskCommands::land(std::uint64_t turn) {
+  InFlight flight = std::move(in_flight_.extract(turn).mapped());
+  turns_.erase({key_of(flight.command), turn});
+  order_.remove(turn);
+  return std::move(flight.done);
+}
+
 void DeskCommands::on_answer(const Answer& answer) {
   std::vector<Done> waiting;
-  const auto [first, end] = in_flight_.equal_range(answer.key);
-  for (auto flight = first; flight != end; ++flight) waiting.push_back(std::move(flight->second.done));
-  in_flight_.erase(first, end);
+  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
+    waiting.push_back(land((at++)->second));
   for (const Done& done : waiting) finish(answer, done);
 }
 
@@ -145,15 +208,14 @@ MonoTime DeskCommands::poll(MonoTime now) {
   if (now >= next_due_) {
     next_due_ = kNever;
     for (auto at = in_flight_.begin(); at != in_flight_.end();) {
-      auto& [key, flight] = *at;
+      auto& [turn, flight] = *at++;
       if (now >= flight.expires) {
-        answered_here_.emplace_back(Answer{key, Result::kUnknown, Reason::kNoAnswer}, std::move(flight.done));
-        at = in_flight_.erase(at);
+        const Answer none{key_of(flight.command), Result::kUnknown, Reason::kNoAnswer};
+        answered_here_.emplace_back(none, land(turn));
         continue;
       }
-      if (now >= flight.next_try) send(now, at);
+      if (now >= flight.next_try) send(now, flight);
       next_due_ = std::min(next_due_, flight.next_try);
-      ++at;
     }
     // One pass serves all that fall due close together, or a burst would be read once for each command.
     next_due_ = std::max(next_due_, now + 10ms);

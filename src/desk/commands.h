@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "desk/command_order.h"
 #include "desk/desk.h"
 
 namespace framelock {
@@ -37,20 +38,31 @@ class DeskCommands {
     CommandKey key;
     MonoTime at;
   };
-  /// A client's retry may find its first try still here.
-  using Flights = std::multimap<CommandKey, InFlight>;
+  using Flights = std::map<std::uint64_t, InFlight>;  ///< By turn.
 
-  Command make_command(MonoTime now, Press press);
-  void send(MonoTime now, Flights::iterator entry);
+  /// Gives a command that has no sequence number one of the desk's.
+  void number(MonoTime now, Press& press);
+  ShowTime time_of(MonoTime now, const Press& press) const;
+  Command make_command(MonoTime now, Press press, const CommandKey& key);
+  /// It, and a few that it waits for, in case their own packets were lost.
+  std::vector<InFlight*> train_of(InFlight& flight);
+  void send(MonoTime now, InFlight& flight);
+  /// Takes it out of flight.
+  Done land(std::uint64_t turn);
   void finish(const Answer& answer, const Done& done);
 
   Node& node_;
   const TokenSync& tokens_;
   Flights in_flight_;
+  std::set<std::pair<CommandKey, std::uint64_t>>
+      turns_;  ///< A client's retry may find its first try still here.
+  CommandOrder order_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.
   MonoTime next_due_ = kNever;
   std::uint64_t last_sequence_ = 0;
+  std::uint64_t last_turn_ = 0;
+  std::uint64_t first_turn_ = 0;  ///< Tells this process's connections from any other's.
   std::map<Result, std::uint64_t> answers_;
 };
 

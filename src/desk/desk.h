@@ -34,6 +34,8 @@ struct Press {
   Action action;
   std::string token_hash;           ///< Under which it came in. A panel has none.
   std::optional<MonoTime> arrived;  ///< When it reached the desk's machine. By default, now.
+  std::uint64_t connection = 0;     ///< Commands with one number keep their order. Zero for none.
+  std::string salvo;                ///< The name by which the client asked for its changes, if any.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.
@@ -43,6 +45,8 @@ struct Watched {
   /// A router has lately confirmed this view, and its schedule was running. Otherwise do not trust it.
   bool live = false;
   std::shared_ptr<const View> view = std::make_shared<const View>();
+  /// For other threads, which may run before the control thread has cleared `live`.
+  MonoTime live_until = kNever;
 };
 
 /// By production. It has those that are being watched.

@@ -38,17 +38,33 @@ void DeskViews::watch_all(MonoTime now, std::function<void(const Views&)> done) 
 
 void DeskViews::on_pulse(MonoTime now, Id production, Heartbeat heartbeat) {
   Following* following = lookup(following_, production);
-  if (following == nullptr || heartbeat.watch_sent > now || now >= heartbeat.watch_sent + kLiveFor) return;
+  if (following == nullptr || heartbeat.watch_sent > now ||
+      (heartbeat.view && !is_frame(heartbeat.view->changed)) || now >= heartbeat.watch_sent + kLiveFor)
+    return;
   Watched& watched = views_.at(production);
   // A view that no router confirms any more gives way even to one with a lower number.
-  if (heartbeat.view && (heartbeat.view->changed > watched.view->changed || !watched.live)) {
-    std::erase_if(heartbeat.view->outputs, [](const auto& output) { return output.second.cuts.empty(); });
-    watched.view = std::make_shared<const View>(std::move(*heartbeat.view));
+  const auto is_newer_than = [&](FrameNumber changed) {
+    return heartbeat.changed > changed || !watched.live;
+  };
+  const bool has_new_rundown =
+      heartbeat.view && heartbeat.rundown && is_newer_than(following->rundown_changed);
+  if (has_new_rundown) {
+    following->rundown = *std::move(heartbeat.rundown);
+    following->digests.rundown = heartbeat.digests.rundown;
+    following->rundown_changed = heartbeat.changed;
+  }
+  const bool has_new_view = heartbeat.view && is_newer_than(watched.view->changed);
+  if (has_new_view) following->digests.view = heartbeat.digests.view;
+  if (has_new_view || has_new_rundown) {
+    View view = has_new_view ? *std::move(heartbeat.view) : *watched.view;
+    std::erase_if(view.outputs, [](const auto& output) { return output.second.cuts.empty(); });
+    extract_rundown(view, node_.show().rate);
+    merge_rundown(view, following->rundown, node_.show().rate);
+    watched.view = std::make_shared<const View>(std::move(view));
     changed_ = true;
   }
-  if (heartbeat.changed == watched.view->changed) {
+  if (heartbeat.digests == following->digests)
     following->live_until = std::max(following->live_until, heartbeat.watch_sent + kLiveFor);
-  }
 }
 
 MonoTime DeskViews::poll(MonoTime now) {
@@ -62,12 +78,13 @@ MonoTime DeskViews::poll(MonoTime now) {
     if (now >= following.next_watch) {
       following.next_watch = now + kWatchEvery;
       for (const Id router : node_.show().productions.at(id).routers) {
-        node_.send(now, router, Topic::kWatch, ViewRequest{id, Watch{watched.view->changed, now}},
+        node_.send(now, router, Topic::kWatch, ViewRequest{id, Watch{following.digests, now}},
                    watched.live ? Haste::kRoutine : Haste::kUrgent);
       }
     }
     const bool live = now < following.live_until;
     changed_ |= std::exchange(watched.live, live) != live;
+    changed_ |= std::exchange(watched.live_until, following.live_until) != following.live_until;
     settled = settled && (live || now >= following.since + kLiveFor);
     next = std::min({next, following.next_watch, live ? following.live_until : kNever});
   }

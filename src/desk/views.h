@@ -24,6 +24,9 @@ class DeskViews {
     MonoTime until;
     MonoTime next_watch;
     MonoTime live_until;
+    Rundown rundown;
+    ViewDigests digests;
+    FrameNumber rundown_changed = 0;  ///< View::changed of the view with which it came.
   };
 
   Node& node_;

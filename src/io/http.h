@@ -45,15 +45,17 @@ class Socket {
 
   virtual ~Socket() = default;
 
-  /// Sends text. A peer that lets too much pile up is disconnected.
+  /// Sends text. A peer that leaves too much unread for a second is disconnected.
   virtual void send(Message text) = 0;
   void send(std::string text) { send(std::make_shared<const std::string>(std::move(text))); }
   /// Sends binary data when no text is waiting. A newer picture replaces one that has not left yet.
   virtual void send_newest(Message picture) = 0;
+  /// Whether a picture would have to wait. Only for the socket's own thread.
+  virtual bool is_busy() const = 0;
   /// Closes after the text that is waiting.
   virtual void close(std::string reason) = 0;
 
-  /// Set by the server, for the message that is being given to `on_message`.
+  /// Set by the server, for the start of the message that is being given to `on_message`.
   ArrivedAt arrived;
 };
 

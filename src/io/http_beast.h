@@ -18,6 +18,8 @@ namespace framelock::http {
 namespace beast = boost::beast;
 
 inline constexpr std::size_t kMaxWaitingBytes = 8 << 20;
+/// More than that may be sent at once, and the quickest reader needs a moment for it.
+inline constexpr std::chrono::seconds kTimeToCatchUp{1};
 
 inline Headers headers_of(const beast::http::fields& fields) {
   Headers headers;
@@ -45,13 +47,17 @@ class BeastSocket final : public Socket, public std::enable_shared_from_this<Bea
 
   beast::websocket::stream<Stream>& stream() { return stream_; }
 
-  /// Follows the handshake. It returns why the socket closed.
-  asio::awaitable<std::string> read_all(const SocketEvents& events) {
+  /// Follows the handshake. It returns why the socket closed. `on_start` is told of each message's first
+  /// bytes.
+  asio::awaitable<std::string> read_all(const SocketEvents& events, std::function<void()> on_start = {}) {
     write_next();
     beast::flat_buffer buffer;
     beast::error_code error;
     for (;;) {
-      co_await stream_.async_read(buffer, into(error));
+      co_await stream_.async_read_some(buffer, 0, into(error));
+      if (error) break;
+      if (on_start) on_start();
+      if (!stream_.is_message_done()) co_await stream_.async_read(buffer, into(error));
       if (error) break;
       if (!farewell_) events.on_message(beast::buffers_to_string(buffer.data()));
       buffer.clear();
@@ -64,9 +70,10 @@ class BeastSocket final : public Socket, public std::enable_shared_from_this<Bea
     change([this, text = std::move(text)] {
       waiting_bytes_ += text->size();
       texts_.push_back(text);
-      if (waiting_bytes_ > kMaxWaitingBytes) drop("the peer reads too slowly");
+      if (waiting_bytes_ > kMaxWaitingBytes && !overdue_) drop_unless_it_catches_up();
     });
   }
+  bool is_busy() const override { return busy_; }
   void send_newest(Message picture) override {
     change([this, picture = std::move(picture)] { picture_ = picture; });
   }
@@ -81,6 +88,16 @@ class BeastSocket final : public Socket, public std::enable_shared_from_this<Bea
       if (self->farewell_) return;
       apply();
       if (!self->busy_) self->write_next();
+    });
+  }
+
+  void drop_unless_it_catches_up() {
+    overdue_.emplace(executor_, kTimeToCatchUp);
+    overdue_->async_wait([weak = this->weak_from_this()](beast::error_code error) {
+      const auto self = weak.lock();
+      if (error || !self) return;
+      self->overdue_.reset();
+      if (self->waiting_bytes_ > kMaxWaitingBytes) self->drop("the peer reads too slowly");
     });
   }
 
@@ -121,6 +138,7 @@ class BeastSocket final : public Socket, public std::enable_shared_from_this<Bea
   asio::any_io_executor executor_;
   std::deque<Message> texts_;
   std::size_t waiting_bytes_ = 0;
+  std::optional<asio::steady_timer> overdue_;
   Message picture_;
   std::optional<std::string> farewell_;
   bool busy_ = true;  ///< Not yet open, in the middle of a write, or closed.

@@ -244,15 +244,12 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
         [protocol = upgrade.protocol](beast::websocket::response_type& response) {
           if (!protocol.empty()) response.set("sec-websocket-protocol", protocol);
         }));
-    SocketEvents events = upgrade.open(socket);
-    events.on_message = [&, deliver = std::move(events.on_message)](const std::string& message) {
-      socket->arrived = arrival_at(stream.next_layer());
-      deliver(message);
-    };
+    const SocketEvents events = upgrade.open(socket);
+    const std::function<void()> date = [&] { socket->arrived = arrival_at(stream.next_layer()); };
     beast::error_code error;
     co_await stream.async_accept(request, into(error));
     std::string reason = error.message();
-    if (!error) reason = co_await socket->read_all(events);
+    if (!error) reason = co_await socket->read_all(events, date);
     events.on_close(reason);
   }
 

@@ -62,6 +62,7 @@ struct Message {
   Buffer body;
 };
 
-inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
+/// A schedule's state travels whole, and this holds one that is at every limit.
+inline constexpr std::size_t kMaxMessageBytes = 32 << 20;
 
 }  // namespace framelock

@@ -38,7 +38,8 @@ struct Step {
         if (const Reason reason = check_preview(id); reason != Reason::kNone) return reason;
       }
       if (const Reason reason = check(id, sources); reason != Reason::kNone) return reason;
-      const LastTake* last = lookup(state.outputs.at(id).last_takes, command.id.sender);
+      if (command.is_booking() && is_older_than(state.outputs.at(id).pressed.cancel)) return Reason::kHeldUp;
+      const LastTake* last = lookup(state.outputs.at(id).last_takes, hash_of_sender(command.id.sender));
       if (!command.is_booking() && last != nullptr && last->sequence > command.id.sequence)
         return Reason::kOvertaken;
     }
@@ -50,7 +51,7 @@ struct Step {
     if (soonest > tick + state.rate.frames_in(kMaxAhead)) return Reason::kTooFarAhead;
     if (warm > take.not_after) return Reason::kCameraCold;
     if (const Reason reason = check_room(take); reason != Reason::kNone) return reason;
-    const FrameNumber landing = first_free_frame(state, command, std::max(soonest, warm));
+    const FrameNumber landing = first_free_frame(state, command, std::max(soonest, warm), take.not_after);
     if (landing > take.not_after) return Reason::kFrameTaken;
     if (is_superseded(state, command, landing)) return Reason::kSuperseded;
 
@@ -61,23 +62,27 @@ struct Step {
 
   Reason operator()(const Preview& preview) {
     std::vector<std::pair<Id, Previewed>> fresh;
+    // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
+    const std::map<Id, FrameNumber> warm = first_warm_frames(state, judged, preview.changes);
     for (const auto& [id, sources] : preview.changes) {
       if (const Reason reason = sources.empty() ? check(id) : check(id, sources); reason != Reason::kNone) {
         return reason;
       }
+      if (is_older_than(state.outputs.at(id).pressed.preview)) return Reason::kHeldUp;
       for (const Previewed& old : state.outputs.at(id).previews) {
         const bool is_changed = sources.empty() || is_named(sources, old.level);
         if (is_changed && is_own(old) && old.id.sequence > command.id.sequence) return Reason::kOvertaken;
       }
       for (std::size_t level = 0; level < sources.size(); ++level) {
         if (sources[level] == kNotNamed) continue;
-        // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
-        const FrameNumber warm =
-            std::max(tick, first_warm_frame(state, judged, named_sources({sources[level]})));
-        fresh.push_back({id, {static_cast<Level>(level), sources[level], command.id, warm}});
+        const FrameNumber* from = lookup(warm, sources[level]);
+        fresh.push_back({id,
+                         {static_cast<Level>(level), sources[level], command.id,
+                          from != nullptr ? std::max(tick, *from) : tick}});
       }
     }
     for (const auto& [id, sources] : preview.changes) {
+      note_press(state.outputs.at(id).pressed.preview);
       if (sources.empty()) clear_preview(state.outputs.at(id).previews);
     }
     for (auto& [id, previewed] : fresh) put_on_preview(state.outputs.at(id).previews, std::move(previewed));
@@ -101,11 +106,14 @@ struct Step {
   /// If one of those bookings cannot go, none does.
   template <class IsMeant>
   Reason call_off(const IsMeant& is_meant) {
-    std::map<Id, FrameNumber> booked;
+    std::vector<std::pair<Id, FrameNumber>> booked;
     for (const auto& [id, output] : state.outputs) {
       for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
         if (!cut->second.is_booking() || !is_meant(*cut)) continue;
         if (const Reason reason = check(id); reason != Reason::kNone) return reason;
+        // One that names a frame would find whatever has been booked there since.
+        if (std::holds_alternative<CancelAt>(command.action) && is_older_than(output.pressed.booking))
+          return Reason::kHeldUp;
         // The sources that it replaces would stay on, but nobody has asked for their frames from the booking
         // on.
         const Switch& before = std::prev(cut)->second;
@@ -117,12 +125,13 @@ struct Step {
         const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
         if (cut->first < std::max(unleased, first_warm_frame(state, judged, staying)))
           return Reason::kTooLate;
-        booked[id] = cut->first;
+        booked.emplace_back(id, cut->first);
       }
     }
     for (const auto& [id, at] : booked) {
       state.outputs.at(id).cuts.erase(at);
       carry_forward(state.outputs.at(id), at);
+      note_press(state.outputs.at(id).pressed.cancel);
     }
     return booked.empty() ? Reason::kNoSuchBooking : Reason::kNone;
   }
@@ -130,9 +139,19 @@ struct Step {
   Reason operator()(const Lock& lock) {
     const Reason reason = check(lock.output);
     if (reason != Reason::kNone && !(reason == Reason::kLocked && lock.force)) return reason;
-    state.outputs.at(lock.output).locked_by = lock.locked ? command.operator_name : "";
+    OutputState& output = state.outputs.at(lock.output);
+    if (is_older_than(output.pressed.lock)) return Reason::kHeldUp;
+    note_press(output.pressed.lock);
+    output.locked_by = lock.locked ? command.operator_name : "";
     return Reason::kNone;
   }
+
+  /// A command that was held up must not undo a newer one. A live take has its patience for that. Clients'
+  /// dates may be as far out as a press may be ahead.
+  bool is_older_than(FrameNumber press) const {
+    return command.pressed + state.rate.frames_in(kMaxPressAhead) < press;
+  }
+  void note_press(FrameNumber& last) const { last = std::max(last, std::min(command.pressed, tick)); }
 
   Reason check(Id id) const {
     const OutputState* output = lookup(state.outputs, id);
@@ -164,8 +183,9 @@ struct Step {
   Reason check_room(const Take& take) const {
     std::size_t cuts = 0;
     std::size_t bookings = 0;
+    for (const auto& output : state.outputs) cuts += output.second.cuts.size();
+    if (cuts + take.changes.size() <= (command.is_booking() ? kMaxBookings : kMaxCuts)) return Reason::kNone;
     for (const auto& [id, output] : state.outputs) {
-      cuts += output.cuts.size();
       bookings += std::count_if(output.cuts.lower_bound(tick), output.cuts.end(),
                                 [](const auto& cut) { return cut.second.is_booking(); });
     }
@@ -185,8 +205,10 @@ struct Step {
     }
     void_fallbacks_after(output.cuts, frame);
     carry_forward(output, frame);
-    if (!command.is_booking() && !cut.fallback)
-      output.last_takes[command.id.sender] = {command.id.sequence, frame};
+    if (command.is_booking()) note_press(output.pressed.booking);
+    if (command.is_booking() || cut.fallback) return;
+    output.last_takes[hash_of_sender(command.id.sender)] = {command.id.sequence, frame};
+    if (command.order.connection != 0) output.last_takes[command.order.connection] = {.frame = frame};
   }
 
   bool is_own(const Previewed& preview) const { return preview.id.sender == command.id.sender; }
@@ -215,18 +237,39 @@ struct Step {
 
 }  // namespace
 
-FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from) {
-  std::vector<const OutputState*> outputs;
+std::vector<Id> sources_before_bookings(const ScheduleState& state, const Command& command) {
+  const auto* by_name = std::get_if<Cancel>(&command.action);
+  const auto* by_frame = std::get_if<CancelAt>(&command.action);
+  std::vector<Id> sources;
+  if (by_name == nullptr && by_frame == nullptr) return sources;
+  for (const auto& [id, output] : state.outputs) {
+    for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
+      if (cut->second.is_booking() &&
+          (by_name != nullptr ? cut->second.id == by_name->booking : cut->first == by_frame->frame))
+        std::ranges::copy(named_sources(std::prev(cut)->second.cameras), std::back_inserter(sources));
+    }
+  }
+  return sources;
+}
+
+FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from,
+                             FrameNumber last) {
+  const std::uint64_t sender = hash_of_sender(take.id.sender);
+  std::vector<const Cuts*> outputs;
   for (const auto& change : changes_of(take)) {
     const OutputState* output = lookup(state.outputs, change.first);
     if (output == nullptr) continue;
-    outputs.push_back(output);
-    const LastTake* last = lookup(output->last_takes, take.id.sender);
-    if (last != nullptr && !take.is_booking()) from = std::max(from, last->frame + 1);
+    outputs.push_back(&output->cuts);
+    for (const std::uint64_t from_where : {sender, take.order.connection}) {
+      const LastTake* earlier = lookup(output->last_takes, from_where);
+      if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
+    }
   }
-  while (
-      std::ranges::any_of(outputs, [&](const OutputState* output) { return output->cuts.contains(from); })) {
-    ++from;
+  for (FrameNumber tried = from - 1; std::exchange(tried, from) != from;) {
+    for (const Cuts* cuts : outputs) {
+      for (auto cut = cuts->find(from); from <= last && cut != cuts->end() && cut->first == from; ++cut)
+        ++from;
+    }
   }
   return from;
 }

@@ -15,15 +15,20 @@ bool is_name(const std::string& name) { return !name.empty() && name.size() <= k
 
 }  // namespace
 
-CommandKey key_of(const Command& command) {
-  Action action = command.action;
-  // Each desk works the range out afresh from its own clock, so a retry's may differ.
-  if (auto* take = std::get_if<Take>(&action); take != nullptr && !take->exact) {
+std::uint32_t fingerprint_of(const std::string& operator_name, Action action, std::uint32_t details) {
+  if (auto* take = std::get_if<Take>(&action); take != nullptr && !take->exact)
     take->not_before = take->not_after = 0;
-  }
-  const Buffer bytes = encode(std::pair(command.operator_name, action));
-  return {command.id, XXH32(bytes.data(), bytes.size(), 0)};
+  const Buffer bytes = encode(std::pair(operator_name, std::move(action)));
+  return XXH32(bytes.data(), bytes.size(), details);
 }
+
+CommandKey key_of(const Command& command) {
+  return {command.id,
+          command.fingerprint ? *command.fingerprint : fingerprint_of(command.operator_name, command.action),
+          command.dated};
+}
+
+std::uint64_t hash_of_sender(std::string_view sender) { return XXH64(sender.data(), sender.size(), 0); }
 
 const Changes& changes_of(const Command& command) {
   static const Changes none;
@@ -53,17 +58,7 @@ bool takes_preview(const Command& command) {
          std::ranges::any_of(take->changes, [](const auto& change) { return change.second.empty(); });
 }
 
-bool keep_their_order(const Command& one, const Command& other) {
-  const auto is_live_take = [](const Command& command) {
-    return std::holds_alternative<Take>(command.action) && !command.is_booking();
-  };
-  const auto lines_up = [](const Command& preview, const Command& take) {
-    return std::holds_alternative<Preview>(preview.action) && takes_preview(take);
-  };
-  return ((is_live_take(one) && is_live_take(other)) || lines_up(one, other) || lines_up(other, one)) &&
-         std::ranges::any_of(changes_of(one),
-                             [&](const auto& change) { return changes_of(other).contains(change.first); });
-}
+std::size_t weight_of(const Command& command) { return 8 + changes_of(command).size(); }
 
 std::string_view to_string(Result result) {
   return result == Result::kAck ? "ack" : result == Result::kRefused ? "refused" : "unknown";
@@ -127,6 +122,8 @@ std::string explain(Reason reason) {
       return "another cut has landed since the one that the fallback would replace";
     case Reason::kNothingOnPreview:
       return "an output has nothing on preview";
+    case Reason::kHeldUp:
+      return "it was held up, and could undo a newer command on the output";
   }
   return "for a reason that this version does not know";
 }

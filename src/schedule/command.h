@@ -62,6 +62,14 @@ struct CancelAt {
 /// Stores hold these by their place, so a new one goes last.
 using Action = std::variant<Take, Preview, Cancel, Lock, CancelAt>;
 
+/// A command's place among the others that its desk has in hand.
+struct Order {
+  std::uint64_t turn = 0;              ///< Names this try of it. A router's own command has none.
+  std::vector<std::uint64_t> after;    ///< The turns that must be decided first.
+  std::uint64_t connection = 0;        ///< A live take lands after the last from there. Zero for none.
+  ShowTime expires = ShowTime::max();  ///< No router offers it from then on.
+};
+
 struct Command {
   CommandId id;
   std::string operator_name;  ///< As the desk authenticated it.
@@ -70,6 +78,10 @@ struct Command {
   bool distant = false;  ///< A take whose `not_before` is well after the press, as the desk judged.
   /// Only in a fallback, which is a router's take of one output: the frame of the cut whose source is dead.
   std::optional<FrameNumber> replaces;
+  std::optional<std::uint32_t>
+      fingerprint;        ///< Of what the client asked, before the desk filled anything in.
+  FrameNumber dated = 0;  ///< The client's `pressed_frame`, or zero.
+  Order order;
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {
@@ -82,43 +94,23 @@ struct Command {
 struct CommandKey {
   CommandId id;
   std::uint32_t fingerprint = 0;
+  FrameNumber dated = 0;  ///< As in Command.
 
   bool operator==(const CommandKey&) const = default;
   std::strong_ordering operator<=>(const CommandKey&) const = default;
 };
 
+/// It leaves out the range of a take that is not exact. `details` is a hash of whatever else is to count.
+std::uint32_t fingerprint_of(const std::string& operator_name, Action action, std::uint32_t details = 0);
 CommandKey key_of(const Command& command);
+std::uint64_t hash_of_sender(std::string_view sender);
 /// Within the limits on names, lists and frame numbers. No other command gets as far as a slot.
 bool is_well_formed(const Command& command);
 /// Empty unless it is a take or a preview.
 const Changes& changes_of(const Command& command);
 bool takes_preview(const Command& command);
-/// Whether two commands of one sender have an output in common, and are takes of which neither is a booking,
-/// or a preview and a take of what is on preview.
-bool keep_their_order(const Command& one, const Command& other);
-
-/// How many of a sender's earlier commands `with_earlier_takes` looks through, when this many are held. After
-/// an outage that is all of them. In a flood it is few, or the copies would swell it.
-constexpr std::size_t earlier_commands_seen(std::size_t held) {
-  return std::max<std::size_t>(8, 16384 / held);
-}
-
-/// A take is refused if its sender's next on one of its outputs gets there first, so it travels again with
-/// that one. Given an entry of a map by CommandKey, whose values have a `command`, this lists the values of
-/// the commands that it could overtake, in order, and then its own.
-template <class Held>
-auto with_earlier_takes(Held& held, std::ranges::iterator_t<Held> entry) {
-  std::vector train{&entry->second};
-  const std::string& sender = entry->first.id.sender;
-  for (auto left = earlier_commands_seen(held.size()); left > 0 && entry != held.begin(); --left) {
-    if ((--entry)->first.id.sender != sender) break;
-    const auto follows = [&](const auto* later) {
-      return keep_their_order(entry->second.command, later->command);
-    };
-    if (std::ranges::any_of(train, follows)) train.insert(train.begin(), &entry->second);
-  }
-  return train;
-}
+/// What it costs to carry and to judge, in units of one output.
+std::size_t weight_of(const Command& command);
 
 /// Why a camera that is taken may show only repeats. The command is obeyed all the same.
 struct Warnings {
@@ -138,6 +130,8 @@ struct JudgedCommand {
   Warnings warnings;
   bool unknown_camera = false;
   Held held;  ///< Only of a take.
+  /// Where `cold` is for any camera of the production: the frames of those that it is expected to need.
+  std::map<Id, FrameNumber> sooner;
 };
 
 /// The outputs in the owner's show file, with their initial cameras.
@@ -186,6 +180,7 @@ enum class Reason : std::uint8_t {
   kSuperseded,
   // Of a refusal again, since stores hold these by their number.
   kNothingOnPreview,
+  kHeldUp,
 };
 
 struct Answer {

@@ -27,7 +27,8 @@ bool needs_hold(const ScheduleState& state, FrameNumber tick, const JudgedComman
   const auto* take = std::get_if<Take>(&judged.command.action);
   if (take == nullptr || take->not_after < tick || state.leases.holders.empty()) return false;
   const FrameNumber soonest = std::max({tick, take->not_before, first_warm_frame(state, judged)});
-  return first_free_frame(state, judged.command, soonest) < tick + lease_frames(state.rate);
+  const FrameNumber last_leased = tick + lease_frames(state.rate) - 1;
+  return first_free_frame(state, judged.command, soonest, last_leased) <= last_leased;
 }
 
 void Lessor::hear(Id receiver, const HolderMessage& message) {

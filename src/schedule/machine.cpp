@@ -16,6 +16,7 @@ bool is_supported(Rate rate) { return Rate::parse(rate.to_string()) == rate; }
 void forget_before(ScheduleState& state, FrameNumber pressed) {
   state.remembers = std::max(state.remembers, pressed);
   std::erase_if(state.answers, [&](const auto& answer) { return answer.second.pressed < pressed; });
+  std::erase_if(state.turns, [&](const auto& turn) { return turn.second < pressed; });
 }
 
 void forget_oldest_answers(ScheduleState& state) {
@@ -93,7 +94,7 @@ bool is_sound(const OutputState& output) {
 Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
   const Command& command = judged.command;
   const CommandKey key = key_of(command);
-  if (const Remembered* first = lookup(state.answers, key)) return first->answer(key);
+  if (const Remembered* first = first_answer(state, key, command.pressed)) return first->answer(key);
   if (!is_well_formed(command)) return {key, Result::kRefused, Reason::kMalformed};
   if (state.answers.size() >= kMaxAnswers) forget_oldest_answers(state);
   if (command.pressed < state.remembers) return {key, Result::kUnknown, Reason::kForgotten};
@@ -101,8 +102,18 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
   if (command.pressed > tick + state.rate.frames_in(kMaxPressAhead))
     return {key, Result::kUnknown, Reason::kPressedInFuture};
 
-  const auto namesake = state.answers.lower_bound({key.id, 0});
-  const bool reused = namesake != state.answers.end() && namesake->first.id == key.id;
+  if (!std::ranges::all_of(command.order.after,
+                           [&](std::uint64_t turn) { return state.turns.contains(turn); }))
+    return {key, Result::kUnknown, Reason::kNoAnswer};
+
+  const auto namesake = [&]() -> const Remembered* {
+    const auto found = state.answers.lower_bound({key.id});
+    return found != state.answers.end() && found->first.id == key.id ? &found->second : nullptr;
+  };
+  const FrameNumber too_old = command.pressed - state.rate.frames_in(kAnswerLife);
+  if (namesake() != nullptr && namesake()->pressed < too_old) forget_before(state, too_old);
+  const bool reused = namesake() != nullptr;
+  if (command.order.turn != 0) state.turns[command.order.turn] = command.pressed;
   ++state.commands;
   const Remembered first = reused
                                ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
@@ -131,6 +142,19 @@ Changes changes_in(const ScheduleState& state, const Command& command) {
     if (sources.empty() && output != nullptr) sources = output->preview();
   }
   return changes;
+}
+
+const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed) {
+  auto found = state.answers.find(key);
+  // Two dates are two presses. If either try has none, nothing tells them apart.
+  if (found == state.answers.end()) {
+    found = state.answers.lower_bound({key.id, key.fingerprint});
+    if (found == state.answers.end() || found->first.id != key.id ||
+        found->first.fingerprint != key.fingerprint || (key.dated != 0 && found->first.dated != 0))
+      return nullptr;
+  }
+  // Nothing tidies the state of a quiet show.
+  return found->second.pressed + state.rate.frames_in(kAnswerLife) < pressed ? nullptr : &found->second;
 }
 
 bool is_well_formed(const ScheduleState& state) {

@@ -60,22 +60,31 @@ struct Previewed {
   FrameNumber until = kForever;  ///< Earlier once it has been displaced.
 };
 
-/// A sender's latest take on an output.
+/// The latest live take on an output, of a sender or of a connection.
 struct LastTake {
   std::uint64_t sequence = 0;
   FrameNumber frame = 0;
+};
+
+/// The latest press of each kind that has changed an output.
+struct LastPresses {
+  FrameNumber preview = 0;
+  FrameNumber lock = 0;
+  FrameNumber booking = 0;
+  FrameNumber cancel = 0;
 };
 
 struct OutputState {
   Cuts cuts;                        ///< Never empty. The first is in force from before the history begins.
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
-  std::map<std::string, LastTake> last_takes;
-  FrameNumber warm_from = 0;     ///< When its initial cameras began to arrive.
+  std::map<std::uint64_t, LastTake> last_takes;  ///< By `hash_of_sender` and by Order::connection.
+  FrameNumber warm_from = 0;                     ///< When its initial cameras began to arrive.
   std::array<bool, 3> listed{};  ///< By which members' show files. It goes when the last of them drops it.
   FrameNumber first_frame =
       0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;  ///< The most that any member has declared.
+  LastPresses pressed;
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
@@ -105,13 +114,18 @@ struct ScheduleState {
   std::map<CommandKey, Remembered> answers;
   Rate rate;  ///< As last declared. It turns the limits into numbers of frames.
   Leases leases;
+  std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.
 bool is_well_formed(const ScheduleState& state);
 
+/// The answer to the command of which this one is a copy or a retry, or null.
+const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed);
+
 /// Applies one slot of a committed tick, and gives an answer for each of its commands, repeated ones
-/// included. Ticks must come in order, and each tick's slots in the order of their owners' places.
+/// included. One that comes before its turn leaves no trace, and is to be offered again. Ticks must come in
+/// order, and each tick's slots in the order of their owners' places.
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch);
 
 /// Begins a generation. Commands that were pressed before it, and are not in the state, become `unknown`.
@@ -123,7 +137,12 @@ bool needs_declaring(const ScheduleState& state, int member, const Changes& outp
 /// A command's changes, with what now stands on preview where a take asks for that.
 Changes changes_in(const ScheduleState& state, const Command& command);
 
-/// The first frame from `from` on that this take's outputs all have free, and that keeps its sender's order.
-FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from);
+/// The sources that stay on air if this command cancels the bookings that it names now.
+std::vector<Id> sources_before_bookings(const ScheduleState& state, const Command& command);
+
+/// The first frame from `from` on that this take's outputs all have free, and that keeps its order. It looks
+/// no further than `last`, and gives some later frame if there is none.
+FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from,
+                             FrameNumber last = kForever);
 
 }  // namespace framelock

@@ -26,8 +26,10 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
     for (auto& [sender, last] : output.last_takes) renumber(last.frame);
     renumber(output.warm_from, output.first_frame);
+    renumber(output.pressed.preview, output.pressed.lock, output.pressed.booking, output.pressed.cancel);
   }
   for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
+  for (auto& [turn, pressed] : state.turns) renumber(pressed);
   if (state.leases.unlisted_at) renumber(*state.leases.unlisted_at);
   renumber(ledger.first, ledger.next, state.changed, state.remembers);
   return past_cuts;

@@ -1,6 +1,14 @@
 #include "schedule/view.h"
 
+#include "show/show.h"
+
 namespace framelock {
+namespace {
+
+/// A desk's rundown may lag, so it holds nothing that airs this soon.
+constexpr Duration kRundownBegins = 5s;
+
+}  // namespace
 
 const std::pair<const FrameNumber, Switch>& OutputView::cut_at(FrameNumber frame) const {
   return *cut_in_force(cuts, frame);
@@ -20,6 +28,26 @@ View view_of(const ScheduleState& state, FrameNumber committed) {
     shown.locked_by = output.locked_by;
   }
   return view;
+}
+
+Rundown extract_rundown(View& view, Rate rate) {
+  Rundown rundown;
+  for (auto& [id, output] : view.outputs) {
+    for (auto cut = output.cuts.upper_bound(view.changed + rate.frames_in(kRundownBegins));
+         cut != output.cuts.end();) {
+      const auto here = cut++;
+      if (here->second.is_booking() && here != output.cuts.begin())
+        rundown[id].insert(output.cuts.extract(here));
+    }
+  }
+  return rundown;
+}
+
+void merge_rundown(View& view, const Rundown& rundown, Rate rate) {
+  for (const auto& [id, cuts] : rundown) {
+    if (OutputView* output = lookup(view.outputs, id))
+      output->cuts.insert(cuts.upper_bound(view.changed + rate.frames_in(kRundownBegins)), cuts.end());
+  }
 }
 
 }  // namespace framelock

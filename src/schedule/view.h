@@ -8,7 +8,7 @@ namespace framelock {
 /// Topic::kCommand. Topic::kAnswer carries a list of Answers back.
 struct Submission {
   Id production{};
-  std::vector<Command> commands;  ///< One, after any of its sender's unanswered takes that it could overtake.
+  std::vector<Command> commands;  ///< One, with a few of the unanswered ones that it waits for.
   Duration spread{};              ///< How much later than this router the last replica may get it.
   bool is_in_burst = false;       ///< The desk, which sees all productions, has just had many takes.
 };
@@ -33,10 +33,25 @@ struct View {
 
 View view_of(const ScheduleState& state, FrameNumber committed);
 
+/// By output. A rundown is long and seldom changes, so it travels apart from the rest of a view.
+using Rundown = std::map<Id, Cuts>;
+/// Takes out the bookings that are well after the view's last change.
+Rundown extract_rundown(View& view, Rate rate);
+/// Puts them back. They may be from an older view.
+void merge_rundown(View& view, const Rundown& rundown, Rate rate);
+
+/// A router whose state has gone wrong has another view under the same number, so these tell views apart.
+struct ViewDigests {
+  std::uint64_t view = 0;
+  std::uint64_t rundown = 0;  ///< Zero if it is empty.
+
+  bool operator==(const ViewDigests&) const = default;
+};
+
 /// Asks for a Heartbeat now, and for each change during the next kWatchLife.
 struct Watch {
-  FrameNumber has = 0;  ///< View::changed of the view that the desk holds.
-  MonoTime sent;        ///< By the desk's clock.
+  ViewDigests has;  ///< Of what the desk holds.
+  MonoTime sent;    ///< By the desk's clock.
 };
 inline constexpr Duration kWatchLife = 1s;
 
@@ -45,7 +60,9 @@ struct Heartbeat {
   FrameNumber changed = 0;
   MonoTime
       watch_sent;  ///< Echoed, so that a heartbeat that was held up on the way does not pass for a fresh one.
-  std::optional<View> view;  ///< Unless the desk has it.
+  ViewDigests digests;
+  std::optional<View> view;        ///< Without its rundown, and unless the desk has it.
+  std::optional<Rundown> rundown;  ///< Only with a view, and unless the desk has it.
 };
 
 /// An engineer's order to start from the one disk that holds a schedule, though the other two are empty.

@@ -18,52 +18,71 @@ bool has(const std::vector<Id>& cameras, Id camera) {
 
 /// What routers are asking for now. A range that has since been cut short may have been sent further, but the
 /// venue is free to have stopped, so only what is left of it counts.
-std::vector<Range> asked_ranges(const ScheduleState& state, Id camera, FrameNumber cold, bool shed) {
-  std::vector<Range> ranges;
+void add_asked_ranges(const ScheduleState& state, const JudgedCommand& judged,
+                      std::map<Id, std::vector<Range>>& by_camera) {
+  if (by_camera.empty()) return;
   for (const auto& [id, output] : state.outputs) {
-    for (auto cut = output.cuts.begin(); cut != output.cuts.end() && cut->first < cold; ++cut) {
-      if (!has(cut->second.cameras, camera)) continue;
-      const auto next = std::next(cut);
-      ranges.push_back({cut->first == 0 ? output.warm_from : cut->first,
-                        next == output.cuts.end() ? kForever : next->first});
+    for (auto cut = cut_in_force(output.cuts, state.changed - 1);
+         cut != output.cuts.end() && cut->first < judged.cold; ++cut) {
+      for (const Id camera : cut->second.cameras) {
+        std::vector<Range>* ranges = lookup(by_camera, camera);
+        if (ranges == nullptr) continue;
+        const auto next = std::next(cut);
+        ranges->push_back({cut->first == 0 ? output.warm_from : cut->first,
+                           next == output.cuts.end() ? kForever : next->first});
+      }
     }
     for (const Previewed& preview : output.previews) {
-      if (!shed && preview.source == camera) ranges.push_back({preview.warm_from, preview.until});
+      std::vector<Range>* ranges = lookup(by_camera, preview.source);
+      if (ranges != nullptr && !has(judged.shed, preview.source))
+        ranges->push_back({preview.warm_from, preview.until});
     }
   }
-  return ranges;
 }
 
-FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& judged, Id camera) {
-  const bool shed = has(judged.shed, camera);
-  if (!shed && has(judged.carried, camera)) return 0;
-  std::vector<Range> ranges = asked_ranges(state, camera, judged.cold, shed);
-  std::ranges::sort(ranges, std::greater(), &Range::end);
-  FrameNumber warm = judged.cold;
-  for (const Range& range : ranges) {
-    if (range.end >= warm) warm = std::min(warm, range.first);
-  }
-  return warm;
+FrameNumber last_of(const std::map<Id, FrameNumber>& frames) {
+  FrameNumber last = 0;
+  for (const auto& frame : frames) last = std::max(last, frame.second);
+  return last;
 }
 
 }  // namespace
 
+std::map<Id, FrameNumber> first_warm_frames(const ScheduleState& state, const JudgedCommand& judged,
+                                            const Changes& changes) {
+  std::map<Id, FrameNumber> frames;
+  std::map<Id, std::vector<Range>> asked;
+  for (const auto& change : changes) {
+    for (const Id camera : named_sources(change.second)) {
+      if (frames.emplace(camera, 0).second && (has(judged.shed, camera) || !has(judged.carried, camera)))
+        asked[camera];
+    }
+  }
+  add_asked_ranges(state, judged, asked);
+  for (auto& [camera, ranges] : asked) {
+    std::ranges::sort(ranges, std::greater(), &Range::end);
+    const FrameNumber* sooner = lookup(judged.sooner, camera);
+    FrameNumber& warm = frames[camera] = sooner != nullptr ? *sooner : judged.cold;
+    for (const Range& range : ranges) {
+      if (range.end >= warm) warm = std::min(warm, range.first);
+    }
+  }
+  return frames;
+}
+
 FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& judged,
                              const std::vector<Id>& cameras) {
-  FrameNumber warm = 0;
-  for (const Id camera : cameras) warm = std::max(warm, first_warm_frame(state, judged, camera));
-  return warm;
+  return last_of(first_warm_frames(state, judged, {{Id{}, cameras}}));
 }
 
 FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& take) {
-  FrameNumber warm = 0;
-  for (auto& [id, sources] : changes_in(state, take.command)) {
+  Changes changes = changes_in(state, take.command);
+  for (auto& [id, sources] : changes) {
     const OutputState* output = lookup(state.outputs, id);
     // The sounds that a fallback names are on air already, or always warm.
     if (take.command.replaces && output != nullptr) sources.resize(output->layers());
-    warm = std::max(warm, first_warm_frame(state, take, named_sources(sources)));
   }
-  return warm;
+  return last_of(first_warm_frames(state, take, changes));
 }
 
 }  // namespace framelock

@@ -4,8 +4,12 @@
 
 namespace framelock {
 
-/// The first frame from which all these cameras arrive without a gap. That is `judged.cold` at the latest,
-/// and earlier where the committed state has already had routers ask for every frame up to it.
+/// For each source that is named, the first frame from which it arrives without a gap. That is `judged.cold`
+/// at the latest, and earlier where the committed state has already had routers ask for every frame up to it.
+/// Frames before the state's last change are not told apart.
+std::map<Id, FrameNumber> first_warm_frames(const ScheduleState& state, const JudgedCommand& judged,
+                                            const Changes& changes);
+/// The last of those.
 FrameNumber first_warm_frame(const ScheduleState& state, const JudgedCommand& judged,
                              const std::vector<Id>& cameras);
 /// The same for all that a take brings on air.

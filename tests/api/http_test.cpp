@@ -102,6 +102,22 @@ TEST_F(HttpServer, TextKeepsItsOrderAndOnlyTheNewestPictureWaits) {
   EXPECT_EQ(heard, "1 2 3 picture3 ");
 }
 
+TEST_F(HttpServer, AClientThatReadsIsNotDroppedForALongGreeting) {
+  on_open = [](Socket& socket) {
+    socket.send(std::string(9 << 20, 'x'));
+    socket.send("end");
+  };
+  std::promise<bool> has_all;
+  std::once_flag once;
+  const auto end = [&](bool value) { std::call_once(once, [&] { has_all.set_value(value); }); };
+  const auto hear = [&](const std::string& message) {
+    if (message == "end") end(true);
+  };
+  Client client;
+  client.open(remote(), {.target = "/socket"}, {hear, [&](const auto&) { end(false); }});
+  EXPECT_TRUE(has_all.get_future().get());
+}
+
 TEST_F(HttpServer, AClientThatDoesNotReadIsDropped) {
   std::promise<Socket*> opened;
   on_open = [&](Socket& socket) { opened.set_value(&socket); };

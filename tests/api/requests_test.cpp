@@ -13,7 +13,8 @@ using testing::HasSubstr;
 class Requests : public testing::Test {
  protected:
   Press read(std::string_view body, std::string_view type = "take") const {
-    return read_press(*show, {"anna", {"world"}}, type, parse_object(body));
+    return read_press(*show, {.name = "anna", .productions = {"world"}, .watches = {"news"}}, type,
+                      parse_object(body));
   }
   /// A good take, with more keys.
   static std::string take(const std::string& more) {
@@ -41,6 +42,31 @@ TEST_F(Requests, AnExactTakeAcceptsOneFrame) {
   EXPECT_EQ(press.sender, "anna/desk 2");
   EXPECT_EQ(press.sequence, 7);
   EXPECT_EQ(press.pressed_frame, std::nullopt);
+}
+
+TEST_F(Requests, AMistakeTellsNothingOfWhatTheTokenDoesNotSee) {
+  const auto error = [&](const std::string& body) {
+    return error_of([&] { read_press(*show, {"nina", {"news"}}, "take", parse_object(body)); });
+  };
+  for (const std::string name : {"world/out1", "world/none", "none/none"}) {
+    EXPECT_EQ(error(R"({"changes": {")" + name + R"(": []}})"),
+              "403 token: nina may not cut the production " + name.substr(0, name.find('/')));
+    EXPECT_EQ(error(R"({"preview": [")" + name + R"("]})"),
+              "403 token: nina may not cut the production " + name.substr(0, name.find('/')));
+  }
+  for (const std::string name : {"v1/cam1", "v1/none", "none/none"})
+    EXPECT_EQ(error(R"({"changes": {"news/out1": [")" + name + R"("]}})"),
+              "403 token: nina may not see the camera " + name);
+  EXPECT_THAT(error(R"({"changes": {"news/out1": ["v2/none"]}})"),
+              HasSubstr("400 changes.news/out1: the show has no"));
+}
+
+TEST(IdIn, FindsOnlyTheMessagesOwn) {
+  EXPECT_EQ(id_in(R"({"changes": {"id": 1}, "type": "id", "a": "\"id\":2,", "id" : [3, "}"], "b": 4})"),
+            Json({3, "}"}));
+  EXPECT_EQ(id_in(R"({"id":"x"})"), "x");
+  for (const char* text : {"", "{}", R"({"id": })", R"({"id": "\)", R"([{"id": 1}])"})
+    EXPECT_TRUE(id_in(text).is_null());
 }
 
 TEST_F(Requests, EachMistakeNamesItsPlaceAndCause) {

@@ -70,7 +70,7 @@ TEST_F(Messages, ArriveOnceEachThroughLossCopiesCorruptionAndReordering) {
 TEST_F(Messages, TheLongestArrivesWholeAndHoldsUpNoShortOne) {
   send(kLondon, kMadrid, Topic::kSchedule, pattern(kMaxMessageBytes));
   EXPECT_LE(time_to_deliver(kLondon, kMadrid), 81ms);
-  world.run_for(1s);
+  world.run_for(kMaxMessageBytes / (4 << 20) * 1s);
   EXPECT_TRUE(node(kMadrid).inbox.back().body == pattern(kMaxMessageBytes));
 }
 
@@ -106,7 +106,7 @@ TEST_F(Messages, PastALimitAreDroppedAndCounted) {
   send(kLondon, kMadrid, Topic::kSchedule, Buffer(kMaxMessageBytes + 1));
   for (int i = 0; i < 3; ++i) send(kLondon, kMadrid, Topic::kSchedule, Buffer(kMaxMessageBytes));
   send(kLondon, "oslo/r3", Topic::kSchedule);
-  world.run_for(1s);
+  world.run_for(kMaxMessageBytes / (4 << 20) * 1s);
   EXPECT_THAT(node(kMadrid).inbox, SizeIs(2));
   for (const auto* reason : {"oversized", "backlogged", "unreachable"}) {
     EXPECT_EQ(metric(kLondon, "control_messages_dropped_total", {{"reason", reason}}), 1) << reason;

@@ -59,12 +59,6 @@ TEST(TakeOfPreview, NeverAirsItsSendersNextPreview) {
   machine.apply(first);
   machine.apply(next);
   EXPECT_EQ(machine.apply(command).reason, Reason::kOvertaken);
-
-  // So each travels with those that it could overtake.
-  EXPECT_TRUE(keep_their_order(first.command, command.command));
-  EXPECT_TRUE(keep_their_order(command.command, next.command));
-  EXPECT_FALSE(keep_their_order(first.command, machine.judged("anna", take(kOut1, 7)).command));
-  EXPECT_FALSE(keep_their_order(first.command, machine.judged("anna", take_preview({kOut2})).command));
 }
 
 TEST(TakeOfPreview, LeavesTheLevelsThatHaveNone) {

@@ -258,6 +258,34 @@ describe("the desk's API", () => {
     await eventually(async () => (await show.take("world/out3", ["v1/cam5"])).result === "ack");
   });
 
+  test("a retry is no mistake, though a reload has removed the camera that it names", async () => {
+    const { events } = await show.open("/v1/events");
+    const name = { sender: "late", sequence: 1, pressed_frame: await frameNow() };
+    const first = await show.take("world/out3", ["v1/cam5"], name);
+    const { frame } = await show.take("world/out3", ["v1/cam1"], { sender: "late", sequence: 2 });
+    await eventually(async () => (await frameNow()) > frame + 50);
+    writeShow(4);
+    for (const node of show.roles.keys()) show.signal(node, "SIGHUP");
+    await eventually(() => events.findLast(({ type }) => type === "show")?.cameras.length === 4);
+    assert.match((await show.take("world/out3", ["v1/cam5"], name)).result, /ack|unknown/);
+    assert.equal(first.result, "ack");
+    assert.match((await show.take("world/out3", ["v1/cam5"])).error, /no camera/);
+  });
+
+  test("commands on one socket keep their order under any senders", async () => {
+    const { send, events } = await show.open("/v1/commands");
+    const name = { sender: "rundown", sequence: 1 };
+    send({ type: "take", changes: { "world/out3": ["v1/cam2"] }, frame: (await frameNow()) + 9000, ...name });
+    send({ type: "cancel", production: "world", booking: name });
+    await eventually(() => events.length === 3);
+    assert.deepEqual([events[1].result, events[2].result], ["ack", "ack"]);
+  });
+
+  test("a take with a query is an error", async () => {
+    const { status } = await show.call("/v1/takes?frame=5", { changes: { "world/out3": ["v1/cam2"] } });
+    assert.equal(status, 400);
+  });
+
   test("status gives each of those who ask at once the metrics that they name", async () => {
     const [all, two, none] = await Promise.all(
       ["", "?metric=link_up&metric=view_live", "?metric=none"].map(async (query) => {

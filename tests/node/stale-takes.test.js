@@ -98,6 +98,50 @@ for (const scheme of ["http", "https"]) {
       await allObeyed();
     });
 
+    test("on a socket are dated from their first bytes", async (context) => {
+      let holds = false;
+      const relay = net.createServer((near) => {
+        const far = net.connect(8080, show.ip).on("error", () => {});
+        far.pipe(near).on("error", () => {});
+        near.on("data", async (bytes) => {
+          const cut = holds ? bytes.length - 1000 : bytes.length;
+          holds = false;
+          near.pause();
+          far.write(bytes.subarray(0, cut));
+          if (cut < bytes.length) await sleep(HELD_MS);
+          far.write(bytes.subarray(cut));
+          near.resume();
+        });
+      });
+      await once(relay.listen(8082, show.ip), "listening");
+      const socket = new WebSocket(`${scheme}://${show.ip}:8082/v1/commands`, access);
+      context.after(() => (socket.terminate(), relay.close()));
+      await once(socket, "message");
+      holds = true;
+      // Longer than a TLS record, of which nothing can be read until it is whole.
+      socket.send(JSON.stringify({ type: "take", ...TAKE }) + " ".repeat(20_000));
+      assert.match(JSON.parse((await once(socket, "message"))[0]).reason, /^too late/);
+    });
+
+    test("from the command line are unknown if their answer is lost", async (context) => {
+      const relay = net.createServer((near) => {
+        const far = net.connect(8080, show.ip).on("error", () => {});
+        near.pipe(far);
+        near.on("error", () => {});
+        far.on("data", async (bytes) => {
+          far.pause();
+          if ((await acks()) > before) return near.destroy();
+          near.write(bytes);
+          far.resume();
+        });
+      });
+      const acks = () => show.metric("london/desk", `answers_total{result="ack"`);
+      const before = await acks();
+      await once(relay.listen(8083, show.ip), "listening");
+      context.after(() => relay.close());
+      assert.equal((await type(`${scheme}://${show.ip}:8083`)).result, "unknown");
+    });
+
     test("from the command line are refused if the network held them up", async (context) => {
       const relay = net.createServer(async (near) => {
         await sleep(HELD_MS);

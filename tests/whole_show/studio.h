@@ -23,14 +23,15 @@ struct Studio {
   SimCluster cluster{drill, staging, world, record};
 
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
-                  int sound_channels = 0)
+                  int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "")
       : drill(drill::parse_drill(
             fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
-          venue = [{ name = "v1", cameras = 4 }]
+          venue = [{ name = "v1", cameras = 4 })" +
+            more_venues + R"(]
           hub = [{ name = "a" }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-            more_productions + "]\nevent = [" + events + "]")) {
+            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();

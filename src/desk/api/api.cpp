@@ -71,6 +71,8 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
     return reply(std::move(response));
   }
   const std::string hash = Authorizer::token_hash(request);
+  if (request.method == "POST" && request.target.find('?') < request.target.size() - 1)
+    reject("query", "a POST takes no parameters; put them in its body");
   if (!is_open_) {
     waiting_to_open_.emplace_back(request, reply);
     return;
@@ -85,7 +87,7 @@ void Api::post_command(const Call& call) {
   const std::string path = call.request.path();
   const auto type_at = path.rfind('/') + 1;
   const std::string type = path.substr(type_at, path.size() - type_at - 1);  // "/v1/takes" makes a take.
-  context_.command(call.token_hash, call.grant, type, parse_object(call.request.body), call.request.arrived,
+  context_.command(call.token_hash, call.grant, type, parse_object(call.request.body), {call.request.arrived},
                    [reply = call.reply](const Json& answer) { reply(http::json_response(200, answer)); });
 }
 

@@ -3,6 +3,29 @@
 #include "desk/api/reports.h"
 
 namespace framelock {
+namespace {
+
+/// A retry may name what a reload has since renamed or removed. It is owed its first answer, so it is read by
+/// a file that was in use at its press.
+Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::string_view type,
+                          const Json& body) {
+  const std::optional<FrameNumber> now = desk.snapshot().frame();
+  try {
+    return read_press(*desk.show(), grant, type, body, now);
+  } catch (const ApiError&) {
+    for (const DeskHandle::FormerShow& former : desk.former_shows()) {
+      try {
+        Press press = read_press(*former.show, grant, type, body, now);
+        if (press.sequence && press.pressed_frame && *press.pressed_frame <= former.last_frame) return press;
+      } catch (const ApiError&) {
+        continue;
+      }
+    }
+    throw;
+  }
+}
+
+}  // namespace
 
 void ApiStatus::count(const char* metric, const char* label, std::string_view value) {
   const std::scoped_lock lock(mutex_);
@@ -35,10 +58,11 @@ ApiContext::ApiContext(Desk& desk, const Platform& clock)
 }
 
 void ApiContext::command(const std::string& token_hash, const Grant& grant, std::string_view type,
-                         const Json& body, ArrivedAt arrived, std::function<void(Json)> done) {
-  Press press = read_press(*desk_handle.show(), grant, type, body, desk_handle.snapshot().frame());
+                         const Json& body, WayIn way_in, std::function<void(Json)> done) {
+  Press press = read_press_or_retry(desk_handle, grant, type, body);
+  press.connection = way_in.connection;
   press.token_hash = token_hash;
-  desk_handle.submit(std::move(press), arrived,
+  desk_handle.submit(std::move(press), way_in.arrived,
                      [this, is_take = type == "take", done = std::move(done)](const Answer& answer) {
                        done(report_answer(*desk_handle.show(), is_take, answer));
                      });

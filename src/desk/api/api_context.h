@@ -25,9 +25,13 @@ class ApiStatus {
 struct ApiContext {
   ApiContext(Desk& desk, const Platform& clock);
 
+  struct WayIn {
+    ArrivedAt arrived;
+    std::uint64_t connection = 0;  ///< As in Press.
+  };
   /// Submits a command, and gives its answer as the API spells it.
   void command(const std::string& token_hash, const Grant& grant, std::string_view type, const Json& body,
-               ArrivedAt arrived, std::function<void(Json)> done);
+               WayIn way_in, std::function<void(Json)> done);
   void count_refusal(std::string_view cause) { status->count("desk_refusals_total", "cause", cause); }
   /// A reload never removes the node that takes it.
   const NodeConfig& self() const { return desk_handle.show()->nodes.at(self_id); }

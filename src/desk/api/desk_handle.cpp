@@ -19,7 +19,7 @@ FrameNumber Snapshot::aired(const Production& production) const {
 
 bool Snapshot::is_live(Id production) const {
   const Watched* watched = lookup(*views, production);
-  return time && watched != nullptr && watched->live;
+  return time && watched != nullptr && watched->live && taken < watched->live_until;
 }
 
 const OutputView* Snapshot::view(const Output& output) const {
@@ -37,15 +37,24 @@ DeskHandle::DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread)
     : desk_(desk), clock_(clock), thread_(thread), show_(desk.shared_show()) {
   thread_.every(kReloadCheckPeriod, [this] {
     desk_.post([this, held = show_](MonoTime /*now*/) {
-      if (desk_.shared_show() != held) thread_.post([this, show = desk_.shared_show()] { show_ = show; });
+      if (desk_.shared_show() != held)
+        thread_.post([this, show = desk_.shared_show()] { follow_show(show); });
     });
+    std::erase_if(former_shows_, [&](const FormerShow& former) { return now() >= former.forgotten; });
   });
+}
+
+void DeskHandle::follow_show(ShowPtr show) {
+  if (show == show_) return;
+  former_shows_.push_front({show_, show_->rate.frame_at(best_time()), now() + kAnswerLife});
+  show_ = std::move(show);
 }
 
 Snapshot DeskHandle::snapshot() const {
   const auto timebase = desk_.shared_timebase().get();
-  Snapshot snapshot{show_, desk_.shared_views().get(), std::nullopt, desk_.air().shared().get()};
-  if (timebase->locked) snapshot.time = timebase->show(clock_.now());
+  Snapshot snapshot{show_, desk_.shared_views().get(), std::nullopt, desk_.air().shared().get(),
+                    clock_.now()};
+  if (timebase->locked) snapshot.time = timebase->show(snapshot.taken);
   return snapshot;
 }
 

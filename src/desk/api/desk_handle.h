@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "desk/desk.h"
 #include "io/backlog.h"
 #include "io/platform.h"
@@ -13,6 +15,7 @@ struct Snapshot {
   std::shared_ptr<const Views> views;
   std::optional<ShowTime> time;  ///< Empty until the desk's clock has locked.
   std::shared_ptr<const Airs> airs;
+  MonoTime taken;
 
   /// The frame that the cameras are capturing.
   std::optional<FrameNumber> frame() const;
@@ -29,10 +32,19 @@ struct Snapshot {
 /// thread. A callback may outlive the thread, so it holds sockets only weakly.
 class DeskHandle {
  public:
+  /// One that a reload replaced so lately that routers may still remember its commands.
+  struct FormerShow {
+    ShowPtr show;
+    FrameNumber last_frame = 0;
+    MonoTime forgotten;
+  };
+
   DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread);
 
   MonoTime now() const { return clock_.now(); }
   const ShowPtr& show() const { return show_; }
+  /// Newest first.
+  const std::deque<FormerShow>& former_shows() const { return former_shows_; }
   Snapshot snapshot() const;
   /// Show time, or the host's until the clock has locked.
   ShowTime best_time() const { return snapshot().time.value_or(clock_.wall()); }
@@ -50,10 +62,13 @@ class DeskHandle {
   void fetch_as_run(AsRunRequest request, std::function<void(AsRunResult)> done);
 
  private:
+  void follow_show(ShowPtr show);
+
   Desk& desk_;
   const Platform& clock_;
   ServiceThread& thread_;
   ShowPtr show_;
+  std::deque<FormerShow> former_shows_;
   std::map<Id, MonoTime> followed_until_;
 };
 

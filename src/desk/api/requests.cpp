@@ -18,6 +18,8 @@ constexpr int kMaxJsonDepth = 8;
 /// With a callback, the library takes time that is quadratic in the number of objects.
 constexpr int kMaxJsonObjects = 16;
 constexpr std::size_t kMaxOwnSenderBytes = 40;
+/// Of an `id` that is picked out of a message.
+constexpr std::size_t kMaxIdBytes = 1024;
 
 /// A JSON object of which every key must be asked for.
 class Fields {
@@ -295,10 +297,14 @@ void require_supervisor(const Grant& grant, std::string_view deed) {
   throw ApiError(403, "forbidden", fmt::format("token: only a supervisor may {}", deed));
 }
 
+[[noreturn]] void refuse_production(const Grant& grant, std::string_view name) {
+  throw ApiError(403, "forbidden",
+                 fmt::format("token: {} may not cut the production {:.200}", grant.name, name));
+}
+
 void require_production(const Show& show, const Grant& grant, Id production) {
   const std::string& name = show.productions.at(production).name;
-  if (grant.may_cut(name)) return;
-  throw ApiError(403, "forbidden", fmt::format("token: {} may not cut the production {}", grant.name, name));
+  if (!grant.may_cut(name)) refuse_production(grant, name);
 }
 
 Action read_action(const Show& show, const Grant& grant, std::string_view type, Fields& fields,
@@ -366,8 +372,10 @@ Json parse_object(std::string_view text) {
   }
 }
 
-Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,
-                 std::optional<FrameNumber> now) {
+namespace {
+
+Press read_command(const Show& show, const Grant& grant, std::string_view type, const Json& body,
+                   std::optional<FrameNumber> now) {
   Fields fields(body, "");
   Press press{.operator_name = grant.name, .sender = full_sender(grant, fields)};
   if (!press.sender.starts_with(grant.name + "/")) {
@@ -379,9 +387,77 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
   press.action =
       read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
   fields.reject_unknown_keys();
+  if (fields.find("salvo") != nullptr) press.salvo = fields.text("salvo");
   require_production(show, grant, press.production);
   if (const auto mistake = find_mistake(show, press.production, press.action)) reject(type, *mistake);
   return press;
+}
+
+/// Refuses a command that names something outside the token's sight, alike whether or not that exists.
+void refuse_hidden_names(const Show& show, const Grant& grant, const Json& body) {
+  const TokenScope scope(show, grant);
+  if (scope.sees_all()) return;
+  const auto check_part = [&](std::string_view kind, const std::string& name) {
+    const auto slash = name.find('/');
+    if ((slash != std::string::npos || kind == "production") && !grant.may_see(name.substr(0, slash)))
+      refuse_production(grant, name.substr(0, slash));
+  };
+  const auto check_source = [&](std::string_view kind, const std::string& name) {
+    const bool exists = picture_named(show, name) || sound_named(show, name);
+    if (exists ? scope.hides_name(name) : name.find('/') != std::string::npos && !scope.sees_name(name))
+      refuse_sight(grant, kind, name);
+  };
+  const auto each_name = [](const Json& names, const auto& check, std::string_view kind) {
+    for (const Json& name : names) {
+      if (name.is_string()) check(kind, name.get<std::string>());
+    }
+  };
+  for (const char* key : {"production", "output", "salvo"})
+    each_name(body.value(key, Json()), check_part, key);
+  each_name(body.value("preview", Json()), check_part, "output");
+  for (const std::string key : {"changes", "sound"}) {
+    if (!body.contains(key) || !body[key].is_object()) continue;
+    for (const auto& item : body[key].items()) {
+      check_part("output", item.key());
+      each_name(item.value(), check_source, key == "sound" ? "sound" : "camera");
+    }
+  }
+}
+
+}  // namespace
+
+Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,
+                 std::optional<FrameNumber> now) {
+  try {
+    return read_command(show, grant, type, body, now);
+  } catch (const ApiError&) {
+    // Whatever is hidden is a mistake of some kind, and the mistake would tell of it.
+    refuse_hidden_names(show, grant, body);
+    throw;
+  }
+}
+
+Json id_in(std::string_view text) {
+  int depth = 0;
+  std::string_view last_string;
+  std::size_t value = std::string_view::npos;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char byte = text[at];
+    if (byte == '"') {
+      const std::size_t first = ++at;
+      while (at < text.size() && text[at] != '"') at += text[at] == '\\' ? 2 : 1;
+      last_string = text.substr(first, at - first);
+    } else if (depth == 1 && byte == ':' && last_string == "id") {
+      value = at + 1;
+    } else if (depth == 1 && (byte == ',' || byte == '}') && value != std::string_view::npos) {
+      const Json id =
+          at - value <= kMaxIdBytes ? Json::parse(text.substr(value, at - value), nullptr, false) : Json();
+      return id.is_discarded() ? Json() : id;
+    } else {
+      depth += byte == '{' || byte == '[' ? 1 : byte == '}' || byte == ']' ? -1 : 0;
+    }
+  }
+  return {};
 }
 
 std::vector<Id> read_watch(const Show& show, const Grant& grant, const Json& body) {

@@ -26,6 +26,8 @@ class ApiError : public std::runtime_error {
 [[noreturn]] void refuse_sight(const Grant& grant, std::string_view kind, std::string_view name);
 
 Json parse_object(std::string_view text);
+/// The `id` of a message that is refused unread, or null. It costs far less than parsing.
+Json id_in(std::string_view text);
 
 /// `type` is "take", "preview", "cancel" or "lock". `now` gives a timecode its day, if the body does not.
 Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,

@@ -36,17 +36,18 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
                                kMaxSockets));
   }
   const bool asks_protocol = request.header("sec-websocket-protocol").find("framelock") != std::string::npos;
-  return {asks_protocol ? "framelock" : "",
-          [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
-            const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash});
-            greet(*client, following);
-            return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
-                                      [this, client](const std::string& /*reason*/) {
-                                        viewers_.watch(client->socket, {});
-                                        listeners_.forget(client->socket);
-                                        clients_.erase(client);
-                                      }};
-          }};
+  return {
+      asks_protocol ? "framelock" : "",
+      [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
+        const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash, ++clients_ever_});
+        greet(*client, following);
+        return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
+                                  [this, client](const std::string& /*reason*/) {
+                                    viewers_.watch(client->socket, {});
+                                    listeners_.forget(client->socket);
+                                    clients_.erase(client);
+                                  }};
+      }};
 }
 
 void Streams::close_withdrawn() {
@@ -97,12 +98,12 @@ void Streams::greet(Client& client, Following following) {
 }
 
 void Streams::on_message(Client& client, const std::string& text) {
-  Json id;
+  std::optional<Json> id;
   try {
     // Reading is paid for first, so that long messages cannot take up the thread even to be refused.
     context_.authorizer.admit(context_.desk_handle.now(), client.token_hash, cost_of_size(text));
     Json body = parse_object(text);
-    id = body["id"];
+    id.emplace(body["id"]);
     const std::string type = body["type"].is_string() ? body["type"] : "";
     body.erase("id");
     body.erase("type");
@@ -111,14 +112,15 @@ void Streams::on_message(Client& client, const std::string& text) {
     if (type == "watch") return watch(client, read_watch(show, grant, body));
     if (type == "meters") return listeners_.meter(client.socket, read_meters(show, grant, body));
     if (type == "listen") return listeners_.listen(client.socket, read_listen(show, grant, body));
-    context_.command(client.token_hash, grant, type, body, client.socket->arrived,
-                     [id, weak = std::weak_ptr(client.socket)](Json answer) {
+    context_.command(client.token_hash, grant, type, body, {client.socket->arrived, client.number},
+                     [id = *id, weak = std::weak_ptr(client.socket)](Json answer) {
                        answer["id"] = id;
                        if (const auto socket = weak.lock()) socket->send(event("answer", std::move(answer)));
                      });
   } catch (const ApiError& error) {
     context_.count_refusal(error.cause);
-    client.socket->send(event("error", {{"id", id}, {"status", error.status}, {"error", error.what()}}));
+    client.socket->send(
+        event("error", {{"id", id ? *id : id_in(text)}, {"status", error.status}, {"error", error.what()}}));
   }
 }
 

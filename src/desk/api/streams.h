@@ -35,6 +35,7 @@ class Streams {
   struct Client {
     std::shared_ptr<http::Socket> socket;
     std::string token_hash;
+    std::uint64_t number = 0;
     Grant grant;
     Following following;
     std::vector<Id> cameras;  ///< That it watches.
@@ -67,6 +68,7 @@ class Streams {
   Viewers& viewers_;
   Listeners& listeners_;
   std::list<Client> clients_;
+  std::uint64_t clients_ever_ = 0;
   ShowPtr show_;
   /// By Grant::sights. Each is made when it is first needed.
   std::map<std::set<std::string>, http::Socket::Message> show_events_;

@@ -10,10 +10,10 @@ bool ViewEvents::has_news(const Snapshot& snapshot, const Production& production
     return true;
   }
   Seen& seen = seen_[production.id];
-  if (seen.view == watched->view && seen.live == watched->live && snapshot.frame() < seen.next_cut)
-    return false;
+  const bool live = snapshot.is_live(production.id);
+  if (seen.view == watched->view && seen.live == live && snapshot.frame() < seen.next_cut) return false;
 
-  seen = {watched->view, watched->live, kForever};
+  seen = {watched->view, live, kForever};
   const FrameNumber aired = snapshot.aired(production);
   for (const auto& [id, output] : seen.view->outputs) {
     const auto cut = output.cuts.upper_bound(aired);

@@ -35,7 +35,8 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
   const Duration lead = member_.state().lead + production.slack;
   const Duration fetch = time_to_fetch(node_, now, production, take->changes, was_slow_itself(member_, now));
   const FrameNumber soonest = production.first_due_from(show.rate, time + spread + fetch + lead);
-  Wait wait{first_free_frame(member_.state(), command, std::max(soonest, take->not_before)), judged.cold};
+  Wait wait{first_free_frame(member_.state(), command, std::max(soonest, take->not_before), take->not_after),
+            judged.cold};
   const FrameNumber without_backlog = landing(judged, member_.committed() + 1);
   const bool gains = without_backlog > std::min(wait.first + 1, take->not_after);
   if (!gains || wait.first > take->not_after) return false;
@@ -61,7 +62,7 @@ std::optional<FrameNumber> ColdTakes::backlog_of(const CommandKey& key) const {
 FrameNumber ColdTakes::landing(const JudgedCommand& judged, FrameNumber from) const {
   const auto& take = std::get<Take>(judged.command.action);
   from = std::max({from, take.not_before, first_warm_frame(member_.state(), judged)});
-  return first_free_frame(member_.state(), judged.command, from);
+  return first_free_frame(member_.state(), judged.command, from, take.not_after);
 }
 
 void ColdTakes::promise(const Production& production, const CommandKey& key, FrameNumber tick,

@@ -13,6 +13,13 @@ constexpr Duration kHoldFor = 10s;
 constexpr Duration kLongestSpread = 1s;
 /// The first tick may close before an answer could have come. After the second, the take is a slow cut.
 constexpr int kMostTicksForHold = 2;
+/// The weight of the commands in play: about a hundred takes, or fourteen of the widest salvos.
+constexpr std::size_t kMostInPlay = 1000;
+constexpr std::size_t kLongestShortQueue = 128;
+/// A command is decided long before a frame that is this far ahead.
+constexpr Duration kStandbyHorizon = 1s;
+/// How many waiting commands are searched for the previews that a take will find.
+constexpr std::size_t kMostPreviewsSought = 16;
 
 bool has(const std::vector<Id>& ids, Id id) { return std::ranges::find(ids, id) != ids.end(); }
 
@@ -34,8 +41,8 @@ bool needs_unnamed_cameras(const Command& command) {
 
 /// A retry, whose answer is known or has been forgotten, asks nothing of any venue.
 bool is_new_take(const ScheduleState& state, const CommandKey& key, const Command& command) {
-  return std::holds_alternative<Take>(command.action) && !state.answers.contains(key) &&
-         command.pressed >= state.remembers;
+  return std::holds_alternative<Take>(command.action) &&
+         first_answer(state, key, command.pressed) == nullptr && command.pressed >= state.remembers;
 }
 
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
@@ -48,45 +55,80 @@ void keep_warm(const ScheduleState& before_tick, JudgedCommand& judged) {
 }  // namespace
 
 void PendingCommands::add(MonoTime now, const Production& production, Id desk, const Submission& submission) {
+  bool is_news = false;
   for (const Command& command : submission.commands) {
     Pending* pending = find_or_add(now, command);
     if (pending == nullptr) continue;
+    std::vector<std::uint64_t>& after = pending->command.order.after;
+    // The desk stops naming a command once it has its answer, or has given it up.
+    is_news |= std::exchange(after, command.order.after) != command.order.after;
     if (pending->desks.empty()) {
-      arrivals_ = true;
-      holds_wanted_ = {};
+      is_news = arrivals_ = true;
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
-      ask_from(*pending, soonest_cold_frame(node_, now, production, changes_of(command)));
       if (is_new_take(member_.state(), pending->key, command))
         cold_takes_.note_take(now, submission.is_in_burst);
-      consider_backlog(now, production, *pending);
     }
     pending->desks.insert(desk);
   }
+  // A flood is looked at once a tick.
+  if (is_news && pending_.size() <= kLongestShortQueue) line_up(now, production);
 }
 
 PendingCommands::Pending* PendingCommands::find_or_add(MonoTime now, const Command& command) {
-  const CommandKey key = key_of(command);
-  if (Pending* held = lookup(pending_, key)) return held;
+  const std::pair place(command.order.turn, key_of(command));
+  if (Pending* held = lookup(pending_, place)) return held;
   if (pending_.size() >= kMaxPendingCommands) {
     ++turned_away_;
     return nullptr;
   }
-  return &pending_.emplace(key, Pending{key, command, {}, now}).first->second;
+  return &pending_.emplace(place, Pending{place.second, command, {}, now}).first->second;
 }
 
 void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
   if (frame >= pending.soonest_cold) return;
   pending.soonest_cold = frame;
-  arrivals_ = true;
+  standby_changed_ = true;
+}
+
+std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, const Production& production) {
+  std::vector<Pending*> line;
+  std::set<std::uint64_t> passed;  // Decided, if only as a retry, and so is all before them.
+  std::set<std::uint64_t> ahead;   // On offer, or in the line.
+  const ShowTime time = node_.timebase().show(now);
+  std::size_t weight = 0;
+  for (auto at = pending_.begin(); at != pending_.end() && weight < kMostInPlay; ++at) {
+    Pending& pending = at->second;
+    Order& order = pending.command.order;
+    std::erase_if(order.after, [&](std::uint64_t turn) {
+      return passed.contains(turn) || member_.state().turns.contains(turn);
+    });
+    if (is_decided(pending)) {
+      if (order.after.empty() && !member_.state().turns.contains(order.turn)) passed.insert(order.turn);
+      continue;
+    }
+    if (pending.desks.empty() || time >= order.expires ||
+        !std::ranges::all_of(order.after, [&](std::uint64_t turn) { return ahead.contains(turn); }))
+      continue;
+    ahead.insert(order.turn);
+    if (pending.offered > member_.committed()) continue;
+    line.push_back(&pending);
+    weight += weight_of(pending.command);
+    if (pending.taken_up) continue;
+    pending.taken_up = now;
+    holds_wanted_ = {};
+    ask_from(pending, soonest_cold_frame(node_, now, production, changes_of(pending.command)));
+    consider_backlog(now, production, pending);
+  }
+  return line;
 }
 
 void PendingCommands::consider_backlog(MonoTime now, const Production& production, const Pending& pending) {
-  if (!member_.joined() || pending.decided || pending.offered != schedule::kNoTick ||
+  if (!member_.joined() || pending.offered != schedule::kNoTick ||
       !cold_takes_.has_room_for(now, pending.key))
     return;
-  arrivals_ |= cold_takes_.consider(now, production, pending.key,
-                                    judge(now, production, member_.committed() + 1, pending), pending.spread);
+  standby_changed_ |= cold_takes_.consider(
+      now, production, pending.key, judge(now, production, member_.committed() + 1, pending), pending.spread);
 }
 
 /// The desk's copy of a command may be late or lost. A batch that is going to be decided cannot be, so it is
@@ -107,50 +149,39 @@ void PendingCommands::read_uncommitted_batches(MonoTime now) {
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
                             std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
-  std::set<const Pending*> held_back;  // A train may not reach back to the take that they all wait for.
-  for (auto at = pending_.begin(); at != pending_.end() && bytes < most_bytes; ++at) {
-    auto& [key, pending] = *at;
-    if (!is_waiting(key, pending)) continue;
-    // Such a command leaves no trace in the state, so `answer_for` needs to see that it has had its turn.
-    if (pending.offered != schedule::kNoTick && answer_for(key, pending)) continue;
+  std::set<std::uint64_t> held_back;
+  for (Pending* pending : line_up(now, production)) {
+    if (bytes >= most_bytes) break;
+    const Order& order = pending->command.order;
     // Its camera may have left the air since it came.
-    consider_backlog(now, production, pending);
-    const std::vector<Pending*> train = with_earlier_takes(pending_, at);
-    const auto waits = [&](const Pending* each) {
-      return held_back.contains(each) || waits_for_frames(now, production, tick, *each);
-    };
-    if (std::ranges::any_of(train, waits)) held_back.insert(&pending);
-    if (held_back.contains(&pending) || waits_for_hold(now, production, tick, pending)) continue;
-    // An earlier take is in an earlier slot, which may yet be given up.
-    for (Pending* each : train) {
-      if (each != &pending && (each->decided || each->offered == tick)) continue;
-      each->offered = tick;
-      each->ticks_waited = 0;
-      batch.commands.push_back(judge(now, production, tick, *each));
-      if (tick == member_.committed() + 1) keep_warm(member_.state(), batch.commands.back());
-      cold_takes_.note_offered(each->key);
-      batch.commands.back().held = lessor_.held(changes_of(each->command));
-      bytes += encode(batch.commands.back()).size();
+    consider_backlog(now, production, *pending);
+    if (std::ranges::any_of(order.after, [&](std::uint64_t turn) { return held_back.contains(turn); }) ||
+        waits_for_frames(now, production, tick, *pending) ||
+        waits_for_hold(now, production, tick, *pending)) {
+      held_back.insert(order.turn);
+      continue;
     }
+    pending->offered = tick;
+    pending->ticks_waited = 0;
+    JudgedCommand& judged = batch.commands.emplace_back(judge(now, production, tick, *pending));
+    if (tick == member_.committed() + 1) keep_warm(member_.state(), judged);
+    cold_takes_.note_offered(pending->key);
+    judged.held = lessor_.held(changes_of(pending->command));
+    bytes += encode(judged).size();
   }
-}
-
-bool PendingCommands::is_waiting(const CommandKey& key, const Pending& pending) const {
-  return !pending.desks.empty() && pending.offered <= member_.committed() &&
-         !member_.state().answers.contains(key);
 }
 
 void PendingCommands::want_holds(MonoTime now, const Production& production, FrameNumber tick) {
   const std::pair progress(member_.committed(), tick);
-  if (member_.state().leases.holders.empty() || std::exchange(holds_wanted_, progress) == progress) return;
-  for (const auto& [key, pending] : pending_) {
-    const Changes& changes = changes_of(pending.command);
-    if (is_waiting(key, pending) && !lessor_.wants_hold(tick, changes) &&
-        !does_without_hold(now, tick, pending.command) &&
-        needs_hold(member_.state(), tick, judge(now, production, tick, pending)) &&
-        !waits_for_frames(now, production, tick, pending))
+  if (member_.state().leases.holders.empty() || holds_wanted_ == progress) return;
+  for (const Pending* pending : line_up(now, production)) {
+    const Changes& changes = changes_of(pending->command);
+    if (!lessor_.wants_hold(tick, changes) && !does_without_hold(now, tick, pending->command) &&
+        needs_hold(member_.state(), tick, judge(now, production, tick, *pending)) &&
+        !waits_for_frames(now, production, tick, *pending))
       lessor_.want_hold(tick, changes);
   }
+  holds_wanted_ = progress;
 }
 
 bool PendingCommands::waits_for_frames(MonoTime now, const Production& production, FrameNumber tick,
@@ -165,7 +196,8 @@ bool PendingCommands::does_without_hold(MonoTime now, FrameNumber tick, const Co
   const auto* take = std::get_if<Take>(&command.action);
   // The frames in hand are for its slot to be given up, and for other takes in the same tick.
   return take != nullptr && outlook_.is_strained(now, cold_takes_.is_burst(now)) &&
-         first_free_frame(state, command, tick + 2 * lease_frames(state.rate)) <= take->not_after;
+         first_free_frame(state, command, tick + 2 * lease_frames(state.rate), take->not_after) <=
+             take->not_after;
 }
 
 bool PendingCommands::waits_for_hold(MonoTime now, const Production& production, FrameNumber tick,
@@ -182,7 +214,7 @@ bool PendingCommands::waits_for_hold(MonoTime now, const Production& production,
 
 FrameNumber PendingCommands::cold_frame(MonoTime now, MonoTime sent, const Production& production,
                                         const Pending& pending) const {
-  AskTimes asked{node_.timebase().show(pending.arrived + pending.spread)};
+  AskTimes asked{node_.timebase().show(pending.taken_up.value_or(now) + pending.spread)};
   for (int member = 0; member < schedule::kMembers; ++member)
     asked.latest.at(member) = node_.timebase().show(sent + member_.time_to_tell(member));
   asked.was_slow_itself = was_slow_itself(member_, now);
@@ -193,8 +225,18 @@ FrameNumber PendingCommands::cold_frame(MonoTime now, MonoTime sent, const Produ
 Changes PendingCommands::expected_changes(const Pending& pending) const {
   Changes changes = changes_in(member_.state(), pending.command);
   if (!takes_preview(pending.command)) return changes;
-  for (const Pending* earlier : with_earlier_takes(pending_, pending_.find(pending.key))) {
-    if (earlier->decided || !std::holds_alternative<Preview>(earlier->command.action)) continue;
+  std::map<std::uint64_t, const Pending*> waited_for;
+  std::set<std::uint64_t> sought(pending.command.order.after.begin(), pending.command.order.after.end());
+  while (!sought.empty() && waited_for.size() < kMostPreviewsSought) {
+    const std::uint64_t turn = sought.extract(std::prev(sought.end())).value();
+    const auto found = pending_.lower_bound({turn, {}});
+    if (found == pending_.end() || found->first.first != turn ||
+        !waited_for.emplace(turn, &found->second).second)
+      continue;
+    sought.insert(found->second.command.order.after.begin(), found->second.command.order.after.end());
+  }
+  for (const auto& [turn, earlier] : waited_for) {
+    if (earlier->outcome || !std::holds_alternative<Preview>(earlier->command.action)) continue;
     for (const auto& [id, previewed] : changes_of(earlier->command)) {
       Sources* sources = lookup(changes, id);
       if (sources == nullptr) continue;
@@ -211,15 +253,28 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
                                      const Pending& pending) const {
   const Show& show = node_.show();
   JudgedCommand judged{pending.command};
+  const Changes changes = expected_changes(pending);
   if (needs_unnamed_cameras(pending.command)) {
     // Nothing is asked for until the tick is committed.
-    judged.cold = first_cold_frame(node_, now, production, any_cameras(show, production),
-                                   {node_.timebase().show(now + member_.wanted_lead())});
+    const AskTimes asked{node_.timebase().show(now + member_.wanted_lead())};
+    std::map<Id, FrameNumber> by_venue;
+    for (const auto& [venue, camera] : any_cameras(show, production)) {
+      by_venue[venue] = first_cold_frame(node_, now, production, {{venue, camera}}, asked);
+      judged.cold = std::max(judged.cold, by_venue[venue]);
+    }
+    std::vector<Id> expected = sources_before_bookings(member_.state(), pending.command);
+    for (const auto& change : changes)
+      expected.insert(expected.end(), change.second.begin(), change.second.end());
+    for (const Id id : expected) {
+      const Flow* flow = usable_source(show, production, id);
+      const FrameNumber* cold = flow != nullptr ? lookup(by_venue, flow->site) : nullptr;
+      if (cold != nullptr && *cold < judged.cold) judged.sooner[id] = *cold;
+    }
   } else {
     judged.cold = cold_frame(now, now, production, pending);
     cold_takes_.promise(production, pending.key, tick, judged);
   }
-  for (const auto& change : expected_changes(pending)) {
+  for (const auto& change : changes) {
     for (const Id id : named_sources(change.second)) {
       if (show.stills.contains(id)) {
         judged.carried.push_back(id);
@@ -238,57 +293,69 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
   return judged;
 }
 
-std::optional<Answer> PendingCommands::answer_for(const CommandKey& key, const Pending& pending) const {
-  if (!member_.joined()) return std::nullopt;
+std::optional<Remembered> PendingCommands::outcome_of(const Pending& pending) const {
   const ScheduleState& state = member_.state();
-  if (const Remembered* first = lookup(state.answers, key)) {
-    return first->tick <= member_.durable() ? std::optional(first->answer(key)) : std::nullopt;
-  }
+  const FrameNumber pressed = pending.command.pressed;
+  if (const Remembered* first = first_answer(state, pending.key, pressed)) return *first;
   // `unknown` promises nothing, so it waits for no disk.
-  if (pending.command.pressed < state.remembers) return Answer{key, Result::kUnknown, Reason::kForgotten};
+  if (pressed < state.remembers)
+    return Remembered{pressed, schedule::kNoTick, Result::kUnknown, Reason::kForgotten};
+  // Such a command leaves no trace in the state.
   if (pending.offered != schedule::kNoTick && pending.offered <= member_.committed() &&
-      pending.command.pressed > pending.offered + state.rate.frames_in(kMaxPressAhead)) {
-    return Answer{key, Result::kUnknown, Reason::kPressedInFuture};
-  }
+      pressed > pending.offered + state.rate.frames_in(kMaxPressAhead))
+    return Remembered{pressed, schedule::kNoTick, Result::kUnknown, Reason::kPressedInFuture};
   return std::nullopt;
+}
+
+bool PendingCommands::is_decided(Pending& pending) {
+  std::optional<Version> version;
+  if (member_.joined())
+    version = {member_.committed(), member_.counters().joins + member_.counters().ledgers_loaded};
+  if (std::exchange(pending.looked_at, version) != version) {
+    const bool was_decided = pending.outcome.has_value();
+    pending.outcome = version ? outcome_of(pending) : std::nullopt;
+    standby_changed_ |= pending.outcome.has_value() != was_decided && pending.soonest_cold != kForever;
+  }
+  return pending.outcome.has_value();
 }
 
 bool PendingCommands::settle(MonoTime now) {
   if (member_.joined()) read_uncommitted_batches(now);
   const std::pair progress(member_.committed(), member_.durable());
-  if (!arrivals_ && progress == settled_ && now < next_look_) return false;
+  if (!arrivals_ && !standby_changed_ && progress == settled_ && now < next_look_) return false;
   settled_ = progress;
   next_look_ = now + 100ms;
-  bool changed = std::exchange(arrivals_, false);
+  arrivals_ = false;
 
   std::map<Id, std::vector<Answer>> answers;
   for (auto at = pending_.begin(); at != pending_.end();) {
-    auto& [key, pending] = *at;
-    const auto answer = answer_for(key, pending);
-    const bool over = answer || now >= pending.arrived + kHoldFor;
-    const bool decided = over || member_.state().answers.contains(key);
-    changed |= std::exchange(pending.decided, decided) != decided;
-    if (decided) cold_takes_.end(key);
-    if (answer) {
-      for (const Id desk : pending.desks) answers[desk].push_back(*answer);
+    Pending& pending = at->second;
+    const bool is_answered = is_decided(pending) && pending.outcome->tick <= member_.durable();
+    const bool over = is_answered || now >= pending.arrived + kHoldFor;
+    if (pending.taken_up && (over || pending.outcome)) cold_takes_.end(pending.key);
+    standby_changed_ |= over && !pending.outcome;
+    if (is_answered) {
+      for (const Id desk : pending.desks) answers[desk].push_back(pending.outcome->answer(pending.key));
     }
     at = over ? pending_.erase(at) : std::next(at);
   }
   answers.erase(node_.self().id);  // Its own fallbacks.
   for (const auto& [desk, list] : answers) node_.send(now, desk, Topic::kAnswer, list);
-  return changed;
+  return std::exchange(standby_changed_, false);
 }
 
 void PendingCommands::add_standby(std::map<Id, OutputCuts>& outputs) const {
-  for (const auto& [key, pending] : pending_) {
-    if (pending.decided) continue;
+  for (const auto& [place, pending] : pending_) {
+    if (pending.outcome || pending.soonest_cold == kForever) continue;
     FrameNumber first = std::max(pending.soonest_cold, member_.committed() + 1);
     if (const auto* take = std::get_if<Take>(&pending.command.action)) {
       if (take->not_after <= member_.committed()) continue;
       // Behind a long queue it needs nothing yet.
-      first = first_free_frame(member_.state(), pending.command, std::max(first, take->not_before));
+      first = std::max(first, take->not_before);
+      first = first_free_frame(member_.state(), pending.command, first,
+                               first + member_.state().rate.frames_in(kStandbyHorizon));
     }
-    const FrameNumber backlog = cold_takes_.backlog_of(key).value_or(kForever);
+    const FrameNumber backlog = cold_takes_.backlog_of(pending.key).value_or(kForever);
     for (const auto& [id, cameras] : changes_of(pending.command)) {
       OutputCuts* output = lookup(outputs, id);
       if (output == nullptr) continue;

@@ -21,11 +21,23 @@ class Watchers {
     MonoTime until;
     bool asked = false;
     MonoTime next_view;
+    MonoTime next_rundown;
   };
+  struct Parts {
+    View view;
+    Rundown rundown;
+    ViewDigests digests;
+    Duration view_pause{};
+    Duration rundown_pause{};
+    MonoTime made;
+  };
+
+  static Parts parts_of(MonoTime now, const ScheduleState& state);
 
   Node& node_;
   Id production_;
   std::map<Id, Watcher> watchers_;
+  std::optional<Parts> parts_;  ///< As last made.
 };
 
 }  // namespace framelock

@@ -10,18 +10,24 @@ namespace {
 
 /// Tiles that arrive wake the thread. This is only for those that do not.
 constexpr Duration kOverdueCheckPeriod = 10ms;
+/// Takes come in by the same thread, so a pass over the viewers gives way to them after this long.
+constexpr Duration kLongestPass = 1ms;
 
 }  // namespace
 
 Viewers::Viewers(ApiContext& context, Desk& desk) : context_(context), desk_(desk), wall_(desk.show().rate) {
   desk.proxies().on_tile([this](Tile tile) {
     arrived_.post(std::move(tile));
-    if (!is_woken_.exchange(true)) context_.thread.post([this] { send_ready(); });
+    wake();
   });
   context_.thread.every(kOverdueCheckPeriod, [this] {
     ask_for_proxies(context_.desk_handle.snapshot());
-    send_ready();
+    wake();
   });
+}
+
+void Viewers::wake() {
+  if (!is_woken_.exchange(true)) context_.thread.post([this] { send_ready(); });
 }
 
 void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id> cameras) {
@@ -75,15 +81,26 @@ void Viewers::send_ready() {
   wall_.forget_old(now);
 
   std::map<std::pair<FrameNumber, std::vector<Id>>, http::Socket::Message> made;  // Most watch the same.
-  for (auto& [socket, viewer] : viewers_) {
+  const MonoTime until = context_.desk_handle.now() + kLongestPass;
+  const auto first = viewers_.lower_bound(std::exchange(next_viewer_, {}).lock());
+  for (auto at = first; at != viewers_.end(); ++at) {
+    auto& [socket, viewer] = *at;
+    if (at != first && context_.desk_handle.now() >= until) {
+      next_viewer_ = socket;
+      return wake();
+    }
+    if (socket->is_busy()) continue;  // Nothing is made for one that has not taken the last.
     std::vector<Id> awaited = viewer.cameras;
     const FrameNumber next = std::max(viewer.shown + 1, snapshot.show->rate.frame_at(now - Wall::kOldest));
     for (Id& source : awaited) source = stand_in(snapshot, source, next);
-    while (const auto frame = wall_.next(now, awaited, viewer.shown)) {
-      auto& message = made[{*frame, viewer.cameras}];
-      if (!message) message = std::make_shared<const std::string>(instant(snapshot, viewer.cameras, *frame));
+    std::vector<FrameNumber> ready;
+    while (const auto frame = wall_.next(now, awaited, viewer.shown)) ready.push_back(viewer.shown = *frame);
+    // The socket holds one picture as it sends another, so any between those would be replaced.
+    if (ready.size() > 2) ready.erase(ready.begin() + 1, ready.end() - 1);
+    for (const FrameNumber frame : ready) {
+      auto& message = made[{frame, viewer.cameras}];
+      if (!message) message = std::make_shared<const std::string>(instant(snapshot, viewer.cameras, frame));
       socket->send_newest(message);
-      viewer.shown = *frame;
     }
   }
 }

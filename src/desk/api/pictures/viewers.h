@@ -24,6 +24,8 @@ class Viewers {
   };
 
   void ask_for_proxies(const Snapshot& snapshot);
+  /// Asks for a pass, behind whatever else waits for the thread. Any thread may call it.
+  void wake();
   void send_ready();
   std::string instant(const Snapshot& snapshot, const std::vector<Id>& cameras, FrameNumber frame) const;
 
@@ -31,8 +33,9 @@ class Viewers {
   Desk& desk_;
   Wall wall_;
   std::map<std::shared_ptr<http::Socket>, Viewer> viewers_;
-  std::set<Id> watched_;               ///< By any viewer.
-  std::optional<std::set<Id>> asked_;  ///< The cameras whose proxies show those.
+  std::weak_ptr<http::Socket> next_viewer_;  ///< With which the last pass ran out of time.
+  std::set<Id> watched_;                     ///< By any viewer.
+  std::optional<std::set<Id>> asked_;        ///< The cameras whose proxies show those.
   Mailbox<Tile> arrived_;
   std::atomic<bool> is_woken_ = false;
 };

@@ -1,0 +1,49 @@
+#include "desk/command_order.h"
+
+namespace framelock {
+namespace {
+
+std::vector<Id> outputs_of(const Production& production, const Command& command) {
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
+  std::vector<Id> outputs;
+  for (const auto& change : changes_of(command)) outputs.push_back(change.first);
+  return outputs.empty() ? production.outputs : outputs;
+}
+
+}  // namespace
+
+void CommandOrder::add(const Production& production, const Command& command) {
+  const Order& order = command.order;
+  auto& places = places_[order.turn];
+  const auto line_up = [&](const LineName& name, const Place& place) {
+    places.emplace_back(name, place);
+    // One that comes after its sender's higher number holds up no other.
+    if (std::set<Place>& line = lines_[name]; line.empty() || *line.rbegin() < place) line.insert(place);
+  };
+  const std::uint64_t sender = hash_of_sender(command.id.sender);
+  for (const Id output : outputs_of(production, command)) {
+    line_up({sender, output}, {command.id.sequence, order.turn});
+    if (order.connection != 0) line_up({order.connection, output}, {0, order.turn});
+  }
+}
+
+void CommandOrder::remove(std::uint64_t turn) {
+  for (const auto& [name, place] : places_.at(turn)) {
+    const auto line = lines_.find(name);
+    if (line != lines_.end() && line->second.erase(place) > 0 && line->second.empty()) lines_.erase(line);
+  }
+  places_.erase(turn);
+}
+
+std::vector<std::uint64_t> CommandOrder::waited_for_by(std::uint64_t turn) const {
+  std::set<std::uint64_t> turns;
+  for (const auto& [name, place] : places_.at(turn)) {
+    const std::set<Place>* line = lookup(lines_, name);
+    if (line == nullptr) continue;
+    const auto own = line->lower_bound(place);
+    if (own != line->begin() && std::prev(own)->second < turn) turns.insert(std::prev(own)->second);
+  }
+  return {turns.begin(), turns.end()};
+}
+
+}  // namespace framelock

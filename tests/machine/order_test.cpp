@@ -1,0 +1,99 @@
+// The machine's part in the order of commands, and the bounds on its state and work.
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+#include "link/message.h"
+#include "schedule/slots.h"
+#include "show/show.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+TEST(Turns, ACommandBeforeItsTurnLeavesNoTrace) {
+  Machine machine;
+  JudgedCommand lock = machine.judged("anna", Lock{kOut1});
+  JudgedCommand unlock = machine.judged("anna", Lock{kOut1, false});
+  lock.command.order = {.turn = 1};
+  unlock.command.order = {.turn = 2, .after = {1}};
+  EXPECT_EQ(machine.apply(unlock).result, Result::kUnknown);
+  EXPECT_TRUE(machine.state.answers.empty());
+  EXPECT_EQ(machine.apply(lock).result, Result::kAck);
+  EXPECT_EQ(machine.apply(unlock).result, Result::kAck);
+  EXPECT_EQ(machine.state.outputs.at(kOut1).locked_by, "");
+
+  machine.tick += 2 * kAnswerLifeFrames;
+  machine.press("ben", preview(kOut1, 7));
+  EXPECT_TRUE(machine.state.turns.empty());
+}
+
+TEST(Cancels, RemoveEveryBookingOfThatName) {
+  Machine machine;
+  JudgedCommand booking = machine.judged("anna", Take{take(kOut1, 7).changes, kStart + 9000});
+  booking.command.distant = true;
+  const Answer first = machine.apply(booking);
+  machine.tick = booking.command.pressed = kStart + kAnswerLifeFrames + 100;
+  ASSERT_EQ(machine.apply(booking).frame, first.frame + 1);
+  EXPECT_EQ(machine.press("ben", Cancel{booking.command.id}).result, Result::kAck);
+  EXPECT_EQ(machine.on_air(kOut1, kForever), camera(1));
+}
+
+TEST(HeldUp, ACommandUndoesNoNewerOne) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  const std::vector stuck{
+      machine.judged("anna", CancelAt{frame, kOut1}), machine.judged("anna", preview(kOut2, 7)),
+      machine.judged("anna", Lock{kOut3, false}), machine.judged("anna", exact(kOut2, 7, frame))};
+  const JudgedCommand harmless = machine.judged("anna", preview(kOut1, 7));
+  machine.tick += 500;
+  for (const Action& action : std::vector<Action>{exact(kOut1, 8, frame), preview(kOut2, 8), Lock{kOut3},
+                                                  exact(kOut2, 7, frame), CancelAt{frame, kOut2}}) {
+    JudgedCommand newer = machine.judged("anna", action);
+    newer.command.id.sender = "at another desk";
+    ASSERT_EQ(machine.apply(newer).result, Result::kAck);
+  }
+  for (const JudgedCommand& command : stuck) EXPECT_EQ(machine.apply(command).reason, Reason::kHeldUp);
+  EXPECT_EQ(machine.apply(harmless).result, Result::kAck);
+}
+
+TEST(Queues, AreSearchedNoFurtherThanAsked) {
+  Machine machine;
+  for (int count = 0; count < 500; ++count) machine.press("anna", take(kOut1, 1));
+  const Command late = machine.judged("ben", take(kOut1, 1)).command;
+  EXPECT_EQ(first_free_frame(machine.state, late, kStart), kStart + 500);
+  EXPECT_EQ(first_free_frame(machine.state, late, kStart, kStart + 50), kStart + 51);
+}
+
+/// A router that rejoins gets it in one message, so a state that did not fit would keep it out for good.
+TEST(State, AtEveryLimitFitsAMessage) {
+  constexpr std::uint64_t kLongest = ~std::uint64_t{0};
+  const CommandId id{std::string(kMaxSenderBytes, 's'), kLongest};
+  const Id source{0xffff'ffff};
+  const Switch cut{.cameras = Sources(kMaxLevels, source),
+                   .id = id,
+                   .operator_name = id.sender,
+                   .kept = std::vector<Level>(kMaxLevels),
+                   .lost = Sources(kMaxLevels, source)};
+  ScheduleState state;
+  for (std::uint32_t number = 0; number < kMaxProductionOutputs; ++number) {
+    OutputState& output = state.outputs[Id{number}];
+    output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
+    output.locked_by = id.sender;
+  }
+  OutputState& output = state.outputs.begin()->second;
+  for (FrameNumber frame = 0; frame < FrameNumber{kMaxCuts + kMaxBookings}; ++frame)
+    output.cuts[kStart + frame] = cut;
+  // Each cut has a sender and a connection. Those that wait, and those of each history, are at their limit.
+  const std::size_t last_takes = 2 * kMaxCuts * ((kAnswerLife + 2 * kMaxPressAhead) / kHistory + 2);
+  for (std::size_t each = 0; each < last_takes; ++each)
+    output.last_takes[kLongest - each] = {kLongest, kForever};
+  for (std::size_t each = 0; each < kMaxAnswers; ++each) {
+    state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {
+        kForever, kForever, {}, {}, kForever};
+    state.turns[kLongest - each] = kForever;
+  }
+  EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);
+}
+
+}  // namespace
+}  // namespace framelock

@@ -1,0 +1,256 @@
+// Commands that are in flight together: their order, their names, and what a flood of them costs.
+#include "studio.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::Each;
+using testing::Field;
+
+/// A client of the far desk, which waits for no answer.
+class InFlight : public testing::Test {
+ protected:
+  InFlight() { studio.world.run_for(2s); }
+
+  void send(Action action, const std::string& sender = "anna/panel", std::uint64_t connection = 1) {
+    send({.operator_name = "anna",
+          .sender = sender,
+          .patience = 5s,
+          .production = kHome,
+          .action = std::move(action),
+          .connection = connection});
+  }
+  void send(const Press& press) {
+    const std::size_t place = answers.size();
+    answers.emplace_back();
+    studio.desk("b").post([=, this](MonoTime now) {
+      studio.desk("b").submit(now, press, [=, this](const Answer& answer) { answers[place] = answer; });
+    });
+  }
+  void cut_off_for(Duration time) {
+    studio.world.impair({.lasts = time, .site = id_of("b")});
+    studio.world.run_for(1ms);
+  }
+  /// The first is lost, and the second is sent before the first is due to be sent again.
+  void send_across_a_loss(Action first, Action second, const std::string& second_sender = "anna/panel") {
+    cut_off_for(350ms);
+    send(std::move(first));
+    studio.world.run_for(400ms);
+    send(std::move(second), second_sender);
+    studio.world.run_for(1s);
+    EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+  }
+  OutputView output() { return studio.view().view->outputs.at(kOutput); }
+
+  Studio studio{"", R"(, { name = "wide", outputs = 64 })"};
+  std::vector<Answer> answers;
+};
+
+TEST_F(InFlight, AnUnlockFollowsItsLock) {
+  send_across_a_loss(Lock{kOutput}, Lock{kOutput, false});
+  EXPECT_EQ(output().locked_by, "");
+}
+
+TEST_F(InFlight, AClearFollowsItsPreview) {
+  send_across_a_loss(Preview{to(2)}, Preview{{{kOutput, {}}}});
+  EXPECT_EQ(output().preview, Sources{});
+}
+
+TEST_F(InFlight, ACancelFollowsItsBookingUnderAnySender) {
+  const FrameNumber frame = studio.leaving_in(1min);
+  send_across_a_loss(Take{to(2), frame, frame, true}, CancelAt{frame}, "anna/api");
+  EXPECT_FALSE(output().cuts.contains(frame));
+}
+
+TEST_F(InFlight, ATakeOfThePreviewFollowsAnotherSendersPreview) {
+  send(Preview{to(3)}, "anna/z");
+  send(Take{{{kOutput, {}}}}, "anna/a");
+  studio.world.run_for(1s);
+  EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
+}
+
+TEST_F(InFlight, AWarmTakeLandsAfterItsConnectionsColdOne) {
+  send(Take{to(3)}, "anna/z");
+  send(Take{to(1)}, "anna/a");
+  studio.world.run_for(1s);
+  EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+  EXPECT_GT(answers[1].frame, answers[0].frame);
+}
+
+TEST_F(InFlight, HundredsOfTakesKeepItThroughAnOutage) {
+  cut_off_for(500ms);
+  const std::vector<Id>& outputs = studio.show->productions.at(id_of("wide")).outputs;
+  for (std::uint64_t number = 1; number <= 400; ++number) {
+    send({"anna",
+          "anna/auto",
+          number,
+          {},
+          20s,
+          id_of("wide"),
+          Take{{{outputs[number % 30], to(1).at(kOutput)}}}});
+    studio.world.run_for(2500us);
+  }
+  studio.world.run_for(2s);
+  EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+}
+
+TEST_F(InFlight, ARetryInBetweenLetsNothingPass) {
+  const Press old{"anna", "anna/old", 1, {}, 1s, kHome, Preview{to(2)}, {}, {}, 1};
+  send(old);
+  studio.world.run_for(1s);
+  cut_off_for(350ms);
+  send(Lock{kOutput}, "anna/one");
+  studio.world.run_for(400ms);
+  for (int retry = 0; retry < 20; ++retry) send(old);
+  send(Lock{kOutput, false}, "anna/other");
+  studio.world.run_for(1s);
+  EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+  EXPECT_EQ(output().locked_by, "");
+}
+
+TEST(GivingUp, ACommandThatWasCalledUnknownNeverFollowsALaterOne) {
+  Studio studio(R"({ at_s = 0, for_s = 8.5, do = "pause", node = ["a/r1", "a/r2", "a/r3"] })");
+  studio.world.run_for(300ms);
+  EXPECT_EQ(studio.press(Lock{kOutput}).reason, Reason::kNoAnswer);
+  studio.world.run_for(3s);
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
+}
+
+TEST(FullDisks, ARetryThatWaitsForADiskHoldsUpNoPicture) {
+  Studio studio(R"({ at_s = 0, for_s = 30, do = "full_disk", node = ["a/r1", "a/r2"] })");
+  studio.world.run_for(1s);
+  Press press{"ben", "ben", 1, {}, 1s, kHome, Take{to(2)}};
+  const auto send = [&] {
+    studio.desk().post([&, press](MonoTime now) { studio.desk().submit(now, press, [](const Answer&) {}); });
+    studio.world.run_for(500ms);
+  };
+  send();
+  send();
+  press.sequence = 2;
+  press.action = Take{to(3)};
+  send();
+  EXPECT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam3");
+}
+
+TEST(Names, AnotherRangeOrDateUnderAUsedNumberIsRefused) {
+  Studio studio;
+  studio.world.run_for(2s);
+  const FrameNumber now = studio.show->rate.frame_at(studio.world.now());
+  const Press press{"anna", "anna", 1, now, 1s, kHome, Take{to(2), now + 3000}};
+  const Answer first = studio.submit(press);
+  ASSERT_EQ(first.frame, now + 3000);
+  const auto again = [&](const auto& change) {
+    Press other = press;
+    change(other);
+    return studio.submit(other, "b");
+  };
+  EXPECT_EQ(again([](Press& /*same*/) {}), first);
+  EXPECT_EQ(again([](Press& other) { other.pressed_frame.reset(); }).frame, first.frame);
+  EXPECT_EQ(again([](Press& other) { other.action = Take{to(2)}; }).reason, Reason::kIdReused);
+  EXPECT_EQ(again([](Press& other) { other.patience = 0s; }).reason, Reason::kIdReused);
+  EXPECT_EQ(again([&](Press& other) { other.pressed_frame = now + 5; }).reason, Reason::kIdReused);
+}
+
+TEST(Names, ASalvoIsKnownByItsNameAndNotByItsCuts) {
+  Studio studio;
+  Press press{"anna", "anna", 1, {}, 1s, kHome, Take{to(2)}};
+  press.salvo = "home/Half time";
+  const Answer first = studio.submit(press);
+  press.action = Take{to(3)};
+  EXPECT_EQ(studio.submit(press), first);
+  press.salvo = "home/Full time";
+  EXPECT_EQ(studio.submit(press).reason, Reason::kIdReused);
+}
+
+TEST(Names, AnAnswerEndsInAQuietShowToo) {
+  Studio studio;
+  studio.world.run_for(8s);  // The lead has settled, so nothing else is decided.
+  const Press press{"anna", "anna", 1, {}, 1s, kHome, Take{to(2)}};
+  const Answer first = studio.submit(press);
+  studio.world.run_for(kAnswerLife + 5s);
+  EXPECT_GT(studio.submit(press).frame, first.frame);
+}
+
+TEST(Names, ADeskWithNoClockGivesEachCommandItsOwn) {
+  Studio studio(R"({ at_s = 0, for_s = 1, do = "kill", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  studio.world.run_until([&] { return studio.cluster.desk(id_of("b/desk")) != nullptr; }, 2s);
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(2)}};
+  const Answer first = studio.submit(press, "b");
+  ASSERT_EQ(first.reason, Reason::kNoClock);
+  EXPECT_GT(studio.submit(press, "b").key.id, first.key.id);
+}
+
+TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
+  Studio studio;
+  const auto submit = [&](Duration ahead) {
+    return studio.ask<Answer>("a", [&](Desk& desk, MonoTime now, auto done) {
+      const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now() + ahead);
+      desk.submit(now, {"anna", "anna", {}, pressed, 1s, kHome, Take{to(1)}, {}, now - 3s}, done);
+    });
+  };
+  EXPECT_EQ(submit(0s).result, Result::kAck) << "it waited only in the desk's own guess";
+  EXPECT_EQ(submit(-1min).reason, Reason::kTooLate);
+  EXPECT_EQ(submit(5s).result, Result::kRefused);
+}
+
+TEST(Cancels, AreTimedByTheVenueThatStaysOnAir) {
+  // The fewest frames before a booking at which a cancel is obeyed.
+  const auto last_chance = [](int other_venue_ms) {
+    Studio studio("", "", 0.1, 0, R"(, { name = "v2", cameras = 1 })",
+                  fmt::format(R"({{ between = ["v2", "*"], delay_ms = {} }})", other_venue_ms));
+    FrameNumber ahead = 30;
+    for (;; --ahead) {
+      const FrameNumber frame = studio.leaving_in(2s);
+      studio.press(Take{to(3), frame, frame, true});
+      studio.world.run_until(studio.show->productions.at(kHome).due(studio.show->rate, frame - ahead));
+      if (studio.press(CancelAt{frame}).result != Result::kAck) return ahead + 1;
+      EXPECT_EQ(studio.shown(frame), "v1/cam1");
+    }
+  };
+  EXPECT_EQ(last_chance(130), last_chance(40));
+}
+
+TEST_F(InFlight, AFloodOfWideSalvosIsSentAboutOnce) {
+  const auto sent_by_desk = [&] {
+    const Status status = decode<Status>(studio.statuses().at(id_of("b/desk"))).value();
+    return std::ranges::find(status.metrics, "control_sent_bytes_total", &Metric::name)->value;
+  };
+  Take salvo;
+  for (const Id output : studio.show->productions.at(id_of("wide")).outputs)
+    salvo.changes[output] = to(1).at(kOutput);
+  const auto cost_of = [&](int count, Duration gap) {
+    const double before = sent_by_desk();
+    for (int each = 0; each < count; ++each) {
+      send({"anna", "anna", {}, {}, 1s, id_of("wide"), salvo});
+      studio.world.run_for(gap);
+    }
+    studio.world.run_for(500ms);
+    return (sent_by_desk() - before) / count;
+  };
+  const double alone = cost_of(5, 300ms);
+  EXPECT_LT(cost_of(200, 1ms), 3 * alone);
+  EXPECT_THAT(answers, Each(Field(&Answer::result, testing::Ne(Result::kUnknown))));
+}
+
+TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {
+  const FrameNumber first = studio.leaving_in(1h);
+  for (FrameNumber frame = first; frame < first + 1000; ++frame) send(Take{to(2), frame, frame, true});
+  studio.world.run_for(3s);
+  ASSERT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+  studio.press(Preview{to(1)});
+  const FrameNumber frame = studio.press(Take{to(1)}).frame;
+  studio.world.run_for(20ms);
+  const Watched watched = studio.desk().shared_views().get()->at(kHome);
+  const Cuts& cuts = watched.view->outputs.at(kOutput).cuts;
+  EXPECT_TRUE(watched.live);
+  EXPECT_TRUE(cuts.contains(frame));
+  EXPECT_EQ(std::distance(cuts.lower_bound(first), cuts.end()), 1000);
+
+  studio.press(CancelAt{first});
+  studio.world.run_for(1s);
+  EXPECT_FALSE(output().cuts.contains(first));
+}
+
+}  // namespace
+}  // namespace framelock::sim
