@@ -178,8 +178,8 @@ const entry = (term, lines) =>
     : [];
 
 /** @param {Incident["outputs"][0]} cost */
-function describeLoss({ output, frames, estimated, effects }) {
-  const lost = frames > 0 ? [`${estimated ? "about " : ""}${frames} frames`] : [];
+function describeLoss({ output, frames, estimated, at_most, effects }) {
+  const lost = frames > 0 ? [`${at_most ? "up to " : ""}${estimated ? "about " : ""}${frames} frames`] : [];
   return `${output}: ${[...lost, ...effects].join(", ")}`;
 }
 

@@ -149,7 +149,7 @@ export interface Incident {
   end_frame: number | null;
   cost: string;
   frames: number;
-  outputs: { output: string; frames: number; estimated: boolean; effects: string[] }[];
+  outputs: { output: string; frames: number; estimated: boolean; at_most: boolean; effects: string[] }[];
   protection: string[];
   remedy: string;
   alarms: { kind: string; subject: string; text: string; nodes: string[] }[];

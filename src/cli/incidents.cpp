@@ -24,8 +24,10 @@ void print_incident(const json& incident) {
   line("cause", text(incident["cause"]));
   line("cost", text(incident["cost"]));
   for (const json& cost : incident["outputs"]) {
-    line("", fmt::format("{}: {}", text(cost["output"]),
-                         cost["frames"] == 0 ? text(cost["effects"]) : text(cost["frames"]) + " frames"));
+    const std::string frames = fmt::format("{}{}{} frames", cost.value("at_most", false) ? "up to " : "",
+                                           cost["estimated"] == true ? "about " : "", text(cost["frames"]));
+    line("",
+         fmt::format("{}: {}", text(cost["output"]), cost["frames"] == 0 ? text(cost["effects"]) : frames));
   }
   std::string_view label = "protection";
   for (const json& left : incident["protection"]) line(std::exchange(label, ""), text(left));

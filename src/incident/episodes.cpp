@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <set>
 
+#include "incident/blackouts.h"
+
 namespace framelock {
 namespace {
 
 /// A trouble that comes back sooner than this never went away.
 constexpr Duration kLeastPause = 3s;
+/// What a witness said last before a power cut may be this old.
+constexpr Duration kLastWord = 2 * kFactRefresh;
 /// How often a node looks at its own counts.
 constexpr Duration kLook = 1s;
 /// Two shorter stalls between two looks may not have met.
@@ -154,7 +158,7 @@ class Jury {
   std::map<std::string, std::map<std::string, Accusers>> unanswered_;
 };
 
-/// Ends what a node's earlier runs left standing, and leaves out the facts that only say so.
+/// Ends what a node's earlier runs left standing, and leaves out the facts that only tell of a start.
 Facts settle_restarts(const Facts& reported) {
   std::map<Id, const Fact*> last_starts;
   for (const FactPtr& fact : reported) {
@@ -170,7 +174,7 @@ Facts settle_restarts(const Facts& reported) {
       ended.stands = false;
       fact = std::make_shared<const Fact>(std::move(ended));
     }
-    if (fact->kind != kNodeStarted) facts.push_back(std::move(fact));
+    if (fact->kind != kNodeStarted && fact->kind != kNodeWasDown) facts.push_back(std::move(fact));
   }
   return facts;
 }
@@ -235,10 +239,13 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   const Jury jury(facts, now);
   std::map<std::tuple<Trouble, std::vector<std::string>, std::string, std::string>, Facts> alike;
   for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);
+  for (const FactPtr& fact : shared_outages(reported))
+    alike[Episode{Trouble::kNode, {fact->subject}}.key()].push_back(fact);
   for (auto& [key, own] : alike) {
     std::ranges::sort(own, {}, [](const FactPtr& fact) { return std::pair(fact->start, fact->id); });
     for (const FactPtr& fact : own) {
-      if (fact == own.front() || fact->start > all_.back().end + kLeastPause)
+      const Duration pause = fact->kind == kNodeWasDown ? kLastWord : kLeastPause;
+      if (fact == own.front() || fact->start > all_.back().end + pause)
         all_.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), std::get<3>(key), fact->start});
       Episode& episode = all_.back();
       episode.end = std::max(episode.end, end_of(*fact, now));
@@ -276,10 +283,31 @@ std::vector<const Episode*> Episodes::lost(const Team& team, ShowTime time) cons
   return outages;
 }
 
-int Episodes::spares(const Team& team, ShowTime time) const {
-  const int needed = team.production.empty() ? 1 : 2;
-  return static_cast<int>(team.members.size() - lost(team, time).size()) - needed;
+std::optional<ShowTime> Episodes::waits_until(const Team& team, const std::string& member,
+                                              ShowTime time) const {
+  // A router that has just started says so at its first look.
+  const ShowTime told_by = time + 2 * kLook;
+  for (const Episode& episode : during({Trouble::kSchedule, {team.production}}, time, told_by)) {
+    for (const FactPtr& fact : episode.facts) {
+      if (fact->kind == "schedule_not_joined" && fact->witness == member && fact->start <= told_by &&
+          time <= end_of(*fact, now_))
+        return end_of(*fact, now_);
+    }
+  }
+  return std::nullopt;
 }
+
+ShowTime Episodes::back_at(const Team& team, const Episode& outage) const {
+  return waits_until(team, outage.things.front(), outage.end).value_or(outage.end);
+}
+
+int Episodes::working(const Team& team, ShowTime time) const {
+  return static_cast<int>(std::ranges::count_if(team.members, [&](const std::string& member) {
+    return at({Trouble::kNode, {member}}, time) == nullptr && !waits_until(team, member, time);
+  }));
+}
+
+int Episodes::spares(const Team& team, ShowTime time) const { return working(team, time) - team.needed(); }
 
 bool Episodes::stops_a_team(const Episode& outage, ShowTime time) const {
   return std::ranges::any_of(outage.facts.front()->context.teams,

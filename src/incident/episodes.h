@@ -46,6 +46,10 @@ class Episodes {
   const Episode* at(const Episode& like, ShowTime time, Duration margin = {}) const;
   /// The outages of those members that do not answer at `time`.
   std::vector<const Episode*> lost(const Team& team, ShowTime time) const;
+  /// When a member was of use again after its outage. A router that has restarted must first join the others.
+  ShowTime back_at(const Team& team, const Episode& outage) const;
+  /// How many members are of use at `time`.
+  int working(const Team& team, ShowTime time) const;
   /// How many more members it could lose at `time`. Below zero, it has stopped working.
   int spares(const Team& team, ShowTime time) const;
   bool stops_a_team(const Episode& outage, ShowTime time) const;
@@ -53,6 +57,9 @@ class Episodes {
   Duration may_have_shared(const Fact& stall) const;
 
  private:
+  /// Until when a router that had not joined the team's production at `time` stayed out.
+  std::optional<ShowTime> waits_until(const Team& team, const std::string& member, ShowTime time) const;
+
   ShowTime now_;
   std::vector<Episode> all_;
 };

@@ -14,6 +14,8 @@ struct Team {
   std::string production;  ///< Only of routers.
   std::vector<std::string> members;
   std::vector<std::string> outputs;  ///< Those that stop when too few members are left.
+
+  int needed() const { return production.empty() ? 1 : 2; }
 };
 
 /// All that the show said of a fact's subject at the time. A month later it may have other venues and nodes.
@@ -60,6 +62,8 @@ using Facts = std::vector<FactPtr>;
 /// over.
 inline constexpr const char* kNodeStarted = "node_started";
 inline constexpr const char* kNodeCrashed = "node_crashed";
+/// What a router says of itself after a crash (incident/blackouts.h).
+inline constexpr const char* kNodeWasDown = "node_was_down";
 
 inline constexpr std::chrono::days kFactLife{30};
 /// A witness repeats a standing fact this often. One that it has stopped repeating is over, or it is dead.

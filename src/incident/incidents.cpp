@@ -65,16 +65,6 @@ bool is_blip(const Story& story) {
          });
 }
 
-/// Whether it touched an output, or stopped something that has no spare.
-bool is_grave(const Episodes& episodes, const Story& story) {
-  const auto matters = [&](const Episode* episode) {
-    return episode->trouble == Trouble::kOutput || episode->trouble >= Trouble::kFallback ||
-           (episode->trouble == Trouble::kNode && episodes.stops_a_team(*episode, episode->under_way()));
-  };
-  return std::ranges::any_of(story.causes, matters) || std::ranges::any_of(story.effects, matters) ||
-         std::ranges::any_of(story.disputed, matters);
-}
-
 Facts facts_of(const std::vector<const Episode*>& episodes) {
   Facts facts;
   for (const Episode* episode : episodes) std::ranges::copy(episode->facts, std::back_inserter(facts));
@@ -139,14 +129,18 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
   const ShowTime time = outage.under_way();
   for (const FactPtr& fact : outage.facts) {
     for (const Team& team : fact->context.teams) {
-      const int missing = -episodes.spares(team, time);
       std::vector<const Episode*> lost = episodes.lost(team, time);
+      const auto missing = std::ssize(lost) + team.needed() - std::ssize(team.members);
       if (missing <= 0 || std::ssize(lost) < missing) continue;
       // The team worked until its last spare went.
       std::ranges::sort(lost, std::greater(), &Episode::start);
       const ShowTime stop = std::max(lost[missing - 1]->start, outage.start);
       std::ranges::sort(lost, {}, &Episode::end);
-      const Duration stopped = std::min(lost[missing - 1]->end, outage.end) - stop;
+      const ShowTime answered = std::min(lost[missing - 1]->end, outage.end);
+      const auto back_at = [&](const Episode* each) { return episodes.back_at(team, *each); };
+      std::ranges::sort(lost, {}, back_at);
+      const Duration stopped =
+          std::min(back_at(lost[missing - 1]), incident.end.value_or(episodes.now())) - stop;
       const auto frames_in = [&](Duration span) {
         return static_cast<std::int64_t>(to_seconds(span) * fact->context.frames_per_second);
       };
@@ -156,7 +150,7 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
         if (cost.frames == 0 || cost.frames < frames_in(stopped - kEstimateError)) {
           std::tie(cost.frames, cost.is_estimate) = std::pair(frames_in(stopped), true);
           // Then it was perhaps only cut off, and the smaller count is right.
-          cost.may_be_less = was_watched(incident, output, stop + stopped - kEstimateError);
+          cost.may_be_less = was_watched(incident, output, answered - kEstimateError);
         }
         incident.severity = Severity::kOnAir;
       }
@@ -193,29 +187,20 @@ std::int64_t Incident::frames() const {
 }
 
 IncidentList Incidents::find(const IncidentQuery& query) const {
-  // To tell a story takes time, so they are chosen by a rougher order than they are listed in.
-  std::vector<std::tuple<bool, ShowTime, const Story*>> chosen;
-  for (const Story& story : stories_) {
-    Incident dated;
-    date(story, dated);
-    const ShowTime end = dated.end.value_or(ShowTime::max());
-    if (dated.start < query.until && end >= query.since && !is_blip(story))
-      chosen.emplace_back(!dated.end || is_grave(episodes_, story), end, &story);
-  }
-  std::ranges::sort(chosen, std::greater());
-
   IncidentList list;
-  for (const auto& [is_first, end, whole] : chosen) {
+  for (const Story& whole : stories_) {
+    Incident dated;
+    date(whole, dated);
+    if (dated.start >= query.until || dated.end.value_or(ShowTime::max()) < query.since || is_blip(whole))
+      continue;
     std::deque<Episode> copies;
-    const Story story = query.productions ? cut_down(*whole, *query.productions, copies) : *whole;
-    if (story.causes.empty()) continue;
-    list.more = list.incidents.size() >= query.most;
-    if (list.more && end != ShowTime::max()) break;
-    list.incidents.push_back(tell(episodes_, story, query));
+    const Story story = query.productions ? cut_down(whole, *query.productions, copies) : whole;
+    if (!story.causes.empty()) list.incidents.push_back(tell(episodes_, story, query));
   }
   std::ranges::stable_sort(list.incidents, std::greater(), [](const Incident& incident) {
     return std::tuple(!incident.end, incident.severity, incident.frames(), incident.start);
   });
+  list.more = list.incidents.size() > query.most;
   if (list.more) list.incidents.resize(query.most);
   return list;
 }

@@ -33,6 +33,7 @@ struct Incident {
   std::optional<ShowTime> end;
   Costs costs;
   Costs possible_costs;  ///< The facts do not say whether it cost these too.
+  bool stops_a_production = false;
   std::set<std::string> productions;
   Facts facts;  ///< Those of its cause first.
 
@@ -50,7 +51,7 @@ struct IncidentQuery {
 struct IncidentList {
   /// The worst first: those that stand, then by severity, then by frames lost, and then the newest.
   std::vector<Incident> incidents;
-  bool more = false;  ///< Whether some are left out. Old ones that cost nothing go first.
+  bool more = false;  ///< Whether some are left out. They are the last in that order.
 };
 
 class Incidents {

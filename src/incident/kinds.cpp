@@ -21,6 +21,8 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"twin_silent", kNode, kSubject, kNotice, "No answer from {}", "Start it, or mend its network."},
     {"node_restarted", kNode, kSubject, kNotice, "Restart of {}",
      "If nobody restarted it, read that machine's log for the cause. With a twin, a restart costs nothing."},
+    {"node_was_down", kNode, kSubject, kNotice, "Crash and restart of {}",
+     "Check the power of those machines, and read their logs for the cause."},
     {"node_crashed", kCrash, kWitness, kNotice, "Crash and restart of {}",
      "Read that machine's log for the cause: a signal, a lack of memory or a power cut."},
     {"path_down", kPath, kSubject, kNotice, "{} is down",

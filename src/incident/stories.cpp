@@ -25,7 +25,13 @@ bool is_serious(const Episode& episode) {
 
 bool is_at_once(ShowTime one, ShowTime other) { return std::chrono::abs(one - other) <= kAtOnce; }
 
-/// Like troubles that begin at once are one incident if they share any of these.
+/// Whether it lasts until someone mends it. Each node that starts meanwhile tells of it anew.
+bool is_a_mistake(Trouble trouble) {
+  return trouble == kShowFile || trouble == kSetup || trouble == kHostClock;
+}
+
+/// Like troubles that begin at once, and like mistakes that overlap, are one incident if they share any of
+/// these.
 std::set<std::string> places_of(const Episode& episode) {
   const Fact& fact = *episode.facts.front();
   const std::string site = first_part(episode.things.front());
@@ -67,6 +73,8 @@ class Detective {
   explicit Detective(const Episodes& episodes) : episodes_(episodes) {
     const Episode* before = nullptr;
     for (const Episode& episode : episodes.all()) {
+      if (std::ranges::count(episode.facts, std::string(kNodeWasDown), &Fact::kind) > 0)
+        blackouts_.push_back(&episode);
       if (before != nullptr && before->key() == episode.key()) continue;
       before = &episode;
       for (const std::string& thing : episode.things) {
@@ -96,16 +104,20 @@ class Detective {
         const bool is_timely = is_at_once(cause->start, effect.start) ||
                                (!cause->stands && is_at_once(cause->end, effect.start)) ||
                                (cause->trouble == kNode && cause->things.front() == effect.facts[0]->witness);
-        const Likelihood likelihood{is_enough, is_timely, is_named, place};
+        // What goes on after one router is back is waiting for another.
+        const bool lasts = is_enough && cause->trouble == kNode &&
+                           cause->facts[0]->context.role == Role::kRouter &&
+                           effect.end <= cause->end + kAlarmsLinger;
+        const Likelihood likelihood{is_enough, lasts, is_timely, is_named, place};
         if ((is_enough || is_timely) && (best == nullptr || likelihood > best_likelihood))
           std::tie(best, best_likelihood) = std::pair(cause, likelihood);
       }
     }
-    return best;
+    return best == nullptr && effect.trouble == kCrash ? blackout_behind(effect) : best;
   }
 
  private:
-  using Likelihood = std::tuple<bool, bool, bool, int>;
+  using Likelihood = std::tuple<bool, bool, bool, bool, int>;
 
   /// A trouble between two sites has no one suspect. A lost link takes its paths, and a slow path its
   /// routers.
@@ -122,6 +134,13 @@ class Detective {
       if (cause != nullptr && is_at_once(cause->start, effect.start)) return cause;
     }
     return nullptr;
+  }
+
+  /// A node that comes back from a crash together with the routers went down with them.
+  const Episode* blackout_behind(const Episode& crash) const {
+    const auto found = std::ranges::find_if(
+        blackouts_, [&](const Episode* blackout) { return is_at_once(blackout->end, crash.start); });
+    return found == blackouts_.end() ? nullptr : *found;
   }
 
   static std::vector<std::string> suspects_of(const Episode& effect) {
@@ -182,6 +201,7 @@ class Detective {
   const Episodes& episodes_;
   /// By a thing or its site, one episode for each key.
   std::map<std::string, std::vector<const Episode*>> known_;
+  std::vector<const Episode*> blackouts_;
 };
 
 /// A gateway cannot tell a longer route from a queue, and a queue makes a path poor. So either may be the
@@ -229,8 +249,11 @@ std::vector<Story> find_stories(const Episodes& episodes) {
   }
   for (const auto& [place, alike] : starts) {
     auto first = *alike.begin();
+    ShowTime end;
     for (const auto& each : alike) {
-      if (!is_at_once(first.first, each.first)) first = each;
+      if (!is_at_once(first.first, each.first) && !(is_a_mistake(place.first) && each.first <= end))
+        first = each;
+      end = std::max(end, all[each.second].end);
       together.union_set(first.second, each.second);
     }
   }

@@ -130,12 +130,12 @@ class Writer {
  private:
   static std::string sentence(const std::string& text) { return text.ends_with('.') ? text : text + '.'; }
 
-  /// Of the one of these that has the fact.
-  static std::string title_of(const Causes& effects, const Fact& fact) {
-    const Episode* effect = *std::ranges::find_if(effects, [&](const Episode* each) {
-      return std::ranges::count(each->facts, &fact, &FactPtr::get) > 0;
+  /// Of all of these that have a fact of this one's kind.
+  static std::string title_of(Causes effects, const Fact& fact) {
+    std::erase_if(effects, [&](const Episode* each) {
+      return std::ranges::count(each->facts, fact.kind, &Fact::kind) == 0;
     });
-    return fmt::format(fmt::runtime(kind_of(fact.kind).title), in_words(things_of({effect})));
+    return fmt::format(fmt::runtime(kind_of(fact.kind).title), in_words(things_of(effects)));
   }
 
   /// Long names would crowd a title.
@@ -247,17 +247,29 @@ class Writer {
       incident_.remedy = things_.size() > 1 ? "Start them, or mend their network." : kind_.remedy;
       if (role == Role::kVenue && episodes_.stops_a_team(*causes_.front(), time_of(*causes_.front())))
         incident_.remedy.insert(0, "Both twins are down, so cut away from the venue's cameras. ");
-      if (role == Role::kRouter)
-        incident_.remedy += " Stop no other router of the same productions meanwhile.";
+      if (role == Role::kRouter) {
+        incident_.remedy +=
+            incident_.stops_a_production
+                ? " A router that has restarted waits for both others, so start every one that is down."
+                : " Stop no other router of the same productions meanwhile.";
+      }
       if (role == Role::kDesk) incident_.remedy += " Outputs stay on air meanwhile.";
+    }
+    if (fact_.kind == kNodeWasDown) {
+      incident_.cause = fmt::format(
+          "{} ended with no orderly stop, as in a power cut. The start is when they last noted that they "
+          "ran.",
+          in_words(things_));
+      incident_.remedy = kind_.remedy;
     }
   }
 
   void protect(const Team& team, Role role, ShowTime time) {
     const int spares = episodes_.spares(team, time);
-    const auto left = std::ssize(team.members) - std::ssize(episodes_.lost(team, time));
+    const int left = episodes_.working(team, time);
     if (role == Role::kRouter) {
       if (!incident_.productions.contains(team.production)) return;
+      if (spares < 0) incident_.stops_a_production = true;
       protect(fmt::format("{}: {} of 3 routers left, {}.", team.production, left,
                           spares < 0 ? "too few to stay on air" : "and no spare"),
               true);
@@ -361,6 +373,7 @@ std::string cost_in_words(const Incident& incident) {
   std::vector<std::string> parts;
   if (!incident.costs.empty()) parts.push_back(costs_in_words(incident.costs));
   if (!incident.possible_costs.empty()) parts.push_back("perhaps " + costs_in_words(incident.possible_costs));
+  if (parts.empty() && incident.stops_a_production) return "frames that are told under another incident";
   return parts.empty() ? "nothing on air" : fmt::format("{}", fmt::join(parts, ", and "));
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "incident/blackouts.h"
+
 namespace framelock {
 namespace {
 
@@ -27,6 +29,8 @@ Historian::Historian(Node& node, bool follows_crash)
       witness_(self_.id, run_, follows_crash),
       facts_(self_.role == Role::kRouter || self_.role == Role::kDesk ? kMostBytesOfAll : kMostBytesOfOne),
       sync_(self_.id, run_, facts_) {
+  if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
+  if (pulse_ && follows_crash) last_pulse_ = pulse_->read();
   sync_.set_show(show_);
   node_.set_historian([this](MonoTime now, const Message& message) {
     thread_.post([this, now, message] { on_message(now, message); });
@@ -63,6 +67,7 @@ void Historian::follow(const Look& look) {
   log(alarms_.follow(look.now, look.status.alarms));
   history_.add(look.now, look.status);
   for (Fact& fact : witness_.follow(look.now, look.time, *show_, look.status)) facts_.add(std::move(fact));
+  if (pulse_) note_pulse(look);
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
   if (self_.role == Role::kDesk) known_.publish({facts_.all(), sync_.is_complete(look.now)});
@@ -71,6 +76,23 @@ void Historian::follow(const Look& look) {
   } else {
     facts_.take_forgotten();
   }
+}
+
+void Historian::note_pulse(const Look& look) {
+  if (!started_) started_ = look.now - kAskPeriod;
+  if (!look.time.locked) return;
+  if (const auto last = std::exchange(last_pulse_, {}))
+    facts_.add(own_outage(*show_, show_->nodes.at(self_.id), run_, *last, look.time.show(*started_)));
+  if (std::exchange(is_noting_, true)) return;
+  disk_thread_.post([this, now = look.time.show(look.now)] {
+    try {
+      pulse_->write(now);
+    } catch (const std::system_error& error) {
+      // The store raises the alarm for a disk that fails.
+      spdlog::debug("{}", error.what());
+    }
+    thread_.post([this] { is_noting_ = false; });
+  });
 }
 
 void Historian::keep_facts(const Look& look) {

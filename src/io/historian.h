@@ -5,6 +5,7 @@
 #include "incident/path_history.h"
 #include "incident/witness.h"
 #include "io/fact_file.h"
+#include "io/pulse_file.h"
 #include "io/service_thread.h"
 #include "node/node.h"
 
@@ -51,6 +52,7 @@ class Historian {
 
   void ask_node();
   void follow(const Look& look);
+  void note_pulse(const Look& look);
   void keep_facts(const Look& look);
   void follow_fetches();
   void on_message(MonoTime now, const Message& message);
@@ -71,6 +73,11 @@ class Historian {
   Latest<KnownFacts> known_;
   PathHistory history_;
   std::map<std::pair<Id, std::string>, Fetch> fetches_;
+
+  std::optional<PulseFile> pulse_;      ///< Of a router.
+  std::optional<ShowTime> last_pulse_;  ///< Before a crash, until that is reported.
+  std::optional<MonoTime> started_;
+  bool is_noting_ = false;
 
   std::optional<IncidentLog> incidents_;
   std::optional<FactFile> file_;  ///< Once this router is a keeper. Only the disk's thread calls it.

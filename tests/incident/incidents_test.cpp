@@ -549,6 +549,82 @@ TEST_F(TwoFaults, ALimitKeepsWhatHitTheAir) {
   EXPECT_THAT(titles(100, {.most = 1}), ElementsAre("Late frames from v1/cam1"));
 }
 
+TEST_F(TwoFaults, ALimitKeepsTheWorstHoweverManySmallOnesFollow) {
+  kill(kLondon, 10, 30);
+  for (int second = 60; second < 260; second += 20) starve("world/out1", "v1/cam1", second, second + 1);
+  EXPECT_THAT(titles(300, {.most = 3}), ElementsAre(HasSubstr("All routers down"), testing::_, testing::_));
+}
+
+TEST_F(OneFault, APowerCutThatNobodyOutlivesIsToldWithItsTimeAndCost) {
+  crash(all_but({}), 20, 40);
+  const Incident incident = only(100);
+  EXPECT_EQ(incident.title, "All routers down: london");
+  EXPECT_EQ(incident.severity, Severity::kOnAir);
+  EXPECT_EQ(incident.start, kDawn + 20s);
+  EXPECT_EQ(incident.end, kDawn + 40s);
+  EXPECT_EQ(cost_in_words(incident), "about 3000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, APowerCutCostsFramesUntilTheLastRouterIsBack) {
+  crash(all_but({"london/r3"}), 20, 40);
+  crash({"london/r3"}, 20, 60);
+  kill({"london/r3"}, 40, 60);
+  for (const char* router : {"london/r1", "london/r2"})
+    raise(router, 40, 60, {"schedule_not_joined", "world", "It waits."});
+  repeat("world/out1", "silent", 42, 60);
+  EXPECT_EQ(cost_in_words(only(100)), "about 6000 frames on 3 outputs");
+}
+
+TEST_F(TwoFaults, AnOutageDoesNotEndWithItsWitnesses) {
+  crash(all_but({"london/r3"}), 44, 60);
+  crash({"london/r3"}, 10, 60);
+  kill({"london/r3"}, 10, 50);
+  const std::vector<Incident> incidents = at(100);
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_EQ(cost_in_words(incidents[0]), "about 2400 frames on 3 outputs");
+  EXPECT_EQ(incidents[1].start, kDawn + 10s);
+  EXPECT_EQ(incidents[1].end, kDawn + 60s);
+}
+
+TEST_F(OneFault, ARoutersOwnWordForItsOutageIsNotTakenAlone) {
+  crash({"london/r1"}, 10, 90);
+  kill({"london/r2"}, 40, 50);
+  EXPECT_THAT(titles(100), ElementsAre("Router down: london/r2", "Crash and restart of london/r1"));
+  EXPECT_THAT(at(100)[0].costs, IsEmpty());
+}
+
+TEST_F(TwoFaults, ARouterThatCannotJoinIsWaitingForTheOneThatIsStillDown) {
+  miss(all_but({"london/r1", "london/r2"}), {"london/r2"}, 10, 200);
+  miss(all_but({"london/r1", "london/r2"}), {"london/r1"}, 40, 43);
+  raise("london/r3", 40, 200, {"schedule_stalled", "world", "It stalls."});
+  raise("london/r1", 44, 200, {"schedule_not_joined", "world", "It waits."});
+  for (const char* output : {"world/out1", "world/out2", "world/out3"}) repeat(output, "silent", 40, 200);
+  EXPECT_THAT(at(46).at(0).remedy, HasSubstr("start every one that is down"));
+  EXPECT_THAT(cost_in_words(at(46).at(1)), HasSubstr("told under another incident"));
+  for (const int second : {53, 100}) {
+    const Incident top = at(second).at(0);
+    EXPECT_EQ(top.title, "Router down: london/r2");
+    EXPECT_THAT(top.protection, ElementsAre("world: 1 of 3 routers left, too few to stay on air."));
+    EXPECT_THAT(top.remedy, HasSubstr("start every one that is down"));
+  }
+  EXPECT_EQ(cost_in_words(at(100).at(0)), "9000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, ATitleNamesEveryOutputThatIsLeftOnItsFallback) {
+  raise("v1", 10, 20, {"no_signal", "v1/cam1", "None."});
+  for (const char* output : {"world/out1", "world/out2"})
+    raise("london/r1", 11, 100, {"on_fallback", output, "It fell back.", "v1/cam1"});
+  EXPECT_THAT(only(50).title, HasSubstr("Fallback on world/out1 and world/out2"));
+}
+
+TEST_F(OneFault, ARefusedFileIsOneIncidentThroughADesksRestart) {
+  for (const std::string& node : all_but({"london/desk"}))
+    raise(node, 10, 90, {"show_refused", node, "Line 3."});
+  raise("london/desk", 10, 30, {"show_refused", "london/desk", "Line 3."});
+  raise("london/desk", 40, 90, {"show_refused", "london/desk", "Line 3."});
+  EXPECT_THAT(only(60).cause, testing::Not(HasSubstr("It is over")));
+}
+
 TEST_F(OneFault, IsLoggedOnceAsItStartsAndOnceAsItEnds) {
   kill({"v1"}, 12, 100);
   starve("world/out1", "v1/cam1", 10, 14);

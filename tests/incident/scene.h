@@ -1,6 +1,7 @@
 // A show whose nodes say what a test tells them to, a second at a time.
 #pragma once
 
+#include "incident/blackouts.h"
 #include "incident/fact_log.h"
 #include "incident/incidents.h"
 #include "incident/witness.h"
@@ -60,12 +61,26 @@ class Scene : public testing::Test {
   void script(const std::string& node, std::function<void(int, Status&)> each_second) {
     scripts_[node].push_back(std::move(each_second));
   }
+  /// It dies at the second `from`, and says nothing until it starts again at the second `to`.
+  void crash(const Names& nodes, int from, int to) {
+    for (const std::string& node : nodes) {
+      scripts_.try_emplace(node);
+      crashes_[node] = {from, to};
+    }
+  }
 
   Facts facts_at(int last) const {
     FactLog log(1 << 30);
     for (const auto& [node, scripts] : scripts_) {
       Witness witness(id_of(node), 1, false);
+      const auto [died, back] = crashes_.contains(node) ? crashes_.at(node) : std::pair(-1, -1);
       for (int second = 0; second <= last; ++second) {
+        if (second >= died && second < back) continue;
+        if (second == back) {
+          witness = Witness(id_of(node), 2, true);
+          if (const NodeConfig& self = show->nodes.at(id_of(node)); self.role == Role::kRouter)
+            log.add(own_outage(*show, self, 2, kDawn + died * 1s - 500ms, kDawn + back * 1s));
+        }
         Status status;
         for (const auto& each : scripts) each(second, status);
         for (Fact& fact : witness.follow(MonoTime(second * 1s), {true, 1, {}, kDawn}, *show, status))
@@ -91,6 +106,7 @@ class Scene : public testing::Test {
 
  private:
   std::map<std::string, std::vector<std::function<void(int, Status&)>>> scripts_;
+  std::map<std::string, std::pair<int, int>> crashes_;
 };
 
 }  // namespace framelock

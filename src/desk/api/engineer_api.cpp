@@ -52,6 +52,7 @@ Json report_incident(const Incident& incident, Rate rate, const TokenScope& scop
     outputs.push_back({{"output", output},
                        {"frames", cost.frames},
                        {"estimated", cost.is_estimate},
+                       {"at_most", cost.may_be_less},
                        {"effects", cost.effects}});
   }
   std::vector<std::string> subjects = incident.subjects;

@@ -1,0 +1,65 @@
+#include "incident/blackouts.h"
+
+#include <algorithm>
+
+#include "incident/context.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kHalfAPulse = 500ms;
+
+bool shares_a_production(const Fact& one, const Fact& other) {
+  return one.subject != other.subject && std::ranges::any_of(one.context.teams, [&](const Team& team) {
+           return std::ranges::count(team.members, other.subject) > 0;
+         });
+}
+
+/// A disk that has failed takes no note, but its router still reports that.
+Fact from_last_word(Fact outage, const Facts& facts) {
+  for (const FactPtr& fact : facts) {
+    if (fact->id.node == outage.id.node && fact->id.run != outage.id.run && fact->end < outage.end)
+      outage.start = std::max(outage.start, fact->end);
+  }
+  return outage;
+}
+
+}  // namespace
+
+Fact own_outage(const Show& show, const NodeConfig& router, std::uint64_t run, ShowTime last,
+                ShowTime started) {
+  Fact fact{.id = {router.id, run, 0},
+            .version = 1,
+            .witness = router.name,
+            .kind = kNodeWasDown,
+            .subject = router.name,
+            .text = "It was down, after no orderly stop.",
+            .start = std::min(last + kHalfAPulse, started),
+            .end = started};
+  fact.context = context_of(show, router, fact);
+  return fact;
+}
+
+Facts shared_outages(const Facts& facts) {
+  std::map<Id, Facts> by_witness;
+  for (const FactPtr& fact : facts) by_witness[fact->id.node].push_back(fact);
+  std::vector<Fact> outages;
+  for (const FactPtr& fact : facts) {
+    if (fact->kind == kNodeWasDown) outages.push_back(from_last_word(*fact, by_witness[fact->id.node]));
+  }
+  Facts shared;
+  for (const Fact& outage : outages) {
+    ShowTime start = ShowTime::max();
+    for (const Fact& other : outages) {
+      if (other.start < outage.end && outage.start < other.end && shares_a_production(outage, other))
+        start = std::min(start, std::max(outage.start, other.start));
+    }
+    if (start == ShowTime::max()) continue;
+    Fact part = outage;
+    part.start = start;
+    shared.push_back(std::make_shared<const Fact>(std::move(part)));
+  }
+  return shared;
+}
+
+}  // namespace framelock

@@ -1,0 +1,17 @@
+// When a production's routers all die at once, as in a power cut, perhaps no node is left to miss them. So
+// each says afterwards for how long it was down.
+#pragma once
+
+#include "incident/fact.h"
+
+namespace framelock {
+
+/// The first fact of a router that has crashed. It had noted once a second that it was running, until `last`.
+Fact own_outage(const Show& show, const NodeConfig& router, std::uint64_t run, ShowTime last,
+                ShowTime started);
+
+/// Of the routers' own outages among `facts`, the parts that they shared. A router that was down alone had
+/// better witnesses, since its note may be from an old disk.
+Facts shared_outages(const Facts& facts);
+
+}  // namespace framelock

@@ -1,0 +1,49 @@
+// Incidents that must outlast the nodes that saw them.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import fs from "node:fs";
+import path from "node:path";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, ROUTERS, Show } from "./show.js";
+
+/** @import {Incident} from "../../console/types.js" */
+
+const show = new Show();
+
+/** @param {(incident: Incident) => unknown} matches @returns {Promise<Incident>} */
+const incident = (matches) =>
+  eventually(async () => (await show.call("/v1/incidents").catch(() => null))?.body.incidents?.find(matches));
+
+/** @param {string} name */
+async function kill(name) {
+  const child = show.processes.get(name);
+  show.processes.delete(name);
+  child?.kill("SIGKILL");
+  if (child) await once(child, "exit");
+}
+
+describe("incidents", () => {
+  before(async () => {
+    show.write();
+    await show.up();
+  });
+  after(() => show.down());
+
+  test("a power cut that no node outlives has its time and its cost", async () => {
+    const names = [...show.processes.keys()];
+    const pulse = (/** @type {string} */ name) => path.join(show.folder, "stores", name, "pulse");
+    await eventually(() =>
+      ROUTERS.every((name) => fs.statSync(pulse(name), { throwIfNoEntry: false })?.size),
+    );
+    await Promise.all(names.map(kill));
+    const cut = Date.now();
+    await sleep(6000);
+    for (const name of names) show.start(name);
+    const found = await incident(({ title, end }) => end && title.startsWith("All routers down"));
+    assert.equal(found.severity, "on_air");
+    assert.ok(Date.parse(found.start) < cut + 1000 && Date.parse(found.end ?? "") > cut + 5000, found.start);
+    assert.ok(found.outputs.length > 0 && found.outputs.every(({ frames }) => frames > 200), found.cost);
+    assert.match(show.succeed("incidents"), /world\/out1: (up to )?about \d+ frames/);
+  });
+});
