@@ -7,17 +7,20 @@ that was sound but not allowed on air, such as one with another MTU, was worse: 
 
 ## Options
 
-These were weighed, and only the last was built.
+These were weighed. Only the last two were built, and the last is in use.
 
 | a node starts on its copy | what is wrong with that |
 | --- | --- |
 | only if the file does not parse | It misses the sound file that is not allowed on air. |
 | whenever the file could not be reloaded over the copy | The frame rate could never be changed, even with the whole show stopped. |
 | the same, but only after a crash | After a power cut, a change made in the dark is ignored. |
-| if the file does not parse, or if the node refused this very text and has not been stopped in good order since | One node that is restarted by hand takes the new file, under `show_differs`. |
+| if the file does not parse, or if the node refused this very text and has not been stopped in good order since (d6471da) | One node that is restarted by hand takes the new file, under `show_differs`. So does one that crashes before any reload. |
+| whenever a reload would refuse the file, unless the routers run it, or the node was stopped in good order and they are not on air on the copy | A change made during a power cut needs an orderly stop and start. A node that is cut off as it is restarted by hand takes the file. |
 
-A node cannot tell whether the whole show has been stopped. `up` can, so it judges the file at each restart and tells the node.
+A node cannot tell whether the whole show has been stopped, so it asks the routers. It does not ask if its own addresses change, since the old ones may be another node's
+by now, or if the files differ only in what the digest leaves out. A node that stays on its copy keeps asking, and takes the file when two routers have. If no reload
+leads there, it starts again inside its process.
 
-A refusal that only asks for this node's restart, as for a new address, is not remembered, since that restart must take the new file.
+A change that only asks for this node's restart, as for a new address, is allowed on air, so that restart takes the new file.
 
 The copy is not in the show's `stores`, since that may be the line that is broken. It is in the folder that systemd gives the unit, or else beside the show file.

@@ -64,6 +64,21 @@ std::size_t check_bundles(const Show& show, Findings& findings) {
   return here;
 }
 
+/// `examine` judges the delays that productions end up with. One that is on air has its first delay already.
+void check_first_delays(const Show& show, const Show* running, Findings& findings) {
+  Show at_first = show;
+  for (auto& [id, production] : at_first.productions) {
+    const bool is_to_come = production.delay_change &&
+                            production.delay_change->frame > show.rate.frame_at(real_platform().wall());
+    if (is_to_come && (running == nullptr || !running->productions.contains(id)))
+      production.delay_change.reset();
+  }
+  for (const std::string& mistake : examine(at_first).mistakes) {
+    if (std::ranges::count(findings.mistakes, mistake) == 0)
+      findings.mistakes.push_back(mistake + ", until its delay_change");
+  }
+}
+
 /// What the desk says of each output. Without a desk, all that is known is what each started on.
 nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findings& findings) {
   try {
@@ -82,18 +97,24 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
 }
 
 void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
-  const DroppedSources all_dropped = sources_dropped(running, next, nullptr);
-  if (all_dropped.empty()) return;
+  const DroppedSources dropped = sources_dropped(running, next);
+  if (dropped.empty()) return;
+  std::set<Id> unseen = productions_losing(running, dropped);
   for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
     const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
     if (in_show == nullptr || !next.outputs.contains(in_show->id)) continue;
-    const std::set<Id>* dropped = lookup(all_dropped, in_show->production);
-    if (dropped == nullptr) continue;
+    if (output.value("live", true)) unseen.erase(in_show->production);
+    std::map<std::string, Id> lost;
+    for (const Id loser : {in_show->production, in_show->id}) {
+      if (!dropped.contains(loser)) continue;
+      for (const Id source : dropped.at(loser)) lost[running.name_of(source)] = source;
+    }
     const auto check = [&](const nlohmann::json& names, std::string_view how) {
       for (const nlohmann::json& name : names) {
-        const auto is_named = [&](Id source) { return name == running.name_of(source); };
-        if (const auto source = std::ranges::find_if(*dropped, is_named); source != dropped->end())
-          throw InputError(removal_refusal(running, *source, how, in_show->name));
+        const Id* source = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
+        if (source != nullptr)
+          throw InputError(
+              removal_refusal(running, dropped, in_show->production, in_show->id, *source, how).value());
       }
     };
     for (const char* key : {"program", "sound"}) check(output[key], "on air");
@@ -101,6 +122,13 @@ void check_removals(const Show& running, const Show& next, const DeskClient& des
       for (const char* key : {"cameras", "sound"}) check(cut[key], "booked");
     }
     for (const char* key : {"preview", "sound_preview"}) check(output[key], "on preview");
+  }
+  for (const Id production : unseen) {
+    findings.warnings.push_back(
+        fmt::format("The desk does not say what {} has on air: the token may not see it, or it is not live. "
+                    "The nodes will "
+                    "refuse the file while it shows a source that the file drops.",
+                    running.name_of(production)));
   }
 }
 
@@ -110,6 +138,10 @@ using Steps = std::optional<std::vector<std::string>>;
 Steps check_change(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
   try {
     check_reload(running, next, nullptr, real_platform().wall());
+    for (const auto& [id, node] : next.nodes) {
+      const NodeConfig* was = lookup(running.nodes, id);
+      if (was != nullptr && exists(find_bundle(running, *was))) check_secrets(running, next, node);
+    }
     check_removals(running, next, desk, findings);
   } catch (const InputError& error) {
     findings.mistakes.emplace_back(error.what());
@@ -163,6 +195,7 @@ void check(const CheckOptions& options, DeskClient desk) {
           : parse_show(read_text_file(options.running_file),
                        options.file.parent_path() / options.running_file.filename(), &hosts);
   Findings findings = examine(*show);
+  check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);
   for (const auto& [still, fault] : rtp::make_stills(*show).faults) findings.mistakes.push_back(fault);
   desk.use_show_file(options.file);

@@ -16,6 +16,7 @@
 #include "io/store.h"
 #include "io/store_moves.h"
 #include "nmos/server.h"
+#include "node/scout.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
@@ -52,11 +53,31 @@ struct NodeOptions {
   }
 }
 
+RoutersWord ask_through(Node& node, const ShowPtr& next) {
+  const auto word = std::make_shared<std::promise<RoutersWord>>();
+  std::future<RoutersWord> said = word->get_future();
+  node.ask_routers(next, Patience::kBrief, [word](const RoutersWord& answer) { word->set_value(answer); });
+  return said.wait_for(10s) == std::future_status::ready ? said.get() : RoutersWord{"this node has stalled"};
+}
+
+/// For a node that has yet to start.
+RoutersWord ask_as_scout(const ShowPtr& from, Id self, const ShowPtr& next) {
+  NodeConfig config = from->nodes.at(self);
+  config.workers = 0;
+  ProcessHost host(config, real_platform());
+  Scout scout({from, self, Keyring(load_bundle(*from, config)), host});
+  host.start(scout, [](const std::exception_ptr& /*failure*/) {});
+  RoutersWord word = ask_through(scout, next);
+  host.stop();
+  return word;
+}
+
 class NodeProcess {
  public:
   NodeProcess(NodeOptions options, Role role)
       : options_(std::move(options)),
-        running_(options_.show_file, options_.name, options_.refused_for),
+        running_(options_.show_file, options_.name, real_platform().wall(), ask_as_scout,
+                 options_.refused_for),
         config_(find_node(*running_.show(), running_.node_name(), role)),
         keyring_(load_bundle(*running_.show(), config_)),
         instruments_(drill::instruments_for(options_.record_file, options_.faults_file)),
@@ -70,6 +91,8 @@ class NodeProcess {
   }
   const NodeConfig& config() const { return config_; }
   std::filesystem::path show_file() const { return options_.show_file; }
+  /// Whether `run` has ended so that the node can start on the file that its routers run.
+  bool must_start_again() const { return must_start_again_; }
   bool follows_crash() const { return running_.follows_crash(); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
@@ -87,19 +110,20 @@ class NodeProcess {
     if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
     refusal_.publish(running_.refusal());
     node.add_reporter([this](Status& status) { report(status); });
-    node.set_undecided(running_.is_undecided());
     host_.start(node, [this](std::exception_ptr failure) {
       failures_.post(std::move(failure));
       kill(getpid(), SIGTERM);
     });
     running_.note_started();
     spdlog::info("{} has started", config_.name);
-    if (running_.is_undecided()) reload(node);
-    node.set_undecided(false);
-    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
+    await_routers(node);
+    for (int signal = 0;
+         !must_start_again_ && sigwait(&signals_, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
       if (signal == SIGHUP) {
         reload(node);
         reload_bundle();
+      } else if (signal == kFollowSignal) {
+        follow(node);
       } else {
         running_.adopt_refusal();
         refusal_.publish(running_.refusal());
@@ -112,24 +136,47 @@ class NodeProcess {
   }
 
  private:
-  void reload(Node& node) {
+  /// Empty until the node has locked.
+  std::optional<ShowTime> time_on_air(const Node& node) const {
     const Timebase timebase = *node.shared_timebase().get();
-    const bool is_starting = running_.is_undecided();
-    const auto judge = [&](const ShowPtr& next) {
-      const auto refusal = std::make_shared<std::promise<std::string>>();
-      std::future<std::string> verdict = refusal->get_future();
-      node.judge_removal(next, [refusal](const std::string& text) { refusal->set_value(text); });
-      return verdict.wait_for(10s) == std::future_status::ready ? verdict.get() : "this node has stalled";
+    return timebase.locked ? std::optional(timebase.show(platform().now())) : std::nullopt;
+  }
+
+  void reload(Node& node) {
+    is_as_started_ = false;
+    const auto ask = [&](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& next) {
+      return ask_through(node, next);
     };
-    const bool is_on_air = timebase.locked && !is_starting;
-    if (running_.reload(config_, is_on_air ? std::optional(timebase.show(platform().now())) : std::nullopt,
-                        judge)) {
-      before_reload(*running_.show());
-      node.reload(running_.show());
-      nmos_ ? nmos_->reload(running_.show()) : reload_services(running_.show());
-      spdlog::info("the new show file is in use");
+    if (running_.reload(time_on_air(node), ask)) use_new_show(node);
+    refusal_.publish(running_.refusal());
+    await_routers(node);
+  }
+
+  void await_routers(Node& node) {
+    if (const ShowPtr next = running_.put_off()) {
+      node.ask_routers(next, Patience::kUntilTaken, [this, next](const RoutersWord& /*word*/) {
+        routers_show_.publish(next);
+        kill(getpid(), kFollowSignal);
+      });
+    }
+  }
+
+  /// A node that has only ever been at odds with its routers loses nothing by starting again.
+  void follow(Node& node) {
+    if (!running_.put_off() || running_.put_off() != *routers_show_.get()) return;
+    if (running_.follow(time_on_air(node))) {
+      use_new_show(node);
+    } else {
+      must_start_again_ = is_as_started_;
     }
     refusal_.publish(running_.refusal());
+  }
+
+  void use_new_show(Node& node) {
+    before_reload(*running_.show());
+    node.reload(running_.show());
+    nmos_ ? nmos_->reload(running_.show()) : reload_services(running_.show());
+    spdlog::info("the new show file is in use");
   }
 
   void reload_services(const ShowPtr& show) {
@@ -174,6 +221,9 @@ class NodeProcess {
   Mailbox<std::exception_ptr> failures_;
   Latest<std::string> refusal_;
   Latest<std::string> bundle_refusal_;
+  Latest<ShowPtr> routers_show_;  ///< One that was put off, and which they have taken.
+  bool is_as_started_ = true;
+  bool must_start_again_ = false;
 };
 
 void run_venue(NodeProcess& process) {
@@ -238,8 +288,11 @@ void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(
   command->callback([=] {
     spdlog::set_default_logger(spdlog::default_logger()->clone(options->name));
     require_cipher();
-    NodeProcess process(*options, role);
-    run(process);
+    for (bool starts = true; starts;) {
+      NodeProcess process(*options, role);
+      run(process);
+      starts = process.must_start_again();
+    }
   });
 }
 

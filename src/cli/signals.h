@@ -6,13 +6,16 @@ namespace framelock {
 
 /// From `up` to its nodes: it has refused the new show file, and noted why.
 inline constexpr int kRefusalSignal = SIGUSR1;
+/// From a node to itself: the routers now run the show file that it has put off.
+inline constexpr int kFollowSignal = SIGUSR2;
 
-/// Holds back that, and the signals to stop and to reload, until they are waited for. Later threads inherit
+/// Holds back those, and the signals to stop and to reload, until they are waited for. Later threads inherit
 /// this.
 inline sigset_t hold_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, kRefusalSignal}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, kRefusalSignal, kFollowSignal})
+    sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }

@@ -6,6 +6,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "show/running_show.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -17,6 +18,16 @@ struct TokenOptions {
   bool view_only = false;
   std::optional<double> days;
 };
+
+/// A slip in the file must not keep a token alive at the nodes that run on without it.
+ShowPtr show_in_use(const TokenOptions& options) try {
+  return load_show(options.show_file);
+} catch (const InputError& error) {
+  ShowPtr last = RunningShow::last_good(options.show_file);
+  if (!last) throw;
+  fmt::print(stderr, "Going by the last good show file, since {}\n", error.what());
+  return last;
+}
 
 void add(const TokenOptions& options) {
   const ShowPtr show = load_show(options.show_file);
@@ -38,7 +49,7 @@ void add(const TokenOptions& options) {
 
 void withdraw(const TokenOptions& options) {
   constexpr Duration kBetweenLooks = 50ms;
-  const ShowPtr show = load_show(options.show_file);
+  const ShowPtr show = show_in_use(options);
   const std::set<std::string> hashes = withdraw_token(*show, options.grant.name);
   for (Duration left = 3s; left > 0s; left -= kBetweenLooks) {
     if (is_withdrawn_everywhere(*show, hashes))
@@ -56,7 +67,7 @@ void withdraw(const TokenOptions& options) {
 
 void list(const TokenOptions& options) {
   std::multimap<std::string, Grant> by_name;
-  for (const auto& [hash, grant] : read_tokens(*load_show(options.show_file)).in_force())
+  for (const auto& [hash, grant] : read_tokens(*show_in_use(options)).in_force())
     by_name.emplace(grant.name, grant);
   for (const auto& [name, grant] : by_name) {
     std::vector<std::string> rights;

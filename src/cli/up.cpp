@@ -11,6 +11,7 @@
 #include "show/reload.h"
 #include "show/running_show.h"
 #include "show/secrets.h"
+#include "show/setting.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -29,6 +30,7 @@ class LocalShow {
   /// Starts each node that is not running. One that could not run would only fail again. That ends a show
   /// that is starting, and otherwise leaves the node down until the next reload.
   void tend() {
+    follow_routers();
     for (const Id id : show_->node_order) {
       const NodeConfig& node = show_->nodes.at(id);
       std::vector<std::string> command{this_program_, std::string(role_name(node.role)), file_, node.name};
@@ -36,7 +38,8 @@ class LocalShow {
         const auto status = child->status();
         if (!status || stranded_.contains(id)) continue;
         if (*status == kCouldNotRun) {
-          if (!restarted_.contains(id) && !is_reloaded_)
+          if (!restarted_.contains(id) && !is_reloaded_ &&
+              !RunningShow::has_started(file_, node.name, child->pid()))
             throw InputError(node.name + " could not run, so the show is stopping");
           spdlog::error("{} could not run, and stays down until the next reload", node.name);
           stranded_.insert(id);
@@ -51,19 +54,17 @@ class LocalShow {
     }
   }
 
-  /// Reloads the nodes that can take the new file, and stops the others, for `tend` to start afresh.
+  /// Reloads the nodes that can take the new file. `tend` sees to the others once the routers have agreed.
   void reload() {
-    ShowPtr next = load_next();
+    follow_routers();
+    std::string text = read_text_file(file_);
+    next_ = load_next();
+    next_text_ = std::move(text);
     is_reloaded_ = true;
-    for (const auto& [id, node] : show_->nodes) {
-      if (stranded_.erase(id) > 0 || restart_cause(*show_, node, *next)) {
-        children_.at(id).stop();
-        children_.erase(id);
-      } else {
-        children_.at(id).signal(SIGHUP);
-      }
+    for (const Id id : std::exchange(stranded_, {})) children_.erase(id);
+    for (auto& [id, child] : children_) {
+      if (!restart_cause(*show_, show_->nodes.at(id), *next_)) child.signal(SIGHUP);
     }
-    show_ = std::move(next);
   }
 
   /// The nodes raise the alarm. They are not told to reload, since one of them might take the file.
@@ -93,6 +94,29 @@ class LocalShow {
   }
 
  private:
+  /// A file that drops sources is the routers' to refuse.
+  bool is_next_taken() const {
+    const auto runs_it = [&](Id router) {
+      return RunningShow::runs(file_, show_->name_of(router), next_text_);
+    };
+    return std::ranges::all_of(productions_losing(*show_, sources_dropped(*show_, *next_)), [&](Id id) {
+      return std::ranges::count_if(show_->productions.at(id).routers, runs_it) >= 2;
+    });
+  }
+
+  /// Once they have the new file, stops the nodes that cannot reload it, for `tend` to start afresh.
+  void follow_routers() {
+    if (!next_ || !is_next_taken()) return;
+    for (const auto& [id, node] : show_->nodes) {
+      Child* child = lookup(children_, id);
+      if (child == nullptr || !restart_cause(*show_, node, *next_)) continue;
+      child->stop();
+      children_.erase(id);
+      stranded_.erase(id);
+    }
+    show_ = std::exchange(next_, nullptr);
+  }
+
   ShowPtr load() const {
     ShowPtr show = load_show(file_);
     for (const auto& [id, node] : show->nodes) load_bundle(*show, node);
@@ -118,6 +142,8 @@ class LocalShow {
   std::filesystem::path this_program_ = this_program();
   std::filesystem::path file_;
   ShowPtr show_;
+  ShowPtr next_;  ///< The nodes have been told to reload it.
+  std::string next_text_;
   std::map<Id, Child> children_;
   std::set<Id> restarted_;
   std::set<Id> stranded_;

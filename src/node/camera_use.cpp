@@ -8,55 +8,106 @@ namespace framelock {
 namespace {
 
 constexpr Duration kRetry = 100ms;
+constexpr Duration kSlowRetry = 500ms;
 constexpr Duration kTimeout = 2s;
+
+bool has_part_in(const Show& show, const NodeConfig& node, const Production& production) {
+  const auto is_used = [&](Id venue) { return std::ranges::count(production.venues, venue) > 0; };
+  const auto is_taken = [&](Id output) { return show.outputs.at(output).delivery_to(node.id) != nullptr; };
+  return node.key() == kRootKey || std::ranges::any_of(node.venues, is_used) ||
+         std::ranges::any_of(production.outputs, is_taken);
+}
 
 }  // namespace
 
-CameraRemoval::CameraRemoval(Node& node, const Show& next, bool is_starting, MonoTime now, Done done)
+RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
     : node_(node),
-      is_starting_(is_starting),
+      patience_(patience),
       done_(std::move(done)),
       number_(node.host().random()),
-      query_{sources_dropped(node.show(), next, &node.self())},
+      next_digest_(next.digest),
+      follows_(node.self().key() != kRootKey),
+      query_{sources_dropped(node.show(), next)},
       next_try_(now),
-      expires_(now + kTimeout) {
+      expires_(patience == Patience::kBrief ? now + kTimeout : kNever) {
   const Show& show = node.show();
   for (const auto& [id, output] : show.outputs) {
     if (!next.outputs.contains(id)) query_.outputs.insert(id);
   }
-  for (const auto& [id, sources] : query_.sources) {
+  if (!query_.sources.empty()) a_dropped_source_ = show.name_of(*query_.sources.begin()->second.begin());
+  const std::set<Id> losing = productions_losing(show, query_.sources);
+  for (const auto& [id, production] : show.productions) {
+    if (next.productions.contains(id) && has_part_in(show, node.self(), production)) productions_.insert(id);
+  }
+  needs_each_ = std::ranges::any_of(losing, [&](Id id) { return productions_.contains(id); });
+  if (needs_each_) std::erase_if(productions_, [&](Id id) { return !losing.contains(id); });
+  for (const Id id : productions_) {
     const Production& production = show.productions.at(id);
-    productions_.insert(id);
     routers_.insert(production.routers.begin(), production.routers.end());
   }
   routers_.erase(node.self().id);
+  if (patience == Patience::kUntilTaken) query_ = {};
 }
 
-void CameraRemoval::on_reply(Id router, std::uint64_t number, const CameraUses& uses) {
-  if (number != number_ || routers_.erase(router) == 0) return;
-  for (const auto& [production, use] : uses) {
-    productions_.erase(production);
-    if (use_.empty()) use_ = use;
+void RoutersInquiry::on_reply(Id router, const CameraUseMessage& reply) {
+  if (reply.number == number_ && routers_.contains(router))
+    replies_[router] = {std::get<CameraUses>(reply.what), reply.show_digest};
+}
+
+/// One router that is on air will do if no other is heard, since the others may have moved.
+bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
+  std::vector<const Reply*> heard;
+  for (const Id router : node_.show().productions.at(production).routers) {
+    if (const Reply* reply = lookup(replies_, router)) heard.push_back(reply);
   }
+  const auto on_next = std::ranges::count(heard, next_digest_, &Reply::show_digest);
+  return on_next >= 2 ||
+         (is_last_look && on_next == 1 && heard.size() == 1 && heard.front()->uses.contains(production));
+}
+
+RoutersWord RoutersInquiry::word(bool is_last_look) const {
+  const auto runs = [&](Id production) { return runs_next(production, is_last_look); };
+  if (needs_each_ ? std::ranges::all_of(productions_, runs) : std::ranges::any_of(productions_, runs))
+    return {.is_taken = true};
+  RoutersWord word;
+  for (const auto& [router, reply] : replies_) {
+    if (reply.show_digest == next_digest_) continue;
+    for (const auto& [production, use] : reply.uses) {
+      if (!use.empty()) return {.refusal = use, .is_old_on_air = true};
+      word.is_old_on_air |= reply.show_digest == node_.show().digest;
+    }
+  }
+  if (is_last_look) word.refusal = why_not_yet();
+  return word;
+}
+
+std::string RoutersInquiry::why_not_yet() const {
+  if (a_dropped_source_.empty()) return "";
+  for (const Id production : productions_) {
+    const auto speaks_for_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
+    if (follows_ ? runs_next(production, true) : std::ranges::any_of(replies_, speaks_for_it)) continue;
+    return fmt::format("it drops {}, and the routers of {} {}", a_dropped_source_,
+                       node_.show().name_of(production),
+                       follows_ ? "have not taken it yet" : "do not say whether that is on air");
+  }
+  return "";
 }
 
 /// It waits for every router, since one that has dropped a camera already has nothing to say of it.
-std::optional<MonoTime> CameraRemoval::poll(MonoTime now) {
-  if (use_.empty() && !routers_.empty() && now < expires_) {
-    if (now < next_try_) return next_try_;
-    for (const Id router : routers_) {
-      node_.keep(now, router, Attention::kActive);
-      node_.send(now, router, Topic::kCameraUse, CameraUseMessage{number_, query_});
-    }
-    return next_try_ = now + kRetry;
+std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
+  const bool is_brief = patience_ == Patience::kBrief;
+  const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
+  const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
+  if (const RoutersWord said = word(is_last_look); is_last_look || said.is_taken || !said.refusal.empty()) {
+    done_(said);
+    return std::nullopt;
   }
-  if (use_.empty() && !productions_.empty() && !is_starting_) {
-    use_ = fmt::format("it drops {}, and the routers of {} do not say whether that is on air",
-                       node_.show().name_of(*query_.sources.at(*productions_.begin()).begin()),
-                       node_.show().name_of(*productions_.begin()));
+  if (now < next_try_) return next_try_;
+  for (const Id router : routers_) {
+    node_.keep(now, router, is_brief ? Attention::kActive : Attention::kSteady);
+    node_.send(now, router, Topic::kCameraUse, CameraUseMessage{number_, query_});
   }
-  done_(use_);
-  return std::nullopt;
+  return next_try_ = now + (is_brief ? kRetry : kSlowRetry);
 }
 
 }  // namespace framelock

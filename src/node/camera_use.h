@@ -1,4 +1,5 @@
-// A camera or sound may leave a production only when that does not air it, and only the routers know that.
+// A camera or sound may leave a production only when that does not air it, and only the routers know that. So
+// routers and desks ask them, and gateways and receivers take such a show file once the routers have.
 #pragma once
 
 #include <functional>
@@ -23,31 +24,42 @@ using CameraUses = std::map<Id, std::string>;
 struct CameraUseMessage {
   std::uint64_t number = 0;  ///< A reply has its query's.
   std::variant<CameraUseQuery, CameraUses> what;
+  std::uint64_t show_digest = 0;  ///< Of the file that a router runs as it replies.
 };
 
-/// Asks the routers whether this node may drop the cameras that a new show file lacks.
-class CameraRemoval {
+/// Asks the routers about a new show file.
+class RoutersInquiry {
  public:
-  /// Is given why not, or nothing.
-  using Done = std::function<void(std::string refusal)>;
+  using Done = std::function<void(const RoutersWord&)>;
 
-  /// On air, silence from a production's routers is a refusal. To a node that `is_starting`, it means that
-  /// the whole show is starting, and that there is no picture to keep.
-  CameraRemoval(Node& node, const Show& next, bool is_starting, MonoTime now, Done done);
+  RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done);
 
-  void on_reply(Id router, std::uint64_t number, const CameraUses& uses);
+  void on_reply(Id router, const CameraUseMessage& reply);
   /// Returns when to be polled next, or nothing once it has called back.
   std::optional<MonoTime> poll(MonoTime now);
 
  private:
+  struct Reply {
+    CameraUses uses;
+    std::uint64_t show_digest = 0;
+  };
+
+  bool runs_next(Id production, bool is_last_look) const;
+  RoutersWord word(bool is_last_look) const;
+  std::string why_not_yet() const;
+
   Node& node_;
-  bool is_starting_;
+  Patience patience_;
   Done done_;
   std::uint64_t number_;
+  std::uint64_t next_digest_;
+  bool follows_;  ///< It is told only of its own sources, so it cannot judge the file.
   CameraUseQuery query_;
-  std::set<Id> routers_;      ///< That have yet to answer.
-  std::set<Id> productions_;  ///< That none has answered for.
-  std::string use_;
+  std::string a_dropped_source_;
+  std::set<Id> productions_;  ///< Whose routers it asks.
+  bool needs_each_ = false;   ///< They all lose sources, so the word of one is not enough.
+  std::set<Id> routers_;
+  std::map<Id, Reply> replies_;
   MonoTime next_try_;
   MonoTime expires_;
 };

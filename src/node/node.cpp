@@ -56,17 +56,17 @@ struct Node::Parts final : Mesh::Owner {
     return is_reached;
   }
 
-  /// False if it is for the role. A router that has yet to choose its own file has nothing to say of others'.
+  /// False if it is for the role.
   bool take_camera_use(const Message& message) {
     const auto body = decode<CameraUseMessage>(message.body);
     const auto* uses = body ? std::get_if<CameraUses>(&body->what) : nullptr;
-    if (uses != nullptr && removal) removal->on_reply(message.from, body->number, *uses);
-    return uses != nullptr || node.self().role != Role::kRouter || is_undecided;
+    if (uses != nullptr && inquiry) inquiry->on_reply(message.from, *body);
+    return uses != nullptr || node.self().role != Role::kRouter;
   }
 
-  MonoTime poll_removal(MonoTime now) {
-    const auto due = removal ? removal->poll(now) : std::nullopt;
-    if (!due) removal.reset();
+  MonoTime poll_inquiry(MonoTime now) {
+    const auto due = inquiry ? inquiry->poll(now) : std::nullopt;
+    if (!due) inquiry.reset();
     return due.value_or(kNever);
   }
 
@@ -95,8 +95,7 @@ struct Node::Parts final : Mesh::Owner {
   Clock clock;
   MonoTime clock_at = MonoTime::min();
   std::optional<MonoTime> latest;
-  std::optional<CameraRemoval> removal;
-  bool is_undecided = false;
+  std::optional<RoutersInquiry> inquiry;
   Latest<Timebase> timebase;
   Mailbox<std::function<void(MonoTime)>> jobs;
   std::vector<std::function<void(Status&)>> reporters;
@@ -119,9 +118,9 @@ MonoTime Node::poll(MonoTime now) {
   parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
   for (const auto& job : parts_->jobs.take()) job(now);
   const MonoTime role_at = on_poll(now);
-  const MonoTime removal_at = parts_->poll_removal(now);
+  const MonoTime inquiry_at = parts_->poll_inquiry(now);
   parts_->mesh.flush(now);
-  return std::min({role_at, removal_at, parts_->clock_at, parts_->mesh.poll_at()});
+  return std::min({role_at, inquiry_at, parts_->clock_at, parts_->mesh.poll_at()});
 }
 
 void Node::post(std::function<void(MonoTime now)> job) {
@@ -140,14 +139,10 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
   post([=, this](MonoTime now) { parts_->mesh.note_failed_send(now, path, to, error); });
 }
 
-void Node::judge_removal(ShowPtr next, std::function<void(std::string refusal)> done) {
-  post([this, next = std::move(next), done = std::move(done)](MonoTime now) {
-    parts_->removal.emplace(*this, *next, parts_->is_undecided, now, done);
+void Node::ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done) {
+  post([this, next = std::move(next), patience, done = std::move(done)](MonoTime now) {
+    parts_->inquiry.emplace(*this, *next, patience, now, done);
   });
-}
-
-void Node::set_undecided(bool is_undecided) {
-  post([this, is_undecided](MonoTime /*now*/) { parts_->is_undecided = is_undecided; });
 }
 
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }

@@ -10,7 +10,7 @@
 #include "node/channel.h"
 #include "node/host.h"
 #include "node/status.h"
-#include "show/show.h"
+#include "show/reload.h"
 #include "time/timebase.h"
 #include "wire/codec.h"
 #include "wire/keyring.h"
@@ -45,12 +45,8 @@ class Node : public Actor {
   void reload(ShowPtr show);
   /// This machine has refused to send a packet, so that path to that peer is down.
   void note_failed_send(Path path, const Address& to, std::errc error);
-  /// Calls back, on the control thread, with why the cameras that `next` lacks must stay, or with nothing. It
-  /// takes up to two seconds. Ask once at a time.
-  void judge_removal(ShowPtr next, std::function<void(std::string refusal)> done);
-  /// A node is undecided from its start on its last show file, until it has judged the new one and taken into
-  /// use whichever stays. Meanwhile a router tells no other node what is on air.
-  void set_undecided(bool is_undecided);
+  /// Calls back, on the control thread, with what the routers say of `next`. It ends any earlier inquiry.
+  void ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done);
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
   const Keyring& keyring() const;

@@ -8,6 +8,7 @@
 
 #include "plan/bandwidth.h"
 #include "plan/budget.h"
+#include "plan/clashes.h"
 #include "schedule/sound_levels.h"
 #include "show/address_kind.h"
 
@@ -224,6 +225,7 @@ Findings examine(const Show& show) {
        "the show has no desk, so nobody can cut");
   for (const Id venue : show.venue_order)
     warn(!used_venues.contains(venue), fmt::format("no production uses {}", show.name_of(venue)));
+  examine_clashes(show, findings);
   return findings;
 }
 

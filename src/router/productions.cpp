@@ -122,7 +122,8 @@ bool Productions::answer_camera_use(MonoTime now, const Message& message) {
   }
   CameraUses uses;
   for (const auto& [id, member] : members_) member->add_camera_use(now, *query, uses);
-  node_.send(now, message.from, Topic::kCameraUse, CameraUseMessage{body->number, std::move(uses)});
+  node_.send(now, message.from, Topic::kCameraUse,
+             CameraUseMessage{body->number, std::move(uses), node_.show().digest});
   return true;
 }
 

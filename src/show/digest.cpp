@@ -1,45 +1,52 @@
 #include "show/digest.h"
 
-#include <fmt/ranges.h>
+#include "wire/codec.h"
 
 namespace framelock {
+namespace {
 
-/// Lets fmt print an Id, alone or in a list.
-static std::uint32_t format_as(Id id) { return static_cast<std::uint32_t>(id); }
+/// Every field, so that a new setting cannot be forgotten. A file's path is one machine's own.
+template <class T>
+void add(Buffer& out, const T& value) {
+  if constexpr (std::is_same_v<T, std::filesystem::path>) {
+    return;
+  } else if constexpr (codec::kIs<T, std::optional>) {
+    add(out, value.has_value());
+    if (value) add(out, *value);
+  } else if constexpr (codec::kIs<T, std::variant>) {
+    add(out, value.index());
+    std::visit([&](const auto& held) { add(out, held); }, value);
+  } else if constexpr (codec::kIs<T, std::pair>) {
+    add(out, value.first);
+    add(out, value.second);
+  } else if constexpr (std::is_same_v<T, decltype(Show::flows)>) {
+    add(out, std::map(value.begin(), value.end()));
+  } else if constexpr (std::ranges::range<T>) {
+    add(out, value.size());
+    for (const auto& item : value) add(out, item);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { add(out, field); });
+  } else {
+    codec::write(out, value);
+  }
+}
+
+/// Forgets how a node opens its sockets, which no other can tell.
+void keep_what_is_shared(NodeConfig& node) {
+  for (Endpoint& endpoint : node.paths) endpoint = {.address = endpoint.address};
+  node.metrics = node.nmos.listen = node.api.listen = node.api.panels.listen = {};
+  node.api.host_name.clear();
+}
+
+}  // namespace
 
 std::uint64_t digest_of(const Show& show) {
-  std::string text;
-  const auto add = [&](const auto&... values) { ((text += fmt::format("{};", values)), ...); };
-  add(show.name, show.rate.to_string(), show.paths, show.mtu, static_cast<int>(show.protection));
-  for (const auto& [id, node] : show.nodes) {
-    add(node.name, role_name(node.role), node.workers, node.timekeeper, node.twin);
-    if (node.role == Role::kVenue && node.site != node.venue()) add(node.site);
-    for (const Endpoint& endpoint : node.paths) add(endpoint.address.to_string());
-  }
-  const auto text_of = [](const std::optional<VideoFormat>& format) {
-    return format ? format->to_string() : "";
-  };
-  for (const auto& [id, camera] : show.cameras) add(camera.name, camera.mbps, text_of(format_of(camera)));
-  for (const auto& [id, sound] : show.sounds) add(sound.name, sound.format.to_string());
-  for (const auto& [id, flow] : std::map(show.flows.begin(), show.flows.end())) {
-    if (flow.essence == Essence::kData) add(id);
-  }
-  for (const auto& [id, output] : show.outputs) {
-    for (const SoundLevel& level : output.sound)
-      add(level.format.to_string(), static_cast<int>(level.follow), level.layer, level.mixes, level.initial,
-          level.fallback);
-    if (output.data) add(output.data->flow);
-    add(output.name, output.initial, output.replicas, text_of(output.format));
-    add(output.fallback.sources, output.fallback.by_venue, output.fallback.after.count(), output.is_on_air);
-    for (const Delivery& delivery : output.deliveries) add(delivery.receiver, delivery.window.count());
-  }
-  for (const auto& [id, production] : show.productions) {
-    add(production.name, production.routers, production.venues, production.carried, production.delay.count());
-    add(production.slack.count(), production.leases);
-    for (const Salvo& salvo : production.salvos) add(salvo.name, salvo.changes);
-    if (const auto& change = production.delay_change) add(change->frame, change->delay.count());
-  }
-  return XXH3_64bits(text.data(), text.size());
+  Show shared = show;
+  shared.digest = 0;
+  for (auto& [id, node] : shared.nodes) keep_what_is_shared(node);
+  Buffer bytes;
+  add(bytes, shared);
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 }  // namespace framelock

@@ -32,6 +32,12 @@ Hosts::Hosts(NameService service, std::string_view remembered) : service_(std::m
   }
 }
 
+Hosts Hosts::as_remembered(NameService service, std::string_view remembered) {
+  Hosts hosts(std::move(service), remembered);
+  hosts.found_ = hosts.remembered_;
+  return hosts;
+}
+
 Address Hosts::find(const std::string& name) {
   if (found_.contains(name)) return found_.at(name);
   // A name server that is down takes seconds to fail, so remembered names do not wait for it twice.

@@ -24,6 +24,9 @@ class Hosts {
   /// so that a node can restart while its name server is down.
   explicit Hosts(NameService service = ask_system, std::string_view remembered = "");
 
+  /// For the text of that earlier reading: its names stand as they did, whatever has become of them.
+  static Hosts as_remembered(NameService service, std::string_view remembered);
+
   /// Throws std::invalid_argument, with the cause, unless the name has one address.
   Address find(const std::string& name);
   std::string to_text() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "show/input_error.h"
+#include "show/secrets.h"
 
 namespace framelock {
 namespace {
@@ -67,13 +68,15 @@ void check_routers(const Show& running, const Production& was, const Production&
           running.name_of(was.routers[2])));
 }
 
-/// A router on a new store is filled by its two peers.
-void check_stores(const Show& running, const Show& next, const Production& production) {
-  const auto moves = [&](Id router) { return running.nodes.at(router).store != next.nodes.at(router).store; };
-  require(std::ranges::count_if(production.routers, moves) < 2,
-          fmt::format("several routers of {} would get new stores, and lose its schedule and log; give one "
-                      "router at a time its own `store`",
-                      production.name));
+/// Two routers keep a production on air, and fill the third's store.
+void check_restarts(const Show& running, const Show& next, const Production& production) {
+  std::vector<std::string> causes;
+  for (const Id router : production.routers) {
+    if (auto cause = restart_cause(running, running.nodes.at(router), next)) causes.push_back(*cause);
+  }
+  require(causes.size() < 2,
+          fmt::format("{} needs two of its routers to run on, but {}; change one at a time", production.name,
+                      fmt::join(causes, ", and ")));
 }
 
 /// Frames that are already on their way must keep their delay, or the output would jump.
@@ -87,11 +90,38 @@ void check_delay(Rate rate, const Production& was, const Production& production,
   }
 }
 
+bool is_sent(const Output& output, const SoundLevel& level) {
+  return std::ranges::any_of(output.deliveries, [&](const Delivery& delivery) {
+    return std::ranges::count(delivery.rtp, level.flow, &RtpOutput::flow) > 0;
+  });
+}
+
+/// A level with no address is known only by its settings, so it has moved if they turn up in another place.
+void check_unsent_levels(const Output& was, const Output& output) {
+  const auto has = [](const Output& one, std::size_t place, const SoundLevel& level) {
+    const auto settings = [](const SoundLevel& each) {
+      return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
+    };
+    return place < one.sound.size() && settings(one.sound[place]) == settings(level);
+  };
+  for (std::size_t from = 0; from < was.sound.size(); ++from) {
+    const SoundLevel& level = was.sound[from];
+    if (is_sent(was, level) || has(output, from, level)) continue;
+    for (std::size_t to = 0; to < output.sound.size(); ++to) {
+      require(
+          has(was, to, level) || !has(output, to, level),
+          fmt::format("sound level {} of {} would become level {}; on air, add sound levels only at the end",
+                      from + 1, was.name, to + 1));
+    }
+  }
+}
+
 /// The schedule knows a sound level by its number. If another took that, it would air the first one's sound.
 void check_sound_levels(const Output& was, const Output& output) {
   require(
       output.sound.size() >= was.sound.size(),
       fmt::format("{} cannot lose a sound level on air; to stop sending one, take away its `rtp`", was.name));
+  check_unsent_levels(was, output);
   const auto is_level = [&](const RtpOutput& rtp) { return std::holds_alternative<SoundFormat>(rtp.format); };
   for (const Delivery& delivery : output.deliveries) {
     const Delivery* before = was.delivery_to(delivery.receiver);
@@ -175,7 +205,24 @@ void check_gateways(const Show& running, const Show& next, const Site& was, cons
   }
 }
 
+/// The routers would shut out a receiver whose secret changes, as a second twin's does when the pair ends.
+void check_senders(const Show& running, const Show& next, const Output& was, const Output& output) {
+  std::vector<std::string> shut_out;
+  for (const Delivery& delivery : output.deliveries) {
+    const Delivery* before = was.delivery_to(delivery.receiver);
+    if (before == nullptr || before->rtp.empty() || delivery.rtp.empty()) continue;
+    if (running.nodes.at(delivery.receiver).key() == next.nodes.at(delivery.receiver).key()) return;
+    shut_out.push_back(next.name_of(delivery.receiver));
+  }
+  require(
+      shut_out.empty(),
+      fmt::format("{} would stop, since {} sends it and would need another secret; leave `twin_of` as it is, "
+                  "or do that off air",
+                  output.name, fmt::join(shut_out, " and ")));
+}
+
 void check_receivers(const Show& running, const Show& next, const Output& was, const Output& output) {
+  check_senders(running, next, was, output);
   std::map<Id, std::pair<std::set<Id>, std::set<Id>>> by_hub;
   for (const Delivery& delivery : was.deliveries)
     by_hub[running.nodes.at(delivery.receiver).site].first.insert(delivery.receiver);
@@ -194,6 +241,48 @@ void check_name_is_free(const Show& running, const Show& next, const NodeConfig&
   throw InputError(fmt::format("{} cannot pass its name to another node on air", node.name));
 }
 
+/// The cameras and sounds that stay in the show, and whose format would no longer be the output's.
+std::set<Id> sources_unfit(const Show& running, const Show& next, const Output& was, const Output& output,
+                           const std::set<Id>& reformatted) {
+  const auto is_unfit = [&](Id id) {
+    if (const Camera* camera = lookup(next.cameras, id); camera != nullptr && running.cameras.contains(id))
+      return can_show(was, running.cameras.at(id)) && !can_show(output, *camera);
+    if (!next.sounds.contains(id) || !running.sounds.contains(id)) return false;
+    for (std::size_t level = 0; level < std::min(was.sound.size(), output.sound.size()); ++level) {
+      if (was.sound[level].format == running.sounds.at(id).format &&
+          output.sound[level].format != next.sounds.at(id).format)
+        return true;
+    }
+    return false;
+  };
+  std::set<Id> unfit;
+  const auto judge = [&](Id id) {
+    if (is_unfit(id) && may_use(running, running.productions.at(was.production), id)) unfit.insert(id);
+  };
+  const auto same_format = [](const SoundLevel& one, const SoundLevel& other) {
+    return one.format == other.format;
+  };
+  if (was.format == output.format && std::ranges::equal(was.sound, output.sound, same_format)) {
+    std::ranges::for_each(reformatted, judge);
+  } else {
+    for (const auto& [id, flow] : running.flows) judge(id);
+  }
+  return unfit;
+}
+
+std::set<Id> sources_reformatted(const Show& running, const Show& next) {
+  std::set<Id> sources;
+  for (const auto& [id, camera] : next.cameras) {
+    const Camera* was = lookup(running.cameras, id);
+    if (was != nullptr && format_of(*was) != format_of(camera)) sources.insert(id);
+  }
+  for (const auto& [id, sound] : next.sounds) {
+    const Sound* was = lookup(running.sounds, id);
+    if (was != nullptr && was->format != sound.format) sources.insert(id);
+  }
+  return sources;
+}
+
 }  // namespace
 
 void check_reload(const Show& running, const Show& next, const NodeConfig* self,
@@ -210,7 +299,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     const Production* was = lookup(running.productions, id);
     if (was == nullptr) continue;
     check_routers(running, *was, production);
-    check_stores(running, next, production);
+    check_restarts(running, next, production);
     if (now) check_delay(next.rate, *was, production, *now);
   }
   for (const auto& [id, output] : next.outputs) {
@@ -232,28 +321,56 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
   if (const auto cause = restart_cause(running, *self, next)) throw InputError(*cause);
 }
 
-DroppedSources sources_dropped(const Show& running, const Show& next, const NodeConfig* self) {
+DroppedSources sources_dropped(const Show& running, const Show& next) {
   DroppedSources sources;
-  for (const auto& [id, flow] : running.flows) {
-    const bool has_part =
-        self == nullptr || self->role == Role::kRouter || self->role == Role::kDesk || self->sends(flow);
-    if (!has_part) continue;
-    for (const auto& [production, was] : running.productions) {
-      const Production* successor = lookup(next.productions, production);
-      if (successor != nullptr && may_use(running, was, id) && !may_use(next, *successor, id))
-        sources[production].insert(id);
+  for (const auto& [production, was] : running.productions) {
+    const Production* successor = lookup(next.productions, production);
+    if (successor == nullptr) continue;
+    for (const auto& [id, flow] : running.flows) {
+      if (may_use(running, was, id) && !may_use(next, *successor, id)) sources[production].insert(id);
     }
+  }
+  const std::set<Id> reformatted = sources_reformatted(running, next);
+  for (const auto& [id, was] : running.outputs) {
+    const Output* output = lookup(next.outputs, id);
+    if (output == nullptr) continue;
+    std::set<Id> lost = sources_unfit(running, next, was, *output, reformatted);
+    for (const Id source : was.fallback.sources) {
+      if (running.stills.contains(source) && std::ranges::count(output->fallback.sources, source) == 0)
+        lost.insert(source);
+    }
+    if (!lost.empty()) sources[id] = std::move(lost);
   }
   return sources;
 }
 
-std::string removal_refusal(const Show& running, Id source, std::string_view how, std::string_view output) {
+std::set<Id> productions_losing(const Show& running, const DroppedSources& dropped) {
+  std::set<Id> productions;
+  for (const auto& [id, sources] : dropped) {
+    const Output* output = lookup(running.outputs, id);
+    productions.insert(output != nullptr ? output->production : id);
+  }
+  return productions;
+}
+
+std::optional<std::string> removal_refusal(const Show& running, const DroppedSources& dropped, Id production,
+                                           Id output, Id source, std::string_view how) {
+  const auto loses = [&](Id loser) { return dropped.contains(loser) && dropped.at(loser).contains(source); };
+  const bool is_still = running.stills.contains(source);
+  if ((!loses(production) && !loses(output)) || (!is_still && !running.flows.contains(source)))
+    return std::nullopt;
   const std::string name = running.name_of(source);
-  std::string refusal = fmt::format("{} is {} on {}, so it cannot be removed yet", name, how, output);
-  if (running.flows.at(source).is_cascaded) return refusal;
+  const std::string use = fmt::format("{} is {} on {}", name, how, running.name_of(output));
+  if (!is_still && !loses(production)) return use + ", so their formats cannot differ yet";
+  const std::string refusal = use + ", so it cannot be removed yet";
+  if (is_still || running.flows.at(source).is_cascaded) return refusal;
   const Sound* sound = lookup(running.sounds, source);
   if (sound != nullptr && sound->camera != Id{}) return refusal;  // It is named after its camera.
   return fmt::format("{}; to rename it instead, give it {}", refusal, id_line(name, source));
+}
+
+void check_secrets(const Show& running, const Show& next, const NodeConfig& node) {
+  if (running.secrets != next.secrets) load_bundle(next, node);
 }
 
 void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& node) {

@@ -2,9 +2,10 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "show/private_file.h"
-#include "show/reload.h"
+#include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 
@@ -37,44 +38,110 @@ void try_to_save(const fs::path& file, std::string_view text) {
   }
 }
 
+/// The text of the InputError that it throws, if any.
+template <class Check>
+std::string objection(const Check& check) try {
+  check();
+  return "";
+} catch (const InputError& error) {
+  return error.what();
+}
+
+bool has_bundle(const Show& show, const NodeConfig& node) {
+  return objection([&] { load_bundle(show, node); }).empty();
+}
+
+bool sends_any(const Show& show, const NodeConfig& node, const DroppedSources& dropped) {
+  return std::ranges::any_of(dropped, [&](const auto& loser) {
+    return std::ranges::any_of(
+        loser.second, [&](Id id) { return show.flows.contains(id) && node.sends(show.flows.at(id)); });
+  });
+}
+
 }  // namespace
 
-RunningShow::RunningShow(fs::path file, std::string_view node, const std::string& refused_for,
-                         NameService names)
+RunningShow::RunningShow(fs::path file, std::string_view node, ShowTime now, const Ask& ask,
+                         const std::string& refused_for, NameService names)
     : file_(std::move(file)), given_name_(node), names_(std::move(names)) {
+  Reading last = read_copy();
   try {
     if (!refused_for.empty()) throw InputError(refused_for);
-    text_ = read_text_file(file_);
-    const std::string digest = digest_of(text_);
-    if (const std::string note = read(Note::kRefusal); note.starts_with(digest))
-      throw InputError(note.substr(digest.size()));
-    show_ = parse(text_);
-    if (node_in(*show_) == nullptr && follows_crash())
-      throw InputError(fmt::format("{} is no longer in the show, and must be stopped", node));
-    if (ShowPtr last = earlier_show()) {
-      // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.
-      const NodeConfig* was = node_in(*last);
-      const NodeConfig* self = node_in(*show_);
-      if (was != nullptr && self != nullptr) check_numbering(*show_, *was, *self);
-      hold_dropped_cameras(std::move(last));
-    }
+    running_ = read_file();
+    if (last.show) check_start(last, running_, now, ask);
   } catch (const InputError& error) {
-    text_ = read(Note::kCopy);
-    if (text_.empty()) throw;
+    if (!last.show) throw;
     refuse(error.what());
-    show_ = parse(text_);
+    running_ = std::move(last);
   }
-  if (const NodeConfig* self = node_in(*show_)) id_ = self->id;
+  if (const NodeConfig* self = node_in(*show())) id_ = self->id;
 }
 
-ShowPtr RunningShow::parse(const std::string& text) {
-  Hosts hosts(names_, read(Note::kHosts));
+void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime now, const Ask& ask) {
+  const Show& from = *last.show;
+  const Show& to = *next.show;
+  const NodeConfig* was = node_in(from);
+  const NodeConfig* self = node_in(to);
+  if (self == nullptr && follows_crash())
+    throw InputError(fmt::format("{} is no longer in the show, and must be stopped", given_name_));
+  if (was == nullptr || self == nullptr || (last.text == next.text && last.hosts == next.hosts)) return;
+  check_secrets(from, to, *self);
+  // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.
+  check_numbering(to, *was, *self);
+  if (has_bundle(to, *self) && !has_bundle(from, *was)) return;
+
+  const std::string bar = objection([&] { check_reload(from, to, nullptr, now); });
+  const DroppedSources dropped = sources_dropped(from, to);
+  if (bar.empty() && dropped.empty()) return;
+  // The routers cannot tell two files apart that have one digest, and old addresses may now be another
+  // node's.
+  const bool differs = from.digest != to.digest;
+  const bool can_ask =
+      differs && std::ranges::equal(was->paths, self->paths, {}, &Endpoint::bind, &Endpoint::bind);
+  const RoutersWord word = can_ask ? ask(last.show, was->id, next.show) : RoutersWord{};
+  const std::string cause = bar.empty() ? word.refusal : bar;
+  // Silence may mean that this node is cut off. What it sends may then be on air, and it can follow later.
+  const bool may_be_on_air =
+      word.is_old_on_air || follows_crash() || (bar.empty() && sends_any(from, *was, dropped));
+  if (word.is_taken || cause.empty() || !may_be_on_air) return;
+  if (differs) put_off_ = next;
+  throw InputError(cause);
+}
+
+RunningShow::Reading RunningShow::parse(std::string text, Hosts hosts) const {
   ShowPtr show = parse_show(text, file_, &hosts);
-  hosts_ += hosts.to_text();
-  return show;
+  return {std::move(text), hosts.to_text(), std::move(show)};
 }
 
-std::string RunningShow::node_name() const { return id_ ? show_->name_of(*id_) : given_name_; }
+RunningShow::Reading RunningShow::read_file() const {
+  return parse(read_text_file(file_), Hosts(names_, read(Note::kHosts)));
+}
+
+RunningShow::Reading RunningShow::read_copy() const try {
+  return parse(read(Note::kCopy), Hosts::as_remembered(names_, read(Note::kHosts)));
+} catch (const InputError&) {
+  return {};
+}
+
+ShowPtr RunningShow::last_good(const fs::path& file) {
+  std::map<fs::file_time_type, ShowPtr> copies;
+  const RunningShow notes(Unread{}, file, "");
+  std::error_code unreadable;
+  for (const fs::directory_entry& entry :
+       fs::directory_iterator(notes.place_of(Note::kCopy, "").parent_path(), unreadable)) {
+    const fs::path& copy = entry.path();
+    if (copy.extension() != ".toml") continue;
+    objection([&] {
+      Hosts hosts = Hosts::as_remembered(ask_system, text_in(fs::path(copy).replace_extension(".hosts")));
+      const ShowPtr show = parse_show(read_text_file(copy), file, &hosts);
+      // Other shows' copies share the folder.
+      const auto keeps_it = [&](Id id) { return notes.place_of(Note::kCopy, show->name_of(id)) == copy; };
+      if (std::ranges::any_of(show->node_order, keeps_it)) copies[entry.last_write_time(unreadable)] = show;
+    });
+  }
+  return copies.empty() ? nullptr : copies.rbegin()->second;
+}
+
+std::string RunningShow::node_name() const { return id_ ? show()->name_of(*id_) : given_name_; }
 
 const NodeConfig* RunningShow::node_in(const Show& show) const {
   if (const NodeConfig* named = lookup_named(show.nodes, given_name_)) return named;
@@ -85,78 +152,71 @@ const NodeConfig* RunningShow::node_in(const Show& show) const {
   return lookup(show.nodes, id_of(given_name_));  // Its first name.
 }
 
-ShowPtr RunningShow::earlier_show() try {
-  const std::string text = read(Note::kCopy);
-  return text.empty() || text == text_ ? nullptr : parse(text);
-} catch (const InputError&) {
-  return nullptr;
+void RunningShow::check_change(const Show& next, std::optional<ShowTime> now) const {
+  const NodeConfig& self = show()->nodes.at(id_.value());
+  check_reload(*show(), next, &self, now);
+  check_secrets(*show(), next, next.nodes.at(self.id));
 }
 
-void RunningShow::hold_dropped_cameras(ShowPtr last) try {
-  const NodeConfig* self = node_in(*last);
-  if (self == nullptr || sources_dropped(*last, *show_, self).empty()) return;
-  check_reload(*last, *show_, self, std::nullopt);
-  text_ = read(Note::kCopy);
-  show_ = std::move(last);
-  is_undecided_ = true;
-} catch (const InputError&) {
-  return;  // No reload leads from that file to this one, so the node has been stopped in order to change.
+bool RunningShow::reload(std::optional<ShowTime> now, const Ask& ask) try {
+  put_off_ = {};
+  Reading next = read_file();
+  check_change(*next.show, now);
+  if (!sources_dropped(*show(), *next.show).empty()) {
+    if (const std::string cause = ask(show(), id_.value(), next.show).refusal; !cause.empty()) {
+      put_off_ = std::move(next);
+      throw InputError(cause);
+    }
+  }
+  take(std::move(next));
+  return true;
+} catch (const InputError& error) {
+  refuse(error.what());
+  return false;
 }
 
-bool RunningShow::reload(const NodeConfig& self, std::optional<ShowTime> now, const JudgeRemoval& judge) {
-  is_undecided_ = false;
-  std::string text;
-  ShowPtr next;
-  try {
-    text = read_text_file(file_);
-    next = parse(text);
-    check_reload(*show_, *next, nullptr, now);
-  } catch (const InputError& error) {
-    save(Note::kRefusal, digest_of(text) + error.what());
-    refuse(error.what());
-    return false;
-  }
-  // This refusal is not noted, since the restart that it asks for must take up the new file.
-  if (const auto cause = restart_cause(*show_, self, *next)) {
-    refuse(*cause);
-    return false;
-  }
-  // Nor is this one, since a restart asks again.
-  if (const std::string cause = judge && !sources_dropped(*show_, *next, &self).empty() ? judge(next) : "";
-      !cause.empty()) {
-    refuse(cause);
-    return false;
-  }
-  text_ = std::move(text);
-  show_ = std::move(next);
+bool RunningShow::follow(std::optional<ShowTime> now) try {
+  Reading next = std::exchange(put_off_, {});
+  check_change(*next.show, now);
+  take(std::move(next));
+  return true;
+} catch (const InputError& error) {
+  refuse(error.what());
+  return false;
+}
+
+void RunningShow::take(Reading next) {
+  running_ = std::move(next);
   refusal_.clear();
   note_started();
-  return true;
 }
 
 void RunningShow::note_refusal(fs::path file, std::string_view node, std::string_view cause) {
-  const RunningShow notes(Unread{}, std::move(file), node);
-  notes.save(Note::kRefusal, digest_of(text_in(notes.file_)).append(cause));
+  RunningShow(Unread{}, std::move(file), node).save(Note::kRefusal, cause);
 }
 
 void RunningShow::adopt_refusal() {
   const std::string note = text_in(place_of(Note::kRefusal, node_name()));
-  const std::size_t cause_at = digest_of("").size();
-  refuse(note.size() > cause_at ? note.substr(cause_at) : "the log of `framelock up` says why");
+  refuse(note.empty() ? "the log of `framelock up` says why" : note);
+  forget(Note::kRefusal);
+}
+
+bool RunningShow::has_started(fs::path file, std::string_view node, pid_t process) {
+  return RunningShow(Unread{}, std::move(file), node).read(Note::kRunning) == std::to_string(process);
+}
+
+bool RunningShow::runs(fs::path file, std::string_view node, std::string_view text) {
+  return RunningShow(Unread{}, std::move(file), node).read(Note::kCopy) == text;
 }
 
 void RunningShow::note_started() {
-  save(Note::kCopy, text_);
-  if (!hosts_.empty()) save(Note::kHosts, std::exchange(hosts_, ""));
+  if (!running_.hosts.empty()) save(Note::kHosts, running_.hosts);
+  save(Note::kCopy, running_.text);
   save(Note::kId, text_of(id_.value()));
-  save(Note::kRunning, "running");
-  if (refusal_.empty()) forget(Note::kRefusal);
+  save(Note::kRunning, std::to_string(getpid()));
 }
 
-void RunningShow::note_stopped() const {
-  forget(Note::kRefusal);
-  forget(Note::kRunning);
-}
+void RunningShow::note_stopped() const { forget(Note::kRunning); }
 
 /// systemd names the one folder where a unit may write. The show's own `stores` may be the line that is
 /// broken.

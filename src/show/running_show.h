@@ -1,11 +1,13 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <functional>
 #include <set>
 
 #include "show/hosts.h"
-#include "show/show.h"
+#include "show/reload.h"
 
 namespace framelock {
 
@@ -13,21 +15,23 @@ namespace framelock {
 /// would refuse cannot keep the node from starting again, or start it at odds with its peers.
 class RunningShow {
  public:
-  /// Starts on the last good copy if the file is bad, if this node refused it and has not been stopped since,
-  /// if it lacks this node and that has crashed, or if `refused_for` gives a cause. Throws an InputError if
-  /// that is needed and there is none. `node` may be a name that the node had before a rename.
-  RunningShow(std::filesystem::path file, std::string_view node, const std::string& refused_for = "",
-              NameService names = ask_system);
+  /// Asks the routers about `next`, as that node of the show `from`.
+  using Ask = std::function<RoutersWord(const ShowPtr& from, Id self, const ShowPtr& next)>;
 
-  const ShowPtr& show() const { return show_; }
+  /// Starts on the last good copy if the file is bad, or `refused_for` gives a cause. It also does if a
+  /// reload would refuse the file, unless the routers run that, or the whole show has been stopped in good
+  /// order. Throws an InputError if there is no copy. `node` may be a name that the node had before a rename.
+  RunningShow(std::filesystem::path file, std::string_view node, ShowTime now, const Ask& ask,
+              const std::string& refused_for = "", NameService names = ask_system);
+
+  const ShowPtr& show() const { return running_.show; }
   /// What the show now calls this node. It is the name that was given, if the show has no such node.
   std::string node_name() const;
   /// Why the file on disk is not the one in use. Empty if it is.
   const std::string& refusal() const { return refusal_; }
 
-  /// Whether it has started on the last good copy only because the file drops cameras, which may be on air.
-  /// The node then reloads at once.
-  bool is_undecided() const { return is_undecided_; }
+  /// A refused show that the node should `follow` to if the routers take it. Null if there is none.
+  const ShowPtr& put_off() const { return put_off_.show; }
 
   /// Whether the node's last process ended without `note_stopped`. Ask before `note_started`.
   bool follows_crash() const { return !read(Note::kRunning).empty(); }
@@ -36,10 +40,16 @@ class RunningShow {
   static void note_refusal(std::filesystem::path file, std::string_view node, std::string_view cause);
   void adopt_refusal();
 
-  /// Says why the cameras that a show lacks must stay, or nothing.
-  using JudgeRemoval = std::function<std::string(const ShowPtr& next)>;
-  /// Returns whether the file has been taken into use. The first arguments are those of `check_reload`.
-  bool reload(const NodeConfig& self, std::optional<ShowTime> now, const JudgeRemoval& judge = {});
+  /// For whoever runs the nodes too: whether that process has come up, and whether a node runs that text.
+  static bool has_started(std::filesystem::path file, std::string_view node, pid_t process);
+  static bool runs(std::filesystem::path file, std::string_view node, std::string_view text);
+  /// The newest copy that a node on this machine keeps of the file. Null if there is none.
+  static ShowPtr last_good(const std::filesystem::path& file);
+
+  /// Returns whether the file has been taken into use. `now` is as for `check_reload`.
+  bool reload(std::optional<ShowTime> now, const Ask& ask);
+  /// Likewise for the show that was put off, once the routers run it.
+  bool follow(std::optional<ShowTime> now);
   /// The node is running on this show, which makes it the last good one.
   void note_started();
   /// The one folder where a node may write, whatever its show file says.
@@ -51,18 +61,33 @@ class RunningShow {
   /// What is kept on disk for the next start.
   enum class Note : std::uint8_t {
     kCopy,     ///< The last good file.
-    kRefusal,  ///< The digest of a refused text, and then the cause.
+    kRefusal,  ///< Why `framelock up` has refused the file.
     kId,       ///< The node's, which outlasts its name.
-    kRunning,  ///< It is left behind by a crash.
+    kRunning,  ///< The process's id. It is left behind by a crash.
     kHosts,    ///< The addresses of its host names.
   };
 
   struct Unread {};
 
+  /// One reading of a show file.
+  struct Reading {
+    std::string text;
+    std::string hosts;  ///< As they were looked up.
+    ShowPtr show;
+  };
+
   RunningShow(Unread /*tag*/, std::filesystem::path file, std::string_view node)
       : file_(std::move(file)), given_name_(node) {}
 
-  ShowPtr parse(const std::string& text);
+  Reading parse(std::string text, Hosts hosts) const;
+  Reading read_file() const;
+  /// It has no show if there is no copy that can be read.
+  Reading read_copy() const;
+  /// Throws an InputError if the node must start on `last`, and not on `next`.
+  void check_start(const Reading& last, const Reading& next, ShowTime now, const Ask& ask);
+  /// Throws an InputError unless this node may go on air from the show that it runs to `next`.
+  void check_change(const Show& next, std::optional<ShowTime> now) const;
+  void take(Reading next);
   const NodeConfig* node_in(const Show& show) const;
   std::filesystem::path place_of(Note note, std::string_view name) const;
   /// The node may next be started under the name that it was given, or under its present one.
@@ -70,20 +95,15 @@ class RunningShow {
   std::string read(Note note) const;
   void save(Note note, std::string_view text) const;
   void forget(Note note) const;
-  /// Null if there is none that can be read, or it is the file that is being started on.
-  ShowPtr earlier_show();
-  void hold_dropped_cameras(ShowPtr last);
   void refuse(std::string_view cause);
 
   std::filesystem::path file_;
   std::string given_name_;
   NameService names_;
-  std::string hosts_;     ///< As looked up since they were last saved.
   std::optional<Id> id_;  ///< Empty until a show is found that has the node.
-  std::string text_;
-  ShowPtr show_;
+  Reading running_;
+  Reading put_off_;
   std::string refusal_;
-  bool is_undecided_ = false;
 };
 
 }  // namespace framelock

@@ -1,7 +1,6 @@
 // Messages: on every path, at most once, and soon after either end restarts.
 #include "link/reassembly.h"
 #include "link/rig.h"
-#include "node/camera_use.h"
 
 namespace framelock {
 namespace {
@@ -173,25 +172,6 @@ TEST_F(Messages, StopWhenAReloadRemovesThePeerAndResumeWhenItIsBack) {
   EXPECT_FALSE(link(kLondon, kMadrid).up);
   node(kLondon).reload(show);
   EXPECT_LE(time_to_deliver(kLondon, kMadrid), 300ms);
-}
-
-TEST(CameraUse, IsNotToldByARouterUntilItHasTakenUpTheFileThatItChose) {
-  Rig rig;
-  BareNode& router = rig.start("london/r3");
-  router.set_undecided(true);
-  rig.start("v1").active = {id_of("london/r3")};
-  const auto is_asked = [&] {
-    rig.send("v1", "london/r3", Topic::kCameraUse, encode(CameraUseMessage{1, CameraUseQuery{}}));
-    rig.world.run_for(1s);
-    return !router.inbox.empty();
-  };
-  bool has_judged = false;
-  router.judge_removal(rig.show, [&](const std::string& /*refusal*/) { has_judged = true; });
-  rig.world.run_for(2s);
-  ASSERT_TRUE(has_judged);
-  EXPECT_FALSE(is_asked());
-  router.set_undecided(false);
-  EXPECT_TRUE(is_asked());
 }
 
 TEST_F(Messages, ADeskGetsAnyNodesStatus) {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { eventually, ROUTERS, Show } from "./show.js";
@@ -56,7 +57,15 @@ describe("a camera that is on air", () => {
     show.start("v1");
     await eventually(async () => (await raising("show_refused")).includes("v1"));
     reload();
-    await eventually(async () => (await raising("show_refused")).length === ROUTERS.length + 2);
+    await eventually(async () => (await raising("show_refused")).length === show.roles.size);
+    await pictureMoves();
+  });
+
+  test("is not removed by a power cut after that refusal", async () => {
+    const ends = [...show.processes.values()].map((child) => child.kill("SIGKILL") && once(child, "exit"));
+    await Promise.all(ends);
+    await show.up();
+    await eventually(async () => (await raising("show_refused")).length === show.roles.size);
     await pictureMoves();
   });
 

@@ -1,5 +1,6 @@
 #include "show/running_show.h"
 
+#include "show/secrets.h"
 #include "show/shows.h"
 #include "support/scratch.h"
 
@@ -13,17 +14,17 @@ class LastGoodFile : public testing::Test {
  protected:
   LastGoodFile() {
     scratch.write("show.toml", first);
-    running.emplace(file, "v1");
+    start("v1");
     running->note_started();
   }
 
   bool reload(const std::string& text) {
     scratch.write("show.toml", text);
-    const NodeConfig self = running->show()->nodes.at(id_of("v1"));
-    return running->reload(self, std::nullopt);
+    return running->reload(std::nullopt, ask);
   }
+  void start(const std::string& node) { running.emplace(file, node, ShowTime(), ask); }
   void restart() {
-    running.emplace(file, "v1");
+    start("v1");
     running->note_started();
   }
   void expect_running(const std::string& text, const std::string& refusal) {
@@ -35,6 +36,10 @@ class LastGoodFile : public testing::Test {
   Scratch scratch;
   std::filesystem::path file = scratch / "show.toml";
   std::string first = three_hub_show();
+  RoutersWord routers_say;
+  RunningShow::Ask ask = [this](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& /*next*/) {
+    return routers_say;
+  };
   std::optional<RunningShow> running;
 };
 
@@ -55,7 +60,7 @@ TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
 TEST_F(LastGoodFile, StandsInAtADeskWhoseNumbersARestartWouldMove) {
   const auto start_desk = [&](const std::string& text) {
     scratch.write("show.toml", text);
-    running.emplace(file, "london/desk");
+    start("london/desk");
     running->note_started();
     running->note_stopped();
   };
@@ -64,17 +69,19 @@ TEST_F(LastGoodFile, StandsInAtADeskWhoseNumbersARestartWouldMove) {
   const std::string five = replaced(lit, "cameras = 4", "cameras = 5");
   start_desk(five);
   expect_running(lit, "v2/cam1 would go from number 4 to 5");
-  start_desk(replaced(five, "desk = {", R"(desk = { numbering.cameras = ["*", "v1/cam5"],)"));
-  expect_running(five, "");
+  const std::string listed = replaced(five, "desk = {", R"(desk = { numbering.cameras = ["*", "v1/cam5"],)");
+  start_desk(listed);
+  expect_running(listed, "");
 }
 
 TEST_F(LastGoodFile, KeepsItsHostsForARestartWhileTheNameServerIsDown) {
   scratch.write("show.toml", replaced(first, "10.1.1.1:7000", "wembley.example:7000"));
-  running.emplace(file, "v1", "",
+  running.emplace(file, "v1", ShowTime(), ask, "",
                   [](const std::string& /*name*/) { return std::vector{*Address::parse_ip("10.1.1.1")}; });
   running->note_started();
   for (int restart = 0; restart < 2; ++restart) {
-    running.emplace(file, "v1", "", [](const std::string& /*name*/) { return std::nullopt; });
+    running.emplace(file, "v1", ShowTime(), ask, "",
+                    [](const std::string& /*name*/) { return std::nullopt; });
     running->note_started();
     expect_running(first, "");
   }
@@ -92,6 +99,78 @@ TEST_F(LastGoodFile, StandsInForAChangeNotAllowedOnAirUntilAPersonStopsTheNode) 
   expect_running(narrower, "");
 }
 
+TEST_F(LastGoodFile, StandsInAfterACrashForAChangeNotAllowedOnAirThatNobodyReloaded) {
+  for (const std::string& other : {first + "[video]\nfps = 25\n", "stores = \"bigger\"\n" + first}) {
+    scratch.write("show.toml", other);
+    restart();
+    expect_running(first, "The new show file is refused");
+  }
+}
+
+TEST_F(LastGoodFile, StandsInAfterAnOrderlyStopWhileTheRoutersAreOnAirOnIt) {
+  scratch.write("show.toml", first + "[network]\nmtu = 1400\n");
+  running->note_stopped();
+  routers_say = {.is_old_on_air = true};
+  restart();
+  expect_running(first, "MTU cannot change on air");
+}
+
+TEST_F(LastGoodFile, GivesWayToAnyFileThatTheRoutersRun) {
+  const std::string narrower = first + "[network]\nmtu = 1400\n";
+  EXPECT_FALSE(reload(narrower));
+  routers_say = {.is_taken = true};
+  restart();
+  expect_running(narrower, "");
+}
+
+TEST_F(LastGoodFile, KeepsACameraWhileTheRoutersAreSilentAndThenFollowsThem) {
+  const std::string fewer = replaced(first, "cameras = 4", "cameras = 3");
+  scratch.write("show.toml", fewer);
+  routers_say = {"they do not say"};
+  for (const bool is_orderly : {false, true}) {
+    if (is_orderly) running->note_stopped();
+    restart();
+    expect_running(first, "they do not say");
+  }
+  ASSERT_TRUE(running->put_off());
+  EXPECT_TRUE(running->follow(std::nullopt));
+  expect_running(fewer, "");
+}
+
+TEST_F(LastGoodFile, IsNeverOneWhoseSecretsAreNotThere) {
+  write_missing_bundles(*running->show());
+  EXPECT_FALSE(reload("secrets = \"secret\"\n" + first));
+  running->note_stopped();
+  restart();
+  expect_running(first, "v1.bundle");
+  EXPECT_EQ(running->show()->secrets, scratch / "secrets");
+}
+
+TEST_F(LastGoodFile, KeepsItsHostsWhenANameGainsASecondAddress) {
+  scratch.write("show.toml", replaced(first, "10.1.1.1:7000", "wembley.example:7000"));
+  std::vector<Address> addresses;
+  for (const char* ip : {"10.1.1.1", "10.1.1.2"}) {
+    addresses.push_back(*Address::parse_ip(ip));
+    running.emplace(file, "v1", ShowTime(), ask, "", [&](const std::string& /*name*/) { return addresses; });
+    running->note_started();
+  }
+  expect_running(first, "has several addresses");
+}
+
+TEST_F(LastGoodFile, TellsWhichProcessHasComeUpOnWhichText) {
+  EXPECT_TRUE(RunningShow::has_started(file, "v1", getpid()));
+  EXPECT_FALSE(RunningShow::has_started(file, "v1", getppid()));
+  routers_say = {"it is on air"};
+  EXPECT_FALSE(reload(replaced(first, "cameras = 4", "cameras = 3")));
+  EXPECT_TRUE(RunningShow::runs(file, "v1", first));
+}
+
+TEST_F(LastGoodFile, CanBeFoundWithoutANodesName) {
+  scratch.write("show.toml", "[[venue");
+  EXPECT_EQ(RunningShow::last_good(file)->digest, running->show()->digest);
+  EXPECT_EQ(RunningShow::last_good(scratch / "other.toml"), nullptr);
+}
+
 TEST_F(LastGoodFile, GivesWayToAFileThatOnlyNeededARestart) {
   const std::string moved = replaced(first, "name = \"v1\"", "name = \"v1\"\nmetrics = \"127.0.0.1:9100\"");
   EXPECT_FALSE(reload(moved));
@@ -105,23 +184,23 @@ TEST_F(LastGoodFile, ARenamedNodeStartsUnderAnyNameThatItHasHad) {
     return replaced(first, "name = \"v1\"", "id = \"v1\"\nname = \"" + name + "\"");
   };
   ASSERT_TRUE(reload(named("lyon")));
-  running.emplace(file, "lyon");
+  start("lyon");
   running->note_started();
   ASSERT_TRUE(reload(named("paris")));
   running->note_stopped();
   for (const char* name : {"v1", "lyon", "paris"}) {
-    running.emplace(file, name);
+    start(name);
     EXPECT_EQ(running->node_name(), "paris");
     expect_running(named("paris"), "");
   }
   scratch.write("show.toml", "[[venue");
   for (const char* name : {"lyon", "paris"}) {
-    running.emplace(file, name);
+    start(name);
     EXPECT_EQ(running->node_name(), "paris");
     expect_running(named("paris"), "show.toml:1");
   }
   scratch.write("fresh.toml", named("paris"));
-  EXPECT_EQ(RunningShow(scratch / "fresh.toml", "v1").node_name(), "paris");
+  EXPECT_EQ(RunningShow(scratch / "fresh.toml", "v1", ShowTime(), ask).node_name(), "paris");
 }
 
 TEST_F(LastGoodFile, StandsInForAFileThatLacksTheNodeUntilAPersonStopsIt) {
@@ -130,15 +209,15 @@ TEST_F(LastGoodFile, StandsInForAFileThatLacksTheNodeUntilAPersonStopsIt) {
   restart();
   expect_running(first, "v1 is no longer in the show");
   running->note_stopped();
-  running.emplace(file, "v1");
+  start("v1");
   expect_running(without, "");
 }
 
 TEST_F(LastGoodFile, BelongsToOneNodeOfOneShow) {
   scratch.write("show.toml", "[[venue");
   scratch.write("other.toml", "[[venue");
-  EXPECT_THROW(RunningShow(file, "v2"), InputError);
-  EXPECT_THROW(RunningShow(scratch / "other.toml", "v1"), InputError);
+  EXPECT_THROW(RunningShow(file, "v2", ShowTime(), ask), InputError);
+  EXPECT_THROW(RunningShow(scratch / "other.toml", "v1", ShowTime(), ask), InputError);
 }
 
 }  // namespace

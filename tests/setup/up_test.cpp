@@ -122,6 +122,23 @@ TEST_F(LiveUp, NodesOfEveryRoleThatDieAfterARefusedReloadStartOnTheLastGoodFile)
   EXPECT_TRUE(can_take("world/out2", "v1/cam4")) << log();
 }
 
+TEST_F(LiveUp, StopsTheGatewayOfADroppedVenueOnlyOnceTheRoutersAgree) {
+  const std::string first = read_text_file(show);
+  const auto gateway_runs = [&] {
+    return !run_command({"ss", "--no-header", "--udp", "--listening", "src", ip + ":9000"}).output.empty();
+  };
+  reload(first + fmt::format("[[venue]]\nname = \"v9\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  ASSERT_TRUE(logs("v9 has started") && can_take("world/out1", "v9/cam1")) << log();
+  reload(first);
+  ASSERT_TRUE(logs("so it cannot be removed yet")) << log();
+  ASSERT_TRUE(can_take("world/out1", "v1/cam1"));
+  EXPECT_TRUE(gateway_runs());
+  EXPECT_TRUE(eventually([&] {
+    up->signal(SIGHUP);
+    return !gateway_runs();
+  })) << log();
+}
+
 TEST_F(LiveUp, ASecondCopyStopsWithTheCauseAndLeavesTheFirstOnAir) {
   const Outcome second = run_command({program, "up", show});
   EXPECT_EQ(second.status, 2);

@@ -130,7 +130,7 @@ TEST(Reload, ARefusalGivesTheLineThatMakesTheChangeAcceptable) {
 
 TEST(Reload, GivesNewStoresToOneRouterAtATime) {
   EXPECT_THAT(verdict(small_show(), "stores = \"bigger\"\n" + small_show(), "v1"),
-              HasSubstr("several routers of world would get new stores"));
+              HasSubstr("world needs two of its routers to run on"));
 }
 
 TEST(Reload, ADelayChangesOnlyFromAFrameToCome) {

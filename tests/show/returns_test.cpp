@@ -54,7 +54,7 @@ TEST(Returns, AReceiverHasNoPartInItsVenuesCameras) {
   const ShowPtr show = parse_show(show_with(fmt::format("{}\n{}", kReceiver, camera), kReturn));
   const NodeConfig& receiver = show->nodes.at(id_of("v1/receiver"));
   EXPECT_THAT(ports_of(*show, receiver), IsEmpty());
-  EXPECT_THAT(sources_dropped(*show, *parse_show(show_with(kReceiver, kReturn)), &receiver), IsEmpty());
+  EXPECT_FALSE(receiver.sends(show->flows.at(id_of("v1/main"))));
 }
 
 TEST(OnAir, IsEveryOutputUntilTheFileNamesOne) {

@@ -6,23 +6,35 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-std::string verdict(Studio& studio, const std::string& node, const ShowPtr& next, bool is_starting = false) {
-  std::optional<std::string> refusal;
-  studio.cluster.machine(id_of(node)).node()->set_undecided(is_starting);
-  studio.cluster.machine(id_of(node)).node()->judge_removal(next, [&](std::string text) {
-    refusal = std::move(text);
-  });
-  studio.world.run_until([&] { return refusal.has_value(); }, 5s);
-  return refusal.value();
+Node& node_of(Studio& studio, const std::string& name) { return *studio.cluster.machine(id_of(name)).node(); }
+
+/// A show that stands for another file, for the test to change.
+std::shared_ptr<Show> edited(const Studio& studio) {
+  const auto next = std::make_shared<Show>(*studio.show);
+  ++next->digest;
+  return next;
+}
+
+std::shared_ptr<Show> without(const Studio& studio, int camera) {
+  const auto next = edited(studio);
+  next->cameras.erase(to(camera).at(kOutput).front());
+  return next;
+}
+
+RoutersWord ask(Studio& studio, const std::string& node, const ShowPtr& next) {
+  std::optional<RoutersWord> word;
+  node_of(studio, node).ask_routers(next, Patience::kBrief, [&](const RoutersWord& said) { word = said; });
+  studio.world.run_until([&] { return word.has_value(); }, 5s);
+  return word.value();
+}
+
+std::string verdict(Studio& studio, const std::string& node, const ShowPtr& next) {
+  return ask(studio, node, next).refusal;
 }
 
 /// What a node makes of a show file that lacks this camera.
-std::string verdict(Studio& studio, const std::string& node, int camera, bool is_starting = false,
-                    bool drops_output = false) {
-  const auto next = std::make_shared<Show>(*studio.show);
-  next->cameras.erase(to(camera).at(kOutput).front());
-  if (drops_output) next->outputs.erase(kOutput);
-  return verdict(studio, node, next, is_starting);
+std::string verdict(Studio& studio, const std::string& node, int camera) {
+  return verdict(studio, node, without(studio, camera));
 }
 
 TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
@@ -32,16 +44,56 @@ TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
   studio.press(Preview{to(3)});
   for (const std::string node : {"v1", "a/r1", "a/r3", "b/desk"}) {
     EXPECT_THAT(verdict(studio, node, 1), StartsWith("v1/cam1 is on air on home/out1")) << node;
-    EXPECT_THAT(verdict(studio, node, 1, true), HasSubstr(R"(give it id = "cam1")"));
+    EXPECT_THAT(verdict(studio, node, 1), HasSubstr(R"(give it id = "cam1")"));
     EXPECT_THAT(verdict(studio, node, 2), StartsWith("v1/cam2 is booked"));
     EXPECT_THAT(verdict(studio, node, 3), StartsWith("v1/cam3 is on preview"));
+  }
+  const auto with_its_output = without(studio, 1);
+  with_its_output->outputs.erase(kOutput);
+  for (const std::string node : {"a/r1", "a/r3", "b/desk"}) {
     EXPECT_EQ(verdict(studio, node, 4), "");
-    EXPECT_EQ(verdict(studio, node, 1, false, true), "");
+    EXPECT_EQ(verdict(studio, node, with_its_output), "");
   }
   studio.press(Cancel{booking.key.id});
   studio.shown(studio.press(Take{to(3)}).frame);
-  EXPECT_EQ(verdict(studio, "v1", 1), "");
-  EXPECT_EQ(verdict(studio, "v1", 2), "");
+  EXPECT_EQ(verdict(studio, "a/r1", 1), "");
+  EXPECT_EQ(verdict(studio, "a/r1", 2), "");
+}
+
+/// Until then a director may still cut to the camera, and the routers may yet refuse the file.
+TEST(CameraRemoval, WaitsAtGatewaysAndReceiversUntilTwoRoutersHaveTakenIt) {
+  Studio studio;
+  const ShowPtr next = without(studio, 4);
+  const ShowPtr renumbered = edited(studio);
+  node_of(studio, "a/r1").reload(renumbered);
+  int followers = 0;
+  for (const std::string node : {"v1", "a/receiver"}) {
+    const RoutersWord word = ask(studio, node, next);
+    EXPECT_THAT(word.refusal, HasSubstr("the routers of home have not taken it yet")) << node;
+    EXPECT_TRUE(word.is_old_on_air);
+    node_of(studio, node).ask_routers(next, Patience::kUntilTaken, [&](const RoutersWord& said) {
+      followers += said.is_taken ? 1 : 0;
+    });
+  }
+  studio.world.run_for(5s);
+  EXPECT_EQ(followers, 0);
+  node_of(studio, "a/r2").reload(renumbered);
+  studio.world.run_for(1s);
+  EXPECT_EQ(followers, 2);
+  for (const std::string node : {"v1", "a/receiver", "a/r3"})
+    EXPECT_TRUE(ask(studio, node, next).is_taken) << node;
+}
+
+TEST(CameraRemoval, CoversAFormatThatABookedCameraWouldLack) {
+  Studio studio;
+  const FrameNumber later = studio.leaving_in(1h);
+  studio.press(Take{to(2), later, later, true});
+  const auto next = edited(studio);
+  const VideoFormat format = VideoFormat::parse("jpeg 640x360");
+  next->outputs.at(kOutput).format = format;
+  next->cameras.at(id_of("v1/cam1")).source = RtpSource{{.format = format}};
+  EXPECT_EQ(verdict(studio, "a/r1", next),
+            "v1/cam2 is booked on home/out1, so their formats cannot differ yet");
 }
 
 TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
@@ -56,7 +108,7 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
                    .action = Take{{{id_of(output), {id_of(source)}}}}});
     studio.world.run_for(1s);
   };
-  const auto next = std::make_shared<Show>(*studio.show);
+  const auto next = edited(studio);
   next->productions.at(away).venues = {id_of("v1")};
   take(id_of("third"), "third/out1", "home/out1");
   take(away, "away/out1", "home/out1");
@@ -74,11 +126,13 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
   EXPECT_EQ(verdict(studio, "a/r2", next), "");
 }
 
-TEST(CameraRemoval, SilentRoutersRefuseAReloadButNotAStart) {
+TEST(CameraRemoval, SilenceIsNoConsent) {
   Studio studio(R"({ at_s = 1, for_s = 60, do = "kill", node = "a" })");
   studio.world.run_for(2s);
-  EXPECT_THAT(verdict(studio, "v1", 4), HasSubstr("the routers of home do not say"));
-  EXPECT_EQ(verdict(studio, "v1", 1, true), "");
+  EXPECT_THAT(verdict(studio, "b/desk", 4), HasSubstr("the routers of home do not say"));
+  const RoutersWord word = ask(studio, "v1", without(studio, 4));
+  EXPECT_THAT(word.refusal, HasSubstr("the routers of home have not"));
+  EXPECT_FALSE(word.is_taken || word.is_old_on_air);
 }
 
 }  // namespace

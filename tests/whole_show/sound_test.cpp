@@ -265,8 +265,10 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
   const auto verdict = [&](const std::string& node, const std::string& sound) {
     const auto next = std::make_shared<Show>(*show);
     next->sounds.erase(id_of(sound));
+    ++next->digest;
     std::optional<std::string> refusal;
-    machine(node).node()->judge_removal(next, [&](std::string text) { refusal = std::move(text); });
+    machine(node).node()->ask_routers(next, Patience::kBrief,
+                                      [&](const RoutersWord& word) { refusal = word.refusal; });
     world.run_until([&] { return refusal.has_value(); }, 5s);
     return refusal.value();
   };
@@ -276,7 +278,7 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
     EXPECT_THAT(verdict(node, "v2/cam1/sound"), HasSubstr("v2/cam1/sound is on air on world/out1")) << node;
   }
   take({kNotNamed, kNotNamed, kNotNamed, kFollow});
-  EXPECT_EQ(verdict("v2", "v2/voice"), "");
+  EXPECT_EQ(verdict("london/r1", "v2/voice"), "");
 }
 
 class WithAFallback : public SoundLevels {

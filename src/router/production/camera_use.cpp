@@ -17,18 +17,15 @@ std::vector<Id> on_levels_in_show(const Show& show, Id id, Sources sources) {
 
 std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query) {
-  const std::set<Id>* dropped = lookup(query.sources, production);
-  if (dropped == nullptr) return {};
   for (const auto& [id, output] : view.outputs) {
-    if (query.outputs.contains(id)) continue;
+    if (query.sources.empty() || query.outputs.contains(id)) continue;
     std::vector<std::pair<const Sources*, std::string_view>> uses;
     for (auto cut = cut_in_force(output.cuts, aired); cut != output.cuts.end(); ++cut)
       uses.emplace_back(&cut->second.cameras, uses.empty() ? "on air" : "booked");
     uses.emplace_back(&output.preview, "on preview");
     for (const auto& [sources, how] : uses) {
       for (const Id source : on_levels_in_show(show, id, *sources)) {
-        if (dropped->contains(source) && show.flows.contains(source))
-          return removal_refusal(show, source, how, show.name_of(id));
+        if (auto refusal = removal_refusal(show, query.sources, production, id, source, how)) return *refusal;
       }
     }
   }

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "plan/findings.h"
+
+namespace framelock {
+
+/// Adds a mistake for each port, store or SDP file that two things on one machine would both use.
+void examine_clashes(const Show& show, Findings& findings);
+
+}  // namespace framelock

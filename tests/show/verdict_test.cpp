@@ -1,0 +1,92 @@
+// Changes that would cost a picture, a booking or a breakaway, though they remove nothing by name.
+#include "show/reload.h"
+#include "show/shows.h"
+
+namespace framelock {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr std::string_view kAccepted = "nothing was refused";
+
+std::string verdict(const std::string& from, const std::string& to) {
+  return refusal([&] { check_reload(*parse_show(from), *parse_show(to), nullptr, std::nullopt); });
+}
+
+DroppedSources dropped(const std::string& from, const std::string& to) {
+  return sources_dropped(*parse_show(from), *parse_show(to));
+}
+
+/// With two real cameras at v1, and an output that has these keys beside one that has none.
+std::string with_output(const std::string& keys) {
+  const std::string cameras = R"(camera = [{ name = "a", rtp = "239.1.1.1:5004", format = "jpeg 640x360" },
+                                           { name = "b", rtp = "239.1.1.2:5004", format = "jpeg 640x360" }])";
+  return replaced(replaced(small_show(), "cameras = 4", cameras), "outputs = 3",
+                  R"(output = [{ name = "any" }, { name = "main", initial = "v1/a", )" + keys + "}]");
+}
+
+const std::string kSent = R"(format = "jpeg 640x360", rtp = { to = "239.2.2.1:5004" })";
+
+TEST(Verdict, OnlyOneOfAProductionsRoutersRestartsAtATime) {
+  const std::string one = replaced(small_show(), "10.2.1.1:", "10.2.1.7:");
+  const std::string two = replaced(one, "10.2.1.2:", "10.2.1.8:");
+  EXPECT_EQ(verdict(small_show(), one), kAccepted);
+  EXPECT_EQ(verdict(one, two), kAccepted);
+  EXPECT_THAT(verdict(small_show(), two), HasSubstr("world needs two of its routers to run on"));
+}
+
+TEST(Verdict, AnOutputLosesACameraWhoseFormatIsNoLongerItsOwn) {
+  const std::string first = with_output(kSent);
+  const std::string larger =
+      replaced(first, R"(2:5004", format = "jpeg 640x360)", R"(2:5004", format = "jpeg 1280x720)");
+  EXPECT_THAT(dropped(first, larger), ElementsAre(Pair(id_of("world/main"), ElementsAre(id_of("v1/b")))));
+  EXPECT_THAT(dropped(larger, first), IsEmpty());
+  EXPECT_THAT(dropped(first, replaced(replaced(larger, "640x360", "1280x720"), "640x360", "1280x720")),
+              IsEmpty());
+}
+
+TEST(Verdict, AnOutputLosesAStillThatLeavesItsFallbacks) {
+  const std::string bars = with_output(kSent + R"(, fallback = "bars")");
+  EXPECT_THAT(dropped(bars, with_output(kSent)),
+              ElementsAre(Pair(id_of("world/main"), ElementsAre(id_of("still/bars")))));
+  EXPECT_THAT(dropped(bars, with_output(kSent + R"(, fallback = ["black", "bars"])")), IsEmpty());
+}
+
+TEST(Verdict, ASoundLevelWithNoAddressKeepsItsNumber) {
+  const auto with = [](const std::string& levels) { return small_show() + "sound = [" + levels + "]"; };
+  const std::string stereo = R"({ format = "L24/48000/2" },)";
+  const std::string mono = R"({ format = "L24/48000/1" },)";
+  EXPECT_THAT(verdict(with(stereo + mono), with(mono + stereo)), HasSubstr("level 1 of world/out"));
+  EXPECT_THAT(verdict(with(stereo), with(mono + stereo)), HasSubstr("would become level 2"));
+  EXPECT_EQ(verdict(with(stereo), with(stereo + mono + stereo)), kAccepted);
+  EXPECT_EQ(verdict(with(stereo + mono), with(mono + mono)), kAccepted);
+}
+
+TEST(Verdict, APairDoesNotEndOnTheTwinWhoseSecretWouldChange) {
+  const auto with = [](const std::string& twin_of, const std::string& rtp) {
+    return replaced(with_output("format = \"jpeg 640x360\", rtp = { to = \"239.2.2.1:5004\", " + rtp + " }"),
+                    R"({ address = "10.2.1.100:7000" })",
+                    R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.99:7000")" + twin_of + "}]");
+  };
+  const std::string pair = with(R"(, twin_of = "receiver")", R"(twin.to = "239.2.2.2:5004")");
+  const std::string first_alone = with("", R"(receiver = "london/receiver")");
+  EXPECT_THAT(verdict(pair, with("", R"(receiver = "london/receiver2")")), HasSubstr("need another secret"));
+  EXPECT_EQ(verdict(pair, first_alone), kAccepted);
+  EXPECT_EQ(verdict(first_alone, pair), kAccepted);
+}
+
+TEST(Verdict, TheDigestCoversWhatOnlyOneNodeActsOn) {
+  const std::string first = with_output(kSent);
+  for (const std::string& other :
+       {replaced(first, "239.2.2.1", "239.2.2.9"),
+        replaced(first, R"(name = "b",)", R"(name = "b", offset_ms = 40,)"),
+        replaced(first, R"(name = "b",)", R"(name = "b", label = "Goal",)"), "as_run_days = 5\n" + first})
+    EXPECT_NE(parse_show(other)->digest, parse_show(first)->digest) << other;
+  EXPECT_EQ(parse_show(first, "/one/show.toml")->digest, parse_show(first, "/other/show.toml")->digest);
+}
+
+}  // namespace
+}  // namespace framelock
