@@ -40,8 +40,9 @@ class Subject {
   MonoTime now_;
   Timebase timebase_{.locked = true};
   Production production_{.delay = 100ms};
-  Member member_{
-      {.random = [] { return 1; }, .batch_for = [](FrameNumber) { return CommandBatch{.lead = 1ms}; }}, {}};
+  Member member_{{.life = {.random = [] { return 1; }},
+                  .batch_for = [](FrameNumber) { return CommandBatch{.lead = 1ms}; }},
+                 {}};
 };
 
 }  // namespace
