@@ -49,8 +49,10 @@ void Productions::on_show(MonoTime now) {
     const int place = place_of(production, self);
     if (place == schedule::kMembers) continue;
     auto& member = members_[id];
-    if (!member)
+    if (!member) {
       member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
+      earlier_routers_.ask(now, id);
+    }
     member->on_show();
     cut_lists_[id] = member->cut_list();
   }
@@ -60,10 +62,7 @@ void Productions::on_show(MonoTime now) {
 void Productions::on_message(MonoTime now, const Message& message) {
   bool good = false;
   if (message.topic == Topic::kSchedule) {
-    good = pass_on<schedule::Report>(members_, message,
-                                     [&](ProductionMember& member, const schedule::Report& report) {
-                                       return member.on_report(now, message.from, report);
-                                     });
+    good = on_report(now, message);
   } else if (message.topic == Topic::kCameraUse) {
     good = answer_camera_use(now, message);
   } else if (message.topic == Topic::kCommand) {
@@ -107,6 +106,20 @@ void Productions::on_message(MonoTime now, const Message& message) {
   if (!good) ++bad_messages_;
 }
 
+bool Productions::on_report(MonoTime now, const Message& message) {
+  const auto report = decode<schedule::Report>(message.body);
+  if (!report) return false;
+  if (!EarlierRouters::is_for_it(*report)) {
+    const auto* member = lookup(members_, report->production);
+    return member != nullptr && (*member)->on_report(now, message.from, *report);
+  }
+  if (earlier_routers_.on_report(now, message.from, *report)) {
+    members_.erase(report->production);
+    on_show(now);
+  }
+  return true;
+}
+
 bool Productions::answer_camera_use(MonoTime now, const Message& message) {
   auto body = decode<CameraUseMessage>(message.body);
   auto* query = body ? std::get_if<CameraUseQuery>(&body->what) : nullptr;
@@ -136,7 +149,7 @@ MonoTime Productions::on_poll(MonoTime now) {
   const auto busy =
       std::ranges::count_if(members_, [](const auto& member) { return member.second->has_commands(); });
   const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
-  MonoTime wake = kNever;
+  MonoTime wake = earlier_routers_.poll(now);
   for (auto& [id, member] : members_) {
     wake = std::min(wake, member->poll(now, slot_bytes));
     if (member->replaced()) {

@@ -7,6 +7,7 @@
 #include "node/node.h"
 #include "router/as_run_log.h"
 #include "router/custodian.h"
+#include "router/earlier_routers.h"
 #include "router/router_plan.h"
 #include "schedule/store.h"
 
@@ -37,6 +38,7 @@ class Productions {
   bool take_changed() { return std::exchange(changed_, false); }
 
  private:
+  bool on_report(MonoTime now, const Message& message);
   bool answer_camera_use(MonoTime now, const Message& message);
 
   Node& node_;
@@ -44,6 +46,7 @@ class Productions {
   schedule::Store& store_;
   AsRunLog as_run_;
   Custodian custodian_;
+  EarlierRouters earlier_routers_{node_, store_};
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;

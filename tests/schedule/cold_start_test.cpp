@@ -33,7 +33,7 @@ Ledger with_booking(Ledger ledger, FrameNumber frame) {
 Opening open(PerMember<Offer> offers, Rate rate = {}, FrameNumber first = kNow) {
   Opening opening = open_generation(offers, kFresh, rate, first);
   for (int turns = 1; turns < kMembers; ++turns) {
-    std::ranges::rotate(offers, offers.begin() + 1);
+    std::rotate(offers.begin(), offers.begin() + 1, offers.end());
     const Opening turned = open_generation(offers, kFresh, rate, first);
     EXPECT_EQ(turned.doubt, opening.doubt);
     EXPECT_EQ(turned.ledger.origin, opening.ledger.origin);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/schedule/fault_injector.h"
@@ -189,8 +190,10 @@ TEST_F(MemberTest, AHungDiskHoldsUpOnlyARouterThatMayHaveReplacedAnother) {
     EXPECT_TRUE(votes_while_disk_2_hangs());
     EXPECT_TRUE(cluster.pressed(take).answered);
   }
+  // Known bug, and expected to fail: see journal/bug-hung-disk-keeps-a-router-out.md.
   replace(0, *process(0)->disk);
-  EXPECT_FALSE(votes_while_disk_2_hangs());
+  const bool a_copy_votes = votes_while_disk_2_hangs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_copy_votes), "a_copy_votes");
   run(1s);
   EXPECT_TRUE(logic(0).votes());
 }
@@ -252,6 +255,28 @@ TEST_F(MemberTest, AReplacedRouterStopsAtOnce) {
   EXPECT_TRUE(old->logic->airable().empty());
   EXPECT_EQ(old->logic->durable(), kNoTick);
   EXPECT_TRUE(fresh->logic->joined());
+}
+
+// Expected to fail: journal/two-disks-cannot-start.md shows why.
+TEST_F(MemberTest, KnownBugOneDeadMachineKeepsAShowDarkAfterAPowerCut) {
+  for (const int member : {0, 1}) replace(member, Stored(*process(member)->disk));
+  run(10s, {0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(on_time(0)), "on_time");
+}
+
+// Expected to fail: journal/bug-two-bad-disks.md shows why.
+TEST_F(MemberTest, KnownBugTwoDisksRolledBackWithinAGenerationLoseATake) {
+  const std::array backups{*process(0)->disk, *process(1)->disk};
+  const std::uint64_t take = press();
+  run(200ms, {0, 1});
+  ASSERT_TRUE(cluster.pressed(take).answered);
+  const PerMember<Offer> offers{{{Ledger::restore(backups[0]).value()},
+                                 {Ledger::restore(backups[1]).value()},
+                                 {Ledger::restore(*process(2)->disk).value()}}};
+  const Opening opening = open_generation(offers, logic(0).roster(), {}, cluster.next_due());
+  const bool is_safe =
+      opening.doubt != Doubt::kNone || opening.ledger.state.answers.contains(cluster.pressed(take).key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_safe), "is_safe");
 }
 
 TEST(Membership, ARestoredShowOutranksWhatFollowedItsBackup) {

@@ -120,5 +120,36 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
   studio.world.tap = {};
 }
 
+TEST(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
+  spdlog::set_level(spdlog::level::off);
+  const drill::Drill drill = drill::parse_drill(R"(
+      video = { mbps = 0.1 }
+      venue = [{ name = "v1", cameras = 1 }]
+      hub = [{ name = "a", routers = 6 }]
+      production = [{ name = "home", outputs = 1 }])");
+  drill::Staging staging{drill};
+  World world{staging.network()};
+  drill::Record record;
+  SimCluster cluster{drill, staging, world, record};
+  world.run_for(2s);
+
+  std::string text = staging.show_text(staging.opening());
+  text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
+  const ShowPtr moved = parse_show(text);
+  const auto router = [](int number) { return id_of(fmt::format("a/r{}", number)); };
+  for (int number = 1; number <= 6; ++number) {
+    cluster.machine(router(number)).kill();
+    cluster.disk(router(number)).crash();
+    if (number > 3) cluster.disk(router(number)).contents = {};
+  }
+  world.run_for(1s);
+  for (int number = 1; number <= 6; ++number)
+    cluster.machine(router(number)).start<Router>(moved, cluster.disk(router(number)));
+  world.run_for(5s);
+  Machine& machine = cluster.machine(router(4));
+  EXPECT_THAT(machine.node()->status(machine.now()).alarms,
+              testing::Contains(testing::Field(&Alarm::text, HasSubstr("has been on other routers"))));
+}
+
 }  // namespace
 }  // namespace framelock::sim

@@ -45,8 +45,10 @@ void Cluster::pass(Duration span, bool show_time_too) {
 
 Life Cluster::life_on(const Disk& disk) {
   if (std::ranges::count(disks_, disk) == 0) disks_.push_back(disk);
+  const auto index = static_cast<LockId>(std::ranges::find(disks_, disk) - disks_.begin());
+  constexpr LockId kScatter = 2'654'435'761;  // Odd, so that no two meet. A later disk may sort either way.
   Life life{.random = [this] { return chance_.below(UINT32_MAX); },
-            .lock = static_cast<LockId>(std::ranges::find(disks_, disk) - disks_.begin() + 1)};
+            .lock = (index + 1) * kScatter % kLockIds};
   if (const auto error = setup_.host_clock_error) {
     const ShowTime wall = show_time_ + std::chrono::round<Duration>(*error * (2 * chance_.share() - 1));
     life.began = static_cast<std::uint64_t>(wall.time_since_epoch() / 1s);

@@ -10,7 +10,7 @@ namespace {
 //   AB    they talk and save, while show time stands still
 //   AB+   they also close slots, with commands in them
 //   AB?   the ledgers that A sends are lost
-//   AB~   no save finishes             AB.  none of B's does
+//   AB~   no save finishes             AB.  as AB+, but none of B's does
 //   !A    restarts                      -a   dies
 //   0A    starts on an empty disk       ^A   starts on the member's first disk
 //   *A    takes a long lead             >A   its clock jumps ahead
@@ -74,7 +74,7 @@ class Story {
   }
 
   void talk(const std::vector<ProcessPtr>& cast, char manner) {
-    const bool committing = manner == '+';
+    const bool committing = manner == '+' || manner == '.';
     Hitch hitch = Hitch::kNone;
     if (manner == '?') hitch = Hitch::kFirstsLedgersLost;
     if (manner == '~') hitch = Hitch::kDisksStalled;
