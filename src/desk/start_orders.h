@@ -9,15 +9,17 @@ class StartOrders {
  public:
   explicit StartOrders(Node& node) : node_(node) {}
 
-  void give(MonoTime now, Id production) { orders_[production] = {now, now + kLife}; }
+  void give(MonoTime now, Id production) { orders_[production] = {now, now}; }
 
   MonoTime poll(MonoTime now, const Latest<Views>& shared) {
     if (orders_.empty()) return kNever;
     const auto views = shared.get();
     std::erase_if(orders_, [&](const auto& order) {
       const Watched* watched = lookup(*views, order.first);
-      return now >= order.second.until || !node_.show().productions.contains(order.first) ||
-             (watched != nullptr && watched->live);
+      const Duration age = now - order.second.given;
+      return age >= kLife || !node_.show().productions.contains(order.first) ||
+             (age > kWatchLife && watched != nullptr &&
+              watched->live);  // A view is live a while after its routers.
     });
     for (auto& [production, order] : orders_) {
       if (now < order.due) continue;
@@ -34,7 +36,7 @@ class StartOrders {
 
   struct Repeating {
     MonoTime due;
-    MonoTime until;
+    MonoTime given;
   };
 
   Node& node_;
