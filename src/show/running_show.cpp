@@ -144,11 +144,14 @@ ShowPtr RunningShow::last_good(const fs::path& file) {
 std::string RunningShow::node_name() const { return id_ ? show()->name_of(*id_) : given_name_; }
 
 const NodeConfig* RunningShow::node_in(const Show& show) const {
-  if (const NodeConfig* named = lookup_named(show.nodes, given_name_)) return named;
+  const NodeConfig* named = lookup_named(show.nodes, given_name_);
   const std::string last_id = read(Note::kId);
   for (const auto& [id, node] : show.nodes) {
-    if (text_of(id) == last_id) return &node;
+    if (text_of(id) != last_id) continue;
+    // Its name may have passed to another node, whose bundle is on that one's machine.
+    if (named == nullptr || (!has_bundle(show, *named) && has_bundle(show, node))) return &node;
   }
+  if (named != nullptr) return named;
   return lookup(show.nodes, id_of(given_name_));  // Its first name.
 }
 

@@ -203,6 +203,15 @@ TEST_F(LastGoodFile, ARenamedNodeStartsUnderAnyNameThatItHasHad) {
   EXPECT_EQ(RunningShow(scratch / "fresh.toml", "v1", ShowTime(), ask).node_name(), "paris");
 }
 
+TEST_F(LastGoodFile, ARenamedNodeStaysItselfWhenAnotherGetsItsOldName) {
+  write_missing_bundles(*running->show());
+  const std::string lyon = replaced(first, "name = \"v1\"", "id = \"v1\"\nname = \"lyon\"");
+  ASSERT_TRUE(reload(lyon));
+  ASSERT_TRUE(reload(lyon + replaced(venue_text(3, 1), "name = \"v3\"", "id = \"v3\"\nname = \"v1\"")));
+  restart();
+  EXPECT_EQ(running->node_name(), "lyon");
+}
+
 TEST_F(LastGoodFile, StandsInForAFileThatLacksTheNodeUntilAPersonStopsIt) {
   const std::string without = replaced(first, "name = \"v1\"", "name = \"lyon\"");
   scratch.write("show.toml", without);
