@@ -161,9 +161,9 @@ void add_take(CLI::App& app) {
   add_lock(app, "lock", "Keep other operators off an output");
   add_lock(app, "unlock", "Open an output to other operators again");
 
-  Request& start = add_request(
-      app, "start", "Start a production from its one remaining disk, at the alarm start_needs_order",
-      "/v1/starts", "ordered: `framelock status` shows when it is live");
+  Request& start =
+      add_request(app, "start", "Start a production, and lose what the alarm start_needs_order says",
+                  "/v1/starts", "ordered: `framelock status` shows when it is live");
   start.is_dated = false;
   start.add_field<std::string>("production", "/production", "Such as world")->required();
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/store_keys.h"
 #include "schedule/cold_start.h"
 #include "wire/codec.h"
 
@@ -12,6 +13,16 @@ using schedule::Custody;
 
 /// Stands where a production's id would. Its snapshot is a list of them.
 Id list_key() { return id_of("productions of the last show file"); }
+
+/// A migration can give its production's key only to a schedule that the show file names. One that it passed
+/// over counts as removed, so that a mistake in that file loses no booking.
+void find_in_older_format(schedule::Store& store, const Production& production, Rate rate) {
+  const Id id = id_of(production.name);
+  schedule::Stored old = store.load(old_store_key(production.name, rate));
+  if (old.snapshot.empty() || store.load(id) != schedule::Stored{}) return;
+  old.custody = Custody::kRemoved;
+  store.save(id, old.whole(), [] {});
+}
 
 }  // namespace
 
@@ -37,6 +48,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
   std::set<Id> productions;
   for (const auto& [id, production] : show.productions) {
     productions.insert(id);
+    if (!productions_.contains(id)) find_in_older_format(store_, production, show.rate);
     if (std::ranges::count(production.routers, self_) == 0) {
       store_.set_custody(id, Custody::kElsewhere);
     } else if (drops_bookings && !productions_.contains(id)) {

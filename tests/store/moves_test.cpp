@@ -4,6 +4,7 @@
 #include "io/store.h"
 #include "io/store_moves.h"
 #include "router/custodian.h"
+#include "schedule/ledger.h"
 #include "support/scratch.h"
 
 namespace framelock::schedule {
@@ -70,6 +71,17 @@ TEST_F(Moves, AScheduleThatLeavesTheShowStaysOnTheDisk) {
   show.productions.clear();
   EXPECT_EQ(start("store"), Custody::kRemoved);
   EXPECT_EQ(store->load(kProduction).snapshot, Buffer{1});
+}
+
+TEST_F(Moves, AScheduleThatTheShowLackedAtTheUpgradeIsStillThere) {
+  std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-d6471da", scratch / "store");
+  show.rate = {25, 1};
+  show.productions.clear();
+  start("store");
+  show.productions[kProduction].name = "p";
+  show.productions[kProduction].routers = {kRouter};
+  EXPECT_EQ(start("store"), Custody::kRemoved);
+  EXPECT_EQ(Ledger::restore(store->load(kProduction)).value().state.outputs.size(), 3);
 }
 
 TEST_F(Moves, OnlyARestartInPlaceHasTheSameLock) {
