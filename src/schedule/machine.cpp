@@ -61,12 +61,37 @@ bool lists(const Changes& declared, Id id, const OutputState& output) {
   return initial != nullptr && initial->size() - sound_levels_in(*initial) == output.layers();
 }
 
+/// A member that has never had the output may only be waiting for its reload, and says nothing against it.
+bool drops(int member, const Changes& declared, Id id, const OutputState& output) {
+  return !lists(declared, id, output) &&
+         (output.listed.at(member) || output.dropped.at(member) || declared.contains(id));
+}
+
+void end_outputs(ScheduleState& state) {
+  std::erase_if(state.outputs, [&](const auto& entry) {
+    const OutputState& output = entry.second;
+    if (std::ranges::count(output.listed, true) > 0 && std::ranges::count(output.dropped, true) < 2)
+      return false;
+    for (std::size_t member = 0; member < output.listed.size(); ++member) {
+      if (output.listed.at(member)) state.outlived.emplace(member, entry.first);
+    }
+    return true;
+  });
+}
+
 void declare(ScheduleState& state, FrameNumber tick, int member, const Declaration& declaration) {
   if (is_supported(declaration.rate)) state.rate = declaration.rate;
-  for (auto& [id, output] : state.outputs) output.listed.at(member) = lists(declaration.outputs, id, output);
-  std::erase_if(state.outputs,
-                [](const auto& output) { return output.second.listed == std::array<bool, 3>{}; });
+  std::erase_if(state.outlived, [&](const auto& entry) {
+    return entry.first == member && !declaration.outputs.contains(entry.second);
+  });
+  for (auto& [id, output] : state.outputs) {
+    output.dropped.at(member) = drops(member, declaration.outputs, id, output);
+    output.listed.at(member) = lists(declaration.outputs, id, output);
+    if (output.listed.at(member)) state.outlived.erase({member, id});
+  }
+  end_outputs(state);
   for (const auto& [id, initial] : declaration.outputs) {
+    if (state.outlived.contains({member, id})) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
     OutputState& output = entry->second;
     if (is_new) std::ranges::remove_copy(initial, std::back_inserter(output.cuts[0].cameras), kFollow);
@@ -186,12 +211,19 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
 }
 
 bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs) {
-  return std::ranges::any_of(outputs,
-                             [&](const auto& output) { return !state.outputs.contains(output.first); }) ||
+  const auto is_new = [&](const auto& output) {
+    return !state.outputs.contains(output.first) && !state.outlived.contains({member, output.first});
+  };
+  return std::ranges::any_of(outputs, is_new) ||
+         std::ranges::any_of(
+             state.outlived,
+             [&](const auto& entry) { return entry.first == member && !outputs.contains(entry.second); }) ||
          std::ranges::any_of(state.outputs, [&](const auto& output) {
            const auto& [id, held] = output;
            const bool is_listed = lists(outputs, id, held);
-           return held.listed.at(member) != is_listed || (is_listed && outputs.at(id).size() > held.levels());
+           return held.listed.at(member) != is_listed ||
+                  held.dropped.at(member) != drops(member, outputs, id, held) ||
+                  (is_listed && outputs.at(id).size() > held.levels());
          });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "schedule/command.h"
 
@@ -80,11 +81,13 @@ struct OutputState {
   std::string locked_by;            ///< An operator's name, or empty.
   std::map<std::uint64_t, LastTake> last_takes;  ///< By `hash_of_sender` and by Order::connection.
   FrameNumber warm_from = 0;                     ///< When its initial cameras began to arrive.
-  std::array<bool, 3> listed{};  ///< By which members' show files. It goes when the last of them drops it.
+  std::array<bool, 3> listed{};                  ///< By which members' show files.
   FrameNumber first_frame =
       0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;  ///< The most that any member has declared.
   LastPresses pressed;
+  /// By which members, or given other layers. It ends when two have dropped it, or none lists it.
+  std::array<bool, 3> dropped{};
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
@@ -115,6 +118,8 @@ struct ScheduleState {
   Rate rate;  ///< As last declared. It turns the limits into numbers of frames.
   Leases leases;
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
+  /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
+  std::set<std::pair<std::uint8_t, Id>> outlived;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -86,6 +86,7 @@ void ProductionMember::on_show() {
   usual_hops_ = schedule::usual_hops(show, *production_);
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
+  cut_list_expires_ = 0;
   outputs_.clear();
   for (const Id output : production_->outputs) outputs_[output] = initial_sources(show.outputs.at(output));
 }
@@ -222,6 +223,9 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 
   std::map<Id, OutputCuts> outputs;
   for (const auto& [id, output] : state.outputs) {
+    // With other layers, this router's file has another output of the same name.
+    const Output* own = lookup(node_.show().outputs, id);
+    if (own != nullptr && own->initial.size() != output.layers()) continue;
     OutputCuts& cut_list = outputs[id];
     cut_list.first_frame = output.first_frame;
     for (auto cut = cut_in_force(output.cuts, cut_list_.first); cut != output.cuts.end(); ++cut) {
