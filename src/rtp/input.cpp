@@ -51,7 +51,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
                     std::size_t leg) {
   now_ = now;
   if (timebase.lock != timebase_.lock) {
-    for (auto& [sender, feed] : feeds_) feed->numberer = new_numberer();
+    feeds_.clear();  // All that they have learnt is dated in the old time.
     last_frame_ = 0;
   }
   timebase_ = timebase;

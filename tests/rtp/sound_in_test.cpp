@@ -337,6 +337,23 @@ TEST(FreeSound, FollowsAJumpInItsTimestampsAndAPause) {
   EXPECT_NEAR(level_at(samples, kStereo, 0), tone(gateway.instant(frame, 0)), 0.15);
 }
 
+TEST(FreeSound, IsBackWithinHalfASecondOfANewShowTime) {
+  for (const Duration step : {-1h, 1h}) {
+    Microphone microphone{.first = 5, .signal = tone};
+    SoundGateway gateway(kStereo, Timing::kArrival);
+    gateway.listen(microphone, 2s);
+    gateway.frames.clear();
+    gateway.timebase.show_origin += step;
+    ++gateway.timebase.lock;
+    while (gateway.timebase.show(gateway.now) < kKickOff + step + 4s) {
+      const Datagram datagram = microphone.next();
+      gateway.receive(datagram.sent + step, datagram.bytes);
+    }
+    EXPECT_GE(gateway.frames.size(), 75) << to_seconds(step);
+    EXPECT_THAT(gateway.alarms(), IsEmpty());
+  }
+}
+
 TEST(FreeSound, IsBackWithinHalfASecondOfAPause) {
   for (const Duration pause : {80ms, 300ms, 480ms, 900ms, 1500ms, 6000ms}) {
     for (const bool is_counted : {true, false}) {
