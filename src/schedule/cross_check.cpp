@@ -33,13 +33,14 @@ void CrossCheck::hear(int peer, FrameNumber tick, std::uint32_t checksum) {
   }
 }
 
-void CrossCheck::compare(Comparison& peer, FrameNumber tick, std::uint32_t checksum) const {
+void CrossCheck::compare(Comparison& peer, FrameNumber tick, std::uint32_t checksum) {
   const auto held =
       std::ranges::lower_bound(history_, tick, {}, [](const Held& each) { return each.ticks.last; });
   if (tick <= peer.compared || held == history_.end() || !held->ticks.contains(tick)) return;
   peer.compared = tick;
   if (held->checksum == checksum) {
     peer.differs_since.reset();
+    agreed_ = std::max(agreed_, tick);
   } else if (!peer.differs_since) {
     peer.differs_since = tick;
   }

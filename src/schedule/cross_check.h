@@ -21,6 +21,8 @@ class CrossCheck {
   void hear(int peer, FrameNumber tick, std::uint32_t checksum);
   void forget(int peer) { peers_[peer] = {}; }
 
+  /// The last tick after which a peer has had the same state.
+  FrameNumber agreed() const { return agreed_; }
   /// It differs from both peers.
   bool is_outvoted() const;
   /// It differs from `peer`, and the third router has not agreed with it since.
@@ -38,11 +40,12 @@ class CrossCheck {
     std::optional<FrameNumber> differs_since;
   };
 
-  void compare(Comparison& peer, FrameNumber tick, std::uint32_t checksum) const;
+  void compare(Comparison& peer, FrameNumber tick, std::uint32_t checksum);
 
   int self_;
   std::deque<Held> history_;
   PerMember<Comparison> peers_;
+  FrameNumber agreed_ = kNoTick;
 };
 
 }  // namespace framelock::schedule

@@ -136,7 +136,7 @@ bool Member::finds_dispute(MonoTime now, const Conditions& conditions) const {
 FrameNumber Member::durable() const {
   invariant(!joined() || archive_.saved_twice() <= ledger_.next,
             "no answer is released before its tick is committed");
-  return trusted() ? std::max(archive_.saved_twice() - 1, kNoTick) : kNoTick;
+  return trusted() ? std::clamp(archive_.saved_twice() - 1, kNoTick, cross_check_.agreed()) : kNoTick;
 }
 
 /// If the direct link has failed, the third router passes it on with its vote.

@@ -54,6 +54,8 @@ class Divergence : public testing::Test {
         const bool airs = members[member]->airable().contains(due());
         off_air[member] |= !airs;
         aired_wrong |= airs && camera(member, due()) == kWrong;
+        answered_wrong |=
+            camera(member) == kWrong && members[member]->durable() >= members[member]->state().changed;
       }
     }
   }
@@ -93,6 +95,7 @@ class Divergence : public testing::Test {
   PerMember<bool> cut_off{};
   PerMember<bool> off_air{};
   bool aired_wrong = false;
+  bool answered_wrong = false;
 };
 
 TEST_F(Divergence, TheOddOneOutLeavesTheAirAndRejoinsWhileTheOthersCarryOn) {
@@ -104,6 +107,15 @@ TEST_F(Divergence, TheOddOneOutLeavesTheAirAndRejoinsWhileTheOthersCarryOn) {
     EXPECT_TRUE(is_well(member));
     EXPECT_EQ(members[member]->counters().divergences, member == 1 ? 1 : 0);
   }
+}
+
+TEST_F(Divergence, TheOddOneOutGivesNoAnswerWhileTheThirdsWordIsOnItsWay) {
+  spoil = change_camera;
+  take();
+  while (camera(1) != kWrong) run(2ms);
+  cut_off[2] = true;
+  run(200ms);
+  EXPECT_FALSE(answered_wrong);
 }
 
 TEST_F(Divergence, TwoThatDifferAirAndAnswerNothingUntilTheThirdSaysWhichIsRight) {
