@@ -3,11 +3,11 @@
 namespace framelock {
 namespace {
 
-std::vector<Id> outputs_of(const Production& production, const Command& command) {
+std::vector<Id> outputs_of(const Command& command) {
   if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
   std::vector<Id> outputs;
   for (const auto& change : changes_of(command)) outputs.push_back(change.first);
-  return outputs.empty() ? production.outputs : outputs;
+  return outputs;
 }
 
 }  // namespace
@@ -15,16 +15,26 @@ std::vector<Id> outputs_of(const Production& production, const Command& command)
 void CommandOrder::add(const Production& production, const Command& command) {
   const Order& order = command.order;
   auto& places = places_[order.turn];
-  const auto line_up = [&](const LineName& name, const Place& place) {
-    places.emplace_back(name, place);
-    // One that comes after its sender's higher number holds up no other.
-    if (std::set<Place>& line = lines_[name]; line.empty() || *line.rbegin() < place) line.insert(place);
+  const auto line_up = [&](std::uint64_t source, const Place& place) {
+    const auto join = [&](Id id) {
+      places.emplace_back(LineName{source, id}, place);
+      // One that comes after its sender's higher number holds up no other.
+      if (std::set<Place>& line = lines_[{source, id}]; line.empty() || *line.rbegin() < place)
+        line.insert(place);
+    };
+    const auto wait_behind = [&](Id id) {
+      if (lines_.contains({source, id})) places.emplace_back(LineName{source, id}, place);
+    };
+    if (is_cancel(command)) {
+      join(production.id);
+      std::ranges::for_each(production.outputs, wait_behind);
+    } else {
+      wait_behind(production.id);
+      std::ranges::for_each(outputs_of(command), join);
+    }
   };
-  const std::uint64_t sender = hash_of_sender(command.id.sender);
-  for (const Id output : outputs_of(production, command)) {
-    line_up({sender, output}, {command.id.sequence, order.turn});
-    if (order.connection != 0) line_up({order.connection, output}, {0, order.turn});
-  }
+  line_up(hash_of_sender(command.id.sender), {command.id.sequence, order.turn});
+  if (order.connection != 0) line_up(order.connection, {0, order.turn});
 }
 
 void CommandOrder::remove(std::uint64_t turn) {

@@ -19,7 +19,8 @@ class CommandOrder {
   std::vector<std::uint64_t> waited_for_by(std::uint64_t turn) const;
 
  private:
-  using LineName = std::pair<std::uint64_t, Id>;  ///< A connection or a sender's hash, and an output.
+  /// A connection or a sender's hash, and an output. Cancels have a line under their production's id.
+  using LineName = std::pair<std::uint64_t, Id>;
   /// A sequence number, which is zero in a connection's line, and a turn. Both rise along a line.
   using Place = std::pair<std::uint64_t, std::uint64_t>;
 

@@ -99,6 +99,7 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   const std::uint64_t turn = command.order.turn;
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
+  command.order.after = order_.waited_for_by(turn);
   InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
                                          kFirstRetry, std::move(done),    std::move(token_hash)};
   send(now, flight);
@@ -164,7 +165,8 @@ std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {
   for (std::size_t weight = 0; !wanted.empty() && weight < kMostInTrain;) {
     InFlight& each = in_flight_.at(wanted.extract(std::prev(wanted.end())).value());
     Order& order = each.command.order;
-    order.after = order_.waited_for_by(order.turn);
+    if (!std::ranges::all_of(order.after, [&](std::uint64_t turn) { return in_flight_.contains(turn); }))
+      order.after = order_.waited_for_by(order.turn);
     wanted.insert(order.after.begin(), order.after.end());
     weight += weight_of(each.command);
     train.insert(train.begin(), &each);

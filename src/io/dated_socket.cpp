@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <cstring>
+
 #include "io/descriptor.h"
 
 namespace framelock {
@@ -9,6 +11,10 @@ namespace {
 
 /// Bytes are dated up to this much too early.
 constexpr Duration kLookPeriod = 20ms;
+/// The kernel counts time in ticks of up to this long.
+constexpr Duration kKernelTick = 10ms;
+/// Where `tcpi_data_segs_in` is in the kernel's `tcp_info`. The C library's ends before it.
+constexpr std::size_t kDataSegmentsAt = 152;
 
 /// Until something is sent on it, the kernel counts a connection's silence from its handshake. That covers
 /// its time in the accept queue.
@@ -21,6 +27,28 @@ ArrivedAt opening_of(Tcp::socket& socket) {
 }
 
 }  // namespace
+
+DatedSocket::Segments DatedSocket::segments() {
+  const ArrivedAt now = ArrivedAt::clock::now();
+  std::array<std::byte, std::max(sizeof(tcp_info), kDataSegmentsAt + sizeof Segments::count)> bytes{};
+  socklen_t size = bytes.size();
+  // It fails on a socket that has been closed, and so will the read.
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, bytes.data(), &size);
+  tcp_info info{};
+  std::memcpy(&info, bytes.data(), sizeof info);
+  Segments segments{.last = now - std::chrono::milliseconds(info.tcpi_last_data_recv) - kKernelTick};
+  std::memcpy(&segments.count, &bytes[kDataSegmentsAt], sizeof segments.count);
+  return segments;
+}
+
+void DatedSocket::date(ArrivedAt before, const Segments& segments, std::size_t bytes, bool left_none) {
+  arrived_ = backlog_->note_read(bytes);
+  // The kernel's stamp is of the newest segment, so it holds if only one was waiting.
+  if (segments.count == segments_read_ + 1) arrived_ = std::max(arrived_, segments.last);
+  if (!left_none) return;
+  backlog_->note_look(before, 0);
+  segments_read_ = segments.count;
+}
 
 std::shared_ptr<Backlog> BacklogWatch::add(Tcp::socket& socket) {
   socket.non_blocking(true);

@@ -57,6 +57,16 @@ class DatedSocket {
   }
 
  private:
+  /// What the kernel knows of the segments with data that have come.
+  struct Segments {
+    std::uint32_t count = 0;
+    ArrivedAt last;  ///< At the earliest.
+  };
+
+  Segments segments();
+  /// Dates a read that began at `before`, after `segments` had come.
+  void date(ArrivedAt before, const Segments& segments, std::size_t bytes, bool left_none);
+
   /// It waits and then reads, so that no look can fall between a read and its dating.
   template <class Buffers>
   struct Read {
@@ -72,10 +82,10 @@ class DatedSocket {
     template <class Self>
     void operator()(Self& self, boost::system::error_code error) {
       const ArrivedAt before = ArrivedAt::clock::now();
+      const Segments segments = from->segments();
       const std::size_t count = error ? 0 : from->socket_.read_some(buffers, error);
       if (error == asio::error::would_block) return (*this)(self);
-      if (!error) from->arrived_ = from->backlog_->note_read(count);
-      if (!error && count < asio::buffer_size(buffers)) from->backlog_->note_look(before, 0);
+      if (!error) from->date(before, segments, count, count < asio::buffer_size(buffers));
       self.complete(error, count);
     }
     template <class Self>
@@ -87,6 +97,7 @@ class DatedSocket {
   Tcp::socket socket_;
   std::shared_ptr<Backlog> backlog_;
   ArrivedAt arrived_;
+  std::uint32_t segments_read_ = 0;  ///< At least so many have been read whole.
 };
 
 }  // namespace framelock

@@ -58,7 +58,14 @@ bool takes_preview(const Command& command) {
          std::ranges::any_of(take->changes, [](const auto& change) { return change.second.empty(); });
 }
 
-std::size_t weight_of(const Command& command) { return 8 + changes_of(command).size(); }
+bool is_cancel(const Command& command) {
+  return std::holds_alternative<Cancel>(command.action) || std::holds_alternative<CancelAt>(command.action);
+}
+
+std::size_t weight_of(const Command& command) {
+  // A cancel is sought on every output.
+  return 8 + (is_cancel(command) ? 24 : changes_of(command).size());
+}
 
 std::string_view to_string(Result result) {
   return result == Result::kAck ? "ack" : result == Result::kRefused ? "refused" : "unknown";

@@ -109,6 +109,7 @@ bool is_well_formed(const Command& command);
 /// Empty unless it is a take or a preview.
 const Changes& changes_of(const Command& command);
 bool takes_preview(const Command& command);
+bool is_cancel(const Command& command);
 /// What it costs to carry and to judge, in units of one output.
 std::size_t weight_of(const Command& command);
 

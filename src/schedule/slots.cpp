@@ -1,6 +1,7 @@
 #include "schedule/slots.h"
 
 #include "time/invariant.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
@@ -54,7 +55,8 @@ void Slots::hear(int peer, const Report& report) {
         gave_up_on_us_[peer] = std::max(gave_up_on_us_[peer], ticks.last);
       change(owner, ticks, [&](Slot& slot) {
         if (run.stance.names_batch() && !slot.batch) {
-          if (run.batch.empty()) return;
+          // One that it cannot read gets no vote, so a router that sends nonsense only loses its slot.
+          if (run.batch.empty() || (!run.stance.is_decided() && !decode<CommandBatch>(run.batch))) return;
           slot.batch = std::make_shared<const Buffer>(run.batch);
         }
         slot.hear(peer, run.stance);

@@ -62,6 +62,13 @@ TEST_F(InFlight, ACancelFollowsItsBookingUnderAnySender) {
   EXPECT_FALSE(output().cuts.contains(frame));
 }
 
+TEST_F(InFlight, ABookingFollowsTheCancelThatFreesItsFrame) {
+  const FrameNumber frame = studio.leaving_in(1min);
+  studio.press(Take{to(2), frame, frame, true});
+  send_across_a_loss(CancelAt{frame}, Take{to(3), frame, frame, true}, "anna/api");
+  EXPECT_EQ(output().cuts.at(frame).cameras, to(3).at(kOutput));
+}
+
 TEST_F(InFlight, ATakeOfThePreviewFollowsAnotherSendersPreview) {
   send(Preview{to(3)}, "anna/z");
   send(Take{{{kOutput, {}}}}, "anna/a");
@@ -231,6 +238,16 @@ TEST_F(InFlight, AFloodOfWideSalvosIsSentAboutOnce) {
   const double alone = cost_of(5, 300ms);
   EXPECT_LT(cost_of(200, 1ms), 3 * alone);
   EXPECT_THAT(answers, Each(Field(&Answer::result, testing::Ne(Result::kUnknown))));
+}
+
+TEST_F(InFlight, AFloodHoldsUpNoOtherOperator) {
+  for (int count = 0; count < 4000; ++count) send(CancelAt{count});
+  studio.world.run_for(300ms);
+  const ShowTime pressed = studio.world.now();
+  EXPECT_EQ(studio.press(Take{to(1)}, "ben").result, Result::kAck);
+  EXPECT_LT(studio.world.now() - pressed, 200ms);
+  studio.world.run_for(4s);
+  EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kNoSuchBooking)));
 }
 
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {

@@ -34,15 +34,18 @@ Changes any_cameras(const Show& show, const Production& production) {
 }
 
 /// A cancel leaves earlier cameras on air, and a preview may change before its take is decided.
-bool needs_unnamed_cameras(const Command& command) {
-  return std::holds_alternative<Cancel>(command.action) || std::holds_alternative<CancelAt>(command.action) ||
-         takes_preview(command);
-}
+bool needs_unnamed_cameras(const Command& command) { return is_cancel(command) || takes_preview(command); }
 
 /// A retry, whose answer is known or has been forgotten, asks nothing of any venue.
 bool is_new_take(const ScheduleState& state, const CommandKey& key, const Command& command) {
   return std::holds_alternative<Take>(command.action) &&
          first_answer(state, key, command.pressed) == nullptr && command.pressed >= state.remembers;
+}
+
+/// Such a take will be refused, so it needs no camera.
+bool has_lapsed(const Command& command, FrameNumber committed) {
+  const auto* take = std::get_if<Take>(&command.action);
+  return take != nullptr && take->not_after <= committed;
 }
 
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
@@ -86,19 +89,21 @@ PendingCommands::Pending* PendingCommands::find_or_add(MonoTime now, const Comma
 }
 
 void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
-  if (frame >= pending.soonest_cold) return;
+  if (frame >= pending.soonest_cold || has_lapsed(pending.command, member_.committed())) return;
   pending.soonest_cold = frame;
   standby_changed_ = true;
 }
 
 std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, const Production& production) {
-  std::vector<Pending*> line;
+  std::vector<std::pair<std::size_t, Pending*>> ready;  // Each with the weight of its operator's up to it.
+  std::map<std::string_view, std::size_t> weights;      // By operator.
   std::set<std::uint64_t> passed;  // Decided, if only as a retry, and so is all before them.
-  std::set<std::uint64_t> ahead;   // On offer, or in the line.
+  std::set<std::uint64_t> ahead;   // On offer, or ready.
   const ShowTime time = node_.timebase().show(now);
-  std::size_t weight = 0;
-  for (auto at = pending_.begin(); at != pending_.end() && weight < kMostInPlay; ++at) {
-    Pending& pending = at->second;
+  std::size_t total = 0;
+  for (auto& [place, pending] : pending_) {
+    std::size_t& weight = weights[pending.command.operator_name];
+    if (weight >= kMostInPlay) continue;
     Order& order = pending.command.order;
     std::erase_if(order.after, [&](std::uint64_t turn) {
       return passed.contains(turn) || member_.state().turns.contains(turn);
@@ -112,7 +117,15 @@ std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, co
       continue;
     ahead.insert(order.turn);
     if (pending.offered > member_.committed()) continue;
-    line.push_back(&pending);
+    total += weight_of(pending.command);
+    ready.emplace_back(weight += weight_of(pending.command), &pending);
+  }
+  // In a flood operators share what there is. A command waits only for its own operator's.
+  if (total >= kMostInPlay) std::ranges::stable_sort(ready, {}, [](const auto& each) { return each.first; });
+
+  std::vector<Pending*> line;
+  for (std::size_t weight = 0; line.size() < ready.size() && weight < kMostInPlay;) {
+    Pending& pending = *line.emplace_back(ready[line.size()].second);
     weight += weight_of(pending.command);
     if (pending.taken_up) continue;
     pending.taken_up = now;
@@ -125,7 +138,7 @@ std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, co
 
 void PendingCommands::consider_backlog(MonoTime now, const Production& production, const Pending& pending) {
   if (!member_.joined() || pending.offered != schedule::kNoTick ||
-      !cold_takes_.has_room_for(now, pending.key))
+      has_lapsed(pending.command, member_.committed()) || !cold_takes_.has_room_for(now, pending.key))
     return;
   standby_changed_ |= cold_takes_.consider(
       now, production, pending.key, judge(now, production, member_.committed() + 1, pending), pending.spread);
@@ -346,10 +359,11 @@ bool PendingCommands::settle(MonoTime now) {
 
 void PendingCommands::add_standby(std::map<Id, OutputCuts>& outputs) const {
   for (const auto& [place, pending] : pending_) {
-    if (pending.outcome || pending.soonest_cold == kForever) continue;
+    if (pending.outcome || pending.soonest_cold == kForever ||
+        has_lapsed(pending.command, member_.committed()))
+      continue;
     FrameNumber first = std::max(pending.soonest_cold, member_.committed() + 1);
     if (const auto* take = std::get_if<Take>(&pending.command.action)) {
-      if (take->not_after <= member_.committed()) continue;
       // Behind a long queue it needs nothing yet.
       first = std::max(first, take->not_before);
       first = first_free_frame(member_.state(), pending.command, first,
@@ -359,8 +373,17 @@ void PendingCommands::add_standby(std::map<Id, OutputCuts>& outputs) const {
     for (const auto& [id, cameras] : changes_of(pending.command)) {
       OutputCuts* output = lookup(outputs, id);
       if (output == nullptr) continue;
-      for (const Id camera : named_sources(cameras))
-        output->standby.push_back({camera, first, true, backlog});
+      for (const Id camera : named_sources(cameras)) {
+        // Each is open-ended, so the earliest stands for all that are alike.
+        const auto alike = std::ranges::find_if(output->standby, [&](const Standby& other) {
+          return other.camera == camera && other.imminent && std::min(other.backlog, backlog) == kForever;
+        });
+        if (alike == output->standby.end()) {
+          output->standby.push_back({camera, first, true, backlog});
+        } else {
+          alike->first = std::min(alike->first, first);
+        }
+      }
     }
   }
 }
