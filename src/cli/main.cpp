@@ -52,7 +52,11 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return framelock::run(argc, argv);
+    const int status = framelock::run(argc, argv);
+    // The last of the output is still in a buffer, whose failure at the exit nobody would see.
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw std::system_error(errno, std::generic_category(), "the output cannot be written");
+    return status;
   } catch (const std::exception& error) {
     std::cerr << "framelock: " << error.what() << '\n';
     return framelock::kCouldNotRun;

@@ -181,7 +181,7 @@ void add_status(CLI::App& app) {
     const http::Response response = desk->get("/v1/as-run.csv?partial=1&" + query_of(options), print);
     print(response.body);
     if (response.headers.contains("as-run-missing"))
-      throw InputError("this log lacks a production whose routers do not answer; its last row says which");
+      throw InputError("this log may lack cuts; its last row says of which productions, and why");
   });
 }
 

@@ -1,7 +1,5 @@
 #include "desk/as_run.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace framelock {
@@ -9,8 +7,8 @@ namespace {
 
 constexpr Duration kRetry = 250ms;
 constexpr Duration kGiveUp = 1s;
-/// A router that has begun to give its log is waited for longer, since without the rest there is no log.
-constexpr Duration kGiveUpMidway = 5s;
+/// A router that can be reached or has begun, and without which cuts may be missing, is waited for longer.
+constexpr Duration kGiveUpIfNeeded = 8s;
 /// Pages come in by the sockets that answers use, so they must never fill them.
 constexpr std::size_t kMaxCutsOnTheirWay = 6 * kMaxAsRunPage;
 constexpr std::size_t kLeastPageCuts = 16;
@@ -18,7 +16,11 @@ constexpr std::size_t kLeastPageCuts = 16;
 }  // namespace
 
 AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request)
-    : node_(node), query_(request.query), partial_(request.partial), result_{.silent = request.silent} {
+    : node_(node),
+      query_(request.query),
+      partial_(request.partial),
+      began_(node.timebase().locked ? node.timebase().show(now) : kEndOfTime),
+      result_{.silent = request.silent} {
   for (const auto& [id, config] : node_.show().nodes) {
     if (config.role != Role::kRouter || request.silent.contains(id)) continue;
     node_.keep(now, id, Attention::kIdle);
@@ -28,17 +30,20 @@ AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request)
   // double.
   for (auto& [id, reader] : readers_)
     reader.page_cuts = std::clamp(3 * query_.most / readers_.size() + 1, kLeastPageCuts, kMaxAsRunPage);
-  find_missing_productions();
 }
 
 bool AsRunFetch::is_behind(const Reach& one, const Reach& other) const {
   return other && (!one || query_.precedes(*one, *other));
 }
 
-void AsRunFetch::on_page(MonoTime now, Id router, std::uint64_t number, AsRunPage& page) {
+void AsRunFetch::on_page(MonoTime now, Id router, AsRunMessage& reply) {
   Reader* reader = lookup(readers_, router);
-  if (reader == nullptr || reader->asking != number) return;
+  if (reader == nullptr || reader->asking != reply.number) return;
   due_ = now;
+  // What it claimed with its first page counts, since that page may lack what it has copied since.
+  if (claims_.try_emplace(router, reply.claims).first->second.edition != reply.claims.edition)
+    return give_up_on(router);
+  auto& page = std::get<AsRunPage>(reply.what);
   if (page.reached) {
     *reader = {std::min(2 * reader->page_cuts, kMaxAsRunPage), page.reached,
                page.entries.empty() ? reader->reached : page.entries.front().place()};
@@ -52,37 +57,30 @@ std::optional<MonoTime> AsRunFetch::poll(MonoTime now) {
   if (now < due_) return due_;
   give_up_on_silent_routers(now);
   const Reach merged_to = merge();
-  if (!result_.failure.empty() || readers_.empty() || result_.more) return std::nullopt;
+  if (readers_.empty() || result_.more) return std::nullopt;
   ask(now, merged_to);
   return due_;
 }
 
 void AsRunFetch::give_up_on_silent_routers(MonoTime now) {
-  const Show& show = node_.show();
-  const auto given_up = std::erase_if(readers_, [&](const auto& entry) {
-    const auto& [router, reader] = entry;
-    if (reader.asking == 0 || now < reader.expires) return false;
-    if (reader.reached) result_.failure = show.name_of(router) + " broke off";
-    result_.silent.insert(router);
-    return true;
-  });
-  if (given_up > 0) find_missing_productions();
+  std::vector<Id> late;
+  for (const auto& [router, reader] : readers_) {
+    if (reader.asking != 0 && now >= reader.asked + kGiveUp) late.push_back(router);
+  }
+  if (late.empty()) return;
+  ClaimsByRouter prompt = claims_;
+  for (const Id router : late) prompt.erase(router);
+  const bool are_needed = !doubted_productions(node_.show(), query_, began_, prompt).empty();
+  for (const Id router : late) {
+    const bool may_answer = claims_.contains(router) || node_.link(now, router).up;
+    if (!are_needed || !may_answer || now >= readers_.at(router).asked + kGiveUpIfNeeded) give_up_on(router);
+  }
 }
 
-void AsRunFetch::find_missing_productions() {
-  const Show& show = node_.show();
-  std::vector<std::string>& missing = result_.missing;
-  missing.clear();
-  for (const Id id : show.production_order) {
-    const Production& production = show.productions.at(id);
-    if ((query_.search.productions.empty() || query_.search.productions.contains(production.name)) &&
-        std::ranges::all_of(production.routers, [&](Id router) { return result_.silent.contains(router); })) {
-      missing.push_back(production.name);
-    }
-  }
-  if (!missing.empty() && !partial_)
-    result_.failure =
-        fmt::format("{}: none of its routers answers, or one broke off", fmt::join(missing, ", "));
+void AsRunFetch::give_up_on(Id router) {
+  readers_.erase(router);
+  claims_.erase(router);
+  result_.silent.insert(router);
 }
 
 AsRunFetch::Reach AsRunFetch::merge() {
@@ -108,8 +106,7 @@ void AsRunFetch::ask(MonoTime now, const Reach& merged_to) {
         continue;
       on_their_way += reader.page_cuts;
       reader.asking = node_.host().random() | 1U;
-      reader.next_try = now;
-      reader.expires = now + (reader.reached ? kGiveUpMidway : kGiveUp);
+      reader.asked = reader.next_try = now;
     }
     if (now >= reader.next_try) {
       reader.next_try = now + kRetry;
@@ -117,12 +114,16 @@ void AsRunFetch::ask(MonoTime now, const Reach& merged_to) {
                             reader.reached ? reader.reached : query_.after, reader.page_cuts};
       node_.send(now, router, Topic::kAsRun, AsRunMessage{reader.asking, page});
     }
-    due_ = std::min({due_, reader.next_try, reader.expires});
+    due_ = std::min(due_, reader.next_try);
   }
 }
 
 AsRunResult AsRunFetch::take_result() {
-  if (!result_.failure.empty()) result_.cuts.clear();
+  result_.missing = doubted_productions(node_.show(), query_, began_, claims_);
+  if (!result_.missing.empty() && !partial_) {
+    result_.failure = explain_doubts(node_.show(), result_);
+    result_.cuts.clear();
+  }
   if (query_.newest_first) std::ranges::reverse(result_.cuts);
   return std::move(result_);
 }
@@ -133,9 +134,8 @@ void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request, Done done) {
 
 bool AsRunFetches::on_message(MonoTime now, const Message& message) {
   auto body = decode<AsRunMessage>(message.body);
-  auto* page = body && is_well_formed(*body) ? std::get_if<AsRunPage>(&body->what) : nullptr;
-  if (page == nullptr) return false;
-  for (UnderWay& each : fetches_) each.fetch.on_page(now, message.from, body->number, *page);
+  if (!body || !is_well_formed(*body) || !std::holds_alternative<AsRunPage>(body->what)) return false;
+  for (UnderWay& each : fetches_) each.fetch.on_page(now, message.from, *body);
   return true;
 }
 

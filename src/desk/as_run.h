@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "desk/desk.h"
+#include "desk/as_run_doubts.h"
 
 namespace framelock {
 
@@ -13,7 +13,8 @@ class AsRunFetch {
  public:
   AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request);
 
-  void on_page(MonoTime now, Id router, std::uint64_t number, AsRunPage& page);
+  /// The reply must hold a page.
+  void on_page(MonoTime now, Id router, AsRunMessage& reply);
   /// Returns when to be polled next, or nothing once `take_result` may be called.
   std::optional<MonoTime> poll(MonoTime now);
   AsRunResult take_result();
@@ -26,13 +27,13 @@ class AsRunFetch {
     Reach reached;
     Reach page_start;          ///< The next page is asked for when the merge has entered the last.
     std::uint64_t asking = 0;  ///< The number of the query that is under way.
+    MonoTime asked;
     MonoTime next_try;
-    MonoTime expires;
   };
 
   bool is_behind(const Reach& one, const Reach& other) const;
   void give_up_on_silent_routers(MonoTime now);
-  void find_missing_productions();
+  void give_up_on(Id router);
   /// Moves to the result what no router can still add to, and returns how far that is.
   Reach merge();
   void ask(MonoTime now, const Reach& merged_to);
@@ -40,6 +41,8 @@ class AsRunFetch {
   Node& node_;
   AsRunQuery query_;
   bool partial_;
+  ShowTime began_;
+  ClaimsByRouter claims_;         ///< Of the routers that have answered, and not fallen silent since.
   std::map<Id, Reader> readers_;  ///< By router, until it has no more.
   std::map<AsRunPlace, AsRun> unmerged_;
   AsRunResult result_;

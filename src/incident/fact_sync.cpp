@@ -42,6 +42,7 @@ std::optional<FactMessage> FactSync::on_message(MonoTime now, Id from, FactMessa
 
 FactPage FactSync::page_after(FactLog::Revision revision) const {
   FactPage page{run_, revision, log_.revision(), true};
+  page.is_filled = has_read_a_keeper_ || keepers_.size() == 1;
   const bool sends_all = is_keeper(self_);
   std::size_t bytes = 0;
   for (const auto& [at, entry] : log_.after(revision)) {
@@ -69,7 +70,10 @@ FactReceipt FactSync::take(MonoTime now, Id from, FactPage page) {
     if (writer->role != Role::kRouter) fact.witness = writer->name;
     if (writer->role == Role::kRouter || fact.id.node == from) log_.add(std::move(fact));
   }
-  if (page.is_last && is_keeper(from)) complete_until_ = now + kCompleteFor;
+  if (page.is_last && is_keeper(from)) {
+    has_read_a_keeper_ = true;
+    if (page.is_filled) complete_until_ = now + kCompleteFor;
+  }
   return held;
 }
 

@@ -13,6 +13,7 @@ struct FactPage {
   FactLog::Revision through = 0;
   bool is_last = false;
   std::vector<Fact> facts;
+  bool is_filled = false;  ///< Its keeper has had all of another's log, so a new disk leaves no hole in it.
 };
 
 /// How far a reader has that run's log, with no gap. It is 0 again if the reader restarts.
@@ -32,7 +33,7 @@ class FactSync {
 
   void set_show(ShowPtr show);
   bool is_keeper(Id node) const { return std::ranges::count(keepers_, node) > 0; }
-  /// Whether a keeper has lately sent the end of its log.
+  /// Whether a keeper that is filled has lately sent the end of its log.
   bool is_complete(MonoTime now) const { return now < complete_until_; }
 
   /// Call it once a second. With nothing new, only a keeper sends anything.
@@ -51,6 +52,7 @@ class FactSync {
   std::vector<Id> keepers_;
   std::map<Id, FactLog::Revision> readers_;  ///< How far each has this log.
   std::map<Id, FactReceipt> writers_;        ///< How far this node has theirs.
+  bool has_read_a_keeper_ = false;
   MonoTime complete_until_ = MonoTime::min();
 };
 

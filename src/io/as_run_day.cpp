@@ -22,10 +22,11 @@ constexpr const char* kSchema = R"(
 
 std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
 
-/// SQLite checks its own structure, but not what is in it.
+/// SQLite checks its own structure, but not what is in it. The last byte is `is_rebuilt`, which is stored as
+/// the weight, and so is checked by the hour's sum.
 std::int32_t checksum(const AsRun& entry) {
   const Buffer bytes = encode(entry);
-  return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size() - 1));
 }
 
 template <class T>
@@ -107,12 +108,16 @@ void AsRunDay::add(std::span<const AsRun> entries) {
     for (const AsRun& entry : entries) {
       const std::int64_t at = (entry.time - start_).count();
       if (find.with(at, number_of(entry.output.id)).step()) {
-        if (find.number(0) >= entry.weight()) continue;
-        for_each({{entry.time, entry.time + 1ns}}, "", [&](const AsRun& held) {
-          if (held.place() == entry.place())
-            gains[{hour_of(held.time), held.production.name}].count(held, -1);
-          return true;
-        });
+        // Only a restart can outrank an entry of its own weight.
+        if (find.number(0) >= entry.weight() && entry.unsure_from() == 0) continue;
+        AsRun held;
+        for_each({{entry.time, entry.time + 1ns}},
+                 fmt::format(" AND output_id = {}", number_of(entry.output.id)), [&](AsRun found) {
+                   held = std::move(found);
+                   return false;
+                 });
+        if (!entry.outranks(held)) continue;
+        gains[hour_key(held)].count(held, -1);
       }
       std::string sources = ",";
       for (const NameOfTheDay& source : entry.sources) sources += std::to_string(key_of(source)) + ',';
@@ -121,7 +126,7 @@ void AsRunDay::add(std::span<const AsRun> entries) {
                static_cast<int>(entry.cause), name_key(entry.operator_name, 0), name_key(entry.id.sender, 0),
                static_cast<std::int64_t>(entry.id.sequence), checksum(entry), int{entry.sound_levels})
           .step();
-      gains[{hour_of(entry.time), entry.production.name}].count(entry);
+      gains[hour_key(entry)].count(entry);
     }
     Statement gain = database_.prepare(
         "INSERT INTO hours VALUES (?1, ?2, ?3, ?4, ?5) "
@@ -144,7 +149,7 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
       [](Statement& row) { return decoded<ProductionOfTheDay>(row.bytes(0)); });
   Statement rows = database_.prepare(fmt::format(
       "SELECT at, production, output, sources, cause, operator, sender, sequence, checksum, output_id, "
-      "sound_levels FROM cuts "
+      "sound_levels, weight FROM cuts "
       "WHERE (at, output_id) > (?, ?) AND (at, output_id) < (?, ?) {0} ORDER BY at {1}, output_id {1}",
       conditions, query.newest_first ? "DESC" : "ASC"));
   const auto [low, high] = query.bounds();
@@ -159,6 +164,7 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
                 name_of(rows.number(5)).name,
                 {name_of(rows.number(6)).name, static_cast<std::uint64_t>(rows.number(7))},
                 static_cast<Level>(rows.number(10))};
+    entry.is_rebuilt = rows.number(11) < entry.weight();
     if (rows.number(8) != checksum(entry)) throw CorruptStore("a cut fails its checksum");
     wants_more = take(std::move(entry));
   }
@@ -196,14 +202,35 @@ std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
   return has_all ? std::optional(conditions) : std::nullopt;
 }
 
-std::int64_t AsRunDay::read(const AsRunQuery& query, std::vector<AsRun>& entries) {
-  const auto conditions = conditions_of(query.search);
-  if (!conditions) return 0;
+std::int64_t AsRunDay::read(AsRunQuery query, std::vector<AsRun>& entries) {
+  auto conditions = conditions_of(query.search);
+  if (!conditions || !narrow_to_frames(query.search, *conditions)) return 0;
   for_each(query, *conditions, [&](AsRun entry) {
     entries.push_back(std::move(entry));
     return entries.size() < query.most;
   });
   return database_.number("SELECT total(weight) / 2 FROM hours");
+}
+
+bool AsRunDay::narrow_to_frames(AsRunSearch& search, std::string& conditions) {
+  ShowTime first = kEndOfTime;
+  ShowTime end;
+  std::string cases;
+  for (Statement rows = database_.prepare("SELECT key, record FROM productions"); rows.step();) {
+    const Rate rate = decoded<ProductionOfTheDay>(rows.bytes(1)).rate;
+    if (!Rate::parse(rate.to_string())) throw CorruptStore("a rate makes no sense");
+    const auto [from, until] = search.times_at(rate);
+    if (std::max(from, start_) >= std::min(until, start_ + 24h)) continue;
+    first = std::min(first, from);
+    end = std::max(end, until);
+    cases += fmt::format(" WHEN {} THEN at >= {} AND at < {}", rows.number(0), (from - start_).count(),
+                         (until - start_).count());
+  }
+  if (search.first_frame > 0 || search.last_frame < kForever)
+    conditions += " AND CASE production" + cases + " END";
+  search.from = first;
+  search.until = end;
+  return !cases.empty();
 }
 
 HourSummaries AsRunDay::summarize(ShowTime until) {
@@ -215,7 +242,7 @@ HourSummaries AsRunDay::summarize(ShowTime until) {
         rows.number(2), rows.number(3), decoded<std::array<Id, 3>>(rows.bytes(4))};
   }
   for_each({{until, hour_of(until - 1ns) + 1h}}, "", [&](const AsRun& later) {
-    hours[{hour_of(later.time), later.production.name}].count(later, -1);
+    hours[hour_key(later)].count(later, -1);
     return true;
   });
   std::erase_if(hours, [](const auto& hour) { return hour.second.weight == 0; });

@@ -18,7 +18,7 @@ class AsRunDay {
   void add(std::span<const AsRun> entries);
   /// Adds what matches to `entries`, until they are as many as the query asks for. Returns how many cuts it
   /// may have had to look at.
-  std::int64_t read(const AsRunQuery& query, std::vector<AsRun>& entries);
+  std::int64_t read(AsRunQuery query, std::vector<AsRun>& entries);
   HourSummaries summarize(ShowTime until);
   /// Reads an hour's cuts, and throws CorruptStore unless they are those that were added.
   void verify(ShowTime hour);
@@ -30,6 +30,8 @@ class AsRunDay {
                 const std::function<bool(AsRun)>& take);
   /// SQL that narrows the cuts to those with the names that are searched for. Empty if the day has none.
   std::optional<std::string> conditions_of(const AsRunSearch& search);
+  /// Turns the frames that are searched for into times, at each production's rate. False if the day has none.
+  bool narrow_to_frames(AsRunSearch& search, std::string& conditions);
 
   Database database_;
   ShowTime start_;

@@ -52,6 +52,7 @@ void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) 
   } catch (const CorruptStore& error) {
     open_.erase(day);
     days_.erase(day);
+    ++days_lost_;
     fs::remove(file.string() + "-wal");
     fs::rename(file, file.string() + ".corrupt");
     throw std::runtime_error(fmt::format("{} was corrupt: {}", file.string(), error.what()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "io/as_run_day.h"
 
 namespace framelock {
@@ -20,6 +22,8 @@ class AsRunFolder {
   HourSummaries summarize(ShowTime until);
   void mark_inherited(ShowTime day);
   void expire_a_day(ShowTime before, Inherited inherited);
+  /// Any thread may call it.
+  std::uint64_t days_lost() const { return days_lost_; }
 
   /// Checks one hour at each call, from the newest back and then round again. Damage that nobody reads would
   /// otherwise last until the other routers' copies were gone too.
@@ -39,6 +43,7 @@ class AsRunFolder {
   /// The newest day stays open, since closing a file that has been written costs syncs. So does one other.
   std::map<ShowTime, AsRunDay> open_;
   ShowTime scrubbed_ = kEndOfTime;
+  std::atomic<std::uint64_t> days_lost_ = 0;
 };
 
 }  // namespace framelock

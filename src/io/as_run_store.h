@@ -26,6 +26,7 @@ class AsRunStore final : public AsRunDisk {
   void summarize(ShowTime until, std::function<void(HourSummaries)> done) override;
   void mark_inherited(ShowTime day) override;
   void expire_a_day(ShowTime before, Inherited inherited) override;
+  std::uint64_t days_lost() const override { return folder_.days_lost(); }
   /// Any thread may call it.
   void add_status(Status& status) const;
 

@@ -78,6 +78,10 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
     show_ = scene.show;
     add_first_sights(scene, airing, rows);
   }
+  rows.until = scene.show->rate.capture(committed);
+  rows.has_gap = logged_ == 0 || std::ranges::any_of(ledger.state.outputs, [&](const auto& output) {
+                   return output.second.cuts.begin()->first > logged_;
+                 });
   add_cuts(scene, rows);
   logged_ = committed;
   return rows;
@@ -126,6 +130,7 @@ void AsRunFollower::add_first_sights(const Scene& scene, FrameNumber airing, Row
 }
 
 void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
+  const FrameNumber recent = scene.leaving.value_or(scene.ledger.next) - scene.show->rate.frames_in(kHistory);
   for (const auto& [id, output] : scene.ledger.state.outputs) {
     for (auto at = output.cuts.upper_bound(logged_); at != output.cuts.end() && at->first < scene.ledger.next;
          ++at) {
@@ -136,6 +141,7 @@ void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
                                : AsRun::Cause::kTake;
       row.operator_name = cut.operator_name;
       row.id = cut.id;
+      row.is_rebuilt = rows.has_gap || at->first < recent;
     }
   }
 }

@@ -3,7 +3,8 @@
 namespace framelock {
 namespace {
 
-constexpr Duration kLookUpAgainAfter = 1s;
+/// A busy disk drops reads.
+constexpr Duration kSurveyAgainAfter = 1s;
 /// A day goes each hour and no faster, so clocks that are years ahead do not wipe the log.
 constexpr Duration kExpireEvery = 1h;
 
@@ -21,9 +22,36 @@ AsRunPage joined(AsRunPage one, AsRunPage other, const AsRunQuery& query) {
   return page;
 }
 
+/// The same for summaries. A row that is in both counts twice, which at worst has its hour copied for
+/// nothing.
+HourSummaries joined(HourSummaries one, const HourSummaries& other) {
+  for (const auto& [key, hour] : other) {
+    HourSummary& sum = one[key];
+    sum = {sum.weight + hour.weight, sum.digest + hour.digest, hour.routers, sum.is_inherited};
+  }
+  if (!one.empty()) one.erase(one.begin(), one.lower_bound({day_of(one.rbegin()->first.first), ""}));
+  return one;
+}
+
 }  // namespace
 
-void AsRunLog::on_show() { former_show_ = std::exchange(show_, node_.shared_show()); }
+AsRunLog::AsRunLog(Node& node, schedule::Store& store)
+    : node_(node),
+      disk_(store.as_run()),
+      unsaved_(node, store),
+      coverage_(node, store),
+      backfill_(node, disk_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
+      first_sights_(node, store, std::bind_front(&AsRunLog::read, this),
+                    std::bind_front(&AsRunLog::add, this)) {}
+
+void AsRunLog::on_show() {
+  former_show_ = std::exchange(show_, node_.shared_show());
+  std::erase_if(followers_, [&](const auto& follower) {
+    const Production* production = lookup(show_->productions, follower.first);
+    return production == nullptr || std::ranges::count(production->routers, node_.self().id) == 0;
+  });
+  coverage_.on_show();
+}
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
                       bool is_joined) {
@@ -31,31 +59,46 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);
-  for (AsRun& row : rows.certain) unsaved_.add(std::move(row));
-  std::ranges::move(rows.first_sights, std::back_inserter(first_sights_));
+  if (rows.until) coverage_.follow(production.name, *rows.until, rows.has_gap);
+  for (const AsRun& row : rows.certain) add(row);
+  for (AsRun& notice : rows.first_sights) first_sights_.add(std::move(notice));
+}
+
+void AsRunLog::add(const AsRun& row) {
+  if (!unsaved_.add(row)) coverage_.drop(row);
 }
 
 MonoTime AsRunLog::poll(MonoTime now) {
-  look_up_first_sight(now);
+  first_sights_.poll(now);
   unsaved_.poll(now);
+  survey(now);
+  coverage_.poll(now);
   expire(now);
   return backfill_.poll(now);
 }
 
-void AsRunLog::look_up_first_sight(MonoTime now) {
-  if (first_sights_.empty() || now < next_lookup_) return;
-  next_lookup_ = now + kLookUpAgainAfter;
-  const AsRun& notice = first_sights_.front();
-  const AsRunQuery query{.search = {.until = notice.time, .outputs = {notice.output}}, .most = 1};
-  disk_.read(query, [=, this, unsaved = unsaved_.read(query)](AsRunPage saved) {
-    node_.post([=, this, last = joined(std::move(saved), unsaved, query).entries](MonoTime /*now*/) {
-      if (first_sights_.empty() || first_sights_.front() != notice) return;
-      if (!last.empty() &&
-          !std::ranges::equal(last.front().sources, notice.sources, {}, &NameOfTheDay::id, &NameOfTheDay::id))
-        unsaved_.add(notice);
-      first_sights_.pop_front();
-      next_lookup_ = MonoTime::min();
+void AsRunLog::survey(MonoTime now) {
+  if (now < next_survey_) return;
+  next_survey_ = now + kSurveyAgainAfter;
+  summarize(unsurveyed_, [this, until = unsurveyed_](HourSummaries hours) {
+    node_.post([this, until, hours = std::move(hours)](MonoTime /*now*/) {
+      if (until != unsurveyed_) return;
+      coverage_.note(hours);
+      next_survey_ = hours.empty() ? kNever : MonoTime::min();
+      if (!hours.empty()) unsurveyed_ = day_of(hours.begin()->first.first);
     });
+  });
+}
+
+void AsRunLog::read(const AsRunQuery& query, std::function<void(AsRunPage)> done) {
+  disk_.read(query, [query, done = std::move(done), unsaved = unsaved_.read(query)](AsRunPage saved) {
+    done(joined(std::move(saved), unsaved, query));
+  });
+}
+
+void AsRunLog::summarize(ShowTime until, std::function<void(HourSummaries)> done) {
+  disk_.summarize(until, [done = std::move(done), unsaved = unsaved_.summarize(until)](HourSummaries saved) {
+    done(joined(std::move(saved), unsaved));
   });
 }
 
@@ -70,27 +113,26 @@ void AsRunLog::expire(MonoTime now) {
 bool AsRunLog::on_message(const Message& message) {
   auto body = decode<AsRunMessage>(message.body);
   if (!body || !is_well_formed(*body)) return false;
+  coverage_.note(body->claims.past);
+  const auto answer = [&] {
+    return [this, asker = message.from, number = body->number, claims = coverage_.claims()](auto found) {
+      reply(asker, {number, std::move(found), claims});
+    };
+  };
   if (const auto* query = std::get_if<AsRunQuery>(&body->what)) {
-    serve(message.from, body->number, *query);
+    read(*query, answer());
   } else if (const auto* summary = std::get_if<SummaryQuery>(&body->what)) {
-    disk_.summarize(summary->until, [this, asker = message.from, number = body->number](HourSummaries hours) {
-      reply(asker, {number, std::move(hours)});
-    });
+    summarize(summary->until, answer());
   } else {
     backfill_.on_reply(message.from, *std::move(body));
   }
   return true;
 }
 
-void AsRunLog::serve(Id asker, std::uint64_t number, const AsRunQuery& query) {
-  disk_.read(query, [=, this, unsaved = unsaved_.read(query)](AsRunPage saved) {
-    reply(asker, {number, joined(std::move(saved), unsaved, query)});
-  });
-}
-
 void AsRunLog::reply(Id asker, const AsRunMessage& message) {
-  node_.post([this, asker, body = encode(message)](MonoTime now) {
-    node_.send_bytes(now, asker, Topic::kAsRun, body);
+  node_.post([this, asker, edition = message.claims.edition, body = encode(message)](MonoTime now) {
+    // The claims were made before the disk was read. Whoever asked asks again.
+    if (edition == coverage_.edition()) node_.send_bytes(now, asker, Topic::kAsRun, body);
   });
 }
 

@@ -1,37 +1,45 @@
 #pragma once
 
 #include "node/node.h"
-#include "schedule/store.h"
+#include "router/as_run_parking.h"
 
 namespace framelock {
 
-/// The rows that are on their way to a router's as-run log. While the log's files are slow, failing or out of
-/// room, the rows wait in the file of the schedules, so that a disk which can take a cut can also keep it.
+/// The rows that are on their way to a router's as-run log. Each is parked in the file of the schedules in
+/// the turn that makes it. That file is written in order, so it has a row before its schedule can forget the
+/// cut, however slow or full the log's own files are.
 class UnsavedRows {
  public:
   /// Begins with those that the last process left waiting.
   UnsavedRows(Node& node, schedule::Store& store);
 
-  /// It is on a disk within three seconds, or at once if it is a notice.
-  void add(AsRun row);
+  /// False if too many are waiting, so that it is dropped.
+  bool add(AsRun row);
   void poll(MonoTime now);
   AsRunPage read(const AsRunQuery& query) const { return read_page(rows_, query); }
+  /// As in AsRunDisk.
+  HourSummaries summarize(ShowTime until) const;
 
  private:
+  void hold(AsRun row);
+  void release(const AsRunPlace& place);
   void save(MonoTime now);
-  void on_saved(const std::vector<AsRunPlace>& places);
-  /// Puts a page of `unparked_` beside the schedules. It replaces what is there, unless that `is_needed`.
-  void park(bool is_needed);
+  void park();
+  /// Replaces all that is parked with `rows_`.
+  void park_afresh();
 
   Node& node_;
   schedule::Store& store_;
   std::map<AsRunPlace, AsRun> rows_;
-  std::set<AsRunPlace> unparked_;  ///< Those of `rows_` that are only in memory.
-  bool has_parked_ = false;
+  HourSummaries hours_;  ///< Of `rows_`.
   bool is_saving_ = false;
-  bool has_queue_ = false;  ///< The last batch left rows behind.
   MonoTime next_save_;
-  MonoTime next_parking_;
+
+  std::set<AsRunPlace> unparked_;  ///< Those of `rows_` that are new in this turn.
+  RowPacker packer_;
+  std::size_t parked_bytes_ = 0;
+  bool has_spent_rows_ = false;  ///< Some that are parked have reached the log.
+  bool is_replacing_ = false;
 };
 
 }  // namespace framelock

@@ -38,15 +38,24 @@ std::string NameOfTheDay::text() const {
   return name.empty() ? fmt::format("#{:08x}", static_cast<std::uint32_t>(id)) : name;
 }
 
-int AsRun::weight() const {
+bool AsRun::has_names() const {
   const auto is_nameless = [](const NameOfTheDay& thing) { return thing.name.empty(); };
-  return is_nameless(output) || std::ranges::any_of(sources, is_nameless) ? 1 : 2;
+  return !is_nameless(output) && std::ranges::none_of(sources, is_nameless);
+}
+
+bool AsRun::outranks(const AsRun& other) const {
+  return std::pair(weight(), unsure_from()) > std::pair(other.weight(), other.unsure_from());
 }
 
 void add_entry(std::map<AsRunPlace, AsRun>& log, AsRun entry) {
   const auto [held, fresh] = log.try_emplace(entry.place());
-  const auto worth = [](const AsRun& row) { return std::pair(row.weight(), row.unsure_from()); };
-  if (fresh || worth(held->second) < worth(entry)) held->second = std::move(entry);
+  if (fresh || entry.outranks(held->second)) held->second = std::move(entry);
+}
+
+std::pair<ShowTime, ShowTime> AsRunSearch::times_at(Rate rate) const {
+  const FrameNumber end = rate.frame_at(kEndOfTime) - 1;
+  return {std::max(from, rate.capture(std::clamp<FrameNumber>(first_frame, 0, end))),
+          std::min(until, rate.capture(std::clamp<FrameNumber>(last_frame, 0, end) + 1))};
 }
 
 bool AsRunSearch::matches(const AsRun& entry) const {
@@ -55,7 +64,8 @@ bool AsRunSearch::matches(const AsRun& entry) const {
       return (one.id != Id{} && one.id == thing.id) || one.name == thing.name;
     });
   };
-  return entry.time >= from && entry.time < until &&
+  return entry.time >= from && entry.time < until && entry.frame() >= first_frame &&
+         entry.frame() <= last_frame &&
          (productions.empty() || productions.contains(entry.production.name)) &&
          (operators.empty() || operators.contains(entry.operator_name)) &&
          (outputs.empty() || has(outputs, entry.output)) &&
@@ -93,7 +103,9 @@ void HourSummary::count(const AsRun& entry, int sign) {
 }
 
 bool is_well_formed(const AsRunMessage& message) {
-  return std::visit([](const auto& what) { return is_sound(what); }, message.what);
+  return std::visit([](const auto& what) { return is_sound(what); }, message.what) &&
+         std::ranges::all_of(message.claims.past,
+                             [](const auto& lineup) { return is_in_log(lineup.second.last_day); });
 }
 
 }  // namespace framelock

@@ -56,6 +56,9 @@ struct AsRun {
   std::string operator_name;
   CommandId id;            ///< A notice has no sender.
   Level sound_levels = 0;  ///< The last of `sources` are what these carried, whether they followed or not.
+  /// It was made from the schedule's history, so its names and sounds are those of a show file that may be
+  /// later than the cut.
+  bool is_rebuilt = false;
 
   std::span<const NameOfTheDay> cameras() const {
     return std::span(sources).first(sources.size() - sound_levels);
@@ -69,12 +72,15 @@ struct AsRun {
   FrameNumber unsure_from() const {
     return cause == Cause::kRestart ? static_cast<FrameNumber>(id.sequence) : 0;
   }
-  /// 2 if it has all its names, and otherwise 1. Of two routers' entries for one cut, the heavier is kept.
-  int weight() const;
+  bool has_names() const;
+  /// 2 if it was made in time and has all its names, and otherwise 1.
+  int weight() const { return has_names() && !is_rebuilt ? 2 : 1; }
+  /// Of two entries for one place, the heavier is kept, and then the surer.
+  bool outranks(const AsRun& other) const;
   bool operator==(const AsRun&) const = default;
 };
 
-/// Of two entries for one place it keeps the heavier, then the surer, and else the one that it has.
+/// It keeps the entry that it has for that place, unless this one outranks it.
 void add_entry(std::map<AsRunPlace, AsRun>& log, AsRun entry);
 
 inline constexpr std::size_t kMaxAsRunPage = 1000;
@@ -89,7 +95,11 @@ struct AsRunSearch {
   std::vector<NameOfTheDay> outputs;
   std::vector<NameOfTheDay> sources;
   std::set<std::string> operators;
+  FrameNumber first_frame = 0;  ///< At each entry's own rate.
+  FrameNumber last_frame = kForever;
 
+  /// The times that are left for entries at that rate: from the first, up to the second.
+  std::pair<ShowTime, ShowTime> times_at(Rate rate) const;
   bool matches(const AsRun& entry) const;
 };
 
@@ -134,16 +144,53 @@ using HourSummaries = std::map<std::pair<ShowTime, std::string>, HourSummary>;
 
 inline ShowTime hour_of(ShowTime time) { return std::chrono::floor<std::chrono::hours>(time); }
 inline ShowTime day_of(ShowTime time) { return std::chrono::floor<std::chrono::days>(time); }
+inline HourSummaries::key_type hour_key(const AsRun& entry) {
+  return {hour_of(entry.time), entry.production.name};
+}
 
 /// Asks for the summaries of the cuts before this time, on the last day that has any.
 struct SummaryQuery {
   ShowTime until;
 };
 
+/// Both ends are included.
+struct TimeSpan {
+  ShowTime first;
+  ShowTime last;
+};
+
+/// How much of one production's log a router has.
+struct AsRunCover {
+  ShowTime until;                   ///< It has followed the schedule this far. kEndOfTime for a past one.
+  bool is_whole = false;            ///< It has every cut up to then, but for those that were dropped.
+  std::optional<TimeSpan> dropped;  ///< Of cuts for which there was no room.
+};
+
+/// A production's name, and its routers.
+using Lineup = std::pair<std::string, std::array<Id, 3>>;
+
+struct LineupEnd {
+  ShowTime last_day;
+  bool is_handed_on =
+      false;  ///< The production has moved, and one of its present routers has copied this log.
+
+  auto operator<=>(const LineupEnd&) const = default;
+};
+
+using Lineups = std::map<Lineup, LineupEnd>;
+
+/// What a router says of its log with each reply.
+struct AsRunClaims {
+  std::uint64_t edition = 0;                 ///< It changes when the router starts, or loses rows.
+  std::map<std::string, AsRunCover> covers;  ///< By production. It has none of one that it has yet to join.
+  Lineups past;  ///< Those that the show no longer has, whichever routers held them.
+};
+
 /// Topic::kAsRun.
 struct AsRunMessage {
   std::uint64_t number = 0;  ///< A reply has its query's.
   std::variant<AsRunQuery, AsRunPage, SummaryQuery, HourSummaries> what;
+  AsRunClaims claims;  ///< Of a reply, and of a router's first question.
 };
 
 /// Whether its times, rates and lists are within their limits.
@@ -166,6 +213,8 @@ class AsRunDisk {
   virtual void mark_inherited(ShowTime day) = 0;
   /// Deletes the oldest day that may go, if all of it is before this time.
   virtual void expire_a_day(ShowTime before, Inherited inherited) = 0;
+  /// How many days it has set aside as corrupt since it was opened.
+  virtual std::uint64_t days_lost() const = 0;
 };
 
 }  // namespace framelock

@@ -119,6 +119,20 @@ TEST_F(Spreading, FactsOutliveTheirWitnessAndEachKeeperInTurn) {
   EXPECT_FALSE(node("london/desk").sync.is_complete(now + 10s));
 }
 
+TEST_F(Spreading, AKeeperOnANewDiskIsNotBelievedUntilAnotherHasFilledIt) {
+  start("london/desk");
+  start("london/r1");
+  run(20);
+  EXPECT_FALSE(node("london/desk").sync.is_complete(now));
+  start("london/r2").log.add(fact_of("v1", 1));
+  run(20);
+  processes.erase(id_of("london/r2"));
+  start("london/desk");
+  run(20);
+  EXPECT_TRUE(node("london/desk").sync.is_complete(now));
+  EXPECT_THAT(node("london/desk").log.all(), SizeIs(1));
+}
+
 TEST_F(Spreading, TheNewestVersionHoldsAndThenTheWitnessIsQuiet) {
   for (const char* name : {"v1", "london/r1", "london/r2", "london/r3", "london/desk"}) start(name);
   for (Fact fact = fact_of("v1", 1); fact.version < 10; ++fact.version) {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
-import { eventually, ROUTERS, Show } from "./show.js";
+import { eventually, PROGRAM, ROUTERS, Show } from "./show.js";
 
 const SAO_PAULO = `[[production]]\nname = "São Paulo"\noutputs = 1`;
 const WORLD = `[[production]]\nname = "world"\noutputs = 2\n`;
@@ -77,6 +78,19 @@ describe("the as-run log", () => {
     );
   });
 
+  test("is not exported to a full disk in silence", () => {
+    const full = fs.openSync("/dev/full", "w");
+    const env = { ...process.env, FRAMELOCK_TOKEN: show.token };
+    const { status, stderr } = spawnSync(PROGRAM, ["as-run"], {
+      cwd: show.folder,
+      env,
+      stdio: [0, full, "pipe"],
+    });
+    fs.closeSync(full);
+    assert.equal(status, 2);
+    assert.match(String(stderr), /cannot be written: No space/);
+  });
+
   test("keeps the names of the day, also on routers whose disks have all been replaced in turn", async () => {
     const before = await cuts("");
     show.write({ venues: { v1: "cameras = 3" }, productions: WORLD });
@@ -93,6 +107,35 @@ describe("the as-run log", () => {
     }
     assert.deepEqual(await cuts(""), before);
     assert.deepEqual(await found("production=S%C3%A3o%20Paulo&camera=v1/cam4"), [2]);
+  });
+});
+
+describe("the as-run log, after a rename", () => {
+  const show = new Show();
+  after(() => show.down());
+
+  test("gives a camera's earlier cuts under its last name, once it has left the show", async () => {
+    /** @param {string} keys @param {string} last The name of the last camera. */
+    const reload = async (keys, last) => {
+      show.write({ venues: { v1: keys }, productions: WORLD });
+      await eventually(async () => {
+        for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+        return (await show.call("/v1/show")).body.cameras.at(-1).name === last;
+      });
+    };
+    const count = async () => (await show.call("/v1/as-run?camera=v1/goal")).body.cuts?.length;
+    await show.write({ productions: WORLD }).up();
+    await show.take("world/out1", ["v1/cam4"]);
+    await eventually(async () => (await show.call("/v1/as-run")).body.cuts?.length === 1);
+    await reload(`cameras = 3\ncamera = [{ name = "goal", id = "cam4" }]`, "v1/goal");
+    await eventually(
+      async () => !JSON.stringify((await show.call("/v1/status")).body).includes("show_differs"),
+    );
+    await show.take("world/out1", ["v1/goal"]);
+    await show.take("world/out1", ["v1/cam1"]);
+    await eventually(async () => (await count()) === 2);
+    await reload("cameras = 3", "v1/cam3");
+    await eventually(async () => (await count()) === 2);
   });
 });
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "io/as_run_store.h"
+#include "router/as_run_parking.h"
 #include "support/scratch.h"
 
 namespace framelock {
@@ -54,6 +55,8 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
           cut_at(some_time(), pick(dice() % 2 == 0 ? "home/out" : "away/out"), pick("v1/cam"), pick("op"));
       if (dice() % 3 == 0) entry.sources.push_back(name_of_the_day(pick("v1/cam")));
       if (dice() % 5 == 0) entry.sources.front().name = dice() % 2 == 0 ? "" : "v1/it's renamed";
+      entry.is_rebuilt = entry.has_names() && entry.time.time_since_epoch() / 30min % 10 == batch;
+      if (entry.production.name == "away") entry.production.rate = {30'000, 1001};
       entry.id.sequence = ~std::uint64_t{dice()};
       if (std::ranges::count(entries, entry.place(), &AsRun::place) == 0) entries.push_back(entry);
     }
@@ -65,6 +68,9 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
     AsRunQuery query{.newest_first = dice() % 2 == 0, .most = 5 + dice() % 400};
     if (dice() % 3 == 0) query.search.from = some_time();
     if (dice() % 3 == 0) query.search.until = some_time();
+    const Rate rate = round % 2 == 0 ? Rate{} : Rate{30'000, 1001};
+    if (round % 3 == 0) query.search.first_frame = rate.frame_at(kMidnight + round % 50 * 1h);
+    if (round % 5 == 0) query.search.last_frame = rate.frame_at(kMidnight + round % 100 * 1h);
     if (dice() % 3 == 0) query.search.productions = {"home", "nobody"};
     if (dice() % 3 == 0) query.search.outputs = {name_of_the_day(pick("home/out"))};
     if (dice() % 3 == 0)
@@ -86,6 +92,44 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
   }
   EXPECT_EQ(folder->summarize(until), expected);
   for (int hour = 0; hour < 5 * 24; ++hour) folder->scrub();
+}
+
+TEST_F(AsRunFolderTest, ACutIsFoundByTheFrameThatItHadAtItsOwnRate) {
+  std::vector<AsRun> cuts{cut_at(kMidnight), cut_at(kMidnight + 1s)};
+  cuts[1].production.rate = {25, 1};
+  folder->add(cuts);
+  for (const AsRun& cut : cuts)
+    EXPECT_THAT(read({{.first_frame = cut.frame(), .last_frame = cut.frame()}}), ElementsAre(cut));
+}
+
+TEST_F(AsRunFolderTest, TheSurerOfTwoRestartNoticesIsKept) {
+  AsRun notice = cut_at(kMidnight + 1ns);
+  notice.cause = AsRun::Cause::kRestart;
+  for (const std::uint64_t unsure_from : {5, 9, 7}) {
+    notice.id.sequence = unsure_from;
+    folder->add({notice});
+  }
+  EXPECT_EQ(read().at(0).unsure_from(), 9);
+  for (int hour = 0; hour < 24; ++hour) folder->scrub();
+}
+
+TEST(ParkedRows, FiftyThousandWithManySoundLevelsFitTheirRoomAndAreReadBack) {
+  std::vector<AsRun> rows;
+  schedule::Stored parked;
+  RowPacker packer;
+  std::size_t bytes = 0;
+  for (int cut = 0; cut < 50'000; ++cut) {
+    AsRun row = cut_at(kMidnight + cut * 20ms, "home/out" + std::to_string(cut % 30));
+    for (; row.sound_levels < 16; ++row.sound_levels)
+      row.sources.push_back(
+          name_of_the_day("wembley/commentary-language-" + std::to_string(row.sound_levels)));
+    row.id.sequence = 1'800'000'000'000'000 + cut;
+    row.is_rebuilt = cut % 7 == 0;
+    bytes += parked.ticks.emplace_back(packer.pack(std::array{&std::as_const(row)})).size();
+    rows.push_back(std::move(row));
+  }
+  EXPECT_LT(bytes / rows.size(), 50);
+  EXPECT_TRUE(unpack_rows(parked) == rows);
 }
 
 TEST_F(AsRunFolderTest, ASearchThatFindsLittleStopsEarlyAndCanGoOn) {
@@ -201,6 +245,7 @@ TEST_F(AsRunFolderTest, ACorruptDayRaisesAnAlarmAndIsWrittenAfresh) {
   added.get_future().get();
   EXPECT_THAT(newest(store), ElementsAre(cut_at(kMidnight)));
   EXPECT_THAT(await_alarms(store), ElementsAre(Field(&Alarm::kind, "store_corrupt")));
+  EXPECT_EQ(store.days_lost(), 1);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 
 #include "desk/api/as_run_text.h"
 #include "io/store.h"
+#include "router/as_run_parking.h"
 #include "schedule/fallback.h"
 #include "schedule/ledger.h"
 #include "support/scratch.h"
@@ -100,11 +101,7 @@ TEST_P(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
 TEST_P(SoundShow, HasTheLogThatWasGiven) {
   std::map<AsRunPlace, AsRun> rows;
   for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({}).entries) add_entry(rows, std::move(row));
-  if (!parked.snapshot.empty()) parked.ticks.push_back(parked.snapshot);
-  for (const Buffer& list : parked.ticks) {
-    const auto waiting = decode<std::vector<AsRun>>(list).value();
-    for (const AsRun& row : waiting) add_entry(rows, row);
-  }
+  for (AsRun& row : unpack_rows(parked)) add_entry(rows, std::move(row));
   EXPECT_EQ(json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"],
             told["cuts"]);
 }

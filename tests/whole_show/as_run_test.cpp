@@ -1,38 +1,14 @@
-#include "support/as_run.h"
+#include <gtest/gtest-spi.h>
 
+#include "as_run_rig.h"
 #include "desk/api/as_run_text.h"
 #include "router/as_run_log.h"
-#include "router/router.h"
-#include "show/show_file.h"
-#include "studio.h"
 
 namespace framelock::sim {
 namespace {
 
 using testing::ElementsAre;
 using testing::SizeIs;
-
-constexpr Duration kDay = 24h;
-const std::array<std::string, 3> kRouters{"a/r1", "a/r2", "a/r3"};
-
-std::map<AsRunPlace, AsRun>& log_of(Studio& studio, const std::string& router) {
-  return studio.cluster.disk(id_of(router)).contents.log;
-}
-
-AsRunResult fetch(Studio& studio, const AsRunQuery& query) {
-  return studio.ask<AsRunResult>(
-      "b", [&](Desk& desk, MonoTime now, auto done) { desk.fetch_as_run(now, {query}, done); });
-}
-
-/// 30 days, with a busy hour and a production that has left the show.
-std::map<AsRunPlace, AsRun> give_history(Studio& studio) {
-  const ShowTime now = studio.world.now();
-  std::map<AsRunPlace, AsRun> history;
-  for (int day = 0; day < 30; ++day) add_entry(history, cut_at(now - 1min - day * kDay));
-  for (int cut = 0; cut < 2500; ++cut) add_entry(history, cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
-  for (const std::string& router : kRouters) log_of(studio, router) = history;
-  return history;
-}
 
 class AsRunAfterAnOutage : public testing::TestWithParam<const char*> {};
 
@@ -62,10 +38,7 @@ TEST(AsRunLog, RoutersThatEachLackSomethingComeToAgreeAndThenCopyNoMore) {
   }
   studio.world.run_for(150s);
   for (const std::string& router : kRouters) EXPECT_TRUE(log_of(studio, router) == history) << router;
-  const auto copied = [&] {
-    const Status status = decode<Status>(studio.statuses().at(id_of("a/r1"))).value();
-    return std::ranges::find(status.metrics, "as_run_cuts_copied_total", &Metric::name)->value;
-  };
+  const auto copied = [&] { return metric(studio, "a/r1", "as_run_cuts_copied_total"); };
   const double before = copied();
   studio.world.run_for(60s);
   EXPECT_EQ(copied(), before);
@@ -119,27 +92,6 @@ TEST(AsRunLog, ADayGoesEachHourOnceItIsOlderThanTheShowKeeps) {
   EXPECT_THAT(sizes, ElementsAre(3, 3, 2, 2, 1, 1));
 }
 
-Disk& disk_of(Studio& studio, const std::string& router) { return studio.cluster.disk(id_of(router)); }
-
-/// They lose power together, and come back on healthy disks.
-void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
-  for (const std::string& router : routers) {
-    studio.cluster.machine(id_of(router)).kill();
-    Disk& disk = disk_of(studio, router);
-    disk.crash();
-    disk.holds_up_log = disk.holds_up_schedules = false;
-  }
-  studio.world.run_for(1s);
-  for (const std::string& router : routers)
-    studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
-  studio.world.run_for(5s);
-}
-
-void reload(Studio& studio, const ShowPtr& show) {
-  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(show);
-  studio.world.run_for(3s);
-}
-
 TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
   Studio studio;
   const AsRun inherited = cut_at(studio.world.now() - 400 * kDay);
@@ -176,9 +128,73 @@ TEST(AsRunLog, CutsThatNoRouterCanLogOutlastAPowerCut) {
     }
     EXPECT_EQ(logged, frames) << router;
     const schedule::Stored parked = disk_of(studio, router).load(id_of("unsaved as-run rows"));
-    EXPECT_EQ(parked, (schedule::Stored{.snapshot = encode(std::vector<AsRun>())}))
-        << "its room is given back";
+    EXPECT_THAT(unpack_rows(parked), SizeIs(0)) << "its room is given back";
+    EXPECT_THAT(parked.ticks, SizeIs(0));
   }
+}
+
+/// The next show may not have the production, so its schedule cannot be asked.
+TEST(AsRunLog, TheLastCutsBeforeAStopDoNotDependOnTheSchedule) {
+  Studio studio;
+  for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
+  std::vector<FrameNumber> frames;
+  for (const int camera : {2, 3, 4}) frames.push_back(studio.press(Take{to(camera)}).frame);
+  studio.shown(frames.back());
+  restart(studio, kRouters, with_text_changed(studio, "\"home\"", "\"away\""));
+  for (const std::string& router : kRouters) {
+    std::vector<FrameNumber> logged;
+    for (const auto& [place, row] : log_of(studio, router)) logged.push_back(row.frame());
+    EXPECT_EQ(logged, frames) << router;
+  }
+}
+
+TEST(AsRunLog, DisksWhoseLogsHaveStoppedCanBeReplacedInTurn) {
+  Studio studio;
+  studio.press(Take{to(2)});
+  studio.world.run_for(3s);
+  for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
+  for (int take = 0; take < 10; ++take) {
+    studio.press(Take{to(1 + take % 4)});
+    studio.world.run_for(1s);
+  }
+  const std::vector<AsRun> before = fetch(studio, {}).cuts;
+  ASSERT_THAT(before, SizeIs(11));
+  for (const std::string& router : kRouters) replace_disk(studio, router, studio.show);
+  EXPECT_EQ(fetch(studio, {}).cuts, before);
+}
+
+TEST(AsRunLog, ANewDiskOnALossyLinkHasEverythingWhenItSaysThatItHasCopied) {
+  Studio studio;
+  const auto history = give_history(studio);
+  studio.world.impair(
+      {.kind = NetworkEvent::Kind::kLoss, .site = id_of("a"), .share = 0.05, .nodes = {id_of("a/r2")}});
+  replace_disk(studio, "a/r2", studio.show);
+  EXPECT_TRUE(log_of(studio, "a/r2") == history);
+}
+
+TEST(AsRunLog, ACopyGoesOnFromWhereItWasWhenItsPeersFallSilentForAWhile) {
+  Studio studio;
+  std::map<AsRunPlace, AsRun> hour;
+  const ShowTime start = hour_of(studio.world.now() - kDay);
+  for (int cut = 0; cut < 20'000; ++cut) add_entry(hour, cut_at(start + cut * 20ms));
+  log_of(studio, "a/r1") = log_of(studio, "a/r3") = hour;
+  for (int turn = 0; turn < 60; ++turn) {
+    const bool is_held_up = turn % 2 == 1;
+    disk_of(studio, "a/r1").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = is_held_up;
+    studio.world.run_for(is_held_up ? 4500ms : 1200ms);
+  }
+  EXPECT_TRUE(log_of(studio, "a/r2") == hour);
+}
+
+TEST(AsRunLog, APastProductionWhoseRoutersAreUnknownOrGoneIsCopiedToo) {
+  Studio studio;
+  AsRun unknown = cut_at(studio.world.now() - kDay, "first/out1");
+  unknown.production.routers = {};
+  AsRun gone = cut_at(studio.world.now() - kDay, "second/out1");
+  gone.production.routers = {id_of("a/r1"), id_of("a/old"), id_of("a/older")};
+  for (const AsRun& row : {unknown, gone}) add_entry(log_of(studio, "a/r1"), row);
+  replace_disk(studio, "a/r2", studio.show);
+  EXPECT_THAT(log_of(studio, "a/r2"), SizeIs(2));
 }
 
 TEST(AsRunLog, APowerCutThatUndoesACutIsLoggedWithWhatAirsAfterIt) {
@@ -209,6 +225,19 @@ TEST(AsRunLog, APowerCutThatUndoesACutIsLoggedWithWhatAirsAfterIt) {
   EXPECT_EQ(fetch(studio, {}).cuts, log) << "a rolling restart changes nothing on air";
 }
 
+/// A known fault, which journal/bug-aired-cut-on-hung-disks.md explains.
+TEST(AsRunLog, ExpectedToFail_ACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
+  Studio studio;
+  for (const std::string& router : kRouters)
+    disk_of(studio, router).holds_up_schedules = disk_of(studio, router).holds_up_log = true;
+  ASSERT_EQ(studio.press(Take{to(3)}).result, Result::kUnknown);
+  ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam3");
+  restart(studio, kRouters, studio.show);
+  const std::vector<AsRun> log = fetch(studio, {}).cuts;
+  ASSERT_EQ(log.at(log.size() - 1).cause, AsRun::Cause::kRestart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.front().operator_name, "anna"), "anna");
+}
+
 TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
   Studio studio;
   studio.press(Take{to(2)});
@@ -222,7 +251,8 @@ TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
 /// The studio's show, with a sound level that follows nothing.
 ShowPtr with_initial_sound(const Studio& studio, const std::string& camera) {
   std::string text = studio.staging.show_text(studio.staging.opening());
-  text.insert(text.find('\n', text.find("[video]")), "\nsound_channels = 2");
+  if (text.find("sound_channels") == std::string::npos)
+    text.insert(text.find('\n', text.find("[video]")), "\nsound_channels = 2");
   Show show = *parse_show(text);
   SoundLevel& level = show.outputs.at(kOutput).sound.at(0);
   level.follow = Follow::kNothing;
@@ -249,6 +279,34 @@ TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
   const ShowPtr next = with_initial_sound(studio, "v1/cam1");
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, next);
   EXPECT_EQ(last_heard(), "v1/cam1/sound");
+}
+
+TEST(AsRunLog, AnOutputThatWasNeverCutGetsANoticeOfARestartOnAnotherSound) {
+  Studio studio("", "", 0.1, 2);
+  for (const std::string& router : kRouters) restart(studio, {&router, 1}, studio.show);
+  EXPECT_THAT(fetch(studio, {}).cuts, SizeIs(0));
+  const ShowPtr next = with_initial_sound(studio, "v1/cam4");
+  for (const std::string& router : kRouters) restart(studio, {&router, 1}, next);
+  const std::vector<AsRun> log = fetch(studio, {}).cuts;
+  EXPECT_EQ(log.at(log.size() - 1).sounds().back().name, "v1/cam4/sound");
+}
+
+TEST(AsRunLog, NewDisksKeepTheSoundThatAnOldCutCarried) {
+  Studio studio;
+  reload(studio, with_initial_sound(studio, "v1/cam3"));
+  studio.press(Take{to(2)});
+  studio.world.run_for(7s);
+  const ShowPtr next = with_initial_sound(studio, "v1/cam4");
+  reload(studio, next);
+  const AsRunQuery annas{{.operators = {"anna"}}};
+  const std::vector<AsRun> before = fetch(studio, annas).cuts;
+  ASSERT_EQ(before.at(0).sounds().back().name, "v1/cam3/sound");
+  for (const std::string& router : kRouters) {
+    replace_disk(studio, router, next);
+    studio.world.run_for(3s);
+    EXPECT_EQ(log_of(studio, router).at(before[0].place()), before[0]) << router;
+    EXPECT_EQ(fetch(studio, annas).cuts, before);
+  }
 }
 
 }  // namespace

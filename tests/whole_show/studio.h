@@ -23,12 +23,14 @@ struct Studio {
   SimCluster cluster{drill, staging, world, record};
 
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
-                  int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "")
+                  int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "",
+                  int routers = 3)
       : drill(drill::parse_drill(
             fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
           venue = [{ name = "v1", cameras = 4 })" +
             more_venues + R"(]
-          hub = [{ name = "a" }, { name = "b", routers = 0 }]
+          hub = [{ name = "a", routers = )" +
+            std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
             more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")) {

@@ -6,6 +6,7 @@
 
 #include "desk/api/as_run_text.h"
 #include "desk/api/token_scope.h"
+#include "desk/as_run_doubts.h"
 #include "schedule/fallback.h"
 
 namespace framelock {
@@ -42,15 +43,22 @@ std::set<std::string> read_names(const Query& query, const std::string& key) {
   return names;
 }
 
-template <class Thing>
-std::vector<NameOfTheDay> read_things(const Query& query, const std::string& key,
-                                      const std::map<Id, Thing>& in_show) {
+/// `kinds` are the parts of the show that may have the names.
+std::vector<NameOfTheDay> read_things(const Query& query, const std::string& key, const auto&... kinds) {
   std::vector<NameOfTheDay> things;
   for (const std::string& name : read_names(query, key)) {
-    const Thing* thing = lookup_named(in_show, name);
-    things.push_back({thing != nullptr ? thing->id : id_of(name), name});
+    NameOfTheDay& wanted = things.emplace_back(NameOfTheDay{id_of(name), name});
+    const auto take_id = [&](const auto* thing) { wanted.id = thing != nullptr ? thing->id : wanted.id; };
+    (take_id(lookup_named(kinds, name)), ...);
   }
   return things;
+}
+
+/// Something that has left the show may have had other names before this one. Its id finds those cuts too.
+void take_id_from(std::span<const NameOfTheDay> logged, const std::string& name,
+                  std::vector<NameOfTheDay>& wanted) {
+  const auto found = std::ranges::find(logged, name, &NameOfTheDay::name);
+  if (found != logged.end()) std::ranges::find(wanted, name, &NameOfTheDay::name)->id = found->id;
 }
 
 /// None stands for all, those that have left the show included.
@@ -66,17 +74,14 @@ std::set<std::string> read_productions(const Grant& grant, const Query& query) {
 }
 
 AsRunSearch read_search(const Show& show, const Grant& grant, const Query& query) {
-  const FrameNumber last = show.rate.frame_at(kEndOfTime) - 1;
-  const auto frame = [&](const std::string& key, FrameNumber fallback) {
-    return std::min(query.integer(key, kForever, fallback), last);
-  };
-  return {
-      .from = std::max(show.rate.capture(frame("from", 0)), query.time("since").value_or(ShowTime())),
-      .until = std::min(show.rate.capture(frame("to", last) + 1), query.time("until").value_or(kEndOfTime)),
-      .productions = read_productions(grant, query),
-      .outputs = read_things(query, "output", show.outputs),
-      .sources = read_things(query, "camera", show.cameras),
-      .operators = read_names(query, "operator")};
+  return {.from = std::max(ShowTime(), query.time("since").value_or(ShowTime())),
+          .until = std::min(kEndOfTime, query.time("until").value_or(kEndOfTime)),
+          .productions = read_productions(grant, query),
+          .outputs = read_things(query, "output", show.outputs),
+          .sources = read_things(query, "camera", show.cameras, show.sounds, show.stills),
+          .operators = read_names(query, "operator"),
+          .first_frame = query.integer("from", kForever, 0),
+          .last_frame = query.integer("to", kForever, kForever)};
 }
 
 std::string incomplete_row(const std::string& cause) {
@@ -84,24 +89,22 @@ std::string incomplete_row(const std::string& cause) {
 }
 
 /// The header is for a program, and the last row for whoever opens the file.
-http::Response csv_response(const AsRunResult& log, bool is_first, bool is_last) {
+http::Response csv_response(const Show& show, const AsRunResult& log, bool is_first, bool is_last) {
   http::Response response{
       200, {{"content-type", kCsv}}, as_run_csv_rows(log.cuts).insert(0, is_first ? kAsRunCsvHeader : "")};
   if (log.missing.empty()) return response;
   response.headers["as-run-missing"] = std::to_string(log.missing.size());
-  if (is_last)
-    response.body +=
-        incomplete_row(fmt::format("{}: none of its routers answers", fmt::join(log.missing, ", ")));
+  if (is_last) response.body += incomplete_row(explain_doubts(show, log));
   return response;
 }
 
-http::Response page_response(const AsRunResult& log, bool as_csv) {
+http::Response page_response(const Show& show, const AsRunResult& log, bool as_csv) {
   if (!log.failure.empty()) return http::error_response(503, log.failure);
   const std::string next = !log.more          ? ""
                            : log.cuts.empty() ? cursor_of({kEndOfTime, Id{}})
                                               : cursor_of(log.cuts.front().place());
   if (!as_csv) return {200, {{"content-type", "application/json"}}, as_run_json(log.cuts, next, log.missing)};
-  http::Response response = csv_response(log, true, true);
+  http::Response response = csv_response(show, log, true, true);
   if (log.more) response.headers["as-run-next"] = next;
   return response;
 }
@@ -164,12 +167,18 @@ void AsRunApi::confirm_names(const ReadingPtr& reading, const http::Reply& reply
   if (reading->doubts.empty())
     return reading->request.query.newest_first ? give_page(reading, reply) : give_part(reading, reply);
   const AsRunQuery any_cut{reading->doubts.back().search, true, {}, 1};
-  context_.desk_handle.fetch_as_run({any_cut}, [=, this](const AsRunResult& log) {
-    const std::string key = reading->doubts.back().key;
-    const std::string name = reading->doubts.back().name.substr(0, 200);
+  context_.desk_handle.fetch_as_run({.query = any_cut, .partial = true}, [=, this](const AsRunResult& log) {
+    const Doubt doubt = std::move(reading->doubts.back());
     reading->doubts.pop_back();
-    if (!log.cuts.empty()) return confirm_names(reading, reply);
-    if (log.silent.size() >= std::tuple_size_v<decltype(Production::routers)>)
+    const std::string& key = doubt.key;
+    if (!log.cuts.empty()) {
+      AsRunSearch& search = reading->request.query.search;
+      if (key == "output") take_id_from({&log.cuts.front().output, 1}, doubt.name, search.outputs);
+      if (key == "camera") take_id_from(log.cuts.front().sources, doubt.name, search.sources);
+      return confirm_names(reading, reply);
+    }
+    const std::string name = doubt.name.substr(0, 200);
+    if (!log.missing.empty() || log.silent.size() >= std::tuple_size_v<decltype(Production::routers)>)
       return reply(http::error_response(503, name + ": the routers that may have its log do not answer"));
     context_.count_refusal("bad_request");
     reply(http::error_response(
@@ -179,7 +188,9 @@ void AsRunApi::confirm_names(const ReadingPtr& reading, const http::Reply& reply
 
 void AsRunApi::give_page(const ReadingPtr& reading, const http::Reply& reply) {
   context_.desk_handle.fetch_as_run(reading->request, [=, this](AsRunResult log) {
-    render_([log = std::move(log), reading] { return page_response(log, reading->as_csv); }, reply);
+    render_([show = context_.desk_handle.show(), log = std::move(log),
+             reading] { return page_response(*show, log, reading->as_csv); },
+            reply);
   });
 }
 
@@ -189,9 +200,12 @@ void AsRunApi::give_part(const ReadingPtr& reading, const http::Reply& reply) {
     if (context_.authorizer.grant(reading->token_hash) == nullptr)
       log.failure = "the token has been withdrawn";
     const bool is_first = !std::exchange(reading->has_begun, true);
+    const ShowPtr show = context_.desk_handle.show();
     // Only the first part has headers to say so.
-    if (std::exchange(reading->missing, log.missing) != log.missing && !is_first)
-      log.failure = "a production's routers broke off";
+    if (!is_first && reading->missing.empty() && !log.missing.empty())
+      log.failure = explain_doubts(*show, log);
+    reading->missing.insert(log.missing.begin(), log.missing.end());
+    log.missing.assign(reading->missing.begin(), reading->missing.end());
     if (!log.failure.empty()) {
       return reply(is_first ? http::error_response(503, log.failure)
                             : http::Response{503, {}, incomplete_row(log.failure)});
@@ -205,8 +219,8 @@ void AsRunApi::give_part(const ReadingPtr& reading, const http::Reply& reply) {
       };
     }
     render_(
-        [log = std::move(log), is_first, rest = std::move(rest)] {
-          http::Response response = csv_response(log, is_first, !log.more);
+        [show, log = std::move(log), is_first, rest = std::move(rest)] {
+          http::Response response = csv_response(*show, log, is_first, !log.more);
           response.rest = rest;
           return response;
         },

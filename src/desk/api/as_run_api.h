@@ -31,7 +31,7 @@ class AsRunApi {
     std::string token_hash;
     std::vector<Doubt> doubts;
     bool has_begun = false;
-    std::vector<std::string> missing;  ///< The productions that the last part left out.
+    std::set<std::string> missing;  ///< The productions of which the parts so far may lack cuts.
     std::shared_ptr<void> slot;
   };
   using ReadingPtr = std::shared_ptr<Reading>;

@@ -26,15 +26,16 @@ void Disk::add(std::vector<AsRun> entries, std::function<void()> done) {
 }
 
 void Disk::read(AsRunQuery query, std::function<void(AsRunPage)> done) {
-  done(read_page(contents.log, query));
+  if (!holds_up_reads) done(read_page(contents.log, query));
 }
 
 void Disk::summarize(ShowTime until, std::function<void(HourSummaries)> done) {
+  if (holds_up_reads) return;
   HourSummaries hours;
   for (auto at = contents.log.lower_bound({until, Id{}}); at != contents.log.begin();) {
     const AsRun& entry = (--at)->second;
     if (!hours.empty() && entry.time < day_of(hours.begin()->first.first)) break;
-    hours[{hour_of(entry.time), entry.production.name}].count(entry);
+    hours[hour_key(entry)].count(entry);
   }
   for (auto& [key, hour] : hours) hour.is_inherited = contents.inherited_days.contains(day_of(key.first));
   done(std::move(hours));
@@ -49,6 +50,11 @@ void Disk::expire_a_day(ShowTime before, Inherited inherited) {
   if (day + 24h > before) return;
   contents.log.erase(oldest, contents.log.lower_bound({day + 24h, Id{}}));
   contents.inherited_days.erase(day);
+}
+
+void Disk::lose_day(ShowTime day) {
+  contents.log.erase(contents.log.lower_bound({day, Id{}}), contents.log.lower_bound({day + 24h, Id{}}));
+  ++days_lost_;
 }
 
 void Disk::enqueue(Waiting waiting) {

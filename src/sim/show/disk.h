@@ -28,10 +28,13 @@ class Disk final : public schedule::Store, public AsRunDisk {
   void summarize(ShowTime until, std::function<void(HourSummaries)> done) override;
   void mark_inherited(ShowTime day) override { contents.inherited_days.insert(day); }
   void expire_a_day(ShowTime before, Inherited inherited) override;
+  std::uint64_t days_lost() const override { return days_lost_; }
   void add_status(Status& /*status*/) const override {}
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
   void crash();
+  /// That day of its log is found to be corrupt.
+  void lose_day(ShowTime day);
 
   Contents contents;
   Duration slower{};
@@ -39,6 +42,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   // The real store's two threads can fail apart. What these hold up stays so until the machine dies.
   bool holds_up_schedules = false;
   bool holds_up_log = false;
+  bool holds_up_reads = false;  ///< Of the log. They are dropped, as a busy disk drops them.
 
  private:
   struct Waiting {
@@ -58,6 +62,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   std::deque<Waiting> waiting_;
   std::size_t syncing_ = 0;
   std::uint64_t crashes_ = 0;
+  std::uint64_t days_lost_ = 0;
 };
 
 }  // namespace framelock::sim

@@ -1,0 +1,89 @@
+#include "desk/as_run_doubts.h"
+
+#include <fmt/format.h>
+
+namespace framelock {
+namespace {
+
+/// A router that has followed its schedule to within this of the air is up to date. One that has not may have
+/// been cut off from two that go on cutting.
+constexpr Duration kUpToDateWithin = 2s;
+
+/// What a production's routers say of the cuts from `first` up to `end`.
+struct Testimony {
+  int silent = 0;
+  bool has_followed = false;  ///< One of them has followed the schedule, and dropped none of those cuts.
+  bool is_whole = false;      ///< One of them has them all.
+};
+
+Testimony hear(const Show& show, const Lineup& lineup, ShowTime first, ShowTime end,
+               const ClaimsByRouter& answers) {
+  Testimony testimony;
+  for (const Id router : lineup.second) {
+    const AsRunClaims* claims = lookup(answers, router);
+    testimony.silent += claims == nullptr && show.nodes.contains(router) ? 1 : 0;
+    const AsRunCover* cover = claims != nullptr ? lookup(claims->covers, lineup.first) : nullptr;
+    if (cover == nullptr || (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first))
+      continue;
+    testimony.has_followed = true;
+    testimony.is_whole |= cover->is_whole && cover->until >= end;
+  }
+  return testimony;
+}
+
+}  // namespace
+
+std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery& query, ShowTime asked,
+                                             const ClaimsByRouter& answers) {
+  const auto is_sought = [&](const std::string& name) {
+    return query.search.productions.empty() || query.search.productions.contains(name);
+  };
+  const ShowTime first = query.bounds().first.first;
+  const ShowTime end = std::min(query.bounds().second.first, query.search.times_at(show.rate).second);
+  std::vector<std::string> doubted;
+  for (const Id id : show.production_order) {
+    const Production& production = show.productions.at(id);
+    if (!is_sought(production.name)) continue;
+    const Testimony routers =
+        hear(show, {production.name, production.routers}, first,
+             std::min(end, asked - production.longest_delay() - kUpToDateWithin), answers);
+    // Until a router has joined, cuts may be in a stored schedule and in no log.
+    if (!routers.is_whole && !(routers.silent == 0 && routers.has_followed))
+      doubted.push_back(production.name);
+  }
+  Lineups past;
+  for (const auto& [router, claims] : answers) {
+    for (const auto& [lineup, lineup_end] : claims.past) past[lineup] = std::max(past[lineup], lineup_end);
+  }
+  for (const auto& [lineup, lineup_end] : past) {
+    const std::string& name = lineup.first;
+    const bool has_moved = lookup_named(show.productions, name) != nullptr;
+    if (!is_sought(name) || lineup_end.last_day + 24h <= first || (has_moved && lineup_end.is_handed_on) ||
+        std::ranges::count(doubted, name) > 0)
+      continue;
+    // Each cut was on two of its routers, so one may stay off for good.
+    const Testimony routers = hear(show, lineup, first, has_moved ? first : end, answers);
+    if (!routers.is_whole && routers.silent > 1) doubted.push_back(name);
+  }
+  return doubted;
+}
+
+std::string explain_doubts(const Show& show, const AsRunResult& result) {
+  std::vector<std::string> silent;
+  std::vector<std::string> unsure;
+  for (const std::string& name : result.missing) {
+    const Production* production = lookup_named(show.productions, name);
+    const auto is_silent = [&](Id router) { return result.silent.contains(router); };
+    (production != nullptr && std::ranges::all_of(production->routers, is_silent) ? silent : unsure)
+        .push_back(name);
+  }
+  std::vector<std::string> causes;
+  if (!silent.empty())
+    causes.push_back(fmt::format("{}: none of its routers answers", fmt::join(silent, ", ")));
+  if (!unsure.empty())
+    causes.push_back(
+        fmt::format("{}: no router that answers is sure to have all its cuts", fmt::join(unsure, ", ")));
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+}  // namespace framelock

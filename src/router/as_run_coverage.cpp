@@ -1,0 +1,204 @@
+#include "router/as_run_coverage.h"
+
+#include "schedule/machine.h"
+
+namespace framelock {
+namespace {
+
+/// Stands where a production's key would.
+Id lineups_key() { return id_of("as-run productions"); }
+
+std::optional<TimeSpan> hull(const std::optional<TimeSpan>& one, const std::optional<TimeSpan>& other) {
+  if (!one || !other) return one ? one : other;
+  return TimeSpan{std::min(one->first, other->first), std::max(one->last, other->last)};
+}
+
+}  // namespace
+
+AsRunCoverage::AsRunCoverage(Node& node, schedule::Store& store)
+    : node_(node),
+      store_(store),
+      first_edition_(node.host().random()),
+      kept_edition_(edition()),
+      lineups_(decode<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())) {}
+
+bool AsRunCoverage::is_in(const std::array<Id, 3>& routers) const {
+  return std::ranges::count(routers, node_.self().id) > 0;
+}
+
+const Production* AsRunCoverage::in_show(const std::string& production) const {
+  return lookup_named(node_.show().productions, production);
+}
+
+void AsRunCoverage::poll(MonoTime now) {
+  if (std::exchange(kept_edition_, edition()) != kept_edition_) {
+    for (auto& [production, kept] : kept_) follow(production, kept.cover.until, true);
+  }
+  if (!node_.timebase().locked) return;
+  const ShowTime time = node_.timebase().show(now);
+  if (std::exchange(noted_day_, day_of(time)) != noted_day_ || has_new_lineups_) review(time);
+}
+
+void AsRunCoverage::review(ShowTime now) {
+  const Show& show = node_.show();
+  for (const auto& [id, production] : show.productions)
+    note({production.name, production.routers}, {day_of(now)});
+  std::erase_if(lineups_,
+                [&](const auto& lineup) { return lineup.second.last_day + 24h + show.as_run_life <= now; });
+  if (std::exchange(has_new_lineups_, false))
+    store_.save(lineups_key(), {.snapshot = encode(lineups_)}, [] {});
+
+  // A production that has come back is followed afresh.
+  std::erase_if(kept_, [&](const auto& kept) {
+    const Production* production = in_show(kept.first);
+    return production != nullptr && (!is_in(production->routers) || kept.second.cover.until == kEndOfTime);
+  });
+  for (const auto& [lineup, end] : lineups_) {
+    if (in_show(lineup.first) != nullptr || !is_in(lineup.second)) continue;
+    // One that it had stopped following before the end may have gone on without it.
+    const Kept* kept = lookup(kept_, lineup.first);
+    if (kept == nullptr || kept->cover.until < now - kMaxDelay - kHistory) follow(lineup.first, now, true);
+    kept_.at(lineup.first).cover.until = kEndOfTime;
+  }
+}
+
+void AsRunCoverage::note(const Lineup& lineup, const LineupEnd& end) {
+  const LineupEnd* known = lookup(lineups_, lineup);
+  const bool has_expired = noted_day_ && end.last_day + node_.show().as_run_life <= *noted_day_;
+  if ((known != nullptr && *known >= end) || has_expired) return;
+  lineups_[lineup] = end;
+  has_new_lineups_ = true;
+}
+
+void AsRunCoverage::note(const Lineups& lineups) {
+  for (const auto& [lineup, end] : lineups) note(lineup, end);
+}
+
+void AsRunCoverage::note(const HourSummaries& hours) {
+  for (const auto& [key, hour] : hours) note({key.second, hour.routers}, {day_of(key.first)});
+}
+
+void AsRunCoverage::follow(const std::string& production, ShowTime until, bool has_gap) {
+  const auto [at, is_new] = kept_.try_emplace(production);
+  Kept& kept = at->second;
+  kept.cover.until = until;
+  if (!has_gap && !is_new) return;
+  kept.cover.is_whole = false;
+  kept.copied_from.clear();
+  if (until != kEndOfTime) kept.since = until;
+}
+
+void AsRunCoverage::drop(const AsRun& row) {
+  Kept* kept = lookup(kept_, row.production.name);
+  if (kept != nullptr) kept->cover.dropped = hull(kept->cover.dropped, TimeSpan{row.time, row.time});
+}
+
+std::set<Id> AsRunCoverage::keepers_of(const std::string& production) const {
+  std::set<Id> keepers;
+  if (const Production* present = in_show(production)) {
+    keepers.insert(present->routers.begin(), present->routers.end());
+  } else {
+    for (auto at = lineups_.lower_bound({production, {}});
+         at != lineups_.end() && at->first.first == production; ++at) {
+      if (is_in(at->first.second)) keepers.insert(at->first.second.begin(), at->first.second.end());
+    }
+  }
+  std::erase_if(keepers, [&](Id id) { return id == node_.self().id || !node_.show().nodes.contains(id); });
+  return keepers;
+}
+
+void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
+  take_over_from(peer);
+  for (auto& [production, kept] : kept_) {
+    const AsRunCover* their = lookup(theirs.covers, production);
+    const std::set<Id> keepers = keepers_of(production);
+    if (their == nullptr || !keepers.contains(peer)) continue;
+    const ShowTime reached = std::min(end, their->until);
+    AsRunCover& our = kept.cover;
+    if (their->is_whole && !their->dropped && our.dropped && our.dropped->last < reached) our.dropped.reset();
+    if (our.is_whole || reached < kept.since) continue;
+    kept.copied_from.insert(peer);
+    our.is_whole = their->is_whole || kept.copied_from == keepers;
+    our.dropped = hull(our.dropped, their->dropped);
+  }
+}
+
+/// Each cut was on two of a line-up's three routers, so any two have them all.
+void AsRunCoverage::take_over_from(Id peer) {
+  for (const auto& [lineup, end] : lineups_) {
+    const Production* present = in_show(lineup.first);
+    if (present == nullptr || !is_in(present->routers) || present->routers == lineup.second ||
+        std::ranges::count(lineup.second, peer) == 0)
+      continue;
+    std::set<Id>& routers = taken_over_from_[lineup];
+    routers.insert(peer);
+    if (routers.size() > 1) note(lineup, {end.last_day, true});
+  }
+}
+
+AsRunClaims AsRunCoverage::claims() const {
+  AsRunClaims claims{edition()};
+  for (const auto& [production, kept] : kept_)
+    (claims.covers[production] = kept.cover).is_whole &= kept_edition_ == claims.edition;
+  for (const auto& [lineup, end] : lineups_) {
+    const Production* present = in_show(lineup.first);
+    if (present == nullptr || present->routers != lineup.second) claims.past[lineup] = end;
+  }
+  return claims;
+}
+
+bool AsRunCoverage::is_whole() const {
+  return kept_edition_ == edition() && std::ranges::all_of(node_.show().productions, [&](const auto& each) {
+           const Kept* kept = lookup(kept_, each.second.name);
+           return !is_in(each.second.routers) || (kept != nullptr && kept->cover.is_whole);
+         });
+}
+
+std::optional<ShowTime> AsRunCoverage::wanted_from(Id peer) const {
+  std::optional<ShowTime> end;
+  for (const auto& [production, kept] : kept_) {
+    if (!kept.cover.is_whole && !kept.copied_from.contains(peer) && keepers_of(production).contains(peer))
+      end = std::max(end, std::optional(kept.since));
+  }
+  return end;
+}
+
+bool AsRunCoverage::shares_with(Id peer) const {
+  return std::ranges::any_of(node_.show().productions, [&](const auto& each) {
+    return is_in(each.second.routers) && std::ranges::count(each.second.routers, peer) > 0;
+  });
+}
+
+std::set<Id> AsRunCoverage::peers() const {
+  const Show& show = node_.show();
+  std::set<Id> peers;
+  for (const auto& [lineup, end] : lineups_) {
+    const Production* present = in_show(lineup.first);
+    if (is_in(present != nullptr ? present->routers : lineup.second))
+      peers.insert(lineup.second.begin(), lineup.second.end());
+    // The routers that it has moved to learn of this log by being asked.
+    if (present != nullptr && is_in(lineup.second) && !end.is_handed_on)
+      peers.insert(present->routers.begin(), present->routers.end());
+  }
+  // A router that holds no production has nobody else to tell it what it used to hold.
+  if (!shares_with(node_.self().id) && !show.production_order.empty()) {
+    const auto& informers = show.productions.at(show.production_order.front()).routers;
+    peers.insert(informers.begin(), informers.end());
+  }
+  std::erase_if(peers, [&](Id id) {
+    const NodeConfig* config = lookup(show.nodes, id);
+    return id == node_.self().id || config == nullptr || config->role != Role::kRouter;
+  });
+  return peers;
+}
+
+/// If one of a past production's routers has left the show, or release 1.0.0 did not say which they were, the
+/// routers that work with one that has its log take their place.
+bool AsRunCoverage::keeps(const Lineup& lineup, Id peer) const {
+  if (const Production* present = in_show(lineup.first)) return is_in(present->routers);
+  const auto has_left = [&](Id router) { return !node_.show().nodes.contains(router); };
+  return is_in(lineup.second) || kept_.contains(lineup.first) ||
+         (std::ranges::any_of(lineup.second, has_left) && shares_with(peer));
+}
+
+}  // namespace framelock

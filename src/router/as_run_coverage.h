@@ -1,0 +1,70 @@
+#pragma once
+
+#include "node/node.h"
+#include "schedule/store.h"
+
+namespace framelock {
+
+/// What a router may claim of its as-run log. It trusts nothing that it finds on its disk, which may be new
+/// or old. A production's log is whole once the router follows the schedule, and has copied all that is
+/// earlier from a router whose log is whole, or else from both of the others.
+class AsRunCoverage {
+ public:
+  AsRunCoverage(Node& node, schedule::Store& store);
+
+  void on_show() { noted_day_.reset(); }
+  void poll(MonoTime now);
+  /// It has a row for each cut of that production from the last call up to `until`, unless it `has_gap`.
+  void follow(const std::string& production, ShowTime until, bool has_gap);
+  /// There was no room for this row.
+  void drop(const AsRun& row);
+  /// It has all that the peer had before `end`, when the peer claimed `theirs`.
+  void copied(Id peer, ShowTime end, const AsRunClaims& theirs);
+  /// It learns of line-ups from other routers' claims, and from any log.
+  void note(const Lineups& lineups);
+  void note(const HourSummaries& hours);
+
+  /// It changes when the log loses rows that it had.
+  std::uint64_t edition() const { return first_edition_ + store_.as_run().days_lost(); }
+  AsRunClaims claims() const;
+  /// Whether the logs of all the productions that it now holds are whole.
+  bool is_whole() const;
+  /// How far a copy from this peer must go to help make one of them whole. Empty if none would.
+  std::optional<ShowTime> wanted_from(Id peer) const;
+  /// The routers to compare logs with.
+  std::set<Id> peers() const;
+  /// Whether the two hold a production together in the present show.
+  bool shares_with(Id peer) const;
+  /// Whether this router is to have the log that `peer` has of that line-up.
+  bool keeps(const Lineup& lineup, Id peer) const;
+
+ private:
+  struct Kept {
+    AsRunCover cover;
+    ShowTime since;  ///< Until it is whole, it may lack earlier cuts.
+    std::set<Id> copied_from;
+  };
+
+  bool is_in(const std::array<Id, 3>& routers) const;
+  const Production* in_show(const std::string& production) const;
+  /// The other routers of the show that are to have its log.
+  std::set<Id> keepers_of(const std::string& production) const;
+  /// Of two ends of one line-up, the later is kept.
+  void note(const Lineup& lineup, const LineupEnd& end);
+  void review(ShowTime now);
+  void take_over_from(Id peer);
+
+  Node& node_;
+  schedule::Store& store_;
+  std::uint64_t first_edition_;
+  std::uint64_t kept_edition_;        ///< `kept_` is about this one.
+  std::map<std::string, Kept> kept_;  ///< By production.
+  /// Of every production that the log may have, whichever routers held it. A desk needs them to tell what is
+  /// missing while all three of a past one's are off, so they are saved, and passed from router to router.
+  Lineups lineups_;
+  bool has_new_lineups_ = false;
+  std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.
+  std::optional<ShowTime> noted_day_;               ///< The day for which the show's own are among them.
+};
+
+}  // namespace framelock

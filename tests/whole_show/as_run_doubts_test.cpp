@@ -1,0 +1,225 @@
+// An answer from the as-run log has every cut, or says that it may not.
+#include "as_run_rig.h"
+#include "router/as_run_parking.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+void cut(Studio& studio, int times) {
+  FrameNumber last = 0;
+  for (int take = 0; take < times; ++take) last = studio.press(Take{to(1 + take % 4)}).frame;
+  studio.shown(last);
+}
+
+void expect_whole(Studio& studio, std::size_t cuts, const AsRunQuery& query = {}) {
+  const AsRunResult log = fetch(studio, query);
+  EXPECT_EQ(log.failure, "");
+  EXPECT_THAT(log.cuts, SizeIs(cuts));
+}
+
+void expect_doubted(Studio& studio, const std::string& production = "home") {
+  EXPECT_THAT(fetch(studio, {}).failure, HasSubstr(production));
+  EXPECT_THAT(fetch(studio, {}, true).missing, ElementsAre(production));
+}
+
+TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
+  Studio studio;
+  cut(studio, 3);
+  kill(studio, "a/r3");
+  restart(studio, std::span(kRouters).first(2), studio.show);
+  expect_doubted(studio);
+  EXPECT_THAT(fetch(studio, {}, true).cuts, SizeIs(3));
+  start(studio, "a/r3", studio.show);
+  studio.world.run_for(3s);
+  expect_whole(studio, 3, {{.operators = {"anna"}}});
+}
+
+TEST(AsRunDoubts, ARouterThatWasDownDoesNotAnswerForTheOthers) {
+  Studio studio;
+  cut(studio, 1);
+  kill(studio, "a/r3");
+  cut(studio, 5);
+  kill(studio, "a/r1");
+  kill(studio, "a/r2");
+  start(studio, "a/r3", studio.show);
+  studio.world.run_for(5s);
+  expect_doubted(studio);
+}
+
+TEST(AsRunDoubts, ARouterThatIsLeftAloneAnswersForTheTimeThatItFollowed) {
+  Studio studio;
+  cut(studio, 3);
+  const ShowTime left = studio.world.now() - 100ms;
+  kill(studio, "a/r1");
+  kill(studio, "a/r2");
+  expect_whole(studio, 3);
+  studio.world.run_for(3s);
+  expect_doubted(studio);
+  expect_whole(studio, 3, {{.until = left - studio.show->productions.at(kHome).delay + 60ms}});
+}
+
+TEST(AsRunDoubts, ANewDiskDoesNotAnswerForTwoSlowOnes) {
+  Studio studio;
+  cut(studio, 5);
+  studio.world.run_for(7s);
+  kill(studio, "a/r1");
+  disk_of(studio, "a/r1").contents = {};
+  disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
+  start(studio, "a/r1", studio.show);
+  studio.world.run_for(5s);
+  EXPECT_EQ(metric(studio, "a/r1", "as_run_copying"), 1);
+  expect_doubted(studio);
+  studio.world.after(3s, [&] { disk_of(studio, "a/r2").holds_up_reads = false; });
+  expect_whole(studio, 5);
+}
+
+TEST(AsRunDoubts, OneRouterThatBreaksOffCostsASecond) {
+  Studio studio;
+  const std::size_t cuts = give_history(studio).size();
+  studio.world.after(100ms, [&] { disk_of(studio, "a/r3").holds_up_reads = true; });
+  const ShowTime began = studio.world.now();
+  expect_whole(studio, cuts, {.most = 10'000});
+  EXPECT_LT(studio.world.now() - began, 2s);
+}
+
+TEST(AsRunDoubts, ARouterThatLosesADayVouchesAgainOnceItHasCopiedIt) {
+  Studio studio;
+  const auto history = give_history(studio);
+  studio.world.run_for(20s);
+  disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
+  expect_whole(studio, history.size(), {.most = 10'000});
+  disk_of(studio, "a/r1").lose_day(day_of(studio.world.now() - 5 * kDay));
+  EXPECT_THAT(fetch(studio, {}).failure, HasSubstr("home"));
+  disk_of(studio, "a/r2").holds_up_reads = false;
+  studio.world.run_for(10s);
+  disk_of(studio, "a/r2").holds_up_reads = true;
+  expect_whole(studio, history.size(), {.most = 10'000});
+}
+
+TEST(AsRunDoubts, ARouterThatWasPausedPastTheSchedulesHistoryMustCopyFirst) {
+  Studio studio(R"({ at_s = 1, for_s = 12, do = "pause", node = "a/r1" })");
+  studio.world.run_for(4s);
+  cut(studio, 3);
+  studio.world.run_for(6s);
+  cut(studio, 1);
+  disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
+  studio.world.run_for(8s);
+  expect_doubted(studio);
+}
+
+TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
+  Studio studio;
+  std::vector<AsRun> waiting;
+  waiting.reserve(50'000);
+  for (int row = 0; row < 50'000; ++row) waiting.push_back(cut_at(studio.world.now() - 1h + row * 20ms));
+  std::vector<const AsRun*> rows;
+  std::ranges::transform(waiting, std::back_inserter(rows), [](const AsRun& row) { return &row; });
+  for (const std::string& router : kRouters) {
+    kill(studio, router);
+    disk_of(studio, router).holds_up_log = true;
+    disk_of(studio, router).contents.schedules[id_of("unsaved as-run rows")] = {.snapshot =
+                                                                                    RowPacker().pack(rows)};
+    start(studio, router, studio.show);
+  }
+  studio.world.run_for(5s);
+  cut(studio, 1);
+  expect_doubted(studio);
+  expect_whole(studio, 1, {{.until = waiting[1].time}});
+}
+
+/// Six routers, of which the last three hold a production that is then removed.
+class PastProduction : public testing::Test {
+ protected:
+  PastProduction() {
+    studio.submit({.operator_name = "anna",
+                   .sender = "anna",
+                   .production = early.id,
+                   .action = Take{{{id_of("early/out1"), {id_of("v1/cam2")}}}}});
+    studio.world.run_for(3s);
+  }
+  void kill_its_routers() {
+    for (const Id router : early.routers) kill(studio, studio.show->name_of(router));
+  }
+
+  Studio studio{"", R"(, { name = "early", outputs = 1 })", 0.1, 0, "", "", 6};
+  const Production& early = studio.show->productions.at(id_of("early"));
+  const std::string text = studio.staging.show_text(studio.staging.opening());
+  const ShowPtr without = parse_show(text.substr(0, text.rfind("[[production]]")));
+};
+
+TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
+  reload(studio, without);
+  expect_whole(studio, 1);
+  kill_its_routers();
+  for (const Id router : without->productions.at(kHome).routers)
+    replace_disk(studio, without->name_of(router), without);
+  expect_doubted(studio, "early");
+  expect_whole(studio, 0, {{.productions = {"home"}}});
+}
+
+TEST_F(PastProduction, IsCopiedToNewDisksOfRoutersThatNoLongerHoldAny) {
+  reload(studio, without);
+  for (const Id router : early.routers) {
+    const std::string name = without->name_of(router);
+    kill(studio, name);
+    disk_of(studio, name).contents = {};
+    start(studio, name, without);
+    studio.world.run_for(1ms);
+    studio.world.run_until([&] { return metric(studio, name, "as_run_copying") == 0; }, 1min);
+    EXPECT_THAT(log_of(studio, name), SizeIs(1)) << name;
+  }
+}
+
+TEST_F(PastProduction, FromBeforeAnyRouterKeptItsLineUpIsFoundInTheLog) {
+  for (const Id router : studio.show->sites.at(id_of("a")).routers) {
+    kill(studio, studio.show->name_of(router));
+    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run productions"));
+  }
+  for (const Id router : studio.show->sites.at(id_of("a")).routers)
+    start(studio, studio.show->name_of(router), without);
+  studio.world.run_for(10s);
+  kill_its_routers();
+  expect_doubted(studio, "early");
+}
+
+TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveCopiedIt) {
+  Studio studio("", "", 0.1, 0, "", "", 6);
+  AsRun row = cut_at(studio.world.now() - kDay);
+  std::ranges::copy_if(
+      studio.show->sites.at(id_of("a")).routers, row.production.routers.begin(),
+      [&](Id router) { return std::ranges::count(studio.show->productions.at(kHome).routers, router) == 0; });
+  const auto each_old_router = [&](const auto& act) {
+    for (const Id router : row.production.routers) act(studio.show->name_of(router));
+  };
+  each_old_router([&](const std::string& router) {
+    kill(studio, router);
+    add_entry(log_of(studio, router), row);
+    start(studio, router, studio.show);
+  });
+  // Long enough to learn of their own logs, but not to be copied from.
+  studio.world.run_for(1ms);
+  each_old_router([&](const std::string& router) { disk_of(studio, router).holds_up_reads = true; });
+  studio.world.run_for(10s);
+  expect_doubted(studio);
+  each_old_router([&](const std::string& router) { disk_of(studio, router).holds_up_reads = false; });
+  studio.world.run_for(20s);
+  each_old_router([&](const std::string& router) { kill(studio, router); });
+  expect_whole(studio, 1);
+}
+
+TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {
+  Studio spare("", "", 0.1, 0, "", "", 6);
+  for (const Id router : spare.show->sites.at(id_of("a")).routers) {
+    if (std::ranges::count(spare.show->productions.at(kHome).routers, router) == 0)
+      kill(spare, spare.show->name_of(router));
+  }
+  EXPECT_THAT(fetch(spare, {}, true).missing, IsEmpty());
+}
+
+}  // namespace
+}  // namespace framelock::sim

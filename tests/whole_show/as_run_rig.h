@@ -1,0 +1,88 @@
+#pragma once
+
+#include "router/router.h"
+#include "show/show_file.h"
+#include "show/shows.h"
+#include "studio.h"
+#include "support/as_run.h"
+
+namespace framelock::sim {
+
+inline constexpr Duration kDay = 24h;
+inline const std::array<std::string, 3> kRouters{"a/r1", "a/r2", "a/r3"};
+
+inline std::map<AsRunPlace, AsRun>& log_of(Studio& studio, const std::string& router) {
+  return studio.cluster.disk(id_of(router)).contents.log;
+}
+
+inline AsRunResult fetch(Studio& studio, const AsRunQuery& query, bool partial = false) {
+  return studio.ask<AsRunResult>("b", [&](Desk& desk, MonoTime now, auto done) {
+    desk.fetch_as_run(now, {query, {}, partial}, done);
+  });
+}
+
+/// 30 days, with a busy hour and a production that has left the show.
+inline std::map<AsRunPlace, AsRun> give_history(Studio& studio) {
+  const ShowTime now = studio.world.now();
+  std::map<AsRunPlace, AsRun> history;
+  for (int day = 0; day < 30; ++day) add_entry(history, cut_at(now - 1min - day * kDay));
+  for (int cut = 0; cut < 2500; ++cut) add_entry(history, cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
+  for (const std::string& router : kRouters) log_of(studio, router) = history;
+  return history;
+}
+
+inline Disk& disk_of(Studio& studio, const std::string& router) { return studio.cluster.disk(id_of(router)); }
+
+/// They lose power together, and come back on healthy disks.
+inline void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
+  for (const std::string& router : routers) {
+    studio.cluster.machine(id_of(router)).kill();
+    Disk& disk = disk_of(studio, router);
+    disk.crash();
+    disk.holds_up_log = disk.holds_up_reads = disk.holds_up_schedules = false;
+  }
+  studio.world.run_for(1s);
+  for (const std::string& router : routers)
+    studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
+  studio.world.run_for(5s);
+}
+
+inline void reload(Studio& studio, const ShowPtr& show) {
+  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(show);
+  studio.world.run_for(3s);
+}
+
+inline ShowPtr with_text_changed(const Studio& studio, std::string_view from, std::string_view to) {
+  return parse_show(replaced(studio.staging.show_text(studio.staging.opening()), from, to));
+}
+
+inline double metric(Studio& studio, const std::string& router, std::string_view name) {
+  Machine& machine = studio.cluster.machine(id_of(router));
+  const Status status = machine.node()->status(machine.now());
+  return std::ranges::find(status.metrics, name, &Metric::name)->value;
+}
+
+inline void kill(Studio& studio, const std::string& router) {
+  studio.cluster.machine(id_of(router)).kill();
+  disk_of(studio, router).crash();
+}
+
+inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
+  studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
+}
+
+/// Returns the moment that the manual says to go on to the next.
+inline void replace_disk(Studio& studio, const std::string& router, const ShowPtr& show) {
+  kill(studio, router);
+  disk_of(studio, router).contents = {};
+  disk_of(studio, router).holds_up_log = false;
+  start(studio, router, show);
+  studio.world.run_for(1ms);
+  const auto is_done = [&] {
+    return metric(studio, router, "as_run_copying") == 0 && metric(studio, router, "schedule_votes") == 1;
+  };
+  for (int looks = 0; looks < 600 && !is_done(); ++looks) studio.world.run_for(50ms);
+  EXPECT_TRUE(is_done()) << router;
+}
+
+}  // namespace framelock::sim
