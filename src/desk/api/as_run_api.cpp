@@ -155,7 +155,11 @@ std::vector<AsRunApi::Doubt> AsRunApi::doubts_in(const AsRunSearch& search, cons
       doubts.push_back({"camera", source.name, {.productions = sights, .sources = {source}}});
   }
   for (const std::string& name : search.operators) {
-    const auto is_theirs = [&](const auto& token) { return token.second.name == name; };
+    const auto is_theirs = [&](const auto& token) {
+      const auto may_cut = [&](const std::string& production) { return token.second.may_cut(production); };
+      return token.second.name == name &&
+             (grant.sees_all() || name == grant.name || std::ranges::any_of(sights, may_cut));
+    };
     if (name != kFallbackOperator && std::ranges::none_of(context_.authorizer.grants(), is_theirs))
       doubts.push_back({"operator", name, {.productions = sights, .operators = {name}}});
   }
