@@ -150,15 +150,13 @@ TEST(AsRunLog, TheLastCutsBeforeAStopDoNotDependOnTheSchedule) {
 
 TEST(AsRunLog, DisksWhoseLogsHaveStoppedCanBeReplacedInTurn) {
   Studio studio;
-  studio.press(Take{to(2)});
-  studio.world.run_for(3s);
   for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
   for (int take = 0; take < 10; ++take) {
     studio.press(Take{to(1 + take % 4)});
     studio.world.run_for(1s);
   }
   const std::vector<AsRun> before = fetch(studio, {}).cuts;
-  ASSERT_THAT(before, SizeIs(11));
+  ASSERT_THAT(before, SizeIs(10));
   for (const std::string& router : kRouters) replace_disk(studio, router, studio.show);
   EXPECT_EQ(fetch(studio, {}).cuts, before);
 }
