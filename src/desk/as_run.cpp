@@ -121,7 +121,7 @@ void AsRunFetch::ask(MonoTime now, const Reach& merged_to) {
 AsRunResult AsRunFetch::take_result() {
   result_.missing = doubted_productions(node_.show(), query_, began_, claims_);
   if (!result_.missing.empty() && !partial_) {
-    result_.failure = explain_doubts(node_.show(), result_);
+    result_.failure = explain_doubts(node_.show(), result_) + ", or one broke off";
     result_.cuts.clear();
   }
   if (query_.newest_first) std::ranges::reverse(result_.cuts);
