@@ -44,7 +44,7 @@ export function frozenOn({ air, cuts }) {
   return cuts.findLast(({ frame }) => frame <= (air?.frozen_on ?? -1))?.cameras ?? [];
 }
 
-/** The strip under the monitors, which names each output in trouble even if its row is out of sight. */
+/** The strip over the monitors, which names each output in trouble even if its row is out of sight. */
 export class Troubles {
   /** The last spell of trouble. @type {{production: string, from: string, to: string, worst: string, count: number} | null} */
   #spell = null;

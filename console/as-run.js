@@ -3,6 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {LoggedCut} from "./types.js" */
 import { byId, make, refill, setText, styled } from "./dom.js";
+import { keepsPicture } from "./names.js";
 import { fillTable, MAX_ROWS } from "./tables.js";
 
 const NEWEST = 50;
@@ -18,6 +19,12 @@ export class AsRun {
   constructor(desk) {
     this.#desk = desk;
     const form = byId("as-run-search", HTMLFormElement);
+    const [since, until] = /** @type {NodeListOf<HTMLInputElement>} */ (
+      form.querySelectorAll("[type=datetime-local]")
+    );
+    const checkOrder = () =>
+      until.setCustomValidity(since.valueAsNumber > until.valueAsNumber ? "Until is before From." : "");
+    form.oninput = checkOrder;
     form.onsubmit = (event) => {
       event.preventDefault();
       this.#search = new URLSearchParams();
@@ -25,10 +32,16 @@ export class AsRun {
         if (value.trim()) this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
       }
       setText("download", this.#search.size > 0 ? "Download these as CSV" : "Download CSV");
+      setText("as-run-gap", "");
+      byId("downloaded").replaceChildren();
       byId("as-run").replaceChildren(styled("note", "Searching…"));
       this.#list(this.#search, this.#search.size > 0 ? MAX_ROWS : NEWEST);
     };
-    form.onreset = () => setTimeout(() => form.requestSubmit());
+    form.onreset = () =>
+      setTimeout(() => {
+        checkOrder();
+        form.requestSubmit();
+      });
     byId("download").onclick = () => this.#download();
   }
 
@@ -60,18 +73,34 @@ export class AsRun {
   /** @param {LogPage} page */
   #show({ cuts, missing, next }) {
     const notes = [
-      missing.length > 0 ? `Without ${missing.join(", ")}: no router of it answers.` : "",
+      missing.length > 0
+        ? `Without ${missing.join(", ")}, or some of its cuts: no router that has them all answers.`
+        : "",
       next && this.#search.size > 0 ? `These are the newest ${cuts.length}. The download has all.` : "",
     ];
     setText("as-run-gap", notes.join(" ").trim());
-    const rows = cuts.map(({ timecode, frame, output, cameras, operator, notice }) => [
-      this.#desk.timeOf({ frame, timecode }),
-      String(frame),
-      output,
-      cameras.join(" + "),
-      operator ?? `(${notice?.replace("_", " ")})`,
-    ]);
-    fillTable("as-run", ["Timecode", "Frame", "Output", "Cameras", "Operator"], rows.reverse());
+    // A search for a camera or an operator leaves out cuts in between.
+    const hasEveryCut = !this.#search.has("camera") && !this.#search.has("operator");
+    /** @type {Map<string, LoggedCut>} */
+    const before = new Map();
+    const rows = cuts.map((cut) => {
+      const { frame, output, output_id: id, cameras, heard = [], operator, notice } = cut;
+      const isKept = hasEveryCut && heard.length > 0 && keepsPicture(cut, before.get(id));
+      before.set(id, cut);
+      return [
+        this.#desk.timeOf(cut),
+        String(frame),
+        output,
+        `${cameras.join(" + ")}${isKept ? " (unchanged)" : ""}`,
+        heard.map((sound) => sound ?? "silence").join(" + "),
+        operator ?? `(${notice?.replace("_", " ")})`,
+      ];
+    });
+    fillTable(
+      "as-run",
+      ["Timecode", "Frame", "Output", "Picture after", "Sound after", "Operator"],
+      rows.reverse(),
+    );
   }
 
   async #download() {

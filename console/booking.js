@@ -3,11 +3,13 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
 /** @import {Cuts} from "./types.js" */
-import { byId, make, setText } from "./dom.js";
+import { byId, make, refill, setText } from "./dom.js";
 import { describeEach } from "./names.js";
 
 export class BookingDialog {
   #dialog = byId("booking", HTMLDialogElement);
+  /** What it would book, by id. @type {Cuts} */
+  #identified = { changes: {} };
   #desk;
   #switcher;
 
@@ -22,22 +24,25 @@ export class BookingDialog {
   update() {
     const { mayCut, output } = this.#switcher;
     byId("book", HTMLButtonElement).disabled = !mayCut || !output;
-    const { now, today } = this.#desk;
-    if (this.#dialog.open && now)
-      setText("booking-now", `It is ${now.timecode.slice(0, 8)} UTC on ${today}.`);
+    if (!this.#dialog.open) return;
+    const { now, today, identities } = this.#desk;
+    const lines = describeEach(identities.toNames(this.#identified));
+    refill(byId("booking-cuts"), lines, () => lines.map((line) => make("li", {}, line)));
+    if (now) setText("booking-now", `It is ${now.timecode.slice(0, 8)} UTC on ${today}.`);
   }
 
   /** For what a take would cut now. */
   openForPreview() {
     const changes = this.#switcher.linedUp("book");
-    if (changes) this.open({ changes });
+    if (changes) this.open({ changes }, true);
   }
 
   /** @param {Cuts} cuts */
-  open(cuts) {
+  open(cuts, isLinedUp = false) {
+    const identified = this.#desk.identities.toIds(cuts);
+    this.#identified = identified;
     const [timecode, date] = ["booking-timecode", "booking-date"].map((id) => byId(id, HTMLInputElement));
     const confirm = byId("confirm-booking", HTMLButtonElement);
-    byId("booking-cuts").replaceChildren(...describeEach(cuts).map((line) => make("li", {}, line)));
     [timecode.value, date.value, confirm.disabled] = ["", "", false];
     timecode.placeholder = `HH:MM:SS${this.#desk.now?.timecode[8] ?? ":"}FF`;
     setText("booking-refusal", "");
@@ -46,7 +51,7 @@ export class BookingDialog {
       event.preventDefault();
       confirm.disabled = true;
       const moment = { timecode: withColons(timecode.value.trim()), date: date.value || undefined };
-      const answer = await this.#switcher.book(cuts, moment);
+      const answer = await this.#switcher.book(this.#desk.identities.toNames(identified), moment, isLinedUp);
       const { result, reason } = answer;
       const isAway = !this.#dialog.open || this.#dialog.onsubmit !== book;
       if (result === "unknown" || (result === "refused" && isAway))
@@ -59,6 +64,7 @@ export class BookingDialog {
     };
     this.#dialog.onsubmit = book;
     this.#dialog.showModal();
+    this.update();
   }
 }
 

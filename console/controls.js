@@ -123,15 +123,17 @@ export function onSwitcherKey(actionFor) {
   };
   addEventListener("keydown", (event) => {
     const { key, target } = event;
+    const isAway = byId("gallery").hidden || document.querySelector("dialog[open]");
+    if (isAway || event.ctrlKey || event.altKey || event.metaKey) return;
+    // A dialog that has closed keeps the focus for a moment.
+    const control = target instanceof Element && !target.closest("dialog") ? target : document.body;
+    if (isAtControl && BUTTON_KEYS.test(key)) {
+      if (control === document.body && !event.repeat)
+        tellDropped("take", "the keys were with a dialog or button; press Take, or a camera first");
+      return;
+    }
     const isForOthers =
-      event.ctrlKey ||
-      event.altKey ||
-      event.metaKey ||
-      target instanceof HTMLInputElement ||
-      (target instanceof HTMLSelectElement && MENU_KEYS.test(key)) ||
-      (isAtControl && BUTTON_KEYS.test(key)) ||
-      byId("gallery").hidden ||
-      document.querySelector("dialog[open]");
+      control instanceof HTMLInputElement || (control instanceof HTMLSelectElement && MENU_KEYS.test(key));
     const action = isForOthers ? undefined : actionFor(event);
     if (!action) return;
     event.preventDefault();

@@ -2,17 +2,17 @@
 
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
-/** @import {Answer, Changes, Cut, Moment} from "./types.js" */
+/** @import {Answer, Changes, Cut, LoggedCut, Moment} from "./types.js" */
 import { button, RowOrder } from "./controls.js";
 import { byId, make, refill, setText, styled } from "./dom.js";
-import { describeCut } from "./names.js";
+import { dateOf, describeCut, splitName } from "./names.js";
 
 const LINES = 100;
 const RETRY_MS = 3000;
 /** Events give each output's state, and so can pass over a cut that lasted a frame or two. */
 const REREAD_MS = 30_000;
 
-/** `cuts` are those that the line stands for. @typedef {{element: HTMLElement, order: number, moment: Moment | null, cuts: string[]}} Line */
+/** `cuts` are those that the line stands for. @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[]}} Line */
 
 export class CutList {
   /** The newest first. @type {Line[]} */
@@ -32,7 +32,7 @@ export class CutList {
     this.#switcher = switcher;
     switcher.onAnswer = (what, answer, take) => this.#addAnswer(what, answer, take);
     desk.onAired = ({ name, production }, cut) => {
-      if (production !== this.#production || !this.#addCut(name, cut)) return;
+      if (production !== this.#production || !this.#addCut(name, desk.identities.toIds(name), cut)) return;
       this.#readAt = Math.min(this.#readAt, performance.now() + REREAD_MS);
     };
     byId("dismiss").onclick = () => this.dismiss();
@@ -102,16 +102,17 @@ export class CutList {
     this.#readAt = Infinity;
     try {
       const response = await this.#desk.get(
-        `/v1/as-run?${new URLSearchParams({ production, limit: `${LINES}` })}`,
+        `/v1/as-run?${new URLSearchParams({ production, limit: `${LINES}`, partial: "1" })}`,
       );
-      /** @type {{cuts: (Cut & {output: string})[]}} */
-      const { cuts } = await response.json();
+      /** @type {{cuts: LoggedCut[], missing: string[]}} */
+      const { cuts, missing } = await response.json();
       /** @type {Map<string, Cut>} */
       const before = new Map();
       for (const cut of production === this.#production ? cuts : []) {
-        this.#addCut(cut.output, cut, before.get(cut.output));
-        before.set(cut.output, cut);
+        this.#addCut(cut.output, cut.output_id, cut, before.get(cut.output_id));
+        before.set(cut.output_id, cut);
       }
+      if (missing.length > 0) throw new Error("the log is not whole");
       setText("log-gap", "");
     } catch {
       setText("log-gap", "Some may be missing: the as-run log cannot be read.");
@@ -119,34 +120,38 @@ export class CutList {
     }
   }
 
-  /** Says whether it was news. @param {string} output @param {Cut} cut @param {Cut} [before] */
-  #addCut(output, cut, before) {
-    const key = keyOf(output, cut.frame);
-    const isTooOld = cut.frame < (this.#lines[LINES - 1]?.order ?? 0);
+  /** Says whether it was news. @param {string} output @param {string} id @param {Cut} cut @param {Cut} [before] */
+  #addCut(output, id, cut, before) {
+    const [key, order] = [keyOf(id, cut), this.#orderOf(cut)];
+    const isTooOld = order < (this.#lines[LINES - 1]?.order ?? "");
     if (!cut.operator || isTooOld || this.#lines.some(({ cuts }) => cuts.includes(key))) return false;
     const verdict = cut.fallback
       ? styled("warning", "fallback: the source was dead")
       : styled("note", `${cut.exact ? "booked " : ""}by ${cut.operator}`);
-    this.#add({ order: cut.frame, moment: cut, cuts: [key] }, describeCut(output, cut, before), verdict);
+    this.#add({ order, moment: cut, cuts: [key] }, describeCut(output, cut, before), verdict);
     return true;
   }
 
   /** @type {Switcher["onAnswer"]} */
   #addAnswer(what, answer, take) {
-    const { result, frame, timecode, reason, warnings = [] } = answer;
-    const { now } = this.#desk;
-    const cuts = frame ? Object.keys(take?.changes ?? {}).map((output) => keyOf(output, frame)) : [];
+    const { result, frame, timecode, date, reason, warnings = [] } = answer;
+    const { now, identities } = this.#desk;
+    const outputs = Object.keys(take?.changes ?? {});
+    const cuts = frame ? outputs.map((output) => keyOf(identities.toIds(output), answer)) : [];
     // A cut may be seen on air before its answer comes.
     const isTold = (/** @type {Line} */ line) => line.cuts.some((key) => cuts.includes(key));
     for (const { element } of this.#lines.filter(isTold)) element.remove();
     this.#lines = this.#lines.filter((line) => !isTold(line));
 
-    const moment =
-      frame && timecode ? { frame, timecode } : now && { ...now, timecode: now.timecode.slice(0, 8) };
-    const order = frame ?? this.#lines[0]?.order ?? now?.frame ?? 0;
+    const aired = frame && timecode ? { frame, timecode, date } : null;
+    const moment = aired ?? (now && { ...now, date: this.#desk.today, timecode: now.timecode.slice(0, 8) });
+    const order = aired ? this.#orderOf(aired) : (this.#lines[0]?.order ?? (now ? this.#orderOf(now) : ""));
     const notes = warnings.map((warning) => styled("warning", ` · ${warning}`));
-    const element = this.#add({ order, moment, cuts }, what, verdictOf(answer, take?.seen), ...notes);
-    Object.assign(element.dataset, { result, frame: frame ?? "", seen: take?.seen ?? "" });
+    // The operator may have turned to another production since the press.
+    if (outputs.every((output) => identities.hasLeft(output) || splitName(output)[0] === this.#production)) {
+      const element = this.#add({ order, moment, cuts }, what, verdictOf(answer, take?.seen), ...notes);
+      Object.assign(element.dataset, { result, frame: frame ?? "", seen: take?.seen ?? "" });
+    }
     if (result === "ack") return;
 
     const earlier = this.#undismissed++;
@@ -170,14 +175,24 @@ export class CutList {
     return line.element;
   }
 
+  /** Unlike frames' numbers, it holds through a change of rate. @param {Moment} moment */
+  #orderOf(moment) {
+    return `${dateOf(moment, this.#desk.periodMs)} ${moment.timecode}`;
+  }
+
   /** @param {Line} line */
   #stamp({ element, moment }) {
     element.querySelector("time")?.replaceChildren(moment ? this.#desk.timeOf(moment) : "");
   }
 }
 
-/** No two cuts share an output's frame. @param {string} output @param {number} frame */
-const keyOf = (output, frame) => `${frame} ${output}`;
+/**
+ * It holds through a new name for the output, and a new number for the frame.
+ * @param {string} outputId
+ * @param {{timecode?: string | null, sender?: string | null, sequence?: number}} cut
+ */
+const keyOf = (outputId, { timecode, sender, sequence }) =>
+  `${outputId} ${timecode?.slice(0, 8)} ${sequence} ${sender}`;
 
 /** @param {Answer} answer @param {number | undefined} seen The frame that a take named. */
 function verdictOf({ result, reason, frame }, seen) {

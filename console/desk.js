@@ -1,4 +1,5 @@
 /** @import {Answer, Cut, DeskEvent, Grant, Moment, Output, Production, Show} from "./types.js" */
+import { Identities } from "./identities.js";
 import { dateOf } from "./names.js";
 import { Socket, STALE_AFTER_MS } from "./socket.js";
 
@@ -12,15 +13,16 @@ export class Desk {
   grant = null;
   /** @type {Show | null} */
   show = null;
+  identities = new Identities();
   /** @type {Map<string, Output>} */
   outputs = new Map();
   /** By name. @type {Map<string, {live: boolean, lead_ms: number}>} */
   productions = new Map();
-  /** As the desk last gave it. @type {Moment | null} */
-  now = null;
   sender = `console-${crypto.randomUUID().slice(0, 8)}`;
 
   onChange = () => {};
+  /** Names may now mean other things, so nothing that the page shows may be pressed until it has followed. */
+  onShow = () => {};
   /** A cut has gone on air. It may be told more than once. @type {(output: Output, cut: Cut) => void} */
   onAired = () => {};
   /** @type {(cause: string) => void} */
@@ -28,8 +30,11 @@ export class Desk {
 
   #socket;
   #sequence = 0;
-  /** @type {Map<number, {message: {type: string}, isRetried?: boolean, settle: (answer: Answer) => void}>} */
+  /** The messages hold ids. @type {Map<number, {message: {type: string}, isRetried?: boolean, settle: (answer: Answer) => void}>} */
   #pending = new Map();
+  #isNewSocket = false;
+  /** The time that the desk last gave, and when. @type {(Moment & {at: number}) | null} */
+  #told = null;
   /** Show time less this page's, by the quickest event so far. */
   #offsetMs = -Infinity;
   /** When the newest event would have come, had it been as quick. */
@@ -39,7 +44,7 @@ export class Desk {
   constructor(token) {
     this.token = token;
     this.#socket = new Socket("/v1/events", token, {
-      open: () => this.#retryTakes(),
+      open: () => (this.#isNewSocket = true),
       message: (data) => this.#receive(JSON.parse(String(data))),
       lost: () => this.#lose(),
     });
@@ -48,6 +53,11 @@ export class Desk {
   /** False also when events still come, but have been held up on the way. */
   get connected() {
     return performance.now() - this.#heardAt < STALE_AFTER_MS;
+  }
+
+  get isAllLive() {
+    const isLive = (/** @type {Production} */ { name }) => this.productions.get(name)?.live;
+    return this.connected && Boolean(this.show?.productions.every(isLive));
   }
 
   /** Those that are in the show now. */
@@ -68,6 +78,19 @@ export class Desk {
   /** @param {number} pageMs */
   #frameAt(pageMs) {
     return Math.floor((pageMs + this.#offsetMs) / this.periodMs);
+  }
+
+  /** As the desk last gave it. While the desk is away, this page's clock counts the seconds. @returns {Moment | null} */
+  get now() {
+    if (!this.#told) return null;
+    const { frame, timecode, at } = this.#told;
+    if (this.connected || !this.show) return { frame, timecode };
+    const sinceMs = performance.now() - at;
+    const time = new Date(Date.parse(`1970-01-01T${timecode.slice(0, 8)}Z`) + sinceMs).toISOString();
+    return {
+      frame: frame + Math.round(sinceMs / this.periodMs),
+      timecode: time.slice(11, 19) + timecode.slice(8),
+    };
   }
 
   get today() {
@@ -155,16 +178,34 @@ export class Desk {
       }
       /** @param {Answer} answer */
       const settle = (answer) => this.#pending.delete(id) && resolve(answer);
-      this.#pending.set(id, { message, settle });
+      this.#pending.set(id, { message: this.identities.toIds(message), settle });
       setTimeout(settle, ANSWER_TIMEOUT_MS, { result: "unknown", reason: "the desk has not answered" });
     });
   }
 
-  /** A take names its sender, sequence and press, so a second copy gets the first one's answer. */
-  #retryTakes() {
+  /** A command names its sender, sequence and press, so a second copy gets the first one's answer. */
+  #retry() {
     for (const pending of this.#pending.values()) {
-      if (pending.message.type === "take") pending.isRetried = this.#socket.send(pending.message);
+      if (["take", "preview"].includes(pending.message.type))
+        pending.isRetried = this.#socket.send(this.identities.toNames(pending.message));
     }
+  }
+
+  /** @param {Show} show */
+  #follow(show) {
+    const outputs = this.identities.toIds([...this.outputs]);
+    const hasNewRate = this.show && JSON.stringify(show.rate) !== JSON.stringify(this.show.rate);
+    [this.show, this.identities] = [show, new Identities(show)];
+    // At a new rate, every frame has a new number.
+    if (hasNewRate) [this.#told, this.#offsetMs] = [null, -Infinity];
+    const kept = outputs.filter(([id]) => !hasNewRate && !this.identities.hasLeft(id));
+    this.outputs = new Map(this.identities.toNames(kept));
+    // No later event tells of a production that has left the show, so it would stay live.
+    for (const name of this.productions.keys())
+      if (!show.productions.some((production) => production.name === name)) this.productions.delete(name);
+    if (this.#isNewSocket) this.#retry();
+    this.#isNewSocket = false;
+    this.onShow();
   }
 
   #lose() {
@@ -187,13 +228,11 @@ export class Desk {
     } else if (event.type === "hello") {
       this.grant = event;
     } else if (event.type === "show") {
-      this.show = event;
-      // No later event tells of a production that has left the show, so it would stay live.
-      for (const name of this.productions.keys())
-        if (!event.productions.some((production) => production.name === name)) this.productions.delete(name);
+      this.#follow(event);
     } else {
       this.#setClock(event.frame);
-      if (event.frame && event.timecode) this.now = { frame: event.frame, timecode: event.timecode };
+      if (event.frame && event.timecode)
+        this.#told = { frame: event.frame, timecode: event.timecode, at: performance.now() };
     }
     if (event.type === "outputs") {
       for (const production of event.productions) this.productions.set(production.name, production);

@@ -1,7 +1,8 @@
 // The engineer's page. It asks for the whole show's status, and only while it is open.
 
 /** @import {Desk} from "./desk.js" */
-/** @import {Status} from "./types.js" */
+/** @import {Output, Status} from "./types.js" */
+import { isStopped, troubleOf } from "./air.js";
 import { AsRun } from "./as-run.js";
 import { byId, make, styled } from "./dom.js";
 import { Incidents } from "./incidents.js";
@@ -33,6 +34,8 @@ const REPEAT_CAUSES = {
   skipped: "the receiver was held up",
   left_to_twin: "the receiver sent nothing, and left the frame to its twin",
 };
+
+/** By venue or output. @typedef {Map<string, {at: string, cause: string}>} Lacks */
 
 export class Engineer {
   #desk;
@@ -73,6 +76,7 @@ export class Engineer {
   /** @param {Status} status */
   #show(status) {
     this.#updatedAt = performance.now();
+    const lacks = findLacks(status, this.#desk.shownOutputs);
     this.#paths.show(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
     fillTable(
@@ -83,7 +87,7 @@ export class Engineer {
     fillTable(
       "slack",
       ["Of", "At", "In hand", "Clean delay, last minute", "Last hour"],
-      [...listLacks(status), ...listSlack(status)],
+      [...listLacks(lacks), ...listSlack(status, lacks)],
     );
     fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
   }
@@ -140,9 +144,9 @@ function describeClock({ name, role, up, clock, metrics }) {
 
 /**
  * Slack is measured on the frames that come, so it says nothing of those that do not.
- * @param {Status} status @returns {Map<string, {at: string, cause: string}>} By venue or output.
+ * @param {Status} status @param {Output[]} outputs @returns {Lacks}
  */
-function findLacks({ nodes, alarms }) {
+function findLacks({ nodes, alarms }, outputs) {
   const lacks = new Map();
   const gateways = nodes.filter(({ role }) => role === "venue");
   for (const { name } of gateways) {
@@ -158,16 +162,17 @@ function findLacks({ nodes, alarms }) {
     for (const name of [venue ?? subject, subject])
       if (!lacks.has(name)) lacks.set(name, { at: node, cause: "none: frames are missing" });
   }
+  for (const output of outputs.filter((output) => isStopped(output) && !lacks.has(output.name)))
+    lacks.set(output.name, { at: "its receivers", cause: `none: ${troubleOf(output)}` });
   return lacks;
 }
 
-/** @param {Status} status */
-const listLacks = (status) =>
-  [...findLacks(status)].map(([subject, { at, cause }]) => [subject, at, styled("bad", cause), "", ""]);
+/** @param {Lacks} lacks */
+const listLacks = (lacks) =>
+  [...lacks].map(([subject, { at, cause }]) => [subject, at, styled("bad", cause), "", ""]);
 
-/** The tightest first. @param {Status} status */
-function listSlack(status) {
-  const lacks = findLacks(status);
+/** The tightest first. @param {Status} status @param {Lacks} lacks */
+function listSlack(status, lacks) {
   const rows = status.nodes.flatMap(({ name: node, metrics }) =>
     metrics
       .filter(({ name, labels }) => name === "slack_seconds" && !lacks.has(labels.venue ?? labels.output))

@@ -10,7 +10,7 @@ import { byId, make, oncePerRefresh, refill, setOptions, setText, styled } from 
 import { Levels } from "./levels.js";
 import { Multiviewer } from "./multiviewer.js";
 import { describeShot, splitName } from "./names.js";
-import { listOutputs } from "./outputs.js";
+import { listOutputs, pickOutput } from "./outputs.js";
 import { Pages } from "./pages.js";
 import { Pictures } from "./pictures.js";
 import { Salvos } from "./salvos.js";
@@ -51,9 +51,9 @@ export class Gallery {
   }
 
   update() {
+    this.#cuts.update();
     this.switcher.followShow();
     this.#pages.update();
-    this.#cuts.update();
     const { production, output, cameras: offered } = this.switcher;
     const { cameras } = this.#pages;
     const names = this.#desk.show?.productions.map(({ name }) => name) ?? [];
@@ -85,8 +85,9 @@ export class Gallery {
   #press(camera, direct, pressedAt) {
     if (!this.switcher.cameras.includes(camera))
       this.switcher.refuse("that tile", "its camera is not in this production");
-    else if (direct && this.#pages.hasShifted) this.switcher.refuse(camera, "the tiles have just moved");
-    else this.switcher.press(camera, this.#seen, direct, pressedAt);
+    else if (!this.#pages.hasShifted) this.switcher.press(camera, this.#seen, direct, pressedAt);
+    else if (direct) this.switcher.refuse(camera, "the tiles have just moved");
+    else this.switcher.refusePreview(camera, "the tiles have just moved");
   }
 
   #draw() {
@@ -103,7 +104,7 @@ export class Gallery {
   }
 
   #describeOutput() {
-    const { layer, output, mayCut } = this.switcher;
+    const { layer, layers, output, mayCut } = this.switcher;
     setText("holder", output?.locked_by ? `Locked by ${output.locked_by}` : "");
     showAir(byId("air"), output);
     const other = output ? this.switcher.otherPreviewOf(output) : [];
@@ -111,21 +112,19 @@ export class Gallery {
       output && other.length > 0
         ? [
             `${output.previewed_by} has lined up ${describeShot(other)}`,
-            button("Use", () => this.switcher.adopt(output.name, other), { disabled: !mayCut }),
+            button("Use", () => this.switcher.lineUp(output.name, other), { disabled: !mayCut }),
           ]
         : [],
     );
-    const layers = output && output.program.length > 1 ? output.program : [];
-    refill(byId("layers"), [layers.length, layer], () =>
-      layers.map((_, at) =>
+    refill(byId("layers"), [layers, layer], () =>
+      Array.from({ length: layers > 1 ? layers : 0 }, (_, at) =>
         button(`Layer ${at + 1}`, () => this.switcher.chooseLayer(at), { ariaPressed: String(at === layer) }),
       ),
     );
   }
 
   #describeTake() {
-    const { production, output, chosen, salvo, mayCut } = this.switcher;
-    const isGone = this.#desk.show && !production?.outputs.some(({ name }) => name === chosen.output);
+    const { production, output, chosen, salvo, mayCut, hasLostOutput: isGone } = this.switcher;
     const [within, own] = splitName(chosen.output);
     refill(byId("output-name"), [chosen.output, isGone], () =>
       own
@@ -162,7 +161,7 @@ export class Gallery {
     /** @param {number} step */
     const stepOutput = (step) => {
       const next = outputs[output ? outputs.indexOf(output) + step : 0];
-      if (next) switcher.chooseOutput(next.name);
+      if (next) pickOutput(switcher, next.name);
     };
     return {
       " ": () => switcher.take(this.#seen, timeStamp),
@@ -178,9 +177,9 @@ export class Gallery {
       s: () => output && switcher.toggleSalvo(output),
       b: () => this.#booking.openForPreview(),
       n: () => this.#salvos.open(),
-      escape: () => switcher.salvo.clear(),
+      escape: () => switcher.emptySalvo(),
       l: () => output && switcher.toggleLock(output),
-      y: () => output && switcher.chooseLayer((switcher.layer + 1) % output.program.length),
+      y: () => output && switcher.chooseLayer((switcher.layer + 1) % switcher.layers),
     }[key.toLowerCase()];
   }
 }

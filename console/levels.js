@@ -6,7 +6,7 @@
 import { button } from "./controls.js";
 import { byId, make, refill, setText } from "./dom.js";
 import { Meter } from "./meter.js";
-import { oneLine } from "./names.js";
+import { isBrokenAway, oneLine } from "./names.js";
 
 export class Levels {
   /** @type {{cut: HTMLElement, meter: Meter}[]} */
@@ -38,7 +38,7 @@ export class Levels {
       return this.#items.flatMap(({ cut, meter }) => [meter.element, cut]);
     });
     this.#items.forEach(({ cut }, level) => {
-      const isAway = sound[level] !== "follow";
+      const isAway = isBrokenAway(sound[level]);
       cut.classList.toggle("breakaway", isAway);
       refill(cut, [heard[level], isAway], () => [
         make("b", {}, `Sound ${level + 1} ${isAway ? "BREAKAWAY" : "follows"}`),
@@ -71,10 +71,13 @@ function chooseSound(desk, switcher, output, level) {
     ),
   );
   const dialog = byId("sound-chooser", HTMLDialogElement);
+  // The dialog has the names of when it opened.
+  const { identities } = desk;
   dialog.onsubmit = ({ submitter, timeStamp }) => {
     const { value } = /** @type {HTMLButtonElement} */ (submitter);
     const sounds = levels.map((_, at) => (at === level ? value : null));
-    if (value) switcher.cutSound(output, sounds, timeStamp);
+    const meant = desk.identities.toNames(identities.toIds({ output, sounds }));
+    if (value) switcher.cutSound(meant.output, meant.sounds, timeStamp);
   };
   dialog.showModal();
 }

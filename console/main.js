@@ -9,12 +9,14 @@ import { Wall } from "./wall.js";
 
 /** Staleness has no event of its own, so the page looks for it this often. */
 const UPDATE_PERIOD_MS = 100;
+const SIGN_IN_TIMEOUT_MS = 5000;
 /** The address names one of these, or else it is the gallery's. */
 const OTHER_PAGES = ["wall", "engineer"];
 
-/** Whoever signs in does not inherit the shots that another lined up. @param {string} token */
+/** Whoever signs in does not inherit the shots or the salvo that another lined up. @param {string} token */
 function useToken(token) {
-  if (token !== sessionStorage.getItem("token")) sessionStorage.removeItem("previews");
+  if (token !== sessionStorage.getItem("token"))
+    for (const key of ["previews", "salvo"]) sessionStorage.removeItem(key);
   sessionStorage.setItem("token", token);
 }
 
@@ -44,7 +46,10 @@ function signIn(cause) {
     setText("sign-in-cause", isToken(token) ? "Asking the desk…" : "That is not a token.");
     if (!isToken(token)) return;
     try {
-      const response = await fetch("/v1/show", { headers: { authorization: `Bearer ${token}` } });
+      const response = await fetch("/v1/show", {
+        headers: { authorization: `Bearer ${token}` },
+        signal: AbortSignal.timeout(SIGN_IN_TIMEOUT_MS),
+      });
       if (!response.ok) return setText("sign-in-cause", (await response.json()).error);
       useToken(token);
       location.reload();
@@ -73,17 +78,22 @@ function run(token) {
     gallery.update();
     wall.update();
     const isAtGallery = !byId("gallery").hidden && !document.hidden;
-    sound.update(isAtGallery ? [gallery.switcher.chosen.output] : wall.inSight.map(({ name }) => name));
+    const { output, production } = gallery.switcher;
+    sound.update((isAtGallery && output ? [output] : wall.inSight).map(({ name }) => name));
     engineer.update();
-    const { isLive, mayCut, production } = gallery.switcher;
-    const cause = production ? "no router confirms this" : "choose a production";
+    // The wall and the engineer's page are of every production, whichever the gallery has.
+    const isOfAll = byId("gallery").hidden;
+    const isLive = isOfAll ? desk.isAllLive : gallery.switcher.isLive;
+    const mayCut = production && !isOfAll ? gallery.switcher.mayCut : desk.grant?.productions.length;
+    const cause = production || isOfAll ? "no router confirms this" : "choose a production";
     const trouble = `Not live: ${desk.connected ? cause : "reconnecting to the desk"}`;
     document.body.dataset.state = isLive ? "live" : "stale";
-    const outputs = byId("gallery").hidden ? desk.shownOutputs : gallery.switcher.outputs;
+    const outputs = isOfAll ? desk.shownOutputs : gallery.switcher.outputs;
     const offAir = desk.connected ? countTroubles(outputs) : "";
     const isAsking = outputs.some(({ air }) => !air);
     const verdict = isLive ? (offAir ? "" : isAsking ? "Asking the receivers" : "Live") : trouble;
-    document.body.dataset.air = offAir ? "off" : isAsking ? "unknown" : "on";
+    const hasFallback = outputs.some(({ lost }) => lost.length > 0);
+    document.body.dataset.air = offAir ? "off" : isAsking ? "unknown" : hasFallback ? "fallback" : "on";
     setText("state", [verdict, offAir].filter(Boolean).join(" · "));
     setText("show-name", desk.show ? `${desk.show.name} · ${desk.show.desk}` : "");
     setText("operator", desk.grant ? `${desk.grant.operator}${mayCut ? "" : " (view only)"}` : "");
@@ -92,6 +102,7 @@ function run(token) {
   const updateSoon = oncePerRefresh(update);
   sound.onMeters = () => (byId("wall").hidden ? gallery : wall).drawSoon();
   desk.onChange = updateSoon;
+  desk.onShow = update;
   desk.onDenied = signIn;
   for (const type of ["keydown", "pointerdown", "click", "change", "input"])
     addEventListener(type, updateSoon);

@@ -7,6 +7,9 @@ const DAY_MS = 86_400_000;
 /** Names that are alike mostly differ at the end, so a name that does not fit loses its middle. */
 const KEPT_ENDING = 12;
 
+/** Stands for a layer that a shot leaves alone. */
+export const AS_IT_IS = "as it is";
+
 /** A camera's venue or an output's production, and then its own name. @param {string} name */
 export const splitName = (name) => name.split("/");
 
@@ -45,8 +48,11 @@ export const channelsOf = ({ format }) => Number(format.split("/")[2]);
 /** AM824 may hold Dolby E, which is no signal to meter or hear. @param {{format: string}} level */
 export const isCoded = ({ format }) => format.startsWith("AM824");
 
+/** Null means that the desk does not know what the level holds. @param {string | null} source */
+export const isBrokenAway = (source) => source !== null && source !== "follow";
+
 /** @param {Shot} shot */
-export const describeShot = (shot) => shot.map((camera) => camera ?? "as it is").join(" + ");
+export const describeShot = (shot) => shot.map((camera) => camera ?? AS_IT_IS).join(" + ");
 
 /** @param {Changes} changes */
 export function describe(changes) {
@@ -70,26 +76,36 @@ export function describeEach({ changes, sound = {} }) {
   });
 }
 
+/** Whether a logged cut left the picture as the cut before it had. @param {{cameras: Shot}} cut @param {Cut} [before] */
+export const keepsPicture = ({ cameras }, before) => String(cameras) === String(before?.cameras);
+
 /**
- * The as-run log has only what each cut left on air, so a cut of the sound alone is told by the cut before it.
+ * The as-run log has only what each cut left on air, and not what it named. So a logged cut is told by what
+ * differs from the cut before it, and by what its levels carry, whether they follow or not.
  * @param {string} output
  * @param {Omit<Cut, "cameras"> & {cameras: Shot}} cut
  * @param {Cut} [before]
  */
-export function describeCut(output, { cameras, changes, heard = [], sound_changes: soundChanges }, before) {
-  const keptPicture = changes ? !changes.some(Boolean) : String(cameras) === String(before?.cameras);
-  const isNews = (/** @type {number} */ level) => !keptPicture || heard[level] !== before?.heard?.[level];
-  const sounds = soundChanges ?? heard.map((sound, level) => (isNews(level) ? (sound ?? "silence") : null));
-  const sound = describeSound(sounds);
-  return `${output} → ${[keptPicture && sound ? "" : describeShot(cameras), sound].filter(Boolean).join(", ")}`;
+export function describeCut(output, cut, before) {
+  const { cameras, changes, heard = [], sound_changes: soundChanges = [] } = cut;
+  const keptPicture = changes ? !changes.some(Boolean) : heard.length > 0 && keepsPicture(cut, before);
+  const carried = heard.flatMap((sound, level) =>
+    keptPicture && sound === before?.heard?.[level] ? [] : `sound ${level + 1} carries ${sound ?? "silence"}`,
+  );
+  const sound = changes ? describeSound(soundChanges) : carried.join(", ");
+  const parts = [keptPicture ? "" : describeShot(cameras), sound].filter(Boolean);
+  return `${output} → ${parts.join(", ") || "no change to what is seen or heard"}`;
 }
 
 /**
  * The date in UTC. Frames count TAI, which is some seconds ahead, so the timecode says which side of midnight it is.
+ * A frame's number tells the time only at its own rate, so it is the last resort.
  * @param {Moment} moment
  * @param {number} periodMs
  */
-export function dateOf({ frame, timecode }, periodMs) {
-  const midnightMs = frame * periodMs - Date.parse(`1970-01-01T${timecode.slice(0, 8)}Z`);
+export function dateOf({ frame, timecode, date, time }, periodMs) {
+  if (date) return date;
+  const midnightMs =
+    (time ? Date.parse(time) : frame * periodMs) - Date.parse(`1970-01-01T${timecode.slice(0, 8)}Z`);
   return new Date(Math.round(midnightMs / DAY_MS) * DAY_MS).toISOString().slice(0, 10);
 }

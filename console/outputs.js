@@ -5,10 +5,16 @@
 import { troubleOf } from "./air.js";
 import { button, onPress, RowOrder } from "./controls.js";
 import { byId, make, refill, styled } from "./dom.js";
-import { nameLayers, oneLine, splitName } from "./names.js";
+import { isBrokenAway, nameLayers, oneLine, splitName } from "./names.js";
 
 /** The operator's own change of production moves no row unawares. */
 let listed = { production: "", order: new RowOrder() };
+
+/** For a press or key that picks an output by its place in the list. @param {Switcher} switcher @param {string} name */
+export function pickOutput(switcher, name) {
+  if (listed.order.hasShifted) switcher.refuseOutput(name, "the outputs have just moved");
+  else switcher.chooseOutput(name);
+}
 
 /** @param {Switcher} switcher */
 export function listOutputs(switcher) {
@@ -17,16 +23,12 @@ export function listOutputs(switcher) {
   const names = outputs.map(({ name }) => name);
   const { production } = switcher.chosen;
   if (production !== listed.production) listed = { production, order: new RowOrder() };
-  listed.order.follow(names);
+  listed.order.follow(switcher.production?.outputs.map(({ id }) => id) ?? []);
   const disabled = !mayCut || listed.order.hasShifted;
   refill(list, names, () =>
     names.map((name) => {
       const row = make("li", { ariaLabel: name });
-      onPress(row, () =>
-        listed.order.hasShifted
-          ? switcher.refuse(name, "the outputs have just moved")
-          : switcher.chooseOutput(name),
-      );
+      onPress(row, () => pickOutput(switcher, name));
       return row;
     }),
   );
@@ -36,7 +38,7 @@ export function listOutputs(switcher) {
     row.ariaCurrent = String(output === chosen);
     row.classList.toggle("on-fallback", output.lost.length > 0);
     const trouble = troubleOf(output);
-    const isAway = output.sound?.some((source) => source !== "follow");
+    const isAway = output.sound?.some(isBrokenAway);
     row.classList.toggle("off-air", Boolean(trouble));
     const { name, program, lost, locked_by: holder } = output;
     /** @param {string} text @param {boolean} pressed @param {() => unknown} action */

@@ -8,7 +8,7 @@ import { DOUBLE_CLICK_MS } from "./controls.js";
 
 /**
  * What this tab has lined up on each output. The schedule has one preview for an output, which anyone may
- * replace at any moment, so a take never reads that one.
+ * replace at any moment, so a take never reads that one. Outputs and cameras are given by id.
  */
 export class Previews {
   /** @type {Map<string, Preview>} */
@@ -22,7 +22,7 @@ export class Previews {
   /** Adds to the layers that have been chosen since the last take. @param {string} output @param {Shot} shot */
   choose(output, shot) {
     const old = this.#byOutput.get(output);
-    const merged = shot.map((camera, layer) => camera ?? (old?.isChosen ? old.shot[layer] : null));
+    const merged = old?.isChosen && old.readyAt !== Infinity ? over(shot, old.shot) : shot;
     this.#set(output, { shot: merged, isChosen: true, readyAt: 0 });
     return merged;
   }
@@ -41,21 +41,37 @@ export class Previews {
       : "within half a second of your last take, it would cut straight back";
   }
 
-  /** Holds a shot while its take is on the way. @param {string} output @param {Shot} shot */
-  hold(output, shot) {
-    this.#set(output, { shot, isChosen: false, readyAt: Infinity });
+  /** Holds a preview while its take is on the way. @param {string} output */
+  hold(output) {
+    const held = { .../** @type {Preview} */ (this.#byOutput.get(output)), readyAt: Infinity };
+    this.#set(output, held);
+    return held;
   }
 
   /**
-   * Ends the hold, and says so, unless the operator has lined up the next shot already.
+   * Ends the hold of a take that airs, and says so, unless the operator has lined up the next shot already.
    * @param {string} output
-   * @param {Shot} held
+   * @param {Preview} held
    * @param {Shot} next
    */
-  release(output, held, next) {
-    if (this.shotOf(output) !== held) return false;
+  spend(output, held, next) {
+    if (this.#byOutput.get(output) !== held) return false;
     this.#set(output, { shot: next, isChosen: false, readyAt: performance.now() + DOUBLE_CLICK_MS });
     return true;
+  }
+
+  /**
+   * Ends the hold of a take that failed. What was chosen for it still is, under anything chosen since.
+   * @param {string} output
+   * @param {Preview} held
+   * @returns {Shot | undefined} The shot, if that has added to it.
+   */
+  restore(output, held) {
+    const now = this.#byOutput.get(output);
+    if (now === held) this.#set(output, { ...held, readyAt: performance.now() + DOUBLE_CLICK_MS });
+    if (!now || now === held || !held.isChosen || !now.isChosen || now.readyAt === Infinity) return undefined;
+    const shot = over(now.shot, held.shot);
+    return String(shot) === String(now.shot) ? undefined : this.choose(output, shot);
   }
 
   /** @param {(output: string, preview: Preview) => boolean} isVoid */
@@ -76,3 +92,6 @@ export class Previews {
     sessionStorage.setItem("previews", JSON.stringify(kept));
   }
 }
+
+/** @param {Shot} shot @param {Shot} under */
+const over = (shot, under) => shot.map((camera, layer) => camera ?? under[layer]);

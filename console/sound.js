@@ -19,6 +19,7 @@ export class Sound {
   onMeters = () => {};
   /** @type {Tap | null} */
   #tap = null;
+  #tappedId = "";
   /** @type {string[]} */
   #metered = [];
   /** By level and output. @type {Map<string, Reading>} */
@@ -44,6 +45,8 @@ export class Sound {
       this.#metered = withSound;
       this.#send({ type: "meters", outputs: withSound });
     }
+    const tapped = this.#desk.identities.toNames(this.#tappedId);
+    if (this.#tap && this.#tap.output !== tapped) this.#listen({ ...this.#tap, output: tapped });
     if (this.#tap && !this.levelsOf(this.#tap.output)[this.#tap.level - 1]) this.#listen(null);
     this.#describeListening();
   }
@@ -74,6 +77,7 @@ export class Sound {
   /** @param {Tap | null} tap */
   #listen(tap) {
     [this.#tap, this.#refusal] = [tap, ""];
+    this.#tappedId = this.#desk.identities.toIds(tap?.output ?? "");
     this.#headphones.switch(Boolean(tap));
     this.#send({ type: "listen", id: 1, ...tap });
   }

@@ -1,6 +1,8 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Answer, Changes, Cut, Cuts, Output, Production, Salvo, Shot, Show} from "./types.js" */
-import { describe, describeSound } from "./names.js";
+import { Choices } from "./choices.js";
+import { DOUBLE_CLICK_MS, REACTION_MS } from "./controls.js";
+import { AS_IT_IS, describe, describeSound } from "./names.js";
 import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
@@ -11,35 +13,38 @@ const PATIENCE_MS = 1000;
  * operator changes a choice: when what was chosen leaves the show, nothing takes its place.
  */
 export class Switcher {
-  /** Outputs that the next take cuts together. @type {Set<string>} */
-  salvo = new Set();
   /** @type {(what: string, answer: Answer, take?: {changes: Changes, seen?: number}) => void} */
   onAnswer = () => {};
   /** @type {(question: string) => Promise<boolean>} */
   confirm = async () => false;
 
-  /** Each tab has its own, which outlasts a reload. */
-  #chosen = { production: "", output: "", layer: 0, page: "" };
+  #choices = new Choices();
   #previews = new Previews();
   /** @type {Show | null} */
   #followed = null;
   /** @type {{production?: Production, cameras: string[]}} */
   #offered = { cameras: [] };
+  /** The last cut that skipped the preview. */
+  #direct = { what: "", pressedAt: -Infinity };
+  /** When the operator last asked for another output, and did not get it. */
+  #missedAt = -Infinity;
+  /** How many bookings of the armed salvo await their answer. */
+  #salvoBookings = 0;
   #desk;
 
   /** @param {Desk} desk */
   constructor(desk) {
     this.#desk = desk;
-    Object.assign(this.#chosen, JSON.parse(sessionStorage.getItem("chosen") ?? "{}"));
   }
 
   /** The names, whether or not the show still has them. */
   get chosen() {
-    return { ...this.#chosen };
+    const { production, page } = this.#choices.all;
+    return { production, page, output: this.#choices.place?.name ?? "" };
   }
 
   get production() {
-    return this.#desk.show?.productions.find(({ name }) => name === this.#chosen.production);
+    return this.#desk.show?.productions.find(({ name }) => name === this.chosen.production);
   }
 
   get outputs() {
@@ -47,20 +52,37 @@ export class Switcher {
   }
 
   get output() {
-    return this.outputs.find(({ name }) => name === this.#chosen.output);
+    const name = this.#described?.name;
+    return name ? this.#desk.outputs.get(name) : undefined;
+  }
+
+  /** Whether the chosen output has left the show. Another may have its name by now. */
+  get hasLostOutput() {
+    return Boolean(this.#desk.show && this.#choices.place && !this.#described);
+  }
+
+  /** How many the chosen output has. */
+  get layers() {
+    return this.#described?.layers ?? 0;
   }
 
   /** The layer that the next press of a camera is for. */
   get layer() {
-    return this.output?.program.length === 1 ? 0 : this.#chosen.layer;
+    return this.layers === 1 ? 0 : (this.#choices.place?.layer ?? 0);
+  }
+
+  /** The production's outputs that the next take cuts together. */
+  get salvo() {
+    const own = new Set(this.production?.outputs.map(({ id }) => id));
+    return new Set(this.#ids.toNames(this.#choices.armed.filter((id) => own.has(id))));
   }
 
   get isLive() {
-    return this.#desk.connected && Boolean(this.#desk.productions.get(this.#chosen.production)?.live);
+    return this.#desk.connected && Boolean(this.#desk.productions.get(this.chosen.production)?.live);
   }
 
   get mayCut() {
-    return this.#isGranted(this.#chosen.production);
+    return this.#isGranted(this.chosen.production);
   }
 
   /** Those that the production may cut to. */
@@ -74,67 +96,96 @@ export class Switcher {
     return this.#offered.cameras;
   }
 
-  /** Makes a new tab's first choice, and drops previews that the show no longer allows. */
+  /** Makes a newcomer's first choice, and puts away whatever the show no longer allows, saying so. */
   followShow() {
-    const { show } = this.#desk;
+    const { show, token } = this.#desk;
     if (!show || show === this.#followed) return;
     this.#followed = show;
     const first = show.productions.find(({ name }) => this.#isGranted(name)) ?? show.productions.at(0);
-    if (first && !this.#chosen.production) this.chooseProduction(first.name);
+    if (first && !this.production && token !== this.#choices.all.token) this.chooseProduction(first.name);
+    if (first) this.#choices.set({ token });
+    const { place } = this.#choices;
+    if (place && this.#described) this.#choices.moveTo({ ...place, name: this.#described.name });
+
     const outputs = show.productions.flatMap(({ outputs }) => outputs);
-    this.#previews.drop(
-      (output, { shot }) =>
-        outputs.find(({ name }) => name === output)?.layers !== shot.length ||
-        shot.some((camera) => camera && !show.cameras.some(({ name }) => name === camera)),
-    );
+    this.#previews.drop((id, { shot, isChosen }) => {
+      const output = outputs.find((output) => output.id === id);
+      const hasLostCamera = shot.some((camera) => camera && this.#ids.hasLeft(camera));
+      const isVoid = output?.layers !== shot.length || hasLostCamera;
+      const cause = hasLostCamera ? "its camera has left the show" : "its output has other layers now";
+      if (isVoid && output && isChosen) this.refuse(`your preview on ${output.name}`, cause);
+      return isVoid;
+    });
+    const gone = this.#choices.armed.filter((id) => this.#ids.hasLeft(id));
+    this.#choices.arm(gone, false);
+    if (gone.length > 0) this.refuse("your salvo", `${gone.length} of its outputs left the show`);
   }
 
   /** A preview that the schedule has, and a take from this tab would not air. @param {Output} output */
   otherPreviewOf(output) {
-    const own = this.#previews.shotOf(output.name);
+    const own = this.#shotOf(output.name);
     const isOwn =
       output.previewed_by === this.#desk.grant?.operator || String(own) === String(output.preview);
     return own && isOwn ? [] : output.preview;
   }
 
-  /** Makes that preview this tab's own. @param {string} output @param {Shot} shot */
-  adopt(output, shot) {
-    this.#preview({ [output]: this.#previews.choose(output, shot) });
+  /** Adds to this tab's preview. @param {string} output @param {Shot} shot */
+  lineUp(output, shot) {
+    const id = this.#ids.toIds(output);
+    const old = this.#shotOf(output) ?? [];
+    const merged = this.#previews.choose(id, this.#ids.toIds(shot));
+    this.#withdraw(
+      output,
+      old.map((camera, layer) => (merged[layer] ? null : camera)),
+    );
+    this.#preview({ [id]: merged });
   }
 
   /** What a take would make of an output. Empty if nothing is lined up. @param {Output} output */
   previewOf(output, seen = -Infinity) {
     const program = programAt(output, seen);
-    return this.#previews.shotOf(output.name)?.map((camera, layer) => camera ?? program[layer]) ?? [];
+    // A desk that has not heard from the routers does not know the other layers.
+    return this.#shotOf(output.name)?.map((camera, layer) => camera ?? program[layer] ?? AS_IT_IS) ?? [];
   }
 
   /** @param {string} production */
   chooseProduction(production) {
-    this.salvo.clear();
-    this.#choose({ production, page: "" });
-    this.chooseOutput(this.production?.outputs.at(0)?.name ?? "");
+    this.#choices.set({ production, page: "" });
+    const first = this.production?.outputs.at(0);
+    const name = (this.#choices.place ? this.#described : first)?.name;
+    if (name) this.chooseOutput(name);
   }
 
-  /** @param {string} output */
-  chooseOutput(output) {
-    if (output !== this.#chosen.output) this.#choose({ output, layer: 0 });
+  /** @param {string} name */
+  chooseOutput(name) {
+    const [id, { place }] = [this.#ids.toIds(name), this.#choices];
+    this.#choices.moveTo({ id, name, layer: id === place?.id ? place.layer : 0 });
+    this.#missedAt = -Infinity;
+  }
+
+  /** The presses that follow hard on it are meant for the output that was asked for. @param {string} what @param {string} reason */
+  refuseOutput(what, reason) {
+    this.#missedAt = performance.now();
+    this.refuse(what, reason);
+  }
+
+  /** The take that follows is not meant for the preview that the camera was to replace. @param {string} camera @param {string} reason */
+  refusePreview(camera, reason) {
+    const hadPreview = this.#dropPreview(() => true);
+    this.refuse(camera, hadPreview ? `${reason}, so your preview is empty now` : reason);
   }
 
   /** What a take on another layer left on preview is not part of this layer's shot. @param {number} layer */
   chooseLayer(layer) {
-    if (layer === this.layer) return;
-    this.#choose({ layer });
-    const { output } = this;
-    if (!output || !this.#previews.shotOf(output.name)) return;
-    this.#previews.drop((name, { isChosen }) => name === output.name && !isChosen);
-    const isStillLit =
-      !this.#previews.shotOf(output.name) && output.previewed_by === this.#desk.grant?.operator;
-    if (isStillLit) this.#preview({ [output.name]: [] });
+    const { place } = this.#choices;
+    if (!place || layer === this.layer) return;
+    this.#choices.moveTo({ ...place, layer });
+    this.#dropPreview(({ isChosen }) => !isChosen);
   }
 
   /** @param {string} page */
   choosePage(page) {
-    this.#choose({ page });
+    this.#choices.set({ page });
   }
 
   /**
@@ -144,24 +195,35 @@ export class Switcher {
    * @param {number} pressedAt
    */
   press(camera, seen, direct, pressedAt) {
-    const output = this.output;
+    const { output, layers, layer } = this;
     if (!output) return this.refuse(camera, "no output is chosen");
-    const shot = output.program.map((_, layer) => (layer === this.layer ? camera : null));
-    if (direct) this.#cut({ [output.name]: shot }, seen, pressedAt);
-    else this.#preview({ [output.name]: this.#previews.choose(output.name, shot) });
+    const objection = this.#doubtOfOutput || (layer < layers ? "" : "no layer is chosen");
+    if (objection) return direct ? this.refuse(camera, objection) : this.refusePreview(camera, objection);
+    const shot = Array.from({ length: layers }, (_, at) => (at === layer ? camera : null));
+    if (!direct) return this.lineUp(output.name, shot);
+    const changes = { [output.name]: shot };
+    const what = describe(changes);
+    if (what === this.#direct.what && pressedAt - this.#direct.pressedAt < DOUBLE_CLICK_MS)
+      return this.refuse(what, "it came twice within half a second, like a double click");
+    this.#direct = { what, pressedAt };
+    this.#cut(changes, seen, pressedAt);
   }
 
   /** The previews of the chosen output and the rest of its salvo. If any is lacking, it says so. @param {string} deed */
   linedUp(deed) {
+    const { salvo } = this;
     const chosen = this.output?.name;
     if (!chosen) return this.refuse(deed, "no output is chosen");
-    const names = this.salvo.size > 0 ? [...this.salvo] : [chosen];
+    if (this.#doubtOfOutput) return this.refuse(deed, this.#doubtOfOutput);
+    if (salvo.size > 0 && this.#salvoBookings > 0)
+      return this.refuse(deed, "your booking of the salvo is still on its way");
+    const names = salvo.size > 0 ? [...salvo] : [chosen];
     // The monitors would show one output while others were cut.
     if (!names.includes(chosen)) return this.refuse(chosen, "it is not in the salvo; add it, or empty that");
     /** @type {Changes} */
     const changes = {};
     for (const name of names) {
-      const shot = this.#previews.shotOf(name);
+      const shot = this.#shotOf(name);
       if (!shot) return this.refuse(name, "you have nothing on its preview");
       changes[name] = shot;
     }
@@ -176,22 +238,27 @@ export class Switcher {
   async take(seen, pressedAt) {
     const changes = this.linedUp("take");
     if (!changes) return;
-    const names = Object.keys(changes);
-    const objection = this.#previews.objection(names, pressedAt);
+    const ids = this.#ids.toIds(Object.keys(changes));
+    const objection = this.#previews.objection(ids, pressedAt);
     if (objection) return this.refuse("take", objection);
-    for (const name of names) this.#previews.hold(name, changes[name]);
+    const holds = ids.map((id) => ({ id, held: this.#previews.hold(id) }));
 
     const wasSalvo = this.salvo.size > 0;
     const { frame } = await this.#cut(changes, seen, pressedAt);
     // Were a salvo that failed disarmed, the next take would cut one of its outputs alone.
-    if (frame && wasSalvo) for (const name of names) this.salvo.delete(name);
+    if (frame && wasSalvo) this.#choices.arm(ids, false);
     /** @type {Changes} */
     const left = {};
-    for (const [name, shot] of Object.entries(changes)) {
-      const output = this.#desk.outputs.get(name);
-      const before = frame && output ? programAt(output, frame - 1) : shot;
-      const next = shot.map((camera, layer) => camera && before[layer]);
-      if (this.#previews.release(name, shot, next) && frame) left[name] = next;
+    for (const { id, held } of holds) {
+      if (!frame) {
+        const shot = this.#previews.restore(id, held);
+        if (shot) left[id] = shot;
+        continue;
+      }
+      const output = this.#desk.outputs.get(this.#ids.toNames(id));
+      const before = this.#ids.toIds(output ? programAt(output, frame - 1) : []);
+      const next = held.shot.map((camera, layer) => camera && (before[layer] ?? camera));
+      if (this.#previews.spend(id, held, next)) left[id] = next;
     }
     if (Object.keys(left).length > 0) this.#preview(left);
   }
@@ -199,43 +266,55 @@ export class Switcher {
   /** @param {string} output @param {Shot} sounds For each level: a sound, "follow", or null to leave it. @param {number} pressedAt */
   async cutSound(output, sounds, pressedAt) {
     const changes = { [output]: sounds };
-    const answer = await this.#desk.command("take", { sound: changes }, pressedAt);
-    this.onAnswer(`${output} → ${describeSound(sounds)}`, this.#withHolders(answer, changes), { changes });
+    await this.#take(`${output} → ${describeSound(sounds)}`, { sound: changes }, changes, pressedAt);
   }
 
   /** It sends the cuts that the operator saw, and not the name, which a reload may give to others. @param {Salvo} salvo @param {number} pressedAt */
   async fire({ name, ...cuts }, pressedAt) {
-    const answer = await this.#desk.command("take", cuts, pressedAt);
-    this.onAnswer(`salvo ${name}`, this.#withHolders(answer, cuts.changes), cuts);
+    await this.#take(`salvo ${name}`, cuts, cuts.changes, pressedAt);
   }
 
-  /** The answer is for the caller to tell, since nothing has aired. @param {Cuts} cuts @param {{timecode: string, date?: string}} moment */
-  async book(cuts, moment) {
+  /**
+   * The answer is for the caller to tell, since nothing has aired.
+   * @param {Cuts} cuts
+   * @param {{timecode: string, date?: string}} moment
+   * @param {boolean} isLinedUp They are what a take would cut, so the booking spends the salvo as that would.
+   */
+  async book(cuts, moment, isLinedUp) {
+    const spent = isLinedUp && this.salvo.size > 0 ? this.#ids.toIds(Object.keys(cuts.changes)) : [];
+    if (spent.length > 0) ++this.#salvoBookings;
     const answer = await this.#desk.command("take", { ...cuts, ...moment });
+    if (spent.length > 0) --this.#salvoBookings;
+    if (answer.result === "ack") this.#choices.arm(spent, false);
     return this.#withHolders(answer, cuts.changes);
   }
 
   /** @param {Output} output */
   toggleSalvo({ name }) {
-    if (!this.salvo.delete(name)) this.salvo.add(name);
+    this.#choices.arm([this.#ids.toIds(name)], !this.salvo.has(name));
+  }
+
+  emptySalvo() {
+    this.#choices.arm(this.#ids.toIds([...this.salvo]), false);
   }
 
   /** @param {Output} output */
-  async toggleLock({ name, locked_by: holder }) {
-    const grant = this.#desk.grant;
+  async toggleLock({ name: asked, locked_by: holder }) {
+    const [id, grant] = [this.#ids.toIds(asked), this.#desk.grant];
     const force = Boolean(holder && holder !== grant?.operator && grant?.supervisor);
-    if (force && !(await this.confirm(`Break ${holder}'s lock on ${name}?`))) return;
+    if (force && !(await this.confirm(`Break ${holder}'s lock on ${asked}?`))) return;
+    const name = this.#ids.toNames(id);
     if (this.#desk.outputs.get(name)?.locked_by !== holder) {
-      return this.refuse(`unlock ${name}`, `${holder} no longer holds the lock`);
+      return this.refuse(`unlock ${asked}`, `${holder} no longer holds the lock`);
     }
     const answer = await this.#desk.command("lock", { output: name, locked: !holder, force });
-    this.onAnswer(`${holder ? "unlock" : "lock"} ${name}`, answer);
+    this.onAnswer(`${holder ? "unlock" : "lock"} ${name}`, this.#withHolders(answer, { [name]: [] }));
   }
 
   /** @param {Cut} booking @param {Changes} changes @param {string} what */
   async cancel(booking, changes, what) {
     const { sender, sequence } = booking;
-    const fields = { production: this.#chosen.production, booking: { sender, sequence } };
+    const fields = { production: this.chosen.production, booking: { sender, sequence } };
     const answer = await this.#desk.command("cancel", fields);
     this.onAnswer(`cancel ${what} at ${this.#desk.timeOf(booking)}`, this.#withHolders(answer, changes));
   }
@@ -245,23 +324,71 @@ export class Switcher {
     this.onAnswer(what, { result: "refused", reason });
   }
 
-  /** @param {Partial<Switcher["chosen"]>} choice */
-  #choose(choice) {
-    sessionStorage.setItem("chosen", JSON.stringify(Object.assign(this.#chosen, choice)));
+  get #ids() {
+    return this.#desk.identities;
+  }
+
+  /** What the show file says of the chosen output. */
+  get #described() {
+    return this.production?.outputs.find(({ id }) => id === this.#choices.place?.id);
+  }
+
+  get #doubtOfOutput() {
+    const isInDoubt = performance.now() - this.#missedAt < REACTION_MS;
+    return isInDoubt ? "the outputs have just moved, and the one that you asked for is not chosen" : "";
+  }
+
+  /** @param {string} output */
+  #shotOf(output) {
+    return this.#ids.toNames(this.#previews.shotOf(this.#ids.toIds(output)));
+  }
+
+  /** Of the chosen output. Says whether it did. @param {(preview: {isChosen: boolean}) => boolean} isVoid */
+  #dropPreview(isVoid) {
+    const name = this.output?.name ?? "";
+    const old = this.#shotOf(name);
+    this.#previews.drop((id, preview) => id === this.#choices.place?.id && isVoid(preview));
+    if (!old || this.#shotOf(name)) return false;
+    this.#withdraw(name, old);
+    return true;
+  }
+
+  /**
+   * The schedule keeps each layer's preview until it is replaced or cleared, and others may take what it has.
+   * @param {string} name
+   * @param {Shot} dropped What this tab no longer has lined up.
+   */
+  #withdraw(name, dropped) {
+    const output = this.#desk.outputs.get(name);
+    if (!output || !dropped.some(Boolean)) return;
+    const isReplaced =
+      output.previewed_by &&
+      output.previewed_by !== this.#desk.grant?.operator &&
+      dropped.every((camera, layer) => !camera || camera !== output.preview[layer]);
+    if (!isReplaced) this.#preview({ [this.#ids.toIds(name)]: [] });
   }
 
   /**
    * @param {Changes} changes
    * @param {number | undefined} seen The frame that was on screen.
    * @param {number} pressedAt
+   * @returns {Promise<Answer>}
    */
   async #cut(changes, seen, pressedAt) {
+    if (performance.now() - pressedAt <= PATIENCE_MS)
+      return this.#take(describe(changes), { changes, not_before: seen }, changes, pressedAt, seen);
     /** @type {Answer} */
-    const answer =
-      performance.now() - pressedAt > PATIENCE_MS
-        ? { result: "refused", reason: "too late: this page was held up after the press" }
-        : await this.#desk.command("take", { changes, not_before: seen }, pressedAt);
-    this.onAnswer(describe(changes), this.#withHolders(answer, changes), { changes, seen });
+    const answer = { result: "refused", reason: "too late: this page was held up after the press" };
+    this.onAnswer(describe(changes), answer, { changes, seen });
+    return answer;
+  }
+
+  /** Sends a take, and tells its answer. @param {string} what @param {object} fields @param {Changes} changes @param {number} pressedAt @param {number} [seen] */
+  async #take(what, fields, changes, pressedAt, seen) {
+    const identified = this.#ids.toIds(changes);
+    const answer = await this.#desk.command("take", fields, pressedAt);
+    const named = this.#ids.toNames(identified);
+    this.onAnswer(what, this.#withHolders(answer, named), { changes: named, seen });
     return answer;
   }
 
@@ -275,11 +402,13 @@ export class Switcher {
     return isLocked ? { ...answer, reason: locks.join(", ") } : answer;
   }
 
-  /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} changes */
-  async #preview(changes) {
+  /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
+  async #preview(identified) {
+    const changes = this.#ids.toNames(identified);
     const answer = await this.#desk.command("preview", { changes });
     if (answer.result === "ack") return;
-    this.#previews.drop((output, { shot }) => changes[output] === shot);
+    // A take does not need the schedule to have the preview, so one whose outcome is unknown stands.
+    if (answer.result === "refused") this.#previews.drop((id, { shot }) => identified[id] === shot);
     this.onAnswer(`preview ${describe(changes)}`, this.#withHolders(answer, changes));
   }
 

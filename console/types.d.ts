@@ -11,8 +11,8 @@ export interface Show {
   desk: string;
   hub: string;
   rate: { frames: number; seconds: number };
-  cameras: { name: string; venue: string }[];
-  sounds: { name: string; venue: string; format: string }[];
+  cameras: { name: string; id: string; venue: string }[];
+  sounds: { name: string; id: string; venue: string; format: string }[];
   productions: Production[];
 }
 
@@ -23,12 +23,15 @@ export interface Production {
   usual_lead_ms: number;
   venues: string[];
   salvos: Salvo[];
-  outputs: { name: string; layers: number; sound: { format: string }[]; playout_ms: Record<string, number> }[];
+  outputs: { name: string; id: string; layers: number; sound: { format: string }[]; playout_ms: Record<string, number> }[];
 }
 
 export interface Moment {
   frame: number;
   timecode: string;
+  /** The as-run log gives a time, and all else the date. */
+  time?: string;
+  date?: string;
 }
 
 export interface Cut extends Moment {
@@ -95,6 +98,9 @@ export interface Answer {
   result: "ack" | "refused" | "unknown";
   frame?: number | null;
   timecode?: string | null;
+  date?: string;
+  sender?: string;
+  sequence?: number;
   reason?: string;
   warnings?: string[];
 }
@@ -134,6 +140,7 @@ export interface History {
 
 export interface LoggedCut extends Cut {
   output: string;
+  output_id: string;
   notice?: string;
 }
 

@@ -72,13 +72,14 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
     const std::string sound =
         cut.sounds().empty() ? "" : fmt::format(R"(,"heard":[{}])", json_items(cut.sounds()));
     const Duration utc = since_1970_utc(cut);
-    add_item(text, fmt::format(
-                       R"({{"output":{},"production":{},"frame":{},"time":"{:%FT%T}.{:03}Z","timecode":"{}",)"
-                       R"("cameras":[{}]{},{},"exact":{},"fallback":{}}})",
-                       json_string(cut.output.text()), json_string(cut.production.name), cut.frame(),
-                       fmt::gmtime(utc / 1s), utc / 1ms % 1000,
-                       timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()),
-                       sound, json_origin(cut), is_exact(cut), is_fallback(cut)));
+    add_item(
+        text,
+        fmt::format(R"({{"output":{},"output_id":"{}","production":{},"frame":{},"time":"{:%FT%T}.{:03}Z",)"
+                    R"("timecode":"{}","cameras":[{}]{},{},"exact":{},"fallback":{}}})",
+                    json_string(cut.output.text()), id_text(cut.output.id), json_string(cut.production.name),
+                    cut.frame(), fmt::gmtime(utc / 1s), utc / 1ms % 1000,
+                    timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
+                    json_origin(cut), is_exact(cut), is_fallback(cut)));
   }
   text += R"(],"missing":[)";
   for (const std::string& production : missing) add_item(text, json_string(production));

@@ -2,10 +2,13 @@
 // of its text.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "io/http_server.h"
+#include "wire/id.h"
 
 namespace framelock {
 
@@ -15,6 +18,9 @@ inline std::string json_string(std::string_view text) {
   };
   return std::ranges::all_of(text, is_plain) ? '"' + std::string(text) + '"' : http::json_text(text);
 }
+
+/// Unlike a name, an id stays with its owner through a reload.
+inline std::string id_text(Id id) { return fmt::format("#{:08x}", static_cast<std::uint32_t>(id)); }
 
 /// Adds an item to the inside of an array or an object.
 inline void add_item(std::string& items, std::string_view item) {

@@ -93,6 +93,7 @@ Json describe_output(const Show& show, const Output& output) {
                      {"follow", kFollows.at(static_cast<std::size_t>(level.follow))}});
   }
   return {{"name", output.name},
+          {"id", id_text(output.id)},
           {"layers", output.initial.size()},
           {"sound", std::move(sound)},
           {"replicas", names_of(show, output.replicas)},
@@ -178,7 +179,7 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
   for (const Id id : show.camera_order) {
     if (!scope.sees_camera(id)) continue;
     const Camera& camera = show.cameras.at(id);
-    cameras.push_back({{"name", camera.name}, {"venue", show.name_of(camera.venue)}});
+    cameras.push_back({{"name", camera.name}, {"id", id_text(id)}, {"venue", show.name_of(camera.venue)}});
   }
   Json sounds = Json::array();
   std::vector<Id> venues = show.venue_order;
@@ -189,8 +190,10 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
     if (!scope.sees(venue)) continue;
     for (const Id id : show.sites.at(venue).sounds) {
       const Sound& sound = show.sounds.at(id);
-      sounds.push_back(
-          {{"name", sound.name}, {"venue", show.name_of(venue)}, {"format", sound.format.to_string()}});
+      sounds.push_back({{"name", sound.name},
+                        {"id", id_text(id)},
+                        {"venue", show.name_of(venue)},
+                        {"format", sound.format.to_string()}});
     }
   }
   Json productions = Json::array();

@@ -1,0 +1,243 @@
+// A press acts on what the operator chose, whatever has been renamed, moved, refused or reloaded since.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { launchBrowser, Tab } from "./browser.js";
+import { eventually, Show } from "./show.js";
+
+/** @import {Browser, BrowserContext} from "playwright-core" */
+
+const PLAIN = {
+  cameras: ["cam1", "cam2", "cam3", "cam4"],
+  outputs: ["out1", "out2", "out3", "out4"],
+};
+/** The console holds back a second take for this long. */
+const DOUBLE_CLICK_MS = 500;
+
+const show = new Show();
+/** @type {Record<string, string>} */
+const tokens = {};
+/** @type {Browser} */
+let browser;
+/** @type {BrowserContext} */
+let context;
+/** @type {Tab} */
+let anna;
+
+/** Each entry is a name, or NAME=ID. @param {string[]} entries @param {string} more */
+const list = (entries, more = "") =>
+  entries
+    .map((entry) => entry.split("="))
+    .map(([name, id = name]) => `{ name = "${name}", id = "${id}"${more} }`)
+    .join(", ");
+
+/** @param {Partial<typeof PLAIN>} change */
+function write(change) {
+  const { cameras, outputs } = { ...PLAIN, ...change };
+  return show.write({
+    venues: { v1: `camera = [${list(cameras)}]`, v2: "cameras = 2" },
+    productions: `[[production]]\nname = "world"
+      output = [${list(outputs, ', initial = "v2/cam1"')}, { name = "split", layers = 2, initial = ["v2/cam1", "v2/cam2"] }]
+      [[production]]\nname = "news"\noutput = [{ name = "main", initial = "v2/cam1" }]`,
+  });
+}
+
+/** Returns once the desk and each router have the new file. @param {Partial<typeof PLAIN>} change */
+async function reloadShow(change) {
+  const described = async () => JSON.stringify((await show.call("/v1/show")).body);
+  const [text, old] = [fs.readFileSync(show.file, "utf8"), await described()];
+  if (fs.readFileSync(write(change).file, "utf8") === text) return;
+  for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+  await eventually(async () => (await described()) !== old);
+}
+
+/** @param {string} operator */
+const openTab = async (operator) => {
+  return new Tab(await context.newPage()).open(`${show.url}/#token=${tokens[operator]}`);
+};
+/** @param {string} output */
+const choose = (output, tab = anna) => tab.row(output).locator("b").click();
+/** @param {string} output @param {(string | null)[]} cameras */
+const isPreviewed = (output, ...cameras) =>
+  eventually(async () => JSON.stringify((await show.output(output)).preview) === JSON.stringify(cameras));
+/** Until the tab has had that many answers to its takes. @param {number} count */
+const answered = (count) =>
+  anna.page
+    .locator("#log li[data-result]")
+    .nth(count - 1)
+    .waitFor();
+
+/** Presses keys as soon as an element's children change, however slow the machine is. @param {string} id @param {string[]} keys */
+const pressOnChange = (id, ...keys) =>
+  anna.page.evaluate(
+    ({ id, keys }) =>
+      new MutationObserver((_, observer) => {
+        observer.disconnect();
+        for (const key of keys) dispatchEvent(new KeyboardEvent("keydown", { key, code: `Digit${key}` }));
+      }).observe(/** @type {Node} */ (document.getElementById(id)), { childList: true }),
+    { id, keys },
+  );
+
+describe("a press acts on what the operator chose", () => {
+  before(async () => {
+    await write({}).up();
+    browser = await launchBrowser();
+    for (const name of ["anna", "ben"]) tokens[name] = await show.admit(name, "-p", "*");
+    tokens.nina = await show.admit("nina", "-p", "news");
+  });
+  beforeEach(async () => {
+    await reloadShow({});
+    context = await browser.newContext({ viewport: { width: 1280, height: 800 } });
+    anna = await openTab("anna");
+  });
+  afterEach(() => context.close());
+  after(() => Promise.all([browser.close(), show.down()]));
+
+  test("a preview stays with its camera when two cameras swap names", async () => {
+    await anna.press("4");
+    await reloadShow({ cameras: ["cam1", "cam2", "cam4=cam3", "cam3=cam4"] });
+    await anna.page.waitForSelector(".tile:nth-child(4)[aria-label='v1/cam3']");
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam3"] }]);
+  });
+
+  test("the chosen output stays chosen when two outputs swap names", async () => {
+    await anna.press("ArrowDown", "2");
+    await reloadShow({ outputs: ["out2=out1", "out1=out2", "out3", "out4"] });
+    await anna.page.waitForSelector("#outputs li:nth-child(2)[aria-label='world/out1']");
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam2"] }]);
+  });
+
+  test("a salvo follows renames that came while its page was closed", async () => {
+    await anna.press("3", "s", "ArrowDown", "4", "s");
+    await anna.page.goto("about:blank");
+    await reloadShow({
+      cameras: ["cam1", "cam2", "goal=cam3", "cam4"],
+      outputs: ["out1", "clean=out2", "out3", "out4"],
+    });
+    await anna.open(show.url);
+    await anna.says("#output-name", /^world\/clean$/);
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/goal"], "world/clean": ["v1/cam4"] }]);
+  });
+
+  test("a booking that is being typed follows a swap of names", async () => {
+    await anna.press("ArrowDown", "ArrowDown", "4", "b");
+    await reloadShow({ cameras: ["cam1", "cam2", "cam4=cam3", "cam3=cam4"] });
+    await anna.says("#booking-cuts", "world/out3 → v1/cam3");
+    await anna.page.fill("#booking-date", "2100-01-01");
+    await anna.page.fill("#booking-timecode", "12000000");
+    await anna.press("Enter");
+    assert.deepEqual(await anna.takes(), [{ "world/out3": ["v1/cam3"] }]);
+  });
+
+  test("an output that leaves the show leaves the salvo, and the page says so", async () => {
+    await anna.press("1", "s");
+    await anna.row("world/out4").getByRole("button", { name: "Salvo" }).click();
+    await anna.says("#take", "Salvo of 2");
+    await reloadShow({ outputs: ["out1", "out2", "out3"] });
+    await anna.says("#refusal", "1 of its outputs left the show");
+    await anna.says("#take", "Salvo of 1");
+  });
+
+  test("a salvo is spent by its booking", async () => {
+    await anna.press("3", "s", "ArrowDown", "3", "s", "b");
+    const hour = new Date(Date.now() + 7_200_000).toISOString().slice(11, 13);
+    await anna.page.fill("#booking-timecode", `${hour}000000`);
+    await anna.press("Enter");
+    await anna.page.waitForSelector("#booking", { state: "hidden" });
+    await anna.page.click(".tile[aria-label='v1/cam4']", { position: { x: 5, y: 5 } });
+    await anna.press(" ");
+    assert.deepEqual((await anna.takes()).slice(1), [{ "world/out2": ["v1/cam4"] }]);
+  });
+
+  test("a salvo outlasts a reload of the page, and a look at another production", async () => {
+    await anna.press("ArrowDown", "1", "s", "ArrowDown", "2", "s", "ArrowDown", "3", "s");
+    await anna.reload();
+    await anna.page.selectOption("#production", "news");
+    await anna.says("#output-name", "news/main");
+    await anna.says("#take", "Take");
+    await anna.page.selectOption("#production", "world");
+    await anna.page.click("#take");
+    assert.deepEqual(await anna.takes(), [
+      { "world/out2": ["v1/cam1"], "world/out3": ["v1/cam2"], "world/out4": ["v1/cam3"] },
+    ]);
+  });
+
+  test("what a take left on one layer is not offered with the next preview of another", async () => {
+    assert.equal((await show.take("world/split", ["v2/cam1", "v2/cam2"])).result, "ack");
+    await choose("world/split");
+    await anna.press("1", "y", "2", " ");
+    await isPreviewed("world/split", "v2/cam1", "v2/cam2");
+    await anna.press("3");
+    await eventually(async () => (await show.output("world/split")).preview[1] === "v1/cam3");
+    const ben = await openTab("ben");
+    await choose("world/split", ben);
+    await ben.page.getByRole("button", { name: "Use" }).click();
+    await ben.press(" ");
+    assert.deepEqual(await ben.takes(), [{ "world/split": [null, "v1/cam3"] }]);
+  });
+
+  test("a take that is refused leaves both layers lined up, and a lock names its holder", async () => {
+    await choose("world/split");
+    await anna.press("3", "y", "4");
+    await isPreviewed("world/split", "v1/cam3", "v1/cam4");
+    show.succeed("lock", "world/split");
+    await anna.says("#holder", "engineer");
+    await anna.press(" ");
+    await answered(1);
+    await anna.press("l");
+    await answered(2);
+    const cause = await anna.page.textContent("#refusal-cause");
+    show.succeed("unlock", "world/split");
+    await anna.press("y", "y", "1", " ");
+    assert.deepEqual((await anna.takes()).at(-1), { "world/split": ["v1/cam3", "v1/cam1"] });
+    assert.equal(cause, "Refused: world/split is locked by engineer");
+  });
+
+  test("a key for a tile that has just moved previews nothing, and Space then cuts nothing", async () => {
+    await anna.press("1");
+    await pressOnChange("tiles", "2", " ");
+    await reloadShow({ cameras: [...PLAIN.cameras].reverse() });
+    await anna.page.waitForSelector(".tile:first-child[aria-label='v1/cam4']");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log li", "the tiles have just moved, so your preview is empty now");
+  });
+
+  test("an arrow chooses no output that has just moved, and what follows cuts no other", async () => {
+    await anna.press("1");
+    await pressOnChange("outputs", "ArrowDown", "2", " ");
+    await reloadShow({ outputs: ["out1", "out3", "out2", "out4"] });
+    await anna.page.waitForSelector("#outputs li:nth-child(2)[aria-label='world/out3']");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#output-name", "world/out1");
+  });
+
+  test("a double click with Shift cuts once, and a later click cuts again", async () => {
+    await anna.page.evaluate(() => {
+      const click = () => new PointerEvent("pointerdown", { pointerType: "mouse", shiftKey: true });
+      for (const event of [click(), click()]) document.querySelector(".tile")?.dispatchEvent(event);
+    });
+    assert.equal((await anna.takes()).length, 1);
+    await sleep(DOUBLE_CLICK_MS);
+    await anna.press("Shift+Digit1");
+    assert.equal((await anna.takes()).length, 2);
+  });
+
+  test("Space after a dialog says why it does not cut", async () => {
+    await anna.press("2", "b", "Escape");
+    await anna.page.waitForSelector("#booking", { state: "hidden" });
+    await anna.press(" ");
+    await anna.says("#refusal-cause", "the keys were with a dialog");
+    assert.deepEqual(await anna.takes(), []);
+  });
+
+  test("a token for another production finds its own", async () => {
+    await anna.page.goto("about:blank");
+    await anna.page.goto(`${show.url}/#token=${tokens.nina}`);
+    await anna.says("#output-name", "news/main");
+    await anna.says("#operator", /^nina$/);
+  });
+});
