@@ -14,7 +14,10 @@ const TAKEN = "You have a page of that name already.";
 const CHANGED =
   "Not saved: this page has been changed elsewhere. Both edits are ticked now. Check them, and press again.";
 
-/** @typedef {{title: string, cameras: string[]}} Page */
+/**
+ * `key` is what a tab remembers a page by: the title of one's own, or else the ids of its cameras.
+ * @typedef {{title: string, cameras: string[], key: string}} Page
+ */
 
 export class Pages {
   #personal;
@@ -24,11 +27,16 @@ export class Pages {
   #own = [];
   #query = byId("search", HTMLInputElement);
   #shiftedAt = -Infinity;
+  /** Those of the show that the pages were made from. */
+  #identities;
+  #desk;
   #switcher;
 
   /** @param {Desk} desk @param {Switcher} switcher */
   constructor(desk, switcher) {
     this.#personal = new PersonalPages(desk);
+    this.#desk = desk;
+    this.#identities = desk.identities;
     this.#switcher = switcher;
     this.#query.onkeydown = ({ key }) => {
       if (key === "Escape") this.#query.value = "";
@@ -54,29 +62,33 @@ export class Pages {
   turn(step) {
     const all = this.#all;
     const next = all[all.findIndex(({ title }) => title === this.#page?.title) + step];
-    if (next) this.#choose(next.title);
+    if (next) this.#choose(next.key);
   }
 
   update() {
     this.#personal.update();
     const { cameras, chosen } = this.#switcher;
     if (cameras !== this.#venues.from || this.#personal.all !== this.#own) {
-      const before = this.cameras;
-      this.#venues = { from: cameras, pages: paginate(cameras) };
+      const before = this.#identities.toIds(this.cameras);
+      const ids = (this.#identities = this.#desk.identities);
+      const pages = paginate(cameras).map((page) => ({ ...page, key: ids.toIds(page.cameras).join(" ") }));
+      this.#venues = { from: cameras, pages };
       this.#own = this.#personal.all;
-      if (before.some((camera, place) => camera !== this.cameras[place])) this.#shiftedAt = performance.now();
+      const after = ids.toIds(this.cameras);
+      if (before.some((id, place) => id !== after[place])) this.#shiftedAt = performance.now();
     }
-    if (!chosen.page && cameras.length > 0) this.#switcher.choosePage(this.#venues.pages[0].title);
+    const page = chosen.page ? this.#page : this.#venues.pages.at(0);
+    if (page && page.key !== chosen.page) this.#switcher.choosePage(page.key);
 
     const found = this.#found;
     const shown = found ? undefined : this.#page?.title;
-    const titles = this.#all.map(({ title }) => title);
-    refill(byId("pages"), [titles, shown], () => {
+    const tabs = this.#all.map(({ title, key }) => ({ title, key }));
+    refill(byId("pages"), [tabs, shown], () => {
       requestAnimationFrame(() =>
         document.querySelector("#pages [aria-pressed=true]")?.scrollIntoView({ block: "nearest" }),
       );
-      return titles.map((title) =>
-        button(title.replace(PERSONAL, "★ "), () => this.#choose(title), {
+      return tabs.map(({ title, key }) =>
+        button(title.replace(PERSONAL, "★ "), () => this.#choose(key), {
           ariaPressed: String(title === shown),
         }),
       );
@@ -88,22 +100,32 @@ export class Pages {
   }
 
   get #all() {
-    const own = this.#own.map(({ name, cameras }) => ({ title: PERSONAL + name, cameras }));
+    const own = this.#own.map(({ name, cameras }) => ({
+      title: PERSONAL + name,
+      key: PERSONAL + name,
+      cameras,
+    }));
     return [...own, ...this.#venues.pages];
   }
 
+  /** A change of the show can deal the venues out anew. The page is then the one with most of its cameras. */
   get #page() {
-    return this.#all.find(({ title }) => title === this.#switcher.chosen.page);
+    const { page: chosen } = this.#switcher.chosen;
+    const same = this.#all.find(({ key }) => key === chosen);
+    if (same || !chosen || chosen.startsWith(PERSONAL)) return same;
+    const ids = new Set(chosen.split(" "));
+    const shared = (/** @type {Page} */ { key }) => key.split(" ").filter((id) => ids.has(id)).length;
+    return [...this.#venues.pages].sort((a, b) => shared(b) - shared(a)).at(0);
   }
 
   get #found() {
     return this.#query.value.trim() ? search(this.#switcher.cameras, this.#query.value) : undefined;
   }
 
-  /** @param {string} title */
-  #choose(title) {
+  /** @param {string} key */
+  #choose(key) {
     this.#query.value = "";
-    this.#switcher.choosePage(title);
+    this.#switcher.choosePage(key);
   }
 
   /**
@@ -190,7 +212,7 @@ const withBothEdits = (before, theirs, mine) => [
 
 /** Cameras, a screenful at a time. A venue is split only if it fills more than one. @param {string[]} all */
 function paginate(all) {
-  /** @type {Page[]} */
+  /** @type {Omit<Page, "key">[]} */
   const pages = [];
   for (const venue of new Set(all.map((camera) => splitName(camera)[0]))) {
     const own = all.filter((camera) => camera.startsWith(`${venue}/`));

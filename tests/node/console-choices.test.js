@@ -11,6 +11,8 @@ import { eventually, Show } from "./show.js";
 const PLAIN = {
   cameras: ["cam1", "cam2", "cam3", "cam4"],
   outputs: ["out1", "out2", "out3", "out4"],
+  /** @type {Record<string, string>} */
+  venues: {},
 };
 /** The console holds back a second take for this long. */
 const DOUBLE_CLICK_MS = 500;
@@ -34,16 +36,16 @@ const list = (entries, more = "") =>
 
 /** @param {Partial<typeof PLAIN>} change */
 function write(change) {
-  const { cameras, outputs } = { ...PLAIN, ...change };
+  const { cameras, outputs, venues } = { ...PLAIN, ...change };
   return show.write({
-    venues: { v1: `camera = [${list(cameras)}]`, v2: "cameras = 2" },
+    venues: { v1: `camera = [${list(cameras)}]`, v2: "cameras = 2", ...venues },
     productions: `[[production]]\nname = "world"
       output = [${list(outputs, ', initial = "v2/cam1"')}, { name = "split", layers = 2, initial = ["v2/cam1", "v2/cam2"] }]
       [[production]]\nname = "news"\noutput = [{ name = "main", initial = "v2/cam1" }]`,
   });
 }
 
-/** Returns once the desk and each router have the new file. @param {Partial<typeof PLAIN>} change */
+/** Returns once the desk has the new file. @param {Partial<typeof PLAIN>} change */
 async function reloadShow(change) {
   const described = async () => JSON.stringify((await show.call("/v1/show")).body);
   const [text, old] = [fs.readFileSync(show.file, "utf8"), await described()];
@@ -180,6 +182,14 @@ describe("a press acts on what the operator chose", () => {
     assert.deepEqual(await ben.takes(), [{ "world/split": [null, "v1/cam3"] }]);
   });
 
+  test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
+    await anna.press("ArrowDown", "ArrowDown", "1");
+    await isPreviewed("world/out3", "v1/cam1");
+    await show.call("/v1/previews", { changes: { "world/out3": ["v2/cam2"] } }, tokens.ben);
+    await anna.says("#other-preview", "ben has lined up");
+    assert.match(JSON.stringify(await show.output("world/out3")), /v1\/cam1/);
+  });
+
   test("a take that is refused leaves both layers lined up, and a lock names its holder", async () => {
     await choose("world/split");
     await anna.press("3", "y", "4");
@@ -224,6 +234,13 @@ describe("a press acts on what the operator chose", () => {
     await sleep(DOUBLE_CLICK_MS);
     await anna.press("Shift+Digit1");
     assert.equal((await anna.takes()).length, 2);
+  });
+
+  test("the page of all venues keeps its cameras when a venue is added", async () => {
+    await reloadShow({ venues: { v3: "cameras = 1" } });
+    await anna.says("#pages [aria-pressed=true]", "v1 · v2 · v3");
+    await anna.press("2", " ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam2"] }]);
   });
 
   test("Space after a dialog says why it does not cut", async () => {

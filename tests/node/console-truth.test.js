@@ -7,6 +7,8 @@ import { launchBrowser, Tab } from "./browser.js";
 import { eventually, ROUTERS, Show } from "./show.js";
 
 const STEREO = 'format = "L24/48000/2"';
+const TONE = `${STEREO}, test_tone = true`;
+const FORMAT = "raw 64x16 rgb 8-bit full-range";
 const DESK = "london/desk";
 const FALLING = ["Clean feed", "Dirty feed", "Highlights"];
 
@@ -51,16 +53,21 @@ describe("the console says only what is true", () => {
     );
     show.write({
       venues: {
-        v1: `camera = [{ name = "cam1", sound.${STEREO} }, { name = "cam2", sound.${STEREO} }]
-          sound = [{ name = "mix", ${STEREO} }]`,
+        v1: `camera = [{ name = "cam1", sound = { ${TONE} } }, { name = "cam2", sound = { ${TONE} } }]
+          sound = [{ name = "mix", ${TONE} }]`,
         far: "cameras = 3",
+        real: `camera = [{ name = "dark", rtp = "${show.ip}:5004", format = "${FORMAT}" }]`,
       },
       productions: `[[production]]\nname = "world"
         output = [{ name = "main", initial = "v1/cam1", sound = [{ ${STEREO} }] }, { name = "out2", initial = "v1/cam1" },
           { name = "split", layers = 2, initial = ["v1/cam1", "v1/cam2"] }, ${falling}]
-        [[production]]\nname = "news"\noutput = [{ name = "main", initial = "v1/cam1" }]
+        [[production]]\nname = "news"\noutput = [{ name = "main", initial = "v1/cam1" },
+          { name = "playout", format = "${FORMAT}", fallback = "bars", rtp = [{ to = "${show.ip}:5006" }] }]
         [[production]]\nname = "extra"\noutput = [{ name = "main", initial = "v1/cam1" }]`,
     });
+    const receiver = "[[hub.receiver]]\n";
+    const text = fs.readFileSync(show.file, "utf8");
+    fs.writeFileSync(show.file, text.replace(receiver, `${receiver}nmos = { listen = "${show.ip}:8090" }\n`));
     await show.up();
     browser = await launchBrowser();
   });
@@ -149,6 +156,29 @@ describe("the console says only what is true", () => {
     await tab.page.click("nav >> text=Wall");
     await tab.says("#state", /^Live$/);
     await tab.says("#operator", /^engineer$/);
+  });
+
+  test("an output whose sender a control system has switched off is OFF AIR", async () => {
+    const senders = `http://${show.ip}:8090/x-nmos/connection/v1.1/single/senders/`;
+    const [sender] = await (await fetch(senders)).json();
+    const enable = async (/** @type {boolean} */ isOn) => {
+      const body = JSON.stringify({ master_enable: isOn, activation: { mode: "activate_immediate" } });
+      assert.equal((await fetch(`${senders}${sender}staged`, { method: "PATCH", body })).status, 200);
+    };
+    const air = async () => (await show.output("news/playout")).air;
+    await enable(false);
+    await eventually(async () => /switched its sender off/.test((await air())?.cause));
+    assert.equal((await air()).state, "absent");
+    await enable(true);
+    await eventually(async () => (await air())?.state === "on_air");
+  });
+
+  test("an output that is cut to a camera with no sound raises an alarm", { todo: true }, async () => {
+    await cut({ changes: { "world/main": ["far/cam1"] }, sound: { "world/main": ["follow"] } });
+    await tab.says("#troubles", "SILENT: main");
+    const { alarms } = (await show.call("/v1/status")).body;
+    await cut({ changes: { "world/main": ["v1/cam1"] } });
+    assert.match(JSON.stringify(alarms), /world\/main/);
   });
 
   test("three fallbacks are all in sight beside a refusal, and Live is not green", async () => {
