@@ -182,6 +182,14 @@ describe("a press acts on what the operator chose", () => {
     assert.deepEqual(await ben.takes(), [{ "world/split": [null, "v1/cam3"] }]);
   });
 
+  test("a preview whose layers two operators chose is credited to both", async () => {
+    await choose("world/split");
+    await anna.press("4");
+    await eventually(async () => (await show.output("world/split")).preview[0] === "v1/cam4");
+    await show.call("/v1/previews", { changes: { "world/split": [null, "v2/cam1"] } }, tokens.ben);
+    await anna.says("#other-preview", "anna + ben has lined up v1/cam4 + v2/cam1");
+  });
+
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");
     await isPreviewed("world/out3", "v1/cam1");
