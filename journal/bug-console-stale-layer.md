@@ -12,3 +12,5 @@ has replaced that layer.
 **Test.** "what a take left on one layer is not offered with the next preview of another" in `tests/node/console-choices.test.js`.
 
 **Cost.** One more command. If the camera that is chosen is the one that the take had left there, it has to warm again.
+
+A preview whose layers two operators had chosen was also all credited to the later. `previewed_by` now names each, joined by " + ".

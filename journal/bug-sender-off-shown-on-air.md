@@ -1,12 +1,10 @@
-# An output whose sender was switched off showed as on air
+# An output whose sender is switched off shows as on air (open)
 
-**Found by** a reading of the manual, which listed it as a limit.
+**Found by** a reading of the manual, which lists it as a limit.
 
-**Cause.** A receiver judged what it handed on, and its outlet's alarms. A sender that a control system has stopped raises none.
+**Cause.** A receiver judges what it hands on, and its outlet's alarms. A sender that a control system has stopped raises none.
 
-**Fix.** It also looks at the output's destinations. A layer that goes to none of them is OFF AIR, and a sound level that goes to none is
-SILENT. One spare destination that is off changes nothing.
+**Tried.** Judging by `switched_off` in the output's destinations changed nothing on a running show. Only the outlet is given the show
+with its connections. So the outlet has to report it.
 
-**Test.** "an output whose sender a control system has switched off" in `tests/node/console-truth.test.js`.
-
-**Cost.** An output that is kept switched off on purpose turns the console's header red.
+**Test.** "an output whose sender a control system has switched off" in `tests/node/console-truth.test.js`, which is expected to fail.
