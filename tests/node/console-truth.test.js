@@ -150,6 +150,14 @@ describe("the console says only what is true", () => {
     await tab.page.waitForSelector("#downloaded:empty", { state: "attached" });
   });
 
+  test("a search does not tell that a hidden production has an operator", { todo: true }, async () => {
+    await show.admit("wanda", "-p", "world");
+    const nina = await show.admit("nina", "-p", "news");
+    const ask = async (/** @type {string} */ name) =>
+      JSON.stringify(await show.call(`/v1/as-run?operator=${name}`, undefined, nina)).replaceAll(name, "");
+    assert.equal(await ask("wanda"), await ask("zelda"));
+  });
+
   test("the wall is live, with the operator's true rights, after the chosen production has left", async () => {
     await tab.page.selectOption("#production", "extra");
     reloadShow((text) => text.slice(0, text.lastIndexOf("[[production]]")));
