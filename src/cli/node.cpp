@@ -94,6 +94,7 @@ class NodeProcess {
   /// Whether `run` has ended so that the node can start on the file that its routers run.
   bool must_start_again() const { return must_start_again_; }
   bool follows_crash() const { return running_.follows_crash(); }
+  std::filesystem::path notes_folder() const { return RunningShow::notes_folder(options_.show_file); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
   /// Called with each new show before the node has it, and not on any thread of the node's.
@@ -234,7 +235,7 @@ void run_venue(NodeProcess& process) {
   proxy::Proxies proxies(process.service_setup(), venue, venue.shared_timebase());
   rtp::Ingest ingest(process.service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies));
-  Historian historian(venue, process.follows_crash());
+  Historian historian(venue, process.follows_crash(), process.notes_folder());
   process.run(venue, historian, {&ingest, &proxies});
   venue.darken_tally();
 }
@@ -252,7 +253,7 @@ void run_router(NodeProcess& process) {
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);
   router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);
-  Historian historian(*router, process.follows_crash());
+  Historian historian(*router, process.follows_crash(), process.notes_folder());
   process.run(*router, historian);
 }
 
@@ -260,7 +261,7 @@ void run_receiver(NodeProcess& process) {
   Receiver receiver(process.setup());
   rtp::Egress egress(process.service_setup());
   receiver.connect(egress);
-  Historian historian(receiver, process.follows_crash());
+  Historian historian(receiver, process.follows_crash(), process.notes_folder());
   process.run(receiver, historian, {&egress});
 }
 
@@ -270,7 +271,7 @@ void run_desk(NodeProcess& process) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
-  Historian historian(desk, process.follows_crash());
+  Historian historian(desk, process.follows_crash(), process.notes_folder());
   const ApiServer api(desk, historian, process.platform());
   process.run(desk, historian);
 }

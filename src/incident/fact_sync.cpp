@@ -13,12 +13,11 @@ constexpr Duration kCompleteFor = 4s;
 
 void FactSync::set_show(ShowPtr show) {
   show_ = std::move(show);
-  const bool was_keeper = is_keeper(self_);
+  is_router_ = show_->nodes.at(self_).role == Role::kRouter;
   keepers_ = fact_keepers(*show_);
   auto before = std::exchange(readers_, {});
   for (const auto& [id, node] : show_->nodes) {
-    if (id != self_ && (node.role == Role::kDesk || is_keeper(id)))
-      readers_[id] = was_keeper == is_keeper(self_) ? before[id] : 0;
+    if (id != self_ && (node.role == Role::kDesk || is_keeper(id))) readers_[id] = before[id];
   }
 }
 
@@ -43,7 +42,7 @@ std::optional<FactMessage> FactSync::on_message(MonoTime now, Id from, FactMessa
 FactPage FactSync::page_after(FactLog::Revision revision) const {
   FactPage page{run_, revision, log_.revision(), true};
   page.is_filled = has_read_a_keeper_ || keepers_.size() == 1;
-  const bool sends_all = is_keeper(self_);
+  const bool sends_all = is_router_;
   std::size_t bytes = 0;
   for (const auto& [at, entry] : log_.after(revision)) {
     if (!sends_all && entry.fact->id.node != self_) continue;

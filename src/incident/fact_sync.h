@@ -25,8 +25,8 @@ struct FactReceipt {
 /// Topic::kFacts.
 using FactMessage = std::variant<FactPage, FactReceipt>;
 
-/// Spreads facts. Every node sends its own to the keepers and the desks, until each has them. A keeper sends
-/// them all that it knows, which fills a new disk and a desk that has just started.
+/// Spreads facts. Every node sends its own to the keepers and the desks, until each has them. A router sends
+/// them all that it knows, which fills a new disk, a new keeper and a desk that has just started.
 class FactSync {
  public:
   FactSync(Id self, std::uint64_t run, FactLog& log) : self_(self), run_(run), log_(log) {}
@@ -49,6 +49,7 @@ class FactSync {
   std::uint64_t run_;
   FactLog& log_;
   ShowPtr show_;
+  bool is_router_ = false;
   std::vector<Id> keepers_;
   std::map<Id, FactLog::Revision> readers_;  ///< How far each has this log.
   std::map<Id, FactReceipt> writers_;        ///< How far this node has theirs.

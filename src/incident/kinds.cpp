@@ -76,7 +76,7 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"as_run_failing", kDisk, kWitness, kNotice, "The as-run log is in danger at {}",
      "Free space, or lower `as_run_days`."},
     {"incidents_unsaved", kDisk, kWitness, kNotice, "Incidents are not saved at {}",
-     "Free space, or let the router write to its store."},
+     "Free space, or let the node write to its store."},
     {"tokens_unsaved", kDisk, kWitness, kNotice, "Tokens are not saved at {}",
      "Free space, or let the node write to its store."},
     {"nmos_connection", kSetup, kSubject, kAtRisk, "{} is not as it was connected",

@@ -5,7 +5,7 @@
 
 namespace framelock {
 
-/// A keeper's facts on disk, in `incidents.db`. It is a file of its own, so that no answer to a take waits
+/// A node's facts on disk, in `incidents.db`. It is a file of its own, so that no answer to a take waits
 /// for it, and no damage to it can touch the schedules.
 class FactFile {
  public:

@@ -19,16 +19,24 @@ void log(const std::vector<AlarmLog::Line>& lines) {
     spdlog::log(starts ? spdlog::level::warn : spdlog::level::info, "{}", text);
 }
 
+std::filesystem::path folder_of(const Show& show, const NodeConfig& node,
+                                const std::filesystem::path& notes) {
+  if (!node.store.empty()) return node.store;
+  return notes / fmt::format("incidents-{:08x}-{:08x}", static_cast<std::uint32_t>(id_of(show.name)),
+                             static_cast<std::uint32_t>(node.id));
+}
+
 }  // namespace
 
-Historian::Historian(Node& node, bool follows_crash)
+Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path& notes)
     : node_(node),
       self_(node.self()),
       show_(node.shared_show()),
       run_(node.host().random()),
       witness_(self_.id, run_, follows_crash),
       facts_(self_.role == Role::kRouter || self_.role == Role::kDesk ? kMostBytesOfAll : kMostBytesOfOne),
-      sync_(self_.id, run_, facts_) {
+      sync_(self_.id, run_, facts_),
+      folder_(folder_of(*show_, self_, notes)) {
   if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
   if (pulse_ && follows_crash) last_pulse_ = pulse_->read();
   sync_.set_show(show_);
@@ -37,11 +45,11 @@ Historian::Historian(Node& node, bool follows_crash)
   });
   node_.add_reporter([this](Status& status) {
     if (const auto cause = save_failure_.get(); !cause->empty())
-      status.alarm("incidents_unsaved", self_.name, "This router cannot save incidents: " + *cause + '.');
+      status.alarm("incidents_unsaved", self_.name, "This node cannot save incidents: " + *cause + '.');
   });
   thread_.every(kAskPeriod, [this] { ask_node(); });
   thread_.start();
-  if (self_.role == Role::kRouter) disk_thread_.start();
+  disk_thread_.start();
 }
 
 void Historian::stop() {
@@ -71,11 +79,8 @@ void Historian::follow(const Look& look) {
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
   if (self_.role == Role::kDesk) known_.publish({facts_.all(), sync_.is_complete(look.now)});
-  if (sync_.is_keeper(self_.id)) {
-    keep_facts(look);
-  } else {
-    facts_.take_forgotten();
-  }
+  if (sync_.is_keeper(self_.id) && look.time.locked) log_incidents(look.time.show(look.now));
+  save_facts();
 }
 
 void Historian::note_pulse(const Look& look) {
@@ -95,20 +100,24 @@ void Historian::note_pulse(const Look& look) {
   });
 }
 
-void Historian::keep_facts(const Look& look) {
-  if (look.time.locked) {
-    const ShowTime now = look.time.show(look.now);
-    if (!incidents_) incidents_.emplace(now);
-    log(incidents_->follow(now, facts_.all()));
-  }
+void Historian::log_incidents(ShowTime now) {
+  if (!incidents_) incidents_.emplace(now);
+  log(incidents_->follow(now, facts_.all()));
+}
+
+void Historian::save_facts() {
   if (is_saving_) return;
   Facts changed;
-  for (const auto& [revision, entry] : facts_.after(saved_)) changed.push_back(entry.fact);
-  if (!file_) file_.emplace(self_.store);
+  for (const auto& [revision, entry] : facts_.after(saved_)) {
+    if (self_.role == Role::kRouter || entry.fact->id.node == self_.id) changed.push_back(entry.fact);
+  }
   is_saving_ = true;
   disk_thread_.post([this, changed = std::move(changed), forgotten = facts_.take_forgotten(),
                      revision = facts_.revision()] {
-    thread_.post([this, revision, outcome = file_->save(changed, forgotten)]() mutable {
+    std::error_code told_by_the_save;
+    if (std::filesystem::create_directories(folder_, told_by_the_save))
+      std::filesystem::permissions(folder_, std::filesystem::perms::owner_all, told_by_the_save);
+    thread_.post([this, revision, outcome = file_.save(changed, forgotten)]() mutable {
       is_saving_ = false;
       save_failure_.publish(outcome.failure);
       if (outcome.failure.empty()) saved_ = revision;

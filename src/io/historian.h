@@ -18,14 +18,15 @@ struct KnownFacts {
 };
 
 /// A node's memory of what has gone wrong. Once a second it takes the node's status, logs alarms, reports
-/// them as facts, and adds to the history of paths. On a keeper it also saves all nodes' facts, and logs
-/// incidents. It has threads of its own, so the control thread only passes messages. Construct it before the
-/// node's threads start, and destroy it after they stop.
+/// them as facts, and adds to the history of paths. It saves its own facts, and a router those of
+/// others too. A keeper logs incidents. It has threads of its own, so the control thread only passes
+/// messages. Construct it before the node's threads start, and destroy it after they stop.
 class Historian {
  public:
   using HistoryDone = std::function<void(const std::shared_ptr<const LinkHistory>&)>;
 
-  Historian(Node& node, bool follows_crash);
+  /// A node that has no store saves in a folder under `notes`.
+  Historian(Node& node, bool follows_crash, const std::filesystem::path& notes);
   ~Historian() { stop(); }
   /// It calls nothing back after this.
   void stop();
@@ -53,7 +54,8 @@ class Historian {
   void ask_node();
   void follow(const Look& look);
   void note_pulse(const Look& look);
-  void keep_facts(const Look& look);
+  void log_incidents(ShowTime now);
+  void save_facts();
   void follow_fetches();
   void on_message(MonoTime now, const Message& message);
   void on_history(Id from, LinkHistory history);
@@ -80,7 +82,8 @@ class Historian {
   bool is_noting_ = false;
 
   std::optional<IncidentLog> incidents_;
-  std::optional<FactFile> file_;  ///< Once this router is a keeper. Only the disk's thread calls it.
+  std::filesystem::path folder_;
+  FactFile file_{folder_};  ///< Only the disk's thread calls it.
   bool is_saving_ = false;
   FactLog::Revision saved_ = 0;
   Latest<std::string> save_failure_;

@@ -144,6 +144,20 @@ TEST_F(Spreading, TheNewestVersionHoldsAndThenTheWitnessIsQuiet) {
   EXPECT_FALSE(run(10).contains(id_of("v1")));
 }
 
+TEST_F(Spreading, ARouterThatIsNoLongerAKeeperHandsOnAllThatItKept) {
+  start("london/r1").log.add(fact_of("v1", 1));
+  start("london/desk");
+  std::string text = small_show() + hub_text("madrid", 2);
+  for (const char* router : {"1.1", "1.2", "1.3", "2.1", "2.2", "2.3"}) {
+    const std::string address = fmt::format("10.2.{}:7000\"", router);
+    text = replaced(text, address, fmt::format("{}\ntimekeeper = {}", address, router[0] == '2'));
+  }
+  for (auto& [id, process] : processes) process.sync.set_show(parse_show(text));
+  ASSERT_FALSE(node("london/r1").sync.is_keeper(id_of("london/r1")));
+  run(20);
+  EXPECT_THAT(node("london/desk").log.all(), SizeIs(1));
+}
+
 TEST_F(Spreading, AVenueSpeaksOnlyForItself) {
   Fact borrowed = fact_of("v1", 1);
   borrowed.witness = "v2";

@@ -323,9 +323,12 @@ describe("the engineer's page", () => {
     const everyone = [...show.processes.keys()];
     await Promise.all(everyone.map((name) => show.stop(name)));
     const stores = path.join(show.folder, "stores");
+    // Each node saves its own reports. A keeper has every node's.
+    const startsIn = (/** @type {string} */ name) =>
+      fs.readFileSync(path.join(stores, name), "latin1").split("node_started").length - 1;
     const files = fs
       .readdirSync(stores, { recursive: true, encoding: "utf8" })
-      .filter((name) => name.endsWith("incidents.db"));
+      .filter((name) => name.endsWith("incidents.db") && startsIn(name) >= everyone.length);
     assert.equal(files.length, 5);
     fs.rmSync(path.join(stores, path.dirname(files[0])), { recursive: true });
     fs.writeFileSync(path.join(stores, files[1]), "damaged".repeat(1000));

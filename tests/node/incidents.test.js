@@ -1,5 +1,6 @@
 // Incidents that must outlast the nodes that saw them.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import path from "node:path";
@@ -45,5 +46,23 @@ describe("incidents", () => {
     assert.ok(Date.parse(found.start) < cut + 1000 && Date.parse(found.end ?? "") > cut + 5000, found.start);
     assert.ok(found.outputs.length > 0 && found.outputs.every(({ frames }) => frames > 200), found.cost);
     assert.match(show.succeed("incidents"), /world\/out1: (up to )?about \d+ frames/);
+  });
+
+  test("what nodes saw while no keeper could hear them outlasts their restart", async () => {
+    const [names, good] = [[...show.processes.keys()], fs.readFileSync(show.file)];
+    const witnesses = ["v1", "london/receiver", "london/desk"];
+    for (const name of ROUTERS) await show.stop(name);
+    fs.writeFileSync(show.file, "not a show");
+    for (const name of witnesses) show.signal(name, "SIGHUP");
+    const search = ["-rl", "--include=incidents.db*", "show_refused", show.folder];
+    await eventually(
+      () => spawnSync("grep", search, { encoding: "utf8" }).stdout.split("\n").length > witnesses.length,
+    );
+    for (const name of names) await show.stop(name);
+    fs.writeFileSync(show.file, good);
+    for (const name of names) show.start(name);
+    await incident(({ alarms }) =>
+      witnesses.every((name) => alarms.some((each) => each.kind === "show_refused" && each.subject === name)),
+    );
   });
 });
