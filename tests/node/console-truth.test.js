@@ -150,7 +150,7 @@ describe("the console says only what is true", () => {
     await tab.page.waitForSelector("#downloaded:empty", { state: "attached" });
   });
 
-  test("a search does not tell that a hidden production has an operator", { todo: true }, async () => {
+  test("a search does not tell that a hidden production has an operator", async () => {
     await show.admit("wanda", "-p", "world");
     const nina = await show.admit("nina", "-p", "news");
     const ask = async (/** @type {string} */ name) =>
