@@ -12,6 +12,10 @@ constexpr Duration kJitterAllowance = 15ms;
 constexpr Duration kLanAllowance = (kLeastLead - kLeadMargin) / 3;
 /// Twice this is less than the time over which a shorter lead must have sufficed before it is agreed.
 constexpr Duration kSampleEvery = 1s;
+/// A hop that has been longer for this long has a new route, and no passing trouble.
+constexpr Duration kRouteLasts = 30s;
+/// A take waits a second by default, and a cold one needs the rest of that to fetch its camera.
+constexpr Duration kLongestUsefulLead = 500ms;
 
 }  // namespace
 
@@ -32,6 +36,8 @@ void HopBudget::measure(const PerMember<Hop>& hops, const Hops& usual) {
     if (up_[hop]) least_[hop] = std::min(least_[hop], measured_[hop]);
     normal[hop] = least_[hop] == kNoHop ? usual[hop] : std::max(usual[hop], least_[hop]);
   }
+  // It is better to run on two routers than to have takes refused.
+  if (lead_for(normal) > kLongestUsefulLead) normal = usual;
   const Duration excess = common_excess(normal);
   for (int hop = 0; hop < kMembers; ++hop) {
     const Duration limit = normal[hop] + excess + (usual[hop] > 0ns ? kJitterAllowance : kLanAllowance);
@@ -40,7 +46,23 @@ void HopBudget::measure(const PerMember<Hop>& hops, const Hops& usual) {
   }
 }
 
+void HopBudget::adopt_lasting_routes(MonoTime now) {
+  for (int hop = 0; hop < kMembers; ++hop) {
+    std::optional<Growth>& growth = growths_[hop];
+    if (!up_[hop] || usual_[hop] == 0ns || !is_beyond_limit(hop)) {
+      growth.reset();
+      continue;
+    }
+    if (!growth) growth = Growth{now, measured_[hop]};
+    growth->least = std::min(growth->least, measured_[hop]);
+    if (now < growth->since + kRouteLasts) continue;
+    least_[hop] = growth->least;
+    growth.reset();
+  }
+}
+
 void HopBudget::fit(MonoTime now, Duration lead) {
+  adopt_lasting_routes(now);
   if (!settled_) settled_ = settling_ = allowed_;
   waits_ = allowed_;
   if (wanted_lead() > lead + kLeadStep) {

@@ -30,11 +30,19 @@ class HopBudget {
  private:
   /// The least by which a working hop exceeds its entry in `base`.
   Duration common_excess(const Hops& base) const;
+  void adopt_lasting_routes(MonoTime now);
 
   Hops usual_{};
   Hops measured_{};
   PerMember<bool> up_{};
-  Hops least_{kNoHop, kNoHop, kNoHop};  ///< Ever measured, in case the show file understates a hop.
+  /// Ever measured on its present route, in case the show file understates a hop.
+  Hops least_{kNoHop, kNoHop, kNoHop};
+  /// Since when a hop between hubs has been beyond its limit, and the least that it has been meanwhile.
+  struct Growth {
+    MonoTime since;
+    Duration least{};
+  };
+  PerMember<std::optional<Growth>> growths_;
   Hops allowed_{};
   Hops waits_{};
 

@@ -33,6 +33,24 @@ TEST_F(Budget, OneVerySlowRouterChangesNeitherTheLeadNorTheWaits) {
   EXPECT_TRUE(budget.is_beyond_limit(1));
 }
 
+TEST_F(Budget, ARouteThatHasGrownForGoodIsWaitedForAgain) {
+  const Hops longer{25ms, 70ms, 70ms};
+  for (int second = 0; second < 25; ++second) measure(longer, kLead, 1s);
+  EXPECT_TRUE(budget.is_beyond_limit(1));
+  for (int second = 0; second < 10; ++second) measure(longer, kLead, 1s);
+  EXPECT_EQ(budget.allowed(), longer);
+
+  measure({25ms, 25ms, 25ms});
+  measure(longer);
+  EXPECT_TRUE(budget.is_beyond_limit(1)) << "the old route came back in between";
+}
+
+TEST(HopBudget, AHubThatIsFarTooSlowFromTheStartIsNotWaitedFor) {
+  HopBudget budget;
+  budget.measure({Hop{20ms, true}, Hop{420ms, true}, Hop{420ms, true}}, {20ms, 20ms, 20ms});
+  EXPECT_EQ(budget.allowed(), (Hops{20ms, 20ms, 20ms}));
+}
+
 TEST_F(Budget, ALongerPathIsWaitedForOnlyOnceTheLeadHasRoom) {
   const Hops longer{25ms, 45ms, 45ms};
   measure(longer);
