@@ -4,6 +4,7 @@
 
 #include "incident/context.h"
 #include "incident/path_history.h"
+#include "link/health.h"
 
 namespace framelock {
 namespace {
@@ -17,7 +18,6 @@ constexpr std::uint64_t kFirstFact = 1;
 constexpr std::size_t kMaxMisdated = 1000;
 
 /// Beyond the slowest path that the show file gives for the two sites.
-constexpr Duration kPoorExtraDelay = 30ms;
 constexpr Duration kPoorAfter = 3s;
 constexpr Duration kSlowSyncHeld = 20s;
 constexpr Duration kSlowSync = 500ms;

@@ -16,6 +16,9 @@ enum class Attention : std::uint8_t {
   kActive,  ///< A failed path or peer shows within about 100 ms and a round trip.
 };
 
+/// A path is poor when it is this much slower than the slowest that the show file gives.
+inline constexpr Duration kPoorExtraDelay = 30ms;
+
 struct PathHealth {
   bool up = false;    ///< Sends succeed, probes come back, and full-size ones are not being dropped.
   Duration delay{};   ///< Half the quickest recent round trip.
@@ -39,7 +42,8 @@ struct PathHealth {
 
 struct LinkHealth {
   bool up = false;  ///< On any path.
-  /// One way, jitter included, as if the best path were lost. The show's usual delay until it is measured.
+  /// One way, jitter included, as if the best path were lost, unless that would leave only poor ones. The
+  /// show's usual delay until it is measured.
   Duration delay{};
   std::array<PathHealth, kMaxPaths + 1> paths{};  ///< Indexed by Path. Peers in one site use only kLan.
   /// A node answers probes from its start, but drops all media until its clock has locked.

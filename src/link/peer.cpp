@@ -114,7 +114,11 @@ LinkHealth Peer::measure(MonoTime now) const {
     quickest[1] = std::min(quickest[1], found.delay + found.jitter);
     std::ranges::sort(quickest);
   }
-  if (link.up) link.delay = quickest[quickest[1] == Duration::max() ? 0 : 1];
+  if (!link.up) return link;
+  // Paths may differ by as much as the slowest usually takes. One that is well beyond that has failed, and is
+  // no more waited for than if it were cut.
+  const bool has_second = quickest[1] <= quickest[0] + usual_delay + kPoorExtraDelay;
+  link.delay = quickest[has_second ? 1 : 0];
   return link;
 }
 

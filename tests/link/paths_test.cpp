@@ -64,6 +64,16 @@ TEST(Paths, ShowTheirDelayAndJitter) {
   EXPECT_EQ(pair.link("v1", "oslo/r3").delay, 80ms) << "the show's own figure, until it is measured";
 }
 
+TEST(Paths, OneThatIsFarTooSlowCountsAsLostInTheLinksDelay) {
+  Pair pair(Attention::kActive, three_hub_show() + "[network]\npaths = 2\ndelay_ms = [20, 25]\n");
+  pair.impair({.kind = Kind::kDelay, .paths = {1}, .extra = 400ms});
+  pair.world.run_for(10s);
+  EXPECT_NEAR(to_ms(pair.link("v1", kRouter).delay), 25, 2);
+  pair.impair({.kind = Kind::kDelay, .paths = {2}, .extra = 380ms});
+  pair.world.run_for(10s);
+  EXPECT_NEAR(to_ms(pair.link("v1", kRouter).delay), 420, 2) << "when both are slow";
+}
+
 TEST(Paths, ShowJitterWhileItLastsAndNotAfter) {
   Pair pair(Attention::kActive);
   pair.impair({.kind = Kind::kJitter, .extra = 100ms});
