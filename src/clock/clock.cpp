@@ -95,17 +95,23 @@ std::map<Id, Duration> Clock::probing(MonoTime now) const {
 std::optional<ClockReport> Clock::report(MonoTime now, ShowTime host, const NodeConfig& peer) const {
   if (!gives_time(self(), peer)) return std::nullopt;
   if (!timebase_.locked) return ClockReport{host};
-  return ClockReport{host, OnAir{timebase_.show(now), steady_skew_, timebase_.error, locked_since_}};
+  return ClockReport{host,
+                     OnAir{timebase_.show(now), steady_skew_, timebase_.error, locked_since_, confirmed_}};
 }
 
 void Clock::hear(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                  const ClockReport& report) {
-  if (!gives_time(peer, self()) || (timebase_.locked && !peer.timekeeper)) return;
+  if (!gives_time(peer, self())) return;
+  if (timebase_.locked && report.on_air && report.on_air->confirmed) {
+    const Duration way = timebase_.show(exchange.received) - report.on_air->time;
+    confirmed_ |= way > -kGrossError && way < exchange.round_trip() + kGrossError;
+  }
+  if (timebase_.locked && !peer.timekeeper) return;
   Source* source = lookup(sources_, peer.id);
   if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
     Source fresh{session, PeerClock(exchange, stated_round_trips(*show_, self(), peer)), report,
                  exchange.peer_sent};
-    if (timebase_.locked && source != nullptr) {
+    if (timebase_.locked && confirmed_ && source != nullptr) {
       // It has restarted, perhaps while a queue hides the offset. Once on air, it should keep this node's
       // time.
       if (!report.on_air) return;
@@ -121,6 +127,28 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
   source->heard = exchange.received;
 }
 
+/// How far a clock that read `said` in the source's last report is ahead of this node's show time.
+double Clock::offset_of(MonoTime now, const Source& source, ShowTime said, double skew) const {
+  const double elapsed = to_seconds(source.clock.peer_time(now) - source.reported);
+  return to_seconds(said - timebase_.show(now)) + elapsed * (1 + skew);
+}
+
+/// A node that has waited out its patience is about to take slow paths for symmetric. But if a queue on one
+/// way would explain its host clock exactly, that is no accident.
+void Clock::blame_queues(MonoTime now) {
+  const auto is_heeded = [&](const auto& source) {
+    return source.second.report.on_air && opinion(now, source.first, *source.second.report.on_air);
+  };
+  if (std::ranges::none_of(sources_, is_heeded)) return;
+  for (auto& [id, source] : sources_) {
+    const std::optional<OnAir>& said = source.report.on_air;
+    if (!said || !source.clock.ready()) continue;
+    const double offset = offset_of(now, source, said->time, said->skew);
+    if (std::abs(offset) > kFitToLock && std::abs(std::abs(offset) - source.clock.leeway()) <= kFitToLock)
+      source.clock.blame_queue(-offset);
+  }
+}
+
 /// Empty unless the peer's clock is known well enough to be heeded.
 std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) const {
   const Source& source = sources_.at(peer);
@@ -130,8 +158,7 @@ std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) 
                                              : fit_to_lock(now - std::max(*changed_at_, source.heard_since));
   if (!clock.ready() || clock.error(now) > most_error) return std::nullopt;
 
-  const double elapsed = to_seconds(clock.peer_time(now) - source.reported);
-  const double offset = to_seconds(said.time - timebase_.show(now)) + elapsed * (1 + said.skew);
+  const double offset = offset_of(now, source, said.time, said.skew);
   // A queue on one way looks like an offset. So while the paths are slower than usual, an offset counts only
   // if the node's own time bears it out, or on air if it is too large for a queue to explain. Off the air,
   // its own time is the host's.
@@ -145,7 +172,8 @@ std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) 
                  .error = error,
                  .bound = clock.bound() + error,
                  .weight = clock.weight(now),
-                 .rank = {said.since, peer}};
+                 .rank = {said.since, peer},
+                 .confirmed = said.confirmed};
 }
 
 Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
@@ -167,9 +195,21 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
   return found;
 }
 
+/// Empty unless most of the timekeepers' hosts are heard, and agree with each other.
+std::optional<bool> Clock::do_most_hosts_agree(const Survey& survey, const Opinion& time) const {
+  const std::vector<Opinion> camp = largest_camp(survey.hosts);
+  if (2 * camp.size() <= other_timekeepers_.size() + (self().timekeeper ? 1 : 0)) return std::nullopt;
+  return std::ranges::any_of(camp, [&](const Opinion& host) { return agree(host, time); });
+}
+
+/// A time that is only a guess is joined once the hosts have had their say. If they are against it, its nodes
+/// are given time to let go, so that no schedule starts on two times.
 std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& survey) const {
   const auto& on_air = survey.timekeepers.empty() && self().timekeeper ? survey.others : survey.timekeepers;
-  if (!on_air.empty()) return Target{blend(largest_camp(on_air)), Reference::kTimekeepers};
+  std::optional<Target> joined;
+  if (!on_air.empty()) joined = Target{blend(largest_camp(on_air)), Reference::kTimekeepers};
+  const std::optional<bool> is_right = joined ? do_most_hosts_agree(survey, joined->time) : std::nullopt;
+  if (joined && (joined->time.confirmed || is_right.value_or(!self().timekeeper))) return joined;
   if (!self().timekeeper || survey.time_to_come) return std::nullopt;
 
   const std::size_t timekeepers = other_timekeepers_.size() + 1;
@@ -177,7 +217,9 @@ std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& sur
   if (survey.hosts_to_come && !most_agree) return std::nullopt;
   Duration patience = most_agree ? kWaitWithMost : kWaitWithFew;
   if (survey.hosts.size() == timekeepers) patience = kWaitWithAll;
-  if (now - *changed_at_ < patience) return std::nullopt;
+  const bool is_overruled = is_right.has_value();
+  if (now - *changed_at_ < (is_overruled ? kWaitWithFew : patience)) return std::nullopt;
+  if (joined && !is_overruled) return joined;
   // Of two middles, all pick the earlier.
   return Target{median(survey.hosts, std::ranges::min(survey.hosts, {}, &Opinion::offset)),
                 Reference::kHosts};
@@ -186,7 +228,7 @@ std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& sur
 /// Timekeepers follow only their seniors, since a ring of followers drifts off when the hosts cannot agree.
 /// The most senior steers by the hosts, and one that is not heard counts as content with the present time.
 std::optional<Clock::Target> Clock::next_target(const Survey& survey) const {
-  const Opinion present{.skew = steady_skew_, .rank = {locked_since_, self_}};
+  const Opinion present{.skew = steady_skew_, .rank = {locked_since_, self_}, .confirmed = confirmed_};
   std::vector<Opinion> camp = survey.timekeepers;
   if (self().timekeeper) camp.push_back(present);
   camp = largest_camp(camp);
@@ -215,6 +257,7 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
   if (timebase_.locked && !agree(own.time, {})) return probed;
   if (probed) {
     own.time.bound = probed->time.bound;
+    own.time.confirmed = probed->time.confirmed;
     own.leading = probed->leading;
     const bool proved_wrong = std::abs(own.time.offset - probed->time.offset) > probed->time.bound;
     return proved_wrong ? probed : own;
@@ -224,9 +267,17 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
 
 void Clock::update(MonoTime now, ShowTime host) {
   if (!changed_at_) changed_at_ = now;
-  if (!timebase_.locked) timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
+  if (!timebase_.locked) {
+    timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
+    blame_queues(now);
+  }
 
   const Survey found = survey(now, host);
+  if (timebase_.locked && !confirmed_) {
+    const std::optional<bool> is_right = do_most_hosts_agree(found, {});
+    if (is_right == false) return let_go(now);
+    confirmed_ = is_right.has_value();
+  }
   const auto target =
       heed_own_host(now, found, timebase_.locked ? next_target(found) : first_target(now, found));
   state_.reference = target ? target->reference : Reference::kNothing;
@@ -236,6 +287,8 @@ void Clock::update(MonoTime now, ShowTime host) {
     state_.followed_at = now;
     state_.bound = from_seconds(target->time.bound);
     steady_skew_ = std::clamp(target->time.skew, -kMaxSkew, kMaxSkew);
+    if (!timebase_.locked)
+      confirmed_ = target->time.confirmed || do_most_hosts_agree(found, target->time) == true;
     timebase_.locked ? steer(now, *target) : lock(now, *target);
   } else if (timebase_.locked) {
     timebase_.error += from_seconds(to_seconds(now - timebase_.mono_origin) * kCoastingDrift);
@@ -255,6 +308,11 @@ void Clock::lock(MonoTime now, const Target& target) {
   wrong_since_.reset();
 }
 
+void Clock::let_go(MonoTime now) {
+  timebase_.locked = false;
+  changed_at_ = now;
+}
+
 void Clock::steer(MonoTime now, const Target& target) {
   const double offset = target.time.offset;
   const bool leading = target.leading;
@@ -269,8 +327,7 @@ void Clock::steer(MonoTime now, const Target& target) {
   } else if (!wrong_since_) {
     wrong_since_ = now;
   } else if (now - *wrong_since_ >= kWrongFor) {
-    timebase_.locked = false;
-    changed_at_ = now;
+    let_go(now);
   }
 }
 

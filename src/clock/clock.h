@@ -47,6 +47,10 @@ class Clock {
   /// Locks, steers or lets go. It needs calling about ten times a second on air, and more often to lock soon.
   void update(MonoTime now, ShowTime host);
 
+  /// A schedule is running on this time, so host clocks can no longer overrule it.
+  void confirm() { confirmed_ = true; }
+  bool is_confirmed() const { return confirmed_; }
+
   const Timebase& timebase() const { return timebase_; }
   const ClockState& state() const { return state_; }
 
@@ -75,12 +79,16 @@ class Clock {
   };
 
   const NodeConfig& self() const { return show_->nodes.at(self_); }
+  double offset_of(MonoTime now, const Source& source, ShowTime said, double skew) const;
+  void blame_queues(MonoTime now);
   std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
+  std::optional<bool> do_most_hosts_agree(const Survey& survey, const Opinion& time) const;
   std::optional<Target> first_target(MonoTime now, const Survey& survey) const;
   std::optional<Target> next_target(const Survey& survey) const;
   std::optional<Target> heed_own_host(MonoTime now, const Survey& survey, std::optional<Target> probed);
   void lock(MonoTime now, const Target& target);
+  void let_go(MonoTime now);
   void steer(MonoTime now, const Target& target);
   void bend(MonoTime now, double skew);
 
@@ -94,6 +102,7 @@ class Clock {
   ClockState state_;
   double steady_skew_ = 0;
   ShowTime locked_since_;
+  bool confirmed_ = false;              ///< As in OnAir.
   std::optional<MonoTime> changed_at_;  ///< When it started, locked or let go.
   std::optional<MonoTime> wrong_since_;
 };

@@ -23,6 +23,9 @@ struct OnAir {
   double skew = 0;  ///< Against its monotonic clock, leaving out any correction that is under way.
   Duration error{};
   ShowTime since;  ///< When it locked.
+  /// Most of the timekeepers' hosts have borne this time out, or a schedule has run on it. Until then it is a
+  /// guess, which they may overrule.
+  bool confirmed = false;
 };
 
 /// A node's clocks at the moment when it sent a probe.

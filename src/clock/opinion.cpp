@@ -16,6 +16,12 @@ bool has_been_on_air_longer(const Opinion& one, const Opinion& other) {
   return std::abs(longer) > to_seconds(kGrossError) ? longer > 0 : one.rank.second < other.rank.second;
 }
 
+bool is_confirmed(const std::vector<Opinion>& camp) { return std::ranges::any_of(camp, &Opinion::confirmed); }
+
+std::pair<bool, std::size_t> strength(const std::vector<Opinion>& camp) {
+  return {is_confirmed(camp), camp.size()};
+}
+
 }  // namespace
 
 bool agree(const Opinion& one, const Opinion& other, Duration within) {
@@ -30,8 +36,8 @@ std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration
     std::vector<Opinion> camp;
     std::ranges::copy_if(by_rank, std::back_inserter(camp),
                          [&](const Opinion& other) { return agree(centre, other, within); });
-    if (camp.size() > largest.size() ||
-        (camp.size() == largest.size() && has_been_on_air_longer(camp.front(), largest.front())))
+    if (strength(camp) > strength(largest) ||
+        (strength(camp) == strength(largest) && has_been_on_air_longer(camp.front(), largest.front())))
       largest = std::move(camp);
   }
   return largest;
@@ -40,7 +46,7 @@ std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration
 Opinion blend(const std::vector<Opinion>& opinions) {
   constexpr double kAgreement = 1e-3;
   const Opinion middle = weighted_median(opinions);
-  Opinion mean{.bound = middle.bound, .weight = 0};
+  Opinion mean{.bound = middle.bound, .weight = 0, .confirmed = is_confirmed(opinions)};
   for (const Opinion& opinion : opinions) {
     if (std::abs(opinion.offset - middle.offset) > kAgreement + opinion.error + middle.error) continue;
     mean.weight += opinion.weight;

@@ -20,11 +20,13 @@ struct Opinion {
   double weight = 1;
   /// Among clocks that agree, whoever locked first is senior, and has the lower rank. The time is its own.
   std::pair<ShowTime, Id> rank;
+  bool confirmed = false;  ///< As in OnAir.
 };
 
 bool agree(const Opinion& one, const Opinion& other, Duration within = kGrossError);
 
 /// The largest group that keeps one time, or of equal groups the one whose senior has been on air longest.
+/// Any group whose time is confirmed comes before all others.
 std::vector<Opinion> largest_camp(const std::vector<Opinion>& opinions, Duration within = kGrossError);
 
 /// The weighted mean of those near the weighted median. There must be at least one.

@@ -34,6 +34,14 @@ void PathReader::carry_on(const PathReader& earlier) {
   quickest_ = earlier.quickest_;
 }
 
+void PathReader::blame_queue(double offset) {
+  story_ = offset < 0 ? Story::kOutSlowed : Story::kBackSlowed;
+  if (usual_) *usual_ -= 2 * std::abs(offset);
+  bracket_.middle -= offset;
+  out_.delays.clear();
+  back_.delays.clear();
+}
+
 void PathReader::add(const Exchange& exchange, double out, double back) {
   // A peer that has had nothing newer answers one probe twice, which would look like a way with no jitter.
   if (exchange.sent > last_sent_) out_.delays.push_back(out);

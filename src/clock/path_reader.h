@@ -32,6 +32,8 @@ class PathReader {
 
   /// Takes over the usual round trip, and why it is longer now.
   void carry_on(const PathReader& earlier);
+  /// The prediction has moved by `offset`, since a queue on one way is taken to have hidden that much.
+  void blame_queue(double offset);
   /// `out` and `back` are how long the two probes took, by the predicted offset.
   void add(const Exchange& exchange, double out, double back);
   std::size_t probes() const { return back_.delays.size(); }

@@ -33,6 +33,13 @@ void PeerClock::carry_on(const PeerClock& earlier, const Exchange& first, MonoTi
   for (Path path = 0; path <= kMaxPaths; ++path) paths_.at(path).carry_on(earlier.paths_.at(path));
 }
 
+void PeerClock::blame_queue(double offset) {
+  first_offset_ += from_seconds(offset);
+  leeway_ += std::abs(offset);
+  run_probes_ = 0;
+  for (PathReader& path : paths_) path.blame_queue(offset);
+}
+
 MonoTime PeerClock::peer_time(MonoTime now) const {
   return now + first_offset_ + from_seconds(filter_.offset_at(age(now)));
 }

@@ -21,6 +21,10 @@ class PeerClock {
   /// ours.
   void carry_on(const PeerClock& earlier, const Exchange& first, MonoTime expected);
 
+  /// Takes the peer's clock to be this many seconds ahead of what the probes said, because of a queue on one
+  /// way.
+  void blame_queue(double offset);
+
   /// Whether a probe arrived well before it was sent, as happens after either machine has been suspended.
   bool contradicted_by(const Exchange& exchange) const;
   void add(Path path, const Exchange& exchange, Duration longest_run);

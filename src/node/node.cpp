@@ -152,6 +152,8 @@ const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
 const Timebase& Node::timebase() const { return parts_->clock.timebase(); }
+void Node::confirm_time() { parts_->clock.confirm(); }
+bool Node::is_time_confirmed() const { return parts_->clock.is_confirmed(); }
 
 MonoTime Node::slow_beat_after(MonoTime time) const { return parts_->mesh.slow_beat_after(time); }
 

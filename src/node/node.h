@@ -57,6 +57,9 @@ class Node : public Actor {
   const ShowPtr& shared_show() const;
   const NodeConfig& self() const;
   const Timebase& timebase() const;
+  /// As Clock::confirm.
+  void confirm_time();
+  bool is_time_confirmed() const;
   /// For timers of about a tenth of a second.
   MonoTime slow_beat_after(MonoTime time) const;
   Status status(MonoTime now);

@@ -27,6 +27,7 @@ using Hops = PerMember<Duration>;
 struct Hop {
   Duration delay = kLongestHop;
   bool up = false;
+  bool has_time = true;  ///< The clock at its far end has locked.
 };
 
 /// The longest that a live router can take to learn a slot once it has closed, whoever crashes and whenever.
@@ -49,6 +50,7 @@ struct Conditions {
   Duration lead{};         ///< The one in force. Slots close the production's slack earlier still.
   PerMember<Hop> links{};  ///< To each other member.
   Hops usual{};
+  bool is_time_confirmed = true;  ///< Otherwise the timekeepers' hosts may yet overrule it.
 
   /// The last tick whose slots had closed by `time`. The clock must be locked.
   FrameNumber closed_by(MonoTime time) const;

@@ -208,6 +208,52 @@ TEST(Clock, ANodeStartsBehindAQueueAndWaitsItOut) {
   EXPECT_THAT(rig.watch(10s), StaysWithin(1ms));
 }
 
+TEST(Clock, ANodeWithATrueHostStartsBehindAQueueThatStays) {
+  for (const Duration queue : {20ms, 100ms}) {
+    ClockRig rig;
+    rig.settle(3s);
+    rig.world.impair(
+        {.kind = Kind::kDelay, .lasts = 400s, .site = id_of("v1"), .one_way = true, .extra = queue});
+    rig.start("v1");
+    EXPECT_LT(rig.lock(), 8s);
+    EXPECT_THAT(rig.watch(420s, "v1"), StaysWithin(2ms)) << to_ms(queue);
+  }
+}
+
+TEST(Clock, ATimekeeperThatStartsFirstOnAWrongClockIsOverruledBeforeAllHaveLocked) {
+  for (const Duration error : {-3600'000ms, 300ms, 3600'000ms}) {
+    for (const Duration apart : {0ms, 200ms, 5000ms}) {
+      SCOPED_TRACE(fmt::format("{} ms out, {} ms apart", to_ms(error), to_ms(apart)));
+      ClockRig rig(small_show());
+      rig.machine("london/r2").step_clock(error);
+      for (const auto* name : {"london/r2", "london/desk", "v1"}) rig.start(name);
+      rig.world.run_for(5s);
+      rig.start("london/r1");
+      rig.world.run_for(apart);
+      rig.start("london/r3");
+      const auto is_locked = [&](const char* name) { return rig.node(name).timebase().locked; };
+      const std::array routers{"london/r1", "london/r2", "london/r3"};
+      EXPECT_LT(rig.world.run_until([&] { return std::ranges::all_of(routers, is_locked); }, 10s), 2s);
+      for (const auto* name : routers) EXPECT_NEAR(rig.error_ms(rig.machine(name)), 0, 1) << name;
+      rig.world.run_for(3s);
+      EXPECT_THAT(rig.watch(3s), StaysWithin(2ms));
+    }
+  }
+}
+
+TEST(Clock, ATimeOnWhichAScheduleRunsIsNotOverruled) {
+  ClockRig rig;
+  rig.set_clocks("london", -60s);
+  rig.start_site("london");
+  rig.world.run_for(5s);
+  rig.node("london/r3").confirm_time();
+  rig.world.run_for(2s);
+  for (const auto* hub : {"madrid", "oslo"}) rig.start_site(hub);
+  EXPECT_LT(rig.lock(), 1500ms);
+  EXPECT_THAT(rig.watch(5s, "", "london/r1"), StaysWithin(2ms));
+  EXPECT_EQ(rig.metric("london/r1", "clock_locks_total"), 1);
+}
+
 TEST(Clock, ANodeStartsWithAQueueOnItsShortestPath) {
   ClockRig rig(replaced(rig_show(), "[20, 40, 60, 80]", "[5, 80, 80, 80]"));
   rig.set_clocks("v1", 60s);

@@ -128,8 +128,9 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
-  const schedule::Conditions conditions{node_.timebase(), node_.show().rate, *production_, lead(),
-                                        links_,           usual_hops_};
+  const schedule::Conditions conditions{
+      node_.timebase(), node_.show().rate,        *production_, lead(), links_,
+      usual_hops_,      node_.is_time_confirmed()};
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
     node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
@@ -144,6 +145,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   leasing_.poll(now);
   log_.follow(now, *production_, member_.ledger(), member_.joined());
   if (on_time(now)) {
+    node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
@@ -157,7 +159,8 @@ void ProductionMember::measure_delays(MonoTime now) {
     const Id router = production_->routers.at(peer);
     node_.keep(now, router, Attention::kActive);
     const LinkHealth& link = node_.link(now, router);
-    links_.at(peer) = {link.up ? link.delay : std::min(links_.at(peer).delay, link.delay), link.up};
+    links_.at(peer) = {link.up ? link.delay : std::min(links_.at(peer).delay, link.delay), link.up,
+                       link.has_time};
   }
 }
 
