@@ -1,5 +1,7 @@
 // One short scenario for each way in which time goes wrong. Every link has a drill's jitter and loss.
 // London and Madrid have two timekeepers each (r1 and r2), and Oslo has one.
+#include <gtest/gtest-spi.h>
+
 #include "clock/clock_rig.h"
 
 namespace framelock {
@@ -408,6 +410,27 @@ TEST(Clock, TwoHubsThatStartedApartAtOneMomentAgreeOnOneTime) {
   rig.start_site("madrid");
   rig.world.run_for(12s);
   EXPECT_THAT(rig.watch(5s, "", "madrid/r1"), StaysWithin(2ms));
+}
+
+// These two are expected to fail. See journal/bug-first-clock-to-boot-sets-the-time.md and
+// journal/bug-start-behind-a-queue.md.
+TEST(KnownBug, AShowThatBeganOnAWrongTimeFollowsItsHostsOnceTheyAreRight) {
+  ClockRig rig(small_show());
+  rig.set_clocks("london", 60s);
+  rig.settle(5s);
+  rig.set_clocks("london", -60s);
+  rig.world.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s).worst(), 2), "worst");
+}
+
+TEST(KnownBug, ANodeWithAWrongHostStartsBehindAQueueThatStays) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.start("v1");
+  rig.lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
 }
 
 TEST(HostClock, StepsOfTheTimekeepersHostsMoveShowTimeOnlyGently) {

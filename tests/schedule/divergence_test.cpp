@@ -1,5 +1,6 @@
 // A batch is altered on its way to one router, which stands for any bug or bad memory that makes routers
 // differ.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "schedule/member.h"
@@ -23,7 +24,7 @@ class Divergence : public testing::Test {
 
   void start(int member) {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
-      return member == 0 ? std::exchange(next_batch, {}) : CommandBatch{};
+      return member == owner() ? std::exchange(next_batch, {}) : CommandBatch{};
     };
     members[member].emplace(MemberSetup{.member = member, .life = {[] { return 1; }}, .batch_for = batch_for},
                             Stored{});
@@ -45,8 +46,8 @@ class Divergence : public testing::Test {
         std::ranges::move(effects.reports, std::back_inserter(reports));
       }
       for (Report& report : reports) {
-        for (StanceRun& run : report.logs[0]) {
-          if (!run.batch.empty() && report.to == 1 && spoil) spoil(run.batch);
+        for (StanceRun& run : report.logs[owner()]) {
+          if (!run.batch.empty() && report.to == spoiled && spoil) spoil(run.batch);
         }
         if (!cut_off[report.to]) members[report.to]->receive(now, report.from, report);
       }
@@ -74,6 +75,7 @@ class Divergence : public testing::Test {
     spoil = nullptr;
   }
 
+  int owner() const { return 1 - spoiled; }
   FrameNumber due() const { return production.first_due_from(rate, timebase.show(now)); }
   Id camera(int member, FrameNumber frame = kForever) const {
     const OutputState* output = lookup(members[member]->state().outputs, kOutput);
@@ -92,6 +94,7 @@ class Divergence : public testing::Test {
   CommandBatch next_batch{.declaration = Declaration{{{kOutput, {Id{10}}}}}};
   std::uint64_t sequence = 0;
   std::function<void(Buffer&)> spoil;
+  int spoiled = 1;
   PerMember<bool> cut_off{};
   PerMember<bool> off_air{};
   bool aired_wrong = false;
@@ -145,6 +148,18 @@ TEST_F(Divergence, AThirdThatHasRestartedEndsADisputeToo) {
     EXPECT_TRUE(members[member]->airable().contains(due()) && members[member]->votes());
     EXPECT_EQ(camera(member), camera(0));
   }
+}
+
+// Expected to fail. See journal/bug-diverged-router-answers.md.
+TEST_F(Divergence, KnownBugAThirdThatHasRestartedSidesWithTheOneThatIsRight) {
+  spoiled = 0;
+  cut_off[2] = true;
+  run(500ms);
+  take_spoiled(change_camera);
+  start(2);
+  cut_off[2] = false;
+  run(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(camera(2), kChosen), "kChosen");
 }
 
 TEST_F(Divergence, ABatchThatDoesNotDecodeStopsOnlyTheRouterThatCannotReadIt) {
