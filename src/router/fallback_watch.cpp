@@ -16,21 +16,23 @@ constexpr Duration kCompareStillsEvery = 2s;
 /// Well short of kReplicaSilence, so that a break in this router's own links cannot pass for a peer's death.
 constexpr Duration kBreakInAnswers = kReplicaSilence / 2;
 
-/// The best usable source, and a shed one only for want of another. Once on a fallback it goes only down the
-/// list, or two dead cameras could take turns.
-Id choose(const FallbackWatch::Scene& scene, const Output& output, const Switch& cut, Level level) {
+const std::vector<Id>& fallbacks_for(const Show& show, const Output& output, const Switch& cut, Level level) {
   const Id lost = stands_in_for(cut, level);
-  const Camera* chosen = lookup(scene.show.cameras, lost != kNotNamed ? lost : cut.cameras[level]);
-  const std::vector<Id>& sources = output.fallback.sources_for(chosen != nullptr ? chosen->venue : Id{});
-  const auto dead = std::ranges::find(sources, cut.cameras[level]);
-  const bool goes_on = dead != sources.end() && lost != kNotNamed;
-  Id shed = kNotNamed;
-  for (const Id source : std::span(goes_on ? dead : sources.begin(), sources.end())) {
-    if (source == cut.cameras[level] || !scene.is_usable(output, source)) continue;
-    if (!scene.is_shed(source)) return source;
-    if (shed == kNotNamed) shed = source;
+  const Camera* chosen = lookup(show.cameras, lost != kNotNamed ? lost : cut.cameras[level]);
+  return output.fallback.sources_for(chosen != nullptr ? chosen->venue : Id{});
+}
+
+/// The schedule ties the sounds that a cut holds to the first layer that it changes. So a later layer whose
+/// sound would be held waits for a cut of its own.
+void put_off_later_holds(const Output& output, Sources& sources) {
+  const std::size_t layers = output.initial.size();
+  for (std::size_t level = layers; level < std::min(sources.size(), layers + output.sound.size()); ++level) {
+    if (sources[level] == kNotNamed || sources[level] == kFollow) continue;
+    const std::size_t layer = output.sound[level - layers].layer;
+    const auto before = std::span(sources).first(layer);
+    if (sources[layer] == kNotNamed || std::ranges::count(before, kNotNamed) < std::ssize(before))
+      sources[layer] = sources[level] = kNotNamed;
   }
-  return shed;
 }
 
 /// Whether a fallback may act when that level has nothing.
@@ -118,10 +120,15 @@ void FallbackWatch::note_answers(const Scene& scene, Id output, Watched& watched
 
 std::optional<SightingsMessage> FallbackWatch::tell(const Scene& scene, std::uint32_t stills) {
   std::erase_if(outputs_, [&](const auto& output) { return !scene.state.outputs.contains(output.first); });
+  note_standstill(scene);
   Sightings& own = members_.at(member_) = {.at = scene.leaving, .stills = stills};
   for (auto& [id, watched] : outputs_) {
     const Output* output = lookup(scene.show.outputs, id);
     const Switch& cut = cut_in_force(scene.state.outputs.at(id).cuts, scene.committed)->second;
+    std::erase_if(watched.hollow, [&](const auto& tried) {
+      return output == nullptr || !scene.is_usable(*output, tried.first) ||
+             std::abs(scene.leaving - tried.second) > scene.show.rate.frames_in(kStartUpGrace);
+    });
     bool lacks = false;
     for (std::size_t level = 0; output != nullptr && level < watched.levels.size(); ++level)
       lacks |= watched.levels[level].repeats > 0 && is_guarded(*output, cut, level);
@@ -145,15 +152,60 @@ std::optional<SightingsMessage> FallbackWatch::tell(const Scene& scene, std::uin
   return SightingsMessage{scene.production.id, members_};
 }
 
+void FallbackWatch::note_standstill(const Scene& scene) {
+  if (scene.committed < scene.leaving - 1) return;
+  const Rate rate = scene.show.rate;
+  const FrameNumber ran = std::exchange(last_running_, scene.leaving);
+  if (ran == 0 || scene.leaving - ran < rate.frames_in(kBreakInAnswers)) return;
+  const FrameNumber delay = rate.frames_in(scene.production.delay_at(rate, scene.leaving));
+  standstill_ = {ran + delay, scene.leaving + delay};
+}
+
+/// The repeats that this router's own standstill explains. Venues stop sending to a router that is silent,
+/// and are given as long to start again as it stood still.
+FrameNumber FallbackWatch::own_fault(const Scene& scene, const Signal& signal) const {
+  const auto [first, last] = standstill_;
+  if (signal.last_had > last) return 0;
+  const FrameNumber until = last + std::min(last - first, scene.show.rate.frames_in(kStartUpGrace));
+  return std::max<FrameNumber>(
+      std::min(scene.leaving, until) - std::max(scene.leaving - signal.repeats, first), 0);
+}
+
+bool FallbackWatch::is_left_dead(const Scene& scene, const Output& output, const Watched& watched,
+                                 Level level) {
+  const auto& [since, cut] = *cut_in_force(scene.state.outputs.at(output.id).cuts, scene.committed);
+  return is_overruled(cut, level) && !watched.levels[level].has_shown && since >= scene.first;
+}
+
+/// The best usable source, and a shed one only for want of another. From a fallback it `goes_on` down the
+/// list and then from the top, but not soon to a hollow one, or two dead cameras would take turns.
+Id FallbackWatch::choose(const Scene& scene, const Output& output, const std::vector<Id>& sources, Id dead,
+                         bool goes_on) {
+  auto& hollow = outputs_.at(output.id).hollow;
+  const auto place = static_cast<std::size_t>(std::ranges::find(sources, dead) - sources.begin());
+  const std::size_t start = goes_on && place < sources.size() ? place : 0;
+  if (place < sources.size() && scene.is_usable(output, dead)) hollow[dead] = scene.leaving;
+  Id shed = kNotNamed;
+  for (std::size_t at = start; at < start + sources.size(); ++at) {
+    const Id source = sources[at % sources.size()];
+    if (source == dead || (at >= sources.size() && hollow.contains(source)) ||
+        !scene.is_usable(output, source))
+      continue;
+    if (!scene.is_shed(source)) return source;
+    if (shed == kNotNamed) shed = source;
+  }
+  return shed;
+}
+
 bool FallbackWatch::is_dead(const Scene& scene, const Output& output, const Watched& watched,
                             Level level) const {
   const Rate rate = scene.show.rate;
   const Signal& signal = watched.levels[level];
-  const auto& [since, cut] = *cut_in_force(scene.state.outputs.at(output.id).cuts, scene.committed);
-  if (signal.source != cut.cameras[level]) return false;
-  if (is_overruled(cut, level) && !signal.has_shown && since >= scene.first) return false;
+  const Switch& cut = cut_in_force(scene.state.outputs.at(output.id).cuts, scene.committed)->second;
+  if (signal.source != cut.cameras[level] || is_left_dead(scene, output, watched, level)) return false;
   const FrameNumber after = rate.frames_in(output.fallback.after);
-  if (signal.repeats < std::max(after, signal.last_had < scene.first ? rate.frames_in(kStartUpGrace) : 1))
+  if (signal.repeats - own_fault(scene, signal) <
+      std::max(after, signal.last_had < scene.first ? rate.frames_in(kStartUpGrace) : 1))
     return false;
   const std::optional<Lack> lack = lack_of(scene, output, watched, level);
   return lack && lack->frames > after;
@@ -211,7 +263,7 @@ void FallbackWatch::choose_sounds(const Scene& scene, const Output& output, cons
   }
 }
 
-/// Breaks each dead sound level away to the best of its spares, going only down the list.
+/// Breaks each dead sound level away to the best of its spares.
 void FallbackWatch::choose_spares(const Scene& scene, const Output& output, const Switch& cut,
                                   Sources& sources) {
   const Watched& watched = outputs_.at(output.id);
@@ -222,21 +274,15 @@ void FallbackWatch::choose_spares(const Scene& scene, const Output& output, cons
     const SoundLevel& config = output.sound[sound];
     const auto level = static_cast<Level>(output.initial.size() + sound);
     const bool follows = cut.cameras[level] == kFollow && config.follow != Follow::kNothing;
-    if (follows && pictures_can_go && watched.levels[config.layer].repeats > 0) continue;
+    if (follows && pictures_can_go && watched.levels[config.layer].repeats > 0 &&
+        !is_left_dead(scene, output, watched, static_cast<Level>(config.layer)))
+      continue;
     if (config.fallback.empty() || !is_dead(scene, output, watched, level) ||
         !has_had_its_time(scene, output, sound))
       continue;
-    const std::vector<Id>& spares = config.fallback;
     const Id dead = sound_on(scene.show, output, cut.cameras, sound);
-    const auto place = std::ranges::find(spares, dead);
-    const auto spare =
-        std::find_if(is_on_spare(cut, level) && place != spares.end() ? place : spares.begin(), spares.end(),
-                     [&](Id each) { return each != dead && scene.is_usable(output, each); });
-    if (spare != spares.end()) {
-      sources[level] = *spare;
-    } else {
-      stranded_.insert(output.id);
-    }
+    sources[level] = choose(scene, output, config.fallback, dead, is_on_spare(cut, level));
+    if (sources[level] == kNotNamed) stranded_.insert(output.id);
   }
 }
 
@@ -251,10 +297,12 @@ std::vector<Command> FallbackWatch::decide(const Scene& scene) {
     Sources sources(cut.cameras.size(), kNotNamed);
     for (Level level = 0; level < std::min(sources.size(), output.initial.size()); ++level) {
       if (!is_guarded(output, cut, level) || !is_dead(scene, output, watched, level)) continue;
-      sources[level] = choose(scene, output, cut, level);
+      sources[level] = choose(scene, output, fallbacks_for(scene.show, output, cut, level),
+                              cut.cameras[level], stands_in_for(cut, level) != kNotNamed);
       if (sources[level] == kNotNamed) stranded_.insert(id);
     }
     choose_sounds(scene, output, cut, sources);
+    put_off_later_holds(output, sources);
     if (named_sources(sources).empty()) choose_spares(scene, output, cut, sources);
     const bool is_under_way = watched.proposed_for == since && scene.committed <= watched.proposal_lapses;
     if (is_under_way || std::ranges::count(sources, kNotNamed) == std::ssize(sources)) continue;

@@ -90,12 +90,24 @@ class FallbackWatch {
     std::optional<AnswerRun> answered;
     FrameNumber proposed_for = -1;  ///< The cut that its last fallback named.
     FrameNumber proposal_lapses = 0;
+    /// Sources that gave nothing though they seemed usable, and when.
+    std::map<Id, FrameNumber> hollow;
+  };
+  /// The frames that were captured while this router made none.
+  struct Standstill {
+    FrameNumber first = 0;
+    FrameNumber last = 0;
   };
 
   bool is_fresh(const Scene& scene, int member) const;
   void note_answers(const Scene& scene, Id output, Watched& watched) const;
   std::optional<Lack> lack_of(const Scene& scene, const Output& output, const Watched& watched,
                               Level level) const;
+  void note_standstill(const Scene& scene);
+  FrameNumber own_fault(const Scene& scene, const Signal& signal) const;
+  /// An operator has taken its dead source back, and that has yet to give a picture.
+  static bool is_left_dead(const Scene& scene, const Output& output, const Watched& watched, Level level);
+  Id choose(const Scene& scene, const Output& output, const std::vector<Id>& sources, Id dead, bool goes_on);
   bool is_dead(const Scene& scene, const Output& output, const Watched& watched, Level level) const;
   void choose_sounds(const Scene& scene, const Output& output, const Switch& cut, Sources& sources) const;
   void choose_spares(const Scene& scene, const Output& output, const Switch& cut, Sources& sources);
@@ -105,6 +117,8 @@ class FallbackWatch {
   std::vector<Sightings> members_ = std::vector<Sightings>(3);
   Sightings echo_;  ///< The newest of its own that a peer has sent back, and so has heard.
   FrameNumber next_routine_ = 0;
+  FrameNumber last_running_ = 0;  ///< The frame that was leaving when it last had the schedule.
+  Standstill standstill_;         ///< The latest.
   std::set<Id> stranded_;
 };
 

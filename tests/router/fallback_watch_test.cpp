@@ -45,8 +45,11 @@ class RepeatingReplica {
   /// The frame that is leaving when it first proposes a fallback. `news` is called before each.
   FrameNumber falls_back_at(const std::function<void(FrameNumber leaving)>& news) {
     for (FrameNumber leaving = kLastPicture + 2; leaving < kLastPicture + 20 * kSecond; ++leaving) {
-      watch_.note({.output = output_, .how = SendResult::kRepeat, .frame = leaving - 1, .missing_levels = 1},
-                  state_);
+      if (leaving == kLastPicture + 3) leaving += standstill;
+      const std::uint32_t all_layers = (1U << state_.outputs.at(output_).layers()) - 1;
+      watch_.note(
+          {.output = output_, .how = SendResult::kRepeat, .frame = leaving - 1, .missing_levels = all_layers},
+          state_);
       news(leaving);
       const FallbackWatch::Scene scene{.show = show_,
                                        .production = production_,
@@ -75,6 +78,39 @@ class RepeatingReplica {
     watch_.note_sound({.output = output_, .essence = Essence::kSound},
                       {.how = SendResult::kPicture, .frame = frame, .cut = frame}, state_);
   }
+  /// As `get_sound_of`, for a split screen whose level follows the second layer.
+  void split(FrameNumber frame) {
+    show_.cameras[id_of("v1/cam2")].sound = id_of("v1/cam2/sound");
+    Output& output = show_.outputs.at(output_);
+    output.initial.push_back(id_of("v1/cam2"));
+    output.sound.emplace_back().layer = 1;
+    OutputState& state = state_.outputs.at(output_);
+    state.sound_levels = 1;
+    state.cuts[0].cameras = {id_of("v1/cam1"), id_of("v1/cam2"), kFollow};
+    watch_.note({.output = output_, .how = SendResult::kPicture, .frame = kLastPicture}, state_);
+    watch_.note_sound({.output = output_, .essence = Essence::kSound},
+                      {.how = SendResult::kPicture, .frame = frame}, state_);
+  }
+  /// An operator has taken the dead camera back. Its level's sound has been missing for a second, and has a
+  /// spare.
+  void overrule() {
+    get_sound_of("v1/cam1", kLastPicture - kSecond);
+    show_.outputs.at(output_).sound[0].fallback = {id_of("v1/spare")};
+    Cuts& cuts = state_.outputs.at(output_).cuts;
+    cuts = {{0, {}}};
+    cuts[0].cameras = {id_of("v1/cam1"), kFollow};
+    cuts[0].lost = {id_of("v1/cam1"), kNotNamed};
+    watch_ = FallbackWatch(0);
+    for (FrameNumber frame = kLastPicture - kSecond; frame <= kLastPicture; ++frame) {
+      watch_.note_sound({.output = output_, .essence = Essence::kSound},
+                        {.how = SendResult::kRepeat, .frame = frame, .missing_levels = 1}, state_);
+    }
+  }
+
+  /// For how many frames the router stops, just after its last picture.
+  FrameNumber standstill = 0;
+
+  Sources proposed() const { return std::get<Take>(proposals_.at(0).action).changes.at(output_); }
   Id proposed_sound() const { return std::get<Take>(proposals_.at(0).action).changes.at(output_).at(1); }
 
  private:
@@ -127,6 +163,29 @@ TEST(FallbackWatch, HoldsASoundOnlyIfThatVerySoundCameLately) {
     replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture}); });
     EXPECT_EQ(replica.proposed_sound(), held) << camera;
   }
+}
+
+TEST(FallbackWatch, GivesAVenueAsLongToSendAgainAsItStoodStillItself) {
+  RepeatingReplica replica(100ms);
+  replica.standstill = 4 * kSecond;
+  const FrameNumber at =
+      replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture}); });
+  EXPECT_GT(at, kLastPicture + 8 * kSecond);
+  EXPECT_LT(at, kLastPicture + 9 * kSecond);
+}
+
+TEST(FallbackWatch, LeavesALaterLayerWhoseSoundItWouldHoldToACutOfItsOwn) {
+  RepeatingReplica replica(100ms);
+  replica.split(kLastPicture + 5);
+  replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture, kLastPicture}); });
+  EXPECT_EQ(replica.proposed(), (Sources{id_of(kBlackStill), kNotNamed, kNotNamed}));
+}
+
+TEST(FallbackWatch, TakesADeadSoundToItsSpareUnderAPictureThatIsOverruled) {
+  RepeatingReplica replica(100ms);
+  replica.overrule();
+  ASSERT_NE(replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {0, 0}); }), kForever);
+  EXPECT_EQ(replica.proposed(), (Sources{kNotNamed, id_of("v1/spare")}));
 }
 
 TEST(FallbackWatch, WaitsItsWholeTimeAfterTheLastPictureOfAFellowThatDies) {

@@ -161,6 +161,14 @@ TEST(Fallback, ThatIsDeadRaisesAnAlarmAndIsTakenWhenItReturns) {
   EXPECT_THAT(studio.alarms(), Not(Contains("fallback_dead")));
 }
 
+TEST(Fallback, GoesBackUpTheListToOneThatHasReturned) {
+  Guarded studio(R"("v1/cam3", "v1/cam4")", off(3, 0, 4) + off(2, 1) + off(4, 5));
+  studio.world.run_for(4s);
+  ASSERT_EQ(studio.on_air(), "v1/cam4");
+  studio.world.run_for(3s);
+  EXPECT_EQ(studio.on_air(), "v1/cam3");
+}
+
 TEST(Fallback, LetsAnOperatorTakeTheDeadCameraBackUntilItHasLivedAndDiedAgain) {
   Guarded studio(R"("black")", off(2, 1, 19) + off(2, 22));
   studio.world.run_for(3s);
