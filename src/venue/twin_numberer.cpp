@@ -1,5 +1,6 @@
 #include "venue/twin_numberer.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -17,6 +18,10 @@ constexpr Duration kFit = 200ms;
 constexpr Duration kBreak = kFit + 100ms;
 /// A camera may drift this many periods from its frames. The part above one half keeps it from flapping.
 constexpr double kSlipPeriods = 0.7;
+/// One that drifts fast is given its notice sooner, so as to be no further out than this when it slips.
+constexpr double kFurthestPeriods = 0.75;
+/// More than this is a change in the camera's way, and will not go on.
+constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
 constexpr Duration kSlipStays = 2 * kFit;
 
@@ -26,6 +31,7 @@ bool is_odd(const Sighting& picture) { return !picture.captured && picture.has_s
 
 void TwinNumberer::lead_alone(const Sighting& picture) {
   cadence_ = {picture.timestamp, picture.frame};
+  drifted_from_.reset();
   shift_ = 0;
 }
 
@@ -39,12 +45,14 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   const auto moved = advance(cadence_, picture, nearest, kBreak);
   cadence_ =
       moved.value_or(Cadence{picture.timestamp, captured == picture.captured ? picture.frame : nearest});
+  if (!moved) drifted_from_.reset();
   const bool slips = announce_slip(*cadence_, *captured);
   return {settle(picture, cadence_->frame()), slips || !moved};
 }
 
 TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::optional<Cadence>& leads) {
   if (is_odd(picture)) return {place_odd(picture, leads)};
+  drifted_from_.reset();
   // However late this gateway hears, it keeps the cadence, for when it must take the lead.
   cadence_ = advance(leads, picture, picture.frame, kMaxDelay);
   if (!cadence_ && std::abs(shift_) > 1) shift_ = 0;
@@ -81,10 +89,20 @@ std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& caden
   return moved;
 }
 
-bool TwinNumberer::announce_slip(Cadence& cadence, ShowTime captured) const {
+/// It goes by where the camera will be once the notice is over.
+bool TwinNumberer::announce_slip(Cadence& cadence, ShowTime captured) {
   if (cadence.slip != 0 && cadence.count < cadence.slip_from + rate_.frames_in(kSlipStays)) return false;
   const double periods = to_seconds(captured - rate_.capture(cadence.frame())) * rate_.per_second();
-  if (std::abs(periods) <= kSlipPeriods) return false;
+  const auto [since, periods_then] =
+      *(drifted_from_ = drifted_from_.value_or(std::pair(cadence.frame(), periods)));
+  const double drift =
+      (periods - periods_then) / static_cast<double>(std::max<FrameNumber>(cadence.frame() - since, 1));
+  const double to_come =
+      std::clamp(drift, -kMostDrift, kMostDrift) * static_cast<double>(rate_.frames_in(kSlipNotice));
+  if (std::abs(periods) <= kSlipPeriods &&
+      (std::llround(periods) == 0 || std::abs(periods + to_come) <= kFurthestPeriods))
+    return false;
+  drifted_from_.reset();
   cadence.count = cadence.frame();
   cadence.slip_from = cadence.count + rate_.frames_in(kSlipNotice);
   cadence.slip = std::llround(periods);

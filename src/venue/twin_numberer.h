@@ -31,13 +31,15 @@ class TwinNumberer {
  private:
   std::optional<Cadence> advance(const std::optional<Cadence>& cadence, const Sighting& picture,
                                  FrameNumber guess, Duration reach) const;
-  bool announce_slip(Cadence& cadence, ShowTime captured) const;
+  bool announce_slip(Cadence& cadence, ShowTime captured);
   std::optional<FrameNumber> place_odd(const Sighting& picture, const std::optional<Cadence>& cadence) const;
   std::optional<FrameNumber> if_it_fits(const Sighting& picture, FrameNumber frame) const;
   std::optional<FrameNumber> settle(const Sighting& picture, FrameNumber frame);
 
   Rate rate_;
   std::optional<Cadence> cadence_;
+  /// While it leads: an earlier picture since the last slip, and how many periods that was from its frame.
+  std::optional<std::pair<FrameNumber, double>> drifted_from_;
   FrameNumber shift_ = 0;  ///< The last picture's number by the cadence, less this gateway's own.
 };
 
