@@ -32,6 +32,9 @@ Repeats in the simulator, summed over three seeds of each scene.
 **Cost.** Proof takes a period or two longer than a guess, which shows at 25 frames a second. At a port with room for under two copies, a lossy or slow router still
 costs frames: its first failure is the only sign, and there is no room to send everything twice.
 
+Since those runs, one slow period counts at once if packets went missing in it. A tenth too much behind a 5 ms queue, at 30 frames a second, went from 24 to 37 repeats
+(mean 29) to 21 to 34 (mean 26), in 20 seeds.
+
 ## Wrong guesses
 - **That jitter is the difference in transit of two packets that pass.** Behind a queue that includes the queue's draining: 3 ms measured as 6.6, the meter went blind,
   and a short port cost up to four times the frames. Only the gap between their arrivals is sure.

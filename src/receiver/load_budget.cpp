@@ -66,6 +66,8 @@ bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period
   if (load.is_sudden) copies_ = std::min(copies_, std::max(latest.burst_copies, Allowance::kCatchingUp));
   // Smooth frames wait nowhere, which would soon pass for room.
   if (is_smooth()) copies_ = std::min(copies_, std::max(before, Allowance::kCatchingUp));
+  // Packets that go missing show that a slow period was no hiccup.
+  if (has_gap_ && !steady_ && latest.burst_copies < 1) copies_ = std::min(copies_, latest.burst_copies);
   const bool lacks_one_copy = (std::exchange(has_gap_, false) || !load.was_idle) && copies_ < 1;
   is_port_short_ = is_smooth() || lacks_one_copy || ((steady_ || is_port_short_) && copies_ < 2);
   copies_ = std::clamp(copies_, is_port_short_ ? kLeastCopies : Allowance::kCatchingUp, kOpen);
