@@ -72,5 +72,21 @@ TEST(RouterReturn, NoJitterThatFitsTheWindowMakesADeathCostFrames) {
   }
 }
 
+// The router that has returned is heard before it can vote, so the other two must give its slots up.
+TEST(RouterReturn, TheOtherTwoDoNotWaitForItWhenTheLinkBetweenThemSlows) {
+  spdlog::set_level(spdlog::level::off);
+  const Outcome outcome = play(drill::parse_drill(R"(
+      duration_s = 3.5
+      video = { mbps = 0.1 }
+      venue = [{ name = "v1", cameras = 2 }]
+      hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+      network = { delay_ms = 30, loss = 0 }
+      operators = { per_minute = 0 }
+      production = [{ name = "world", outputs = 1 }]
+      event = [{ at_s = 1, for_s = 1, do = "kill", node = "b/r1" },
+               { at_s = 1.95, for_s = 0.6, do = "delay", between = ["a", "c"], extra_ms = 30 }])"));
+  EXPECT_TRUE(outcome.passed()) << outcome.to_string();
+}
+
 }  // namespace
 }  // namespace framelock::sim
