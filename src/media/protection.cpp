@@ -47,12 +47,6 @@ double risk(const Shape& shape, std::uint32_t rows, std::uint32_t rows_on_a_path
   return shape.blocks * binomial_tail(groups, groups - needed, loss * (1 + (together - 1) / 4.0));
 }
 
-/// Loss may strike all paths before it can be measured. Twice the data rides out a fifth in a short block,
-/// and each row beyond that needs only half a row of parity.
-std::uint32_t rows_for_sudden_loss(const Shape& shape) {
-  return shape.data_rows + (shape.data_rows + std::min(shape.data_rows, Shape::kShortRows)) / 2;
-}
-
 /// Whether each twin sends a slice once. A failure then leaves the other's copy.
 bool twins_share_slices(const Route& route) {
   return route.part != Part::kAllRows && route.protection == Protection::kCoded &&
@@ -92,8 +86,8 @@ class Deal {
     std::uint32_t at_stake = 0;
     if (route.cover != Cover::kLossOnly && on_a_path < rows) at_stake = on_a_path;
     if (route.cover == Cover::kAnyPathOrPeer && on_a_peer < rows) at_stake = std::max(at_stake, on_a_peer);
-    if (at_stake > 0 && route.cover != Cover::kAnyPathOnly && rows < rows_for_sudden_loss(shape))
-      return false;
+    // Loss may strike all paths before it can be measured. Twice the data rides out a fifth.
+    if (at_stake > 0 && rows < 2 * shape.data_rows) return false;
     const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
     if (senders > 1 && route.cover != Cover::kLossOnly &&
         risk(shape, rows_, on_a_path / senders, loss) > kLoneTwinRisk * shape.blocks)
@@ -305,13 +299,12 @@ std::vector<RowShare> coded_copy(const Route& route, const Shape& shape, std::ui
   return shares;
 }
 
-/// A frame is lost when every path loses the same packet, and the parity that goes with them fails too.
+/// A frame is taken to be lost when every path loses the same packet.
 bool do_whole_copies_suffice(const Route& route, const Shape& shape) {
-  constexpr double kParityFails = 0.1;
   const double loss = std::clamp(route.loss, kLeastLoss, kMostLoss);
   const double after_a_failure = shape.symbols * std::pow(loss, route.paths() - 1);
   return route.cover != Cover::kLossOnly && after_a_failure <= kFailureRisk &&
-         after_a_failure * loss * kParityFails <= kSteadyRisk;
+         after_a_failure * loss < kSteadyRisk;
 }
 
 std::uint32_t rows_in(const std::vector<RowShare>& shares) {

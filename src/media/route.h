@@ -44,7 +44,6 @@ struct PeerLink {
 /// The sudden failure that a copy has the parity to ride out, on top of its usual loss.
 enum class Cover : std::uint8_t {
   kLossOnly,
-  kAnyPathOnly,    ///< For one of two copies, either of which will do.
   kAnyPath,        ///< Or a fifth of the packets on all paths.
   kAnyPathOrPeer,  ///< Likewise.
 };

@@ -27,6 +27,21 @@ PacketHeader header_of(const Transmission& transmission) {
   return header;
 }
 
+/// From the group at `first` on. A row that is longer than a batch leaves as several, and each has a seat.
+void split_into_batches(Transmission& transmission, std::size_t first) {
+  const std::size_t most = Encryptor::batch_packets(payload_bytes(*transmission.grain));
+  std::vector<SymbolGroup>& groups = transmission.groups;
+  for (auto group = groups.begin() + static_cast<std::ptrdiff_t>(first); group != groups.end(); ++group) {
+    const std::size_t size = group->indexes.size();
+    if (size <= most) continue;
+    const std::size_t count = size / ((size + most - 1) / most);
+    SymbolGroup rest{{group->indexes.begin() + static_cast<std::ptrdiff_t>(count), group->indexes.end()},
+                     group->lanes};
+    group->indexes.resize(count);
+    group = std::prev(groups.insert(std::next(group), std::move(rest)));
+  }
+}
+
 }  // namespace
 
 std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
@@ -98,8 +113,9 @@ bool Sender::add_rider(Id flow, const Transmission& rider, std::vector<SymbolGro
   const auto job =
       std::ranges::find_if(jobs_, [&](const Job& each) { return takes_rider(each, flow, rider); });
   if (job == jobs_.end()) return false;
-  const auto groups = std::span(job->transmission.groups);
   const std::size_t first = job->group + (job->offset > 0 ? 1 : 0);
+  split_into_batches(job->transmission, first);
+  const auto groups = std::span(job->transmission.groups);
   auto seated = std::make_unique<Job>(Job{rider});
   std::vector<SymbolGroup>& seats = seated->transmission.groups;
   seats = seat_rows(std::move(rows), groups.subspan(first));

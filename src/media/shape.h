@@ -32,11 +32,8 @@ void for_each_row(Rows rows, Visit&& visit) {
 }
 
 struct Shape {
-  /// A taller block needs less parity for the same risk, but takes longer to code, and a frame then has fewer
-  /// blocks to share a run of loss. So blocks grow past kShortRows only in a frame that has kWideBlocks.
-  static constexpr std::uint32_t kShortRows = 12;
-  static constexpr std::uint32_t kMaxDataRows = 24;
-  static constexpr std::uint32_t kWideBlocks = 20;
+  /// A taller block would need less parity, but a frame would have fewer blocks to share a long run of loss.
+  static constexpr std::uint32_t kMaxDataRows = 12;
 
   /// Loss comes in runs. One this long must not take more from a block than is allowed for.
   static constexpr std::uint32_t kRunPackets = 8;
@@ -48,8 +45,7 @@ struct Shape {
 
   Shape(std::size_t frame_bytes, std::size_t symbol_bytes)
       : symbols(static_cast<std::uint32_t>((frame_bytes + symbol_bytes - 1) / symbol_bytes)),
-        blocks(std::max((symbols + kMaxDataRows - 1) / kMaxDataRows,
-                        std::min((symbols + kShortRows - 1) / kShortRows, kWideBlocks))),
+        blocks((symbols + kMaxDataRows - 1) / kMaxDataRows),
         data_rows((symbols + blocks - 1) / blocks) {}
 
   Shape spaced() const {

@@ -260,18 +260,6 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   return order;
 }
 
-/// Whether the production's other replica stands in another hub, and is getting a copy of its own.
-bool SubscriptionTable::has_other_hub(MonoTime now, const NodeConfig& subscriber,
-                                      const Subscription& subscription) const {
-  const Production* production = lookup(node_.show().productions, subscription.production);
-  return production != nullptr && std::ranges::any_of(production->routers, [&](Id router) {
-           const Subscribed* other = lookup(subscribers_, router);
-           return other != nullptr && node_.show().nodes.at(router).site != subscriber.site &&
-                  node_.link(now, router).up &&
-                  std::ranges::count(other->subscriptions.subscriptions, subscription) > 0;
-         });
-}
-
 Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
                                    const Subscription& subscription, const std::vector<Id>& peers) {
   const Show& show = node_.show();
@@ -295,8 +283,6 @@ Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
   route.covers_two_paths =
       subscription.priority == Priority::kOnAir &&
       must_cover_two_paths(now, subscriber.site, route, subscription.delay - flow.intake);
-  if (route.cover != Cover::kLossOnly && peers.size() == 1 && has_other_hub(now, subscriber, subscription))
-    route.cover = Cover::kAnyPathOnly;
   if (!twin_.shares(now, subscriber.site, flow)) return route;
   route.part = show.sites.at(flow.site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
   if (const auto ways = usual_ways(show, flow.site, subscriber.site);

@@ -62,7 +62,6 @@ class SubscriptionTable {
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
   static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
   int lanes_up(MonoTime now, Id site) const;
-  bool has_other_hub(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);
   bool must_cover_two_paths(MonoTime now, Id site, const Route& route, Duration time_left) const;

@@ -42,7 +42,7 @@ TEST(Bytes, ACameraThatLeavesTheAirStopsAsSoonAsTheWordCanReachItsVenue) {
   EXPECT_LE(overruns[overruns.size() * 3 / 4], 11);
 }
 
-TEST(Bytes, ACopyHasLessParityOnlyWhileAnotherHubGetsOneToo) {
+TEST(Bytes, ACopyHasItsFullParityWhetherOrNotAnotherHubGetsOneToo) {
   Fabric fabric(
       {.seconds = 2,
        .mbps = 300,
@@ -58,8 +58,8 @@ TEST(Bytes, ACopyHasLessParityOnlyWhileAnotherHubGetsOneToo) {
   const auto parity_rows = [&](FrameNumber frame, std::size_t copies) {
     return (sent.at(id_of("v1/cam1")).at(frame) / copies - shape.symbols) / shape.blocks;
   };
-  EXPECT_EQ(parity_rows(zero + 10, 2), 14);
-  EXPECT_EQ(parity_rows(zero + 90, 1), 18);
+  EXPECT_EQ(parity_rows(zero + 10, 2), 12);
+  EXPECT_EQ(parity_rows(zero + 90, 1), 12);
 }
 
 }  // namespace

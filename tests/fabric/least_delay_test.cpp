@@ -349,7 +349,7 @@ Scene scanning_twins(const std::vector<int>& delays_ms, double delay_ms, const s
 TEST(SlicingTwins, SendEachSliceOnceEachWhicheverPathsAreQuickest) {
   for (const auto& delays_ms : {kDelaysMs, {60, 80, 50, 70}, {60, 60, 60, 60}, {60, 50}}) {
     Fabric fabric(scanning_twins(delays_ms, 94));
-    EXPECT_LT(packets_for_each_of_data(fabric), 2.6) << testing::PrintToString(delays_ms);
+    EXPECT_LT(packets_for_each_of_data(fabric), 3.1) << testing::PrintToString(delays_ms);
     fabric.finish();
   }
 }
@@ -359,7 +359,7 @@ TEST(SlicingTwins, SendNoSecondCopyForAProductionThatHasMoreTime) {
   scene.more_productions =
       R"({ name = "slow", venues = ["v1"], outputs = 1, delay_ms = 200, survive = "router" })";
   Fabric fabric(scene);
-  EXPECT_LT(packets_for_each_of_data(fabric), 2.6);
+  EXPECT_LT(packets_for_each_of_data(fabric), 3.1);
   fabric.finish();
 }
 

@@ -115,17 +115,30 @@ TEST(Protection, WholeCopiesComeWithALittleParityForTheirHoles) {
   for (const int peers : {1, 3}) {
     Route route = route_of(4, peers, Cover::kAnyPathOrPeer);
     route.protection = Protection::kDuplicate;
-    EXPECT_NEAR(bytes_ratio(route), 4.04, 0.01);
+    EXPECT_NEAR(bytes_ratio(route), 4.085, 0.01);
     EXPECT_EQ(bytes_ratio(route, {6 * kSymbolBytes, kSymbolBytes}), 5);
   }
 }
 
-TEST(Protection, AFullRateCameraCostsUnderTwiceItsBytesAndLessUnderCongestion) {
-  EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 1.77, 0.01);
-  EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 1.77, 0.01);
+TEST(Protection, AFullRateCameraCostsTwiceItsBytesAndLessUnderCongestion) {
+  EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2.02, 0.01);
+  EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2.02, 0.01);
   EXPECT_LT(bytes_ratio(route_of(4, 3, Cover::kLossOnly)), 1.4);
   EXPECT_EQ(bytes_ratio({.lanes = {{Id{1}, kLan}}}), 1);
   EXPECT_EQ(bytes_ratio({}), 0);
+}
+
+// A run of loss takes one symbol from each of several blocks, so it is these packets that it must not use up.
+TEST(Protection, ADeadRouterLeavesALargeFrameAThirdOfItsPacketsToSpare) {
+  for (const std::size_t bytes : {375'000, 750'000, 2'000'000}) {
+    const Shape shape(bytes, kSymbolBytes);
+    for (const Id dead : {Id{1}, Id{2}, Id{3}}) {
+      std::size_t left = 0;
+      for (const RowShare& share : allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), shape, 0))
+        left += share.lane.peer != dead ? shape.indexes(share.rows).size() : 0;
+      EXPECT_GT(static_cast<double>(left) / shape.symbols, 1.3) << bytes;
+    }
+  }
 }
 
 TEST(Protection, ABareCopyOfASmallFrameIsFarSmallerThanALeanOne) {
@@ -149,7 +162,7 @@ TEST(Protection, AFewPacketsGoWholeToEveryHolderUnlessThePathsAreFewOrLossy) {
     EXPECT_TRUE(is_whole_at_every_holder(route_of(4, 3, Cover::kAnyPathOrPeer), symbols));
   EXPECT_FALSE(is_whole_at_every_holder(route_of(4, 3, Cover::kAnyPathOrPeer), 5));
   EXPECT_FALSE(is_whole_at_every_holder(route_of(3, 3, Cover::kAnyPathOrPeer), 3));
-  EXPECT_FALSE(is_whole_at_every_holder(route_of(4, 3, Cover::kAnyPathOrPeer, 0.05), 3));
+  EXPECT_FALSE(is_whole_at_every_holder(route_of(4, 3, Cover::kAnyPathOrPeer, 0.01), 3));
 }
 
 TEST(Protection, HeavierLossSmallerFramesAndFewerPathsGetMoreParity) {
@@ -186,7 +199,7 @@ TEST(Protection, APathsLanesTakeTurnsInWholeRows) {
     EXPECT_EQ(group.indexes, kFullRate.indexes(kFullRate.row_of(group.indexes.front())));
     packets += group.indexes.size();
   }
-  EXPECT_EQ(packets, 955);
+  EXPECT_EQ(packets, 1093);
   // The short rows of a small frame still fill a batch.
   const Shape small(100'000, kSymbolBytes);
   EXPECT_EQ(

@@ -29,7 +29,7 @@ class Sending : public testing::Test {
            Duration run_ahead = {}) {
     const GrainPtr picture = picture_of(commons.pool, Buffer(480'000));
     sender.add({PacketKind::kSource, Id{1}, frame, picture,
-                group_symbols({{{Id{2}, 1}, first_rows(54)}}, {picture->bytes, picture->symbol_bytes}),
+                group_symbols({{{Id{2}, 1}, first_rows(27)}}, {picture->bytes, picture->symbol_bytes}),
                 priority, MonoTime(finish_by), MonoTime(deadline), std::nullopt, run_ahead});
   }
   void run_until(Duration end) {

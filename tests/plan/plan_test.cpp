@@ -14,8 +14,8 @@ using testing::IsEmpty;
 
 /// A frame of 750 kB fills 541 packets of 1500 bytes, 50 times a second.
 constexpr double kOneCopyMbps = 541 * 1500 * 8 * 50 / 1e6;
-/// A copy on each of four paths, and one row of 23 packets of parity.
-constexpr double kDuplicatedMbps = kOneCopyMbps * (4 + 23.0 / 541);
+/// A copy on each of four paths, and one row of 46 packets of parity.
+constexpr double kDuplicatedMbps = kOneCopyMbps * (4 + 46.0 / 541);
 
 const Production& world(const ShowPtr& show) { return show->productions.at(id_of("world")); }
 
@@ -72,13 +72,13 @@ TEST(Bandwidth, ACameraOfAnySizeIsCarriedOnceForAHub) {
   }
 }
 
-TEST(Bandwidth, ACodeCostsUnderTwoCopiesOnFourPathsAndMoreOnTwo) {
+TEST(Bandwidth, ACodeCostsTwoCopiesOnFourPathsAndMoreOnTwo) {
   const auto copies = [](int paths) {
     const ShowPtr show = parse_show(small_show() + fmt::format("[network]\npaths = {}", paths));
     return peak_bandwidth(*show).at(id_of("v1")).out_mbps / 4 / kOneCopyMbps;
   };
-  EXPECT_NEAR(copies(4), 1.77, 0.01);
-  EXPECT_NEAR(copies(2), 2.34, 0.01);
+  EXPECT_NEAR(copies(4), 2.02, 0.01);
+  EXPECT_NEAR(copies(2), 2.68, 0.01);
 }
 
 TEST(Bandwidth, CountsOnlyThePathsThatAreInTime) {
@@ -87,8 +87,8 @@ TEST(Bandwidth, CountsOnlyThePathsThatAreInTime) {
         small_show() + fmt::format("delay_ms = {}\n[network]\ndelay_ms = [50, 60, 70, 80]", delay_ms));
     return peak_bandwidth(*show).at(id_of("v1")).out_mbps / 4 / kOneCopyMbps;
   };
-  EXPECT_NEAR(copies(120), 1.77, 0.01);
-  EXPECT_NEAR(copies(85), 2.34, 0.01);
+  EXPECT_NEAR(copies(120), 2.02, 0.01);
+  EXPECT_NEAR(copies(85), 2.68, 0.01);
 }
 
 TEST(Findings, ASoundShowHasNone) {
