@@ -93,12 +93,16 @@ std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& caden
 bool TwinNumberer::announce_slip(Cadence& cadence, ShowTime captured) {
   if (cadence.slip != 0 && cadence.count < cadence.slip_from + rate_.frames_in(kSlipStays)) return false;
   const double periods = to_seconds(captured - rate_.capture(cadence.frame())) * rate_.per_second();
+  // A step is no drift.
+  if (std::abs(periods - std::exchange(last_periods_, periods)) > kFurthestPeriods - kSlipPeriods)
+    drifted_from_.reset();
   const auto [since, periods_then] =
       *(drifted_from_ = drifted_from_.value_or(std::pair(cadence.frame(), periods)));
+  // Over less time than the notice, what it sees is mostly noise, and must not be magnified.
+  const auto notice = static_cast<double>(rate_.frames_in(kSlipNotice));
   const double drift =
-      (periods - periods_then) / static_cast<double>(std::max<FrameNumber>(cadence.frame() - since, 1));
-  const double to_come =
-      std::clamp(drift, -kMostDrift, kMostDrift) * static_cast<double>(rate_.frames_in(kSlipNotice));
+      (periods - periods_then) / std::max(static_cast<double>(cadence.frame() - since), notice);
+  const double to_come = std::clamp(drift, -kMostDrift, kMostDrift) * notice;
   if (std::abs(periods) <= kSlipPeriods &&
       (std::llround(periods) == 0 || std::abs(periods + to_come) <= kFurthestPeriods))
     return false;

@@ -40,7 +40,8 @@ class TwinNumberer {
   std::optional<Cadence> cadence_;
   /// While it leads: an earlier picture since the last slip, and how many periods that was from its frame.
   std::optional<std::pair<FrameNumber, double>> drifted_from_;
-  FrameNumber shift_ = 0;  ///< The last picture's number by the cadence, less this gateway's own.
+  double last_periods_ = 0;  ///< The same of the last picture.
+  FrameNumber shift_ = 0;    ///< The last picture's number by the cadence, less this gateway's own.
 };
 
 }  // namespace framelock
