@@ -78,16 +78,20 @@ TEST(LiveRehearsal, JudgesAShowThatWasAlreadyOnAir) {
   const Outcome told = judge();
   EXPECT_EQ(told.status, 0) << told.output;
 
-  // Under leases most pictures leave over 100 ms early, and a stall may excuse the few that do not. So the
-  // skew takes in the whole delay, and the judge must name the lateness with no stall to excuse it.
-  const Duration ahead = show->productions.at(output.production).longest_delay() + 40ms;
-  skew_record(scratch / (drill::file_stem(survivor) + ".record"), ahead);
+  // Under leases most pictures leave over 100 ms early, and a stall may excuse the few that do not. So a
+  // small skew must be named when no stall can excuse it, and one that takes in the whole delay must fail
+  // regardless.
+  const auto record = scratch / (drill::file_stem(survivor) + ".record");
   const auto stalls = scratch / (drill::file_stem(victim) + ".stalls");
+  skew_record(record, 40ms);
   std::filesystem::rename(stalls, scratch / "aside");
   const Outcome skewed = judge();
   EXPECT_EQ(skewed.status, 1);
   EXPECT_THAT(skewed.output, testing::ContainsRegex("from " + survivor.name + " left [0-9.]+ ms late"));
   std::filesystem::rename(scratch / "aside", stalls);
+  const Duration ahead = show->productions.at(output.production).longest_delay() + 40ms;
+  skew_record(record, ahead - 40ms);
+  EXPECT_EQ(judge().status, 1);
   text += fmt::format("clock = [{{ node = '{}', ahead_ms = {} }}]\n", survivor.name, to_ms(ahead - 1ms));
   const Outcome corrected = judge();
   EXPECT_EQ(corrected.status, 0) << corrected.output;

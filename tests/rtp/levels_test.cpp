@@ -255,7 +255,7 @@ TEST_F(DataIn, EachCueOfAFreeInserterAirsHoweverLongItWasSilent) {
 }
 
 Buffer of_field(int field, Buffer payload) {
-  ancillary::mark_field(payload, field);
+  payload[5] = field == 0 ? 0x80 : 0xc0;
   return payload;
 }
 

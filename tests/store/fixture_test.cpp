@@ -19,7 +19,6 @@ const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
 const Id kThird = id_of("world/out3");
 const Roster kRoster{{{4, 111, 0}, {2, 222, 1}, {7, 333, 0}}};
-constexpr int kLastReleased = 3;
 constexpr FrameNumber kFirst = 90'000'000'000;
 
 Id camera(int number) { return id_of("v1/cam" + std::to_string(number)); }
@@ -109,7 +108,7 @@ void expect_commands_in_force(const ScheduleState& state, const std::vector<Comm
 }
 
 TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
-  for (int version = 1; version <= kLastReleased; ++version) {
+  for (int version = 1; version <= kStoreVersion; ++version) {
     const Scratch scratch;
     std::filesystem::copy(kFixtures / ("version-" + std::to_string(version)), scratch.path(),
                           std::filesystem::copy_options::recursive);

@@ -56,6 +56,14 @@ TEST_F(InFlight, AClearFollowsItsPreview) {
   EXPECT_EQ(output().preview, Sources{});
 }
 
+TEST_F(InFlight, TheNextPreviewFollowsATakeOfTheLast) {
+  send(Preview{to(2)});
+  studio.world.run_for(1s);
+  send_across_a_loss(Take{{{kOutput, {}}}}, Preview{to(3)});
+  EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam2");
+  EXPECT_EQ(output().preview, to(3).at(kOutput));
+}
+
 TEST_F(InFlight, ACancelFollowsItsBookingUnderAnySender) {
   const FrameNumber frame = studio.leaving_in(1min);
   send_across_a_loss(Take{to(2), frame, frame, true}, CancelAt{frame}, "anna/api");

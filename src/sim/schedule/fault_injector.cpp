@@ -146,8 +146,8 @@ void FaultInjector::require_recovery() {
     for (const ProcessPtr& process : everyone) {
       process->clock_error = process->extra_lead = {};
       process->clock_locked = true;
-      // No other doubt can arise from one bad disk.
-      if (process->logic->doubt() == Doubt::kLaterShow) process->logic->give_order();
+      // Only another show's disk may need an order.
+      if (!other_shows_.empty() && process->logic->doubt() == Doubt::kLaterShow) process->logic->give_order();
     }
     if (tick % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, everyone));
     for (int round = 0; round < 3; ++round) {

@@ -123,13 +123,12 @@ std::vector<drill::Switch> SimOperators::fallbacks() {
   const auto log = std::make_shared<std::optional<AsRunResult>>();
   for (const auto& [id, node] : show_.nodes) {
     Desk* desk = node.role == Role::kDesk && drill::has_fallbacks(show_) ? cluster_.desk(id) : nullptr;
-    if (desk == nullptr || (*log && (*log)->missing.empty())) continue;
+    if (desk == nullptr || (*log && (*log)->failure.empty())) continue;
     log->reset();
     desk->post([=](MonoTime now) {
       const AsRunQuery query{.search = {.operators = {std::string(kFallbackOperator)}},
                              .most = kMaxAuditedCuts};
-      desk->fetch_as_run(now, {.query = query, .partial = true},
-                         [=](const AsRunResult& result) { *log = result; });
+      desk->fetch_as_run(now, {query}, [=](const AsRunResult& result) { *log = result; });
     });
     world_.run_until([&] { return log->has_value(); }, 1min);
   }
