@@ -9,7 +9,7 @@ The last column names what a later entry has replaced.
 | [first-show](first-show.md) | The baseline: every packet on every path, and what it cost. | All, by [one-copy-for-a-hub](one-copy-for-a-hub.md). |
 | [merge](merge.md) | Rings of pointers, so that nothing queues and no picture is copied. | |
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. | Its 12 rows, by [tall-blocks](tall-blocks.md); using every path, by [deadline](deadline.md); both replicas fetching, by [standby](standby.md). |
-| [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | |
+| [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | Its 24 rows, by [thin-parity](bug-thin-parity.md). |
 | [every-byte](every-byte.md) | Where a venue's bytes go, what was saved, and why twins stay above 2.6. | |
 | [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. | Its special cases, by [one-media-plane](one-media-plane.md) and [one-way-to-wake](one-way-to-wake.md). |
 | [one-media-plane](one-media-plane.md) | Five special cases for small frames, and the general rule behind each. | Which frames go as whole copies, by [tall-blocks](tall-blocks.md). |
@@ -55,8 +55,11 @@ The last column names what a later entry has replaced.
 | [back-to-the-venue](back-to-the-venue.md) | Returns through NAT, who works out a venue's tally, and fallbacks by venue and for a sound. | |
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
-| [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | |
-| [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | |
+| [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | Copying, by [copying-ends-too-soon](bug-copying-ends-too-soon.md). |
+| [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
+| [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
+| [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
+| [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
 
 | operators | | replaced |
 | --- | --- | --- |
@@ -133,3 +136,102 @@ The last column names what a later entry has replaced.
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |
+
+| bugs | |
+| --- | --- |
+| [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
+| [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
+| [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
+| [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
+| [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
+| [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
+| [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
+| [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
+| [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
+| [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
+| [data-and-field-bits](bug-data-and-field-bits.md) | Data went by its field bits, whatever the picture was. |
+| [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
+| [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
+| [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
+| [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
+| [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
+| [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
+| [fallbacks-that-chose-wrongly](bug-fallbacks-that-chose-wrongly.md) | Four fallbacks that chose wrongly. |
+| [fast-router-stops-twins](bug-fast-router-stops-twins.md) | One router's fast clock stopped both twin gateways. |
+| [first-clock-to-boot-sets-the-time](bug-first-clock-to-boot-sets-the-time.md) | The first router to boot gave the show its wrong time. |
+| [floods-of-commands](bug-floods-of-commands.md) | One operator, within every limit, took every production off air. |
+| [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
+| [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
+| [held-up-commands](bug-held-up-commands.md) | Commands that were held up undid newer ones. |
+| [hidden-operator](bug-hidden-operator.md) | A search told that a hidden operator exists. |
+| [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
+| [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
+| [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
+| [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
+| [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md) | The last cuts before a stop were only in memory. |
+| [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
+| [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
+| [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
+| [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
+| [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
+| [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
+| [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
+| [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
+| [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
+| [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
+| [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
+| [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
+| [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
+| [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
+| [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
+| [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
+| [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
+| [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
+| [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
+| [renamed-venues-receiver](bug-renamed-venues-receiver.md) | A renamed venue's receiver could not come back. |
+| [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
+| [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
+| [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
+| [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
+| [saved-pages-lost](bug-saved-pages-lost.md) | Saved pages were lost. |
+| [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
+| [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
+| [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
+| [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender is switched off shows as on air (open). |
+| [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
+| [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
+| [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
+| [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
+| [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
+| [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
+| [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
+| [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
+| [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
+| [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
+| [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
+| [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
+| [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |
+| [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
+| [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |
+
+| bugs in the console | |
+| --- | --- |
+| [console-booked-salvo](bug-console-booked-salvo.md) | A booked salvo aired early. |
+| [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
+| [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
+| [console-fallback-hidden](bug-console-fallback-hidden.md) | A fallback was out of sight. |
+| [console-moved-keys](bug-console-moved-keys.md) | A key pressed a tile or row that had just moved. |
+| [console-names](bug-console-names.md) | After a rename, the console cut another camera or output. |
+| [console-other-production](bug-console-other-production.md) | "Not live" and "(view only)" were false. |
+| [console-preview-in-flight](bug-console-preview-in-flight.md) | A preview went blank 12 s after the desk came back. |
+| [console-refusals](bug-console-refusals.md) | Three answers told too little. |
+| [console-refused-layers](bug-console-refused-layers.md) | A refused take lost a layer. |
+| [console-salvo-forgotten](bug-console-salvo-forgotten.md) | A salvo was disarmed in silence. |
+| [console-search-times](bug-console-search-times.md) | A search with impossible times misled. |
+| [console-slack](bug-console-slack.md) | Slack was green while every output was frozen. |
+| [console-sound-cuts](bug-console-sound-cuts.md) | Cuts of sound were listed as cuts of the picture. |
+| [console-space-after-dialog](bug-console-space-after-dialog.md) | Space did nothing after a dialog, and said nothing. |
+| [console-stale-layer](bug-console-stale-layer.md) | Use aired a layer that nobody had lined up. |
+| [console-unknown-program](bug-console-unknown-program.md) | A desk with no routers broke the rows. |
+| [console-venue-page](bug-console-venue-page.md) | The tiles went blank when a venue was added. |
