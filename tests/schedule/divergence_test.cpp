@@ -49,6 +49,8 @@ class Divergence : public testing::Test {
         for (StanceRun& run : report.logs[owner()]) {
           if (!run.batch.empty() && report.to == spoiled && spoil) spoil(run.batch);
         }
+        // To member 1, it seems to be several ticks behind, so its checksums say nothing of the take.
+        if (is_third_late && report.from == 2 && report.to == 1) report.standing.next -= 20;
         if (!cut_off[report.to]) members[report.to]->receive(now, report.from, report);
       }
       for (int member = 0; member < kMembers; ++member) {
@@ -97,6 +99,7 @@ class Divergence : public testing::Test {
   int spoiled = 1;
   PerMember<bool> cut_off{};
   PerMember<bool> off_air{};
+  bool is_third_late = false;
   bool aired_wrong = false;
   bool answered_wrong = false;
 };
@@ -115,9 +118,9 @@ TEST_F(Divergence, TheOddOneOutLeavesTheAirAndRejoinsWhileTheOthersCarryOn) {
 TEST_F(Divergence, TheOddOneOutGivesNoAnswerWhileTheThirdsWordIsOnItsWay) {
   spoil = change_camera;
   take();
-  while (camera(1) != kWrong) run(2ms);
-  cut_off[2] = true;
+  is_third_late = true;
   run(200ms);
+  ASSERT_EQ(camera(1), kWrong);
   EXPECT_FALSE(answered_wrong);
 }
 
