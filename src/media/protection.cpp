@@ -17,7 +17,7 @@ constexpr double kSecondFailureRisk = 10 * kFailureRisk;
 constexpr double kBareRisk = 1e-2;
 /// That of losing a block in the few frames for which a twin's part is all that comes. It is set for a block,
 /// not a frame, since a row more costs a small frame little.
-constexpr double kLoneTwinRisk = 2e-6;
+constexpr double kLoneTwinRisk = 5e-7;
 /// Loss is taken to be at least this, since it may rise before it can be measured. Beyond the upper bound a
 /// link is failing, and more parity would only feed it.
 constexpr double kLeastLoss = 0.005;

@@ -45,10 +45,10 @@ RC_GTEST_PROP(TwinParts, OutliveEitherTwinOrAnyPathOrRouter, (std::uint32_t turn
   }
 }
 
-TEST(TwinParts, AreEachAQuarterMoreThanAFullRateFrame) {
+TEST(TwinParts, AreEachAThirdMoreThanAFullRateFrame) {
   ASSERT_EQ(kFullRate.data_rows, 12);
   for (const Part part : {Part::kEvenRows, Part::kOddRows})
-    EXPECT_EQ(count_rows(rows_of(allot_rows(route_for(part), kFullRate, 0))), 15);
+    EXPECT_EQ(count_rows(rows_of(allot_rows(route_for(part), kFullRate, 0))), 16);
 }
 
 TEST(TwinParts, CostNoMoreThanOneGatewayWhenThePathsAreFull) {
@@ -106,9 +106,9 @@ RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhether
       held[kFullRate.block_of(index)] |= kFullRate.row_of(index);
     return static_cast<int>(count_rows(std::ranges::min(held, {}, count_rows)) - kFullRate.data_rows);
   };
-  for (const Part twin : {Part::kEvenRows, Part::kOddRows}) RC_ASSERT(least_spare(twin, kLan, Id{}) >= 3);
-  for (Path path = 1; path <= paths; ++path) RC_ASSERT(least_spare(Part::kAllRows, path, Id{}) >= 3);
-  for (const Id peer : {Id{1}, Id{2}, Id{3}}) RC_ASSERT(least_spare(Part::kAllRows, kLan, peer) >= 3);
+  for (const Part twin : {Part::kEvenRows, Part::kOddRows}) RC_ASSERT(least_spare(twin, kLan, Id{}) >= 4);
+  for (Path path = 1; path <= paths; ++path) RC_ASSERT(least_spare(Part::kAllRows, path, Id{}) >= 4);
+  for (const Id peer : {Id{1}, Id{2}, Id{3}}) RC_ASSERT(least_spare(Part::kAllRows, kLan, peer) >= 4);
 }
 
 }  // namespace
