@@ -102,8 +102,9 @@ TEST_P(SoundShow, HasTheLogThatWasGiven) {
   std::map<AsRunPlace, AsRun> rows;
   for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({}).entries) add_entry(rows, std::move(row));
   for (AsRun& row : unpack_rows(parked)) add_entry(rows, std::move(row));
-  EXPECT_EQ(json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"],
-            told["cuts"]);
+  json cuts = json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"];
+  for (json& cut : cuts) EXPECT_EQ(cut.erase("output_id"), 1) << "which those releases did not give";
+  EXPECT_EQ(cuts, told["cuts"]);
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, SoundShow,
