@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 2^20); print 
 BUILD = cmake --build build -j $(JOBS)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: all bench demo test test-programs package lint asan tsan fuzz asan-programs tsan-programs fuzz-programs clean
+.PHONY: all bench demo test test-programs known-bugs package lint asan tsan fuzz asan-programs tsan-programs fuzz-programs clean
 .NOTPARALLEL:
 
 all:
@@ -29,8 +29,12 @@ test-programs: node_modules
 	$(BUILD)
 
 test: test-programs
-	$(CTEST) --test-dir build -E ^LiveDrill
+	$(CTEST) --test-dir build -E '^Live(Drill|KnownBug)'
 	$(CTEST) --test-dir build -R ^LiveDrill
+
+# Each of these is expected to fail on the real program, and passes if it does.
+known-bugs: test-programs
+	$(CTEST) --test-dir build -R ^LiveKnownBug
 
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all node_modules
