@@ -141,6 +141,7 @@ The last column names what a later entry has replaced.
 | --- | --- |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
+| [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |

@@ -27,12 +27,15 @@ Frames lost in ten million at 1% loss, in runs of 4 and of 30. The column for 5b
 | --- | --- | --- |
 | four paths | 1.77 | 2.02 |
 | two paths | 2.34 | 2.68 |
-| twins | 2.36 | 2.53 |
+| twins | 2.36 | 2.70 |
 | twins that slice | 2.51 | 3.02 |
 | `duplicate` | 4.04 | 4.09 |
 
 A full-rate row now fills two batches, so a sound that rides is given a seat in each.
 
 **Left.** A sound that [rides](riding-sound.md) with its picture keeps its smaller parity. That is safer than alone in most cases, and less safe in runs of 30 when a twin dies.
+
+**A first try** gave each twin 15 rows, for 2.53 packets, and lowered its test from four spare rows to three. A second reader worked out that a lone
+twin's frame was then six times likelier to be lost to scattered loss. Each now sends 16. The first table's row for a twin is of 15.
 
 **A wrong guess** was that this parity made `loss-in-runs` fail. That was the [schedule](bug-slots-of-a-returning-router.md).

@@ -99,20 +99,40 @@ TEST(Nodes, AFrozenRouterCountsEachFrameThatItMissed) {
   EXPECT_NEAR(late() - before, 24 - 4, 2);  // Four had been sent ahead on a lease.
 }
 
+/// Loses the first batch of each replica's copy of some frames, or all that it sends of them for 9 ms.
+void lose_copies(Fabric& fabric, bool is_whole_frame, const std::function<bool(Id, FrameNumber)>& is_lost) {
+  fabric.run_to(0s);
+  fabric.tap_media([=, &fabric, first_sent = std::map<std::tuple<Id, Id, FrameNumber>, ShowTime>()](
+                       const NodeConfig& sender, const Address& /*from*/, const Batch& batch) mutable {
+    const PacketHeader header = Packet::parse(batch.bytes)->header;
+    if (header.kind != PacketKind::kOutput || !is_lost(header.flow, header.frame())) return true;
+    const auto [first, is_new] =
+        first_sent.try_emplace({sender.id, header.flow, header.frame()}, fabric.world.now());
+    return is_whole_frame ? fabric.world.now() > first->second + 9ms : !is_new;
+  });
+}
+
+// A receiver that has had a frame again from one replica does not ask the other. If that frame was its trial
+// of the standby, check 4 blames the standby for the copy that this test has lost. So that check is made in a
+// second run, in which such a loss falls on the next frame.
 TEST(Nodes, AReceiverAsksAgainForWhatBothReplicasLost) {
   for (const bool is_whole_frame : {false, true}) {
-    Fabric fabric({.seconds = 3});
-    fabric.run_to(0s);
-    std::map<std::tuple<Id, Id, FrameNumber>, ShowTime> first_sent;
-    fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
-      const PacketHeader header = Packet::parse(batch.bytes)->header;
-      if (header.kind != PacketKind::kOutput || header.frame() % 10 != 0) return true;
-      const auto [first, is_new] =
-          first_sent.try_emplace({sender.id, header.flow, header.frame()}, fabric.world.now());
-      return is_whole_frame ? fabric.world.now() > first->second + 9ms : !is_new;
+    Fabric every_tenth({.seconds = 3});
+    lose_copies(every_tenth, is_whole_frame, [](Id /*flow*/, FrameNumber frame) { return frame % 10 == 0; });
+    every_tenth.finish(drill::kOnTime);
+    EXPECT_GT(every_tenth.sum("a/r", "media_packets_resent_total"), 0);
+
+    std::set<std::pair<Id, FrameNumber>> trials;
+    for (const auto& [key, stream] : every_tenth.record().streams) {
+      for (const FrameNumber frame : stream.withheld) trials.emplace(key.output, frame);
+    }
+    Fabric no_trial({.seconds = 3});
+    lose_copies(no_trial, is_whole_frame, [trials](Id flow, FrameNumber frame) {
+      const FrameNumber tenth = frame - frame % 10;
+      return frame == (trials.contains({flow, tenth}) ? tenth + 1 : tenth);
     });
-    fabric.finish();
-    EXPECT_GT(fabric.sum("a/r", "media_packets_resent_total"), 0);
+    no_trial.finish();
+    EXPECT_GT(no_trial.sum("a/r", "media_packets_resent_total"), 0);
   }
 }
 
