@@ -11,12 +11,21 @@
 
 **Fix.** The root is the one from which most of the show's own bundles derive, counting those that are one step behind,
 since a step may have been cut short. A tie is refused. `secrets` rewrites a bundle that does not derive from that root, and
-`check` names it. Each step deletes the bundles of departed nodes, so new folders never hold a retired one. A bundle now
+`check` names it. A bundle now
 lists the marks of its show's root secrets, by which a gateway tells the newer of two.
 
 **Wrong guess.** "Two roots that share a secret are the same" is not enough. A desk that left after step 1 shares the new
 secret with the rest, and its file would have been taken for the next replacement's step 1. `ReturningNode` has that case.
 
-**Tests.** `ReturningNode.*` and `Secrets.AGatewayWithABundleUnderEachOfItsNamesTakesTheNewest`, in `tests/show/secrets_test.cpp`.
+**The first fix brought four bugs,** which the secrets' test found.
+
+| bug | now |
+| --- | --- |
+| Five stale copies on one machine outvoted the bundle in use, which `secrets` then overwrote. | A root that a later lineage names has no vote. |
+| Each step deleted every other bundle below the folder, a rehearsal's too. | Nothing is deleted. The vote makes that needless. |
+| An empty lineage, as version 2 has, began every other, so a gateway took a rehearsal's bundle. | It yields only to a file where a renamed venue's would be. |
+| A hub's folder that was a link was not read. | Each node's own path is read too. |
+
+**Tests.** `Secrets.OneBundleInUse*`, `Secrets.ThoseOfAnotherShow*`, `Secrets.AHubsFolderMayBeALink`, `ReturningNode.*` and `Secrets.AGatewayWithABundleUnderEachOfItsNamesTakesTheNewest`, in `tests/show/secrets_test.cpp`.
 
 **Cost.** Bundles are now of version 3, which earlier releases refuse. Versions 1 and 2 are still read.

@@ -20,12 +20,20 @@ struct Folder {
 };
 
 Folder read_folder(const Show& show) {
-  Folder folder;
-  std::error_code no_folder;
+  std::set<fs::path> files;
+  std::error_code unreadable;
   for (const auto& entry : fs::recursive_directory_iterator(
-           show.secrets, fs::directory_options::skip_permission_denied, no_folder)) {
+           show.secrets, fs::directory_options::skip_permission_denied, unreadable)) {
+    if (entry.path().extension() == ".bundle") files.insert(entry.path());
+  }
+  // The walk does not enter a linked folder.
+  for (const auto& [id, node] : show.nodes) {
+    if (fs::exists(bundle_file(show, node), unreadable)) files.insert(bundle_file(show, node));
+  }
+  Folder folder;
+  for (const fs::path& file : files) {
     try {
-      if (entry.path().extension() == ".bundle") folder.bundles[entry.path()] = read_bundle(entry.path());
+      folder.bundles[file] = read_bundle(file);
     } catch (const InputError& error) {
       folder.unread.push_back(error);
     }
@@ -76,13 +84,23 @@ std::vector<std::string> lineage_of(const BundleFile& root) {
   return marks;
 }
 
-/// The secret in use is the root from which most of the show's own bundles stem. A file's name proves
-/// nothing, since a node that has been away has the secret of its day. Empty if the folder has no root.
+/// Whether the bundle of one of the show's routers or desks says that this root has been replaced.
+bool is_replaced(const Show& show, const Folder& folder, const BundleFile& root) {
+  return std::ranges::any_of(show.nodes, [&](const auto& node) {
+    const BundleFile* own = lookup(folder.bundles, bundle_file(show, node.second));
+    return own != nullptr && own->bundle.key == kRootKey &&
+           supersedes({own->bundle, lineage_of(*own)}, {root.bundle, lineage_of(root)});
+  });
+}
+
+/// Of the roots that have not been replaced, the one in use is that from which most of the show's own bundles
+/// stem. A file's name proves nothing, since a node that has been away has the secret of its day. Empty if
+/// the folder has no root.
 std::optional<BundleFile> find_root(const Show& show, const Folder& folder) {
   std::map<std::ptrdiff_t, std::vector<BundleFile>> by_votes;
   for (const auto& [path, file] : folder.bundles) {
     const Bundle& root = file.bundle;
-    if (root.key != kRootKey) continue;
+    if (root.key != kRootKey || is_replaced(show, folder, file)) continue;
     const auto votes = std::ranges::count_if(show.nodes, [&](const auto& node) {
       const BundleFile* own = lookup(folder.bundles, bundle_file(show, node.second));
       return own != nullptr && stems_from(own->bundle, root);
@@ -139,6 +157,12 @@ std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConf
   return written;
 }
 
+/// What stays of a bundle's path when its venue is renamed.
+fs::path within_site(const Show& show, const fs::path& file) {
+  const fs::path relative = file.lexically_relative(show.secrets);
+  return relative.lexically_relative(*relative.begin());
+}
+
 }  // namespace
 
 fs::path bundle_file(const Show& show, const NodeConfig& node) {
@@ -153,7 +177,11 @@ fs::path find_bundle(const Show& show, const NodeConfig& node) {
   if (std::error_code unknown; newest == nullptr && fs::exists(best, unknown)) return best;
   for (const auto& [path, file] : folder.bundles) {
     if (file.bundle.key != node.key()) continue;
-    if (newest != nullptr && newest->bundle.key == node.key() && !supersedes(file, *newest)) continue;
+    if (newest != nullptr && newest->bundle.key == node.key()) {
+      // A file with no lineage cannot tell its successor from another show's bundle, but for where that is.
+      const bool may_be_kin = !newest->lineage.empty() || within_site(show, path) == within_site(show, best);
+      if (!may_be_kin || !supersedes(file, *newest)) continue;
+    }
     best = path;
     newest = &file;
   }
@@ -237,15 +265,15 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
 }
 
 void replace_secrets(const Show& show, int step) {
-  Folder folder = read_folder(show);
+  const Folder folder = read_folder(show);
   std::optional<BundleFile> root = require_root(show, folder);
   if (!root) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
   std::vector<const NodeConfig*> nodes;
   int next = step_of(root->bundle) % 3 + 1;
   for (const Id id : show.node_order) {
     nodes.push_back(&show.nodes.at(id));
-    const auto own = folder.bundles.extract(bundle_file(show, *nodes.back()));
-    if (own && is_one_step_behind(own.mapped().bundle, root->bundle.derive(own.mapped().bundle.key).value()))
+    const BundleFile* own = lookup(folder.bundles, bundle_file(show, *nodes.back()));
+    if (own != nullptr && is_one_step_behind(own->bundle, root->bundle.derive(own->bundle.key).value()))
       next = step_of(root->bundle);
   }
   if (step != step_of(root->bundle)) {
@@ -254,8 +282,6 @@ void replace_secrets(const Show& show, int step) {
     if (step == 1) root->lineage.push_back(mark_of(root->bundle.spare.value()));
   }
   write_bundles(show, nodes, *root);
-  // Those that are left are of no node in the show. One that comes back gets a new bundle.
-  for (const auto& [path, departed] : folder.bundles) fs::remove(path);
 }
 
 }  // namespace framelock

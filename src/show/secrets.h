@@ -32,7 +32,7 @@ std::vector<std::filesystem::path> write_missing_bundles(const Show& show);
 
 /// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under
 /// it, and to forget the old. Nodes that are one step apart understand each other. A step may be repeated,
-/// and one out of turn throws an InputError. It deletes the bundles of nodes that have left the show.
+/// and one out of turn throws an InputError.
 void replace_secrets(const Show& show, int step);
 
 }  // namespace framelock

@@ -74,7 +74,7 @@ class Fabric {
     record_.previews = operators_->previews();
     const auto terms = drill::Terms::of(drill_, {zero_, zero_ + drill_.duration});
     drill::Verdict verdict = drill::judge(*show, terms, record_);
-    if (waived) verdict.checks[*waived] = {};
+    if (waived) waived_finding = std::exchange(verdict.checks[*waived], {});
     EXPECT_TRUE(verdict.passed()) << verdict.to_string();
     EXPECT_GT(verdict.pictures, 0);
     EXPECT_THAT(cluster_->exits, testing::IsEmpty());
@@ -135,6 +135,7 @@ class Fabric {
  public:
   ShowPtr show = staging_.whole_show(staging_.opening());
   World world{staging_.network()};
+  drill::Finding waived_finding;
 
  private:
   drill::Record record_;

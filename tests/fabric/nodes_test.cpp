@@ -120,6 +120,9 @@ TEST(Nodes, AReceiverAsksAgainForWhatBothReplicasLost) {
     Fabric every_tenth({.seconds = 3});
     lose_copies(every_tenth, is_whole_frame, [](Id /*flow*/, FrameNumber frame) { return frame % 10 == 0; });
     every_tenth.finish(drill::kOnTime);
+    const drill::Finding& waived = every_tenth.waived_finding;
+    EXPECT_EQ(waived.failures, std::ssize(waived.examples));
+    EXPECT_THAT(waived.examples, testing::Each(testing::EndsWith("with which the standby was tried")));
     EXPECT_GT(every_tenth.sum("a/r", "media_packets_resent_total"), 0);
 
     std::set<std::pair<Id, FrameNumber>> trials;

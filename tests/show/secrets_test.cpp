@@ -250,18 +250,42 @@ INSTANTIATE_TEST_SUITE_P(Each, ReturningNode,
                                                           "london/desk", "london/receiver"),
                                           testing::Values(0, 1)));
 
-TEST_F(Secrets, AReplacementDeletesTheBundlesOfDepartedNodes) {
+TEST_F(Secrets, OneBundleInUseOutweighsAnyNumberThatItHasReplaced) {
+  std::map<fs::path, std::string> retired;
+  for (const auto& [id, node] : show->nodes) retired[file(node.name)] = read_private_file(file(node.name));
+  for (const int step : {1, 2, 3}) replace_secrets(*show, step);
+  const Bundle in_use = bundle("london/r1");
+  retired.erase(file("london/r1"));
+  for (const auto& [path, text] : retired) write_private_file(path, text);
+  EXPECT_EQ(write_missing_bundles(*show).size(), retired.size());
+  EXPECT_EQ(bundle("london/r1"), in_use);
+  EXPECT_EQ(bundle("london/r2"), in_use);
+}
+
+TEST_F(Secrets, ThoseOfAnotherShowInAFolderBelowAreNeitherTakenNorDeleted) {
+  const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
+  for (const auto& [id, node] : show->nodes)
+    write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
+  const Bundle own = bundle("v1");
+  Show rehearsal = *show;
+  rehearsal.secrets /= "rehearsal";
+  write_missing_bundles(rehearsal);
+  EXPECT_EQ(bundle("v1"), own);
+  replace_secrets(*show, 3);
+  EXPECT_TRUE(fs::exists(rehearsal.secrets / "london/r1.bundle"));
+}
+
+TEST_F(Secrets, AHubsFolderMayBeALink) {
+  fs::rename(show->secrets / "london", scratch / "elsewhere");
+  fs::create_directory_symlink(scratch / "elsewhere", show->secrets / "london");
   add_venue();
-  write_missing_bundles(*show);
-  const fs::path departed = file("v3");
-  show = parse_show(small_show(), scratch / "show.toml");
-  replace_secrets(*show, 1);
-  EXPECT_FALSE(fs::exists(departed));
+  EXPECT_EQ(write_missing_bundles(*show).size(), 1);
 }
 
 TEST_F(Secrets, TwoSecretsWithAsManyNodesEachAreRefusedAndNothingIsWritten) {
   const std::string retired = read_private_file(file("london/r1"));
-  for (const int step : {1, 2, 3}) replace_secrets(*show, step);
+  fs::remove_all(show->secrets);
+  write_missing_bundles(*show);
   const std::string in_use = read_private_file(file("london/r2"));
   fs::remove_all(show->secrets);
   write_private_file(file("london/r1"), retired);

@@ -100,10 +100,16 @@ TEST_P(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
 
 TEST_P(SoundShow, HasTheLogThatWasGiven) {
   std::map<AsRunPlace, AsRun> rows;
-  for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({}).entries) add_entry(rows, std::move(row));
+  for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries) {
+    EXPECT_TRUE(rows.empty() || rows.rbegin()->first < row.place());
+    add_entry(rows, std::move(row));
+  }
   for (AsRun& row : unpack_rows(parked)) add_entry(rows, std::move(row));
   json cuts = json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"];
-  for (json& cut : cuts) EXPECT_EQ(cut.erase("output_id"), 1) << "which those releases did not give";
+  for (json& cut : cuts) {
+    EXPECT_EQ(cut.at("output_id"), id_text(id_of(cut.at("output").get<std::string>())));
+    cut.erase("output_id");  // Those releases did not give it.
+  }
   EXPECT_EQ(cuts, told["cuts"]);
 }
 
