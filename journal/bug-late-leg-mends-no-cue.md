@@ -4,8 +4,10 @@
 
 **Cause.** A frame of data was closed after one period, though a leg may be 50 ms behind.
 
-**Fix.** With two legs, a feed waits those 50 ms more.
+**Fix.** With two legs, a frame that is known to lack a packet waits those 50 ms more.
 
-**Test.** `DataIn.ALegThatIsOverAPeriodBehindMendsALostCue`.
+**The first fix** added them to every wait. So a sender's first cue, which always waits a period, missed a short delay. The media test found that.
+
+**Test.** `DataIn.ALegThatIsOverAPeriodBehindMendsALostCue` and `DataIn.AWholeFirstCueWaitsForNoSecondLeg`.
 
 **Cost.** If both legs lose a packet, the rest of its frame goes on 50 ms later than it did.

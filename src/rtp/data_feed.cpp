@@ -23,6 +23,7 @@ bool DataFeed::add(const Packet& packet) {
   }
   const auto field = field_of(packet);
   const std::uint32_t timestamp = field == 1 ? frame_of_second_field(packet.timestamp) : packet.timestamp;
+  marks_ |= packet.marker;
   marks_early_ |= frame_.marker && timestamp == frame_.timestamp &&
                   static_cast<std::int16_t>(packet.sequence - last_) > 0;
   if (std::ranges::count(closed_, timestamp) > 0) return false;

@@ -15,6 +15,7 @@ class DataFeed final : public Feed {
   bool add(const Packet& packet) override;
   /// A frame that lacks a packet waits for a period. No next frame need come to end it.
   MonoTime due() const override;
+  bool lacks_packets() const override { return !has_no_hole() || (marks_ && !frame_.marker); }
   void give_up() override { close(); }
 
  private:
@@ -33,6 +34,7 @@ class DataFeed final : public Feed {
   std::map<int, Buffer> payloads_;      ///< By their place from that one.
   std::optional<std::uint16_t> first_;  ///< What the frame should begin with.
   std::uint16_t last_ = 0;              ///< The highest sequence number that the frame has had.
+  bool marks_ = false;                  ///< The sender has been seen to use the marker bit.
   bool marks_early_ = false;            ///< The sender has gone on with a frame after marking its end.
   boost::circular_buffer<std::uint32_t> closed_{kRememberedFrames};
 };

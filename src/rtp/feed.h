@@ -58,6 +58,8 @@ class Feed {
   virtual bool add(const Packet& packet) = 0;
   /// When it will have waited long enough for a packet, and `give_up` is to be called.
   virtual MonoTime due() const { return kNever; }
+  /// Whether what it holds is known to lack a packet, which a late leg may bring.
+  virtual bool lacks_packets() const { return false; }
   virtual void give_up() {}
 
   Numberer numberer;

@@ -80,7 +80,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
 
 MonoTime Input::due(const Sender& sender, const Feed& feed) const {
   if (feed.due() == kNever || !lock_.remembers(sender)) return kNever;
-  return feed.due() + (merger_ ? LegAligner::kPatience : 0s);
+  return feed.due() + (merger_ && feed.lacks_packets() ? LegAligner::kPatience : 0s);
 }
 
 MonoTime Input::due() const {

@@ -300,6 +300,15 @@ TEST_F(DataIn, ALegThatIsOverAPeriodBehindMendsALostCue) {
   EXPECT_EQ(grains[first], unnumbered(data_of(3, 73, 5)));
 }
 
+TEST_F(DataIn, AWholeFirstCueWaitsForNoSecondLeg) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{}, .second_leg = {{kOtherPort}}});
+  now = Timebase{}.mono(kNtsc.capture(first) + 1ms);
+  const Datagrams cue = packets(first, {data_of(1, 8)});
+  for (const std::size_t leg : {0, 1}) input.receive(now, {.locked = true}, kEncoder, cue[0], leg);
+  input.poll(now + kNtsc.period());
+  EXPECT_EQ(grains[first], unnumbered(data_of(1, 8)));
+}
+
 TEST_F(DataIn, FieldBitsMeanNothingOnAProgressivePicture) {
   send(first, packets(first, {data_of(0, 0)}));
   for (FrameNumber frame = first + 1; frame < first + 12; ++frame) {

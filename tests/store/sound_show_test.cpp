@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "desk/api/as_run_text.h"
+#include "desk/api/json_text.h"
 #include "io/store.h"
 #include "router/as_run_parking.h"
 #include "schedule/fallback.h"
