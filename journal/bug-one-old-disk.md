@@ -21,4 +21,5 @@ acknowledged takes, bookings and locks went with no alarm. On air, both other ro
 other shows' disks and wrong host clocks: 196,000 passed, of 196,000.
 
 **Cost.** A quiet report grows by about 60 bytes, by a count of its fields. One disk from a show that ran *later* makes a cold start wait for an order.
-Stores of formats 1 to 3 all get one origin, so two shows from before the upgrade are told apart only after the first start on the new release.
+Stores of formats 1 to 3 all get one origin, so two shows from before the upgrade are told apart only after the first start on the new release:
+see [bug-upgraded-shows-share-an-origin.md](bug-upgraded-shows-share-an-origin.md).

@@ -29,6 +29,18 @@ const Ledger& most_advanced(const PerMember<Offer>& offers) {
   return std::ranges::max_element(offers, {}, rank)->ledger;
 }
 
+/// The first start on migrated stores draws an origin. If it is cut short, only some of the disks have that.
+/// So beside a migrated disk, no drawn origin counts until one has run.
+PerMember<Offer> without_unfinished_upgrade(PerMember<Offer> offers) {
+  const auto is_migrated = [](const Offer& offer) { return offer.ledger.origin == kOriginOfOlderFormats; };
+  const auto has_run_since = [&](const Offer& offer) { return !is_migrated(offer) && has_run(offer.ledger); };
+  if (std::ranges::none_of(offers, is_migrated) || std::ranges::any_of(offers, has_run_since)) return offers;
+  for (Offer& offer : offers) {
+    if (offer.ledger.origin != kNoOrigin) offer.ledger.origin = kOriginOfOlderFormats;
+  }
+  return offers;
+}
+
 bool any_is(const PerMember<Offer>& offers, Custody custody) {
   return std::ranges::count(offers, custody, &Offer::custody) > 0;
 }
@@ -71,10 +83,11 @@ Doubt doubt_of(const PerMember<Offer>& offers, const Ledger& best, ShowTime now)
 Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
                         FrameNumber first) {
   const ShowTime now = rate.capture(first);
-  const Ledger& best = most_advanced(offers);
-  Opening opening{best, doubt_of(offers, best, now)};
+  const PerMember<Offer> disks = without_unfinished_upgrade(offers);
+  const Ledger& best = most_advanced(disks);
+  Opening opening{best, doubt_of(disks, best, now)};
   Ledger& ledger = opening.ledger;
-  const bool is_whole = has_every_answer(offers, best);
+  const bool is_whole = has_every_answer(disks, best);
   if (!is_whole && opening.doubt == Doubt::kNone) ledger = {};
 
   // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.

@@ -41,7 +41,7 @@ bool Ledger::apply(const CommittedTick& committed) {
 }
 
 void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {
-  if (origin == kNoOrigin) {
+  if (origin == kNoOrigin || origin == kOriginOfOlderFormats) {
     const Buffer tagged = encode(fresh);  // Its tags are random, and all three routers have it.
     origin = std::max<Origin>(XXH32(tagged.data(), tagged.size(), 0), kOriginOfOlderFormats + 1);
   }

@@ -54,6 +54,10 @@ bool Membership::admit(const Report& report, Origin origin) {
   const Roster& theirs = report.standing.roster;
   const bool is_kin = report.standing.origin == origin;
   last_heard_[report.from] = report.standing;
+  // While a start waits, only an order renews an incarnation. So an order to one router reaches the others.
+  ordered_ |= doubt_ == Doubt::kLayersChanged && std::ranges::any_of(peers_of(self_), [&](int peer) {
+                return theirs[peer].tag == roster_[peer].tag && theirs[peer].freezes > roster_[peer].freezes;
+              });
   for (const int peer : peers_of(self_)) {
     if ((is_kin || peer == report.from) && theirs[peer] > roster_[peer]) raise(peer, theirs[peer]);
   }
@@ -114,6 +118,11 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
   if (has_begun(one) || has_begun(other)) {
     // This incarnation is one of those that began the generation, so no earlier one has voted in it.
     entry = load(has_begun(one) ? *one : *other, kNoTick);
+    // A peer that began alone judged by its own show file, which may be the old one.
+    if (entry && !ordered_ && has_begun(one) != has_begun(other) && life_.would_lose(entry->ledger.state)) {
+      doubt_ = Doubt::kLayersChanged;
+      entry.reset();
+    }
   } else if (one && other && count_voters({&one->standing, &other->standing}) == 2 &&
              one->standing.generation == other->standing.generation) {
     entry = load(one->standing.next < other->standing.next ? *other : *one,

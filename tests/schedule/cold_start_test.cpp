@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "schedule/membership.h"
+#include "wire/codec.h"
+
 namespace framelock::schedule {
 namespace {
 
@@ -27,6 +30,11 @@ Ledger show_of(Origin origin, std::uint64_t starts, FrameNumber first, int on_ai
 Ledger with_booking(Ledger ledger, FrameNumber frame) {
   ledger.state.outputs.at(kOutput).cuts[frame] = {.cameras = {camera(9)}, .id = {"anna", 2}, .exact = true};
   return ledger;
+}
+
+Offer as_migrated(Ledger ledger) {
+  ledger.origin = kOriginOfOlderFormats;
+  return {std::move(ledger)};
 }
 
 /// The order of the disks never matters.
@@ -72,6 +80,37 @@ TEST(ColdStart, ALoneNewerDiskNeedsAnOrderOnlyIfItsGenerationRan) {
   EXPECT_EQ(open({{{kShow}, {newer}, {newer}}}).doubt, Doubt::kNone);
 }
 
+TEST(ColdStart, EachUpgradedShowDrawsItsOwnOrigin) {
+  const Offer migrated = as_migrated(kShow);
+  Ledger show = open_generation({migrated, migrated, migrated}, kFresh, {}, kNow - 100).ledger;
+  Ledger rehearsal = open_generation({migrated, migrated, migrated}, {{{600, 4, 0}}}, {}, kNow - 200).ledger;
+  ++show.next;
+  ++rehearsal.next;
+  EXPECT_NE(show.origin, rehearsal.origin);
+  for (const Offer& odd : {Offer{rehearsal}, migrated}) {
+    const Opening opening = open({{{show}, {show}, odd}});
+    EXPECT_EQ(opening.doubt, Doubt::kNone);
+    EXPECT_EQ(opening.ledger.origin, show.origin);
+  }
+}
+
+TEST(ColdStart, AnUpgradeNeedsNoOrderAfterStartsThatWereCutShort) {
+  const Offer old = as_migrated(kShow);
+  const auto begun = [&](std::uint64_t starts) {
+    return Offer{open_generation({old, old, old}, {{{starts, 1, 0}}}, {}, kNow - 100).ledger};
+  };
+  for (const PerMember<Offer>& offers : {PerMember<Offer>{old, old, as_migrated(begun(3).ledger)},
+                                         {old, old, as_migrated(show_of(7, 1, kNow - 2 * kHour, 4))},
+                                         {old, old, begun(3)},
+                                         {old, begun(3), begun(3)},
+                                         {old, begun(3), begun(4)},
+                                         {old, begun(3), {}}}) {
+    const Opening opening = open(offers);
+    EXPECT_EQ(opening.doubt, Doubt::kNone);
+    EXPECT_EQ(on_air(opening), camera(2));
+  }
+}
+
 TEST(ColdStart, EmptyDisksAreAFirstStartOnlyIfNoneKnowsBetter) {
   EXPECT_EQ(open({}).doubt, Doubt::kNone);
   EXPECT_NE(open({}).ledger.origin, kNoOrigin);
@@ -115,6 +154,75 @@ TEST(ColdStart, ANewRateKeepsCamerasLocksAndTheTimesOfBookings) {
     EXPECT_EQ(opening.ledger.state.outputs.at(kOutput).locked_by, "anna");
     EXPECT_EQ(cuts_of(opening).rbegin()->first, rate.frame_from(Rate{}.capture(kNow + kHour)));
   }
+}
+
+/// Three memberships that hear each other at once, on disks that hold `kShow`.
+class NewLayers : public testing::Test {
+ protected:
+  void start(PerMember<bool> has_new_layers) {
+    for (int self = 0; self < kMembers; ++self) {
+      const bool loses = has_new_layers[self];
+      routers.emplace_back(self, kShow.generation,
+                           Life{.random = [] { return 1; },
+                                .would_lose = [loses](const ScheduleState& /*state*/) { return loses; }});
+    }
+    talk();
+  }
+
+  Standing standing(int self) const {
+    Standing standing{.firm = true,
+                      .origin = ledgers[self].origin,
+                      .generation = ledgers[self].generation,
+                      .next = ledgers[self].next};
+    routers[self].describe(standing);
+    return standing;
+  }
+
+  void talk() {
+    for (int turn = 0; turn < 10 * kMembers; ++turn) {
+      const int self = turn % kMembers;
+      Membership& router = routers[self];
+      for (const int peer : peers_of(self)) {
+        const Report report{.from = static_cast<std::uint8_t>(peer),
+                            .standing = standing(peer),
+                            .ledger = encode(ledgers[peer])};
+        if (router.admit(report, ledgers[self].origin)) router.note(report);
+      }
+      if (!router.starting() && router.must_freeze(standing(self))) router.freeze();
+      if (!router.starting()) continue;
+      router.offer_first(kNow);
+      if (const auto entry = router.enter(standing(self), ledgers[self])) ledgers[self] = entry->ledger;
+    }
+  }
+
+  bool have_all_begun() const { return std::ranges::none_of(routers, &Membership::starting); }
+
+  std::vector<Membership> routers;
+  PerMember<Ledger> ledgers{kShow, kShow, kShow};
+};
+
+TEST_F(NewLayers, OneRouterOnTheOldFileIsNoOrder) {
+  start({true, true, false});
+  for (const int self : {0, 1}) {
+    EXPECT_TRUE(routers[self].starting());
+    EXPECT_EQ(routers[self].doubt(), Doubt::kLayersChanged);
+  }
+  routers[0].give_order();
+  talk();
+  EXPECT_TRUE(have_all_begun());
+}
+
+TEST_F(NewLayers, AnOrderToOneRouterStartsAll) {
+  start({true, true, true});
+  EXPECT_TRUE(std::ranges::all_of(routers, &Membership::starting));
+  routers[1].give_order();
+  talk();
+  EXPECT_TRUE(have_all_begun());
+}
+
+TEST_F(NewLayers, OneRouterOnTheNewFileHoldsNobodyUp) {
+  start({true, false, false});
+  EXPECT_TRUE(have_all_begun());
 }
 
 }  // namespace
