@@ -21,6 +21,8 @@ A node cannot tell whether the whole show has been stopped, so it asks the route
 by now, or if the files differ only in what the digest leaves out. A node that stays on its copy keeps asking, and takes the file when two routers have. If no reload
 leads there, it starts again inside its process.
 
+A crash does not count if the copy's stores or hosts have moved: see [bug-held-on-a-copy-that-cannot-work.md](bug-held-on-a-copy-that-cannot-work.md).
+
 A change that only asks for this node's restart, as for a new address, is allowed on air, so that restart takes the new file.
 
 The copy is not in the show's `stores`, since that may be the line that is broken. It is in the folder that systemd gives the unit, or else beside the show file.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/store_file.h"
 #include "show/private_file.h"
 #include "show/running_show.h"
 #include "show/setting.h"
@@ -22,22 +23,59 @@ std::string digest_of(const fs::path& path) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-/// Notes the stores that the show no longer names as left. Returns whether any of them has a schedule.
-bool leave_stores(const fs::path& notes, const Show& show) {
+/// Notes the stores that the show no longer names as left. Returns those that have a file of schedules.
+std::vector<fs::path> leave_stores(const fs::path& notes, const Show& show) {
   std::set<std::string> named;
   for (const auto& [id, node] : show.nodes) {
     if (node.role == Role::kRouter) named.insert(digest_of(node.store));
   }
-  bool has_schedule = false;
+  std::vector<fs::path> stores;
   std::error_code raced;  // The machine's other routers do the same.
   for (const fs::path& note : std::set<fs::path>(fs::directory_iterator(notes), {})) {
     if (named.contains(note.stem().string()) || (note.extension() != kInUse && note.extension() != kLeft))
       continue;
     const fs::path left = fs::path(note).replace_extension(kLeft);
     fs::rename(note, left, raced);
-    has_schedule |= fs::exists(fs::path(read_text_file(left)) / "schedule.db");
+    if (fs::path store = read_text_file(left); fs::exists(store / "schedule.db"))
+      stores.push_back(std::move(store));
   }
-  return has_schedule;
+  return stores;
+}
+
+/// It reads a copy in `scratch`, since opening a store locks it and may change it. Nothing if that fails.
+std::optional<std::map<Id, schedule::Stored>> contents_of(const fs::path& store, const fs::path& scratch) {
+  std::optional<std::map<Id, schedule::Stored>> contents;
+  std::error_code ignored;
+  try {
+    fs::remove_all(scratch);
+    fs::create_directory(scratch);
+    for (const char* file : {"schedule.db", "schedule.db-wal"}) {
+      if (fs::exists(store / file)) fs::copy_file(store / file, scratch / file);
+    }
+    contents = StoreFile(scratch / "schedule.db").read();
+  } catch (const std::exception& error) {
+    spdlog::warn("{} cannot be read, so it may hold any production: {}", store.string(), error.what());
+  }
+  fs::remove_all(scratch, ignored);
+  return contents;
+}
+
+/// The show's productions that may have run while one of these stores was in use.
+std::set<Id> productions_known(const std::vector<fs::path>& stores, const Show& show,
+                               const fs::path& scratch) {
+  // It may be any of them, under an old name or the key of an older format.
+  const auto is_stray = [&](const auto& entry) {
+    return !show.productions.contains(entry.first) && entry.second.custody == schedule::Custody::kKept &&
+           entry.second.roster != schedule::Roster{};
+  };
+  std::set<Id> known;
+  for (const fs::path& store : stores) {
+    const auto contents = contents_of(store, scratch);
+    for (const auto& [id, production] : show.productions) {
+      if (!contents || contents->contains(id) || std::ranges::any_of(*contents, is_stray)) known.insert(id);
+    }
+  }
+  return known;
 }
 
 }  // namespace
@@ -48,14 +86,13 @@ void note_store_moves(const fs::path& show_file, const Show& show, const NodeCon
   fs::create_directories(notes);
   const fs::path in_use = notes / digest_of(router.store).append(kInUse);
   const fs::path left = fs::path(in_use).replace_extension(kLeft);
-  if (leave_stores(notes, show) && !fs::exists(in_use)) {
-    for (const auto& [id, production] : show.productions) {
-      // A store that has been copied to a new place is as good as it was.
-      if (fs::exists(left) || store.load(id).snapshot.empty())
-        store.set_custody(id, schedule::Custody::kElsewhere);
-    }
-  }
+  const std::vector<fs::path> others = leave_stores(notes, show);
   if (fs::exists(in_use)) return;
+  for (const Id id : productions_known(others, show, router.store / "left-store.tmp")) {
+    // A store that has been copied to a new place is as good as it was.
+    if (fs::exists(left) || store.load(id).snapshot.empty())
+      store.set_custody(id, schedule::Custody::kElsewhere);
+  }
   // Only once the marks are on disk.
   store.save(kReservedId, {}, [in_use, left, path = full_path(router.store)] {
     try {

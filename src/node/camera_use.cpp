@@ -18,6 +18,17 @@ bool has_part_in(const Show& show, const NodeConfig& node, const Production& pro
          std::ranges::any_of(production.outputs, is_taken);
 }
 
+/// If all of a node's productions end, their routers can still say which file they run.
+std::set<Id> outlived_by_their_routers(const Show& show, const NodeConfig& node, const Show& next) {
+  const auto stays = [&](Id router) { return next.nodes.contains(router); };
+  std::set<Id> productions;
+  for (const auto& [id, production] : show.productions) {
+    if (has_part_in(show, node, production) && std::ranges::count_if(production.routers, stays) >= 2)
+      productions.insert(id);
+  }
+  return productions;
+}
+
 }  // namespace
 
 RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
@@ -39,6 +50,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
   for (const auto& [id, production] : show.productions) {
     if (next.productions.contains(id) && has_part_in(show, node.self(), production)) productions_.insert(id);
   }
+  if (productions_.empty()) productions_ = outlived_by_their_routers(show, node.self(), next);
   needs_each_ = std::ranges::any_of(losing, [&](Id id) { return productions_.contains(id); });
   if (needs_each_) std::erase_if(productions_, [&](Id id) { return !losing.contains(id); });
   for (const Id id : productions_) {

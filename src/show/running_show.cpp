@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -58,6 +60,38 @@ bool sends_any(const Show& show, const NodeConfig& node, const DroppedSources& d
   });
 }
 
+bool have_same_bytes(const fs::path& one, const fs::path& other) {
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  using Reader = std::istreambuf_iterator<char>;
+  return std::equal(Reader(first), Reader(), Reader(second), Reader());
+}
+
+bool can_use_schedule(const fs::path& store) {
+  return ::access((store / "schedule.db").c_str(), R_OK | W_OK) == 0;
+}
+
+/// Whether the router's old store has gone, cannot be written, or has been copied whole to its new one.
+bool has_left_store(const NodeConfig& was, const NodeConfig& router) {
+  const auto is_copied = [&](const char* file) {
+    return have_same_bytes(was.store / file, router.store / file);
+  };
+  return was.store != router.store &&
+         (!can_use_schedule(was.store) || (is_copied("schedule.db") && is_copied("schedule.db-wal")));
+}
+
+/// A node that stayed on a store which a person has left would start blank, or save what its next start
+/// loses. Only a router's store shows this, so other nodes go by the routers on their machine.
+bool have_stores_moved(const Show& from, const Show& to, const NodeConfig& was, const NodeConfig& self) {
+  if (was.role == Role::kRouter) return has_left_store(was, self);
+  if (was.store == self.store && was.nmos.store == self.nmos.store) return false;
+  return std::ranges::any_of(to.nodes, [&](const auto& entry) {
+    const NodeConfig* before = lookup(from.nodes, entry.first);
+    return before != nullptr && before->role == Role::kRouter && can_use_schedule(entry.second.store) &&
+           has_left_store(*before, entry.second);
+  });
+}
+
 }  // namespace
 
 RunningShow::RunningShow(fs::path file, std::string_view node, ShowTime now, const Ask& ask,
@@ -99,9 +133,12 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
       differs && std::ranges::equal(was->paths, self->paths, {}, &Endpoint::bind, &Endpoint::bind);
   const RoutersWord word = can_ask ? ask(last.show, was->id, next.show) : RoutersWord{};
   const std::string cause = bar.empty() ? word.refusal : bar;
+  // A crash is no consent to an edit. But the copy is no refuge once its hosts or stores have moved.
+  const bool must_resume =
+      follows_crash() && last.text != next.text && !have_stores_moved(from, to, *was, *self);
   // Silence may mean that this node is cut off. What it sends may then be on air, and it can follow later.
   const bool may_be_on_air =
-      word.is_old_on_air || follows_crash() || (bar.empty() && sends_any(from, *was, dropped));
+      word.is_old_on_air || must_resume || (bar.empty() && sends_any(from, *was, dropped));
   if (word.is_taken || cause.empty() || !may_be_on_air) return;
   if (differs) put_off_ = next;
   throw InputError(cause);

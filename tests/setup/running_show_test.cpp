@@ -107,6 +107,39 @@ TEST_F(LastGoodFile, StandsInAfterACrashForAChangeNotAllowedOnAirThatNobodyReloa
   }
 }
 
+TEST_F(LastGoodFile, GivesWayAfterACrashOnceTheStoresHaveReallyMoved) {
+  namespace fs = std::filesystem;
+  const auto with_stores = [&](const std::string& folder) { return "stores = \"" + folder + "\"\n" + first; };
+  const auto expect_start_in = [&](const std::string& node, const std::string& folder) {
+    start(node);
+    EXPECT_EQ(lookup_named(running->show()->nodes, node)->store, scratch / folder / node);
+  };
+  const Show show = *running->show();
+  const std::string router = show.name_of(show.productions.begin()->second.routers[0]);
+  const auto is_desk = [&](Id id) { return show.nodes.at(id).role == Role::kDesk; };
+  const std::string desk = show.name_of(*std::ranges::find_if(show.node_order, is_desk));
+  scratch.write("show.toml", with_stores("small"));
+  for (const std::string& node : {router, desk}) {
+    start(node);
+    running->note_started();
+  }
+  fs::create_directories(scratch / "small" / router);
+  scratch.write("small/" + router + "/schedule.db", "takes");
+  scratch.write("show.toml", with_stores("large"));
+  for (const std::string& node : {router, desk}) expect_start_in(node, "small");
+
+  fs::copy(scratch / "small", scratch / "large", fs::copy_options::recursive);
+  for (const std::string& node : {router, desk}) expect_start_in(node, "large");
+  scratch.write("small/" + router + "/schedule.db-wal", "a later take");
+  for (const std::string& node : {router, desk}) expect_start_in(node, "small");
+
+  fs::remove_all(scratch / "small");
+  for (const std::string& node : {router, desk}) expect_start_in(node, "large");
+  scratch.write("show.toml", with_stores("large") + "[network]\nmtu = 1400\n");
+  routers_say = {.is_old_on_air = true};
+  expect_start_in(router, "small");
+}
+
 TEST_F(LastGoodFile, StandsInAfterAnOrderlyStopWhileTheRoutersAreOnAirOnIt) {
   scratch.write("show.toml", first + "[network]\nmtu = 1400\n");
   running->note_stopped();
@@ -155,6 +188,20 @@ TEST_F(LastGoodFile, KeepsItsHostsWhenANameGainsASecondAddress) {
     running->note_started();
   }
   expect_running(first, "has several addresses");
+}
+
+TEST_F(LastGoodFile, GivesWayAfterACrashToTheSameFileWithNewAddressesForItsNames) {
+  const std::string named = replaced(replaced(small_show(), "10.2.1.1:7000", "hub.example:7001"),
+                                     "10.2.1.2:7000", "hub.example:7100");
+  const auto start_at = [&](const char* ip) {
+    running.emplace(file, "london/r1", ShowTime(), ask, "",
+                    [&](const std::string& /*name*/) { return std::vector{*Address::parse_ip(ip)}; });
+    running->note_started();
+  };
+  scratch.write("show.toml", named);
+  start_at("10.2.1.1");
+  start_at("10.2.1.2");
+  EXPECT_EQ(running->refusal(), "");
 }
 
 TEST_F(LastGoodFile, TellsWhichProcessHasComeUpOnWhichText) {

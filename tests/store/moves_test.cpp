@@ -58,6 +58,23 @@ TEST_F(Moves, AStoreThatIsCopiedOrEmptiedByHandNeedsNoOrder) {
   EXPECT_EQ(start("new"), Custody::kKept);
 }
 
+TEST_F(Moves, AStoreThatWasLeftSaysNothingOfAProductionThatItNeverKnew) {
+  start("old");
+  join();
+  const Id fresh = id_of("q");
+  show.productions[fresh].routers = {kRouter};
+  EXPECT_EQ(start("new"), Custody::kElsewhere);
+  EXPECT_EQ(store->load(fresh).custody, Custody::kKept);
+}
+
+TEST_F(Moves, AStoreThatWasLeftMayHoldAProductionUnderAnotherKey) {
+  start("old");
+  store.reset();
+  std::filesystem::remove_all(scratch / "old");
+  std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-d6471da", scratch / "old");
+  EXPECT_EQ(start("new"), Custody::kElsewhere);
+}
+
 TEST_F(Moves, ARouterRemembersThatAProductionRanOnOthers) {
   show.productions[kProduction].routers = {id_of("h/r4")};
   start("store");

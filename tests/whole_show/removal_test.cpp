@@ -84,6 +84,18 @@ TEST(CameraRemoval, WaitsAtGatewaysAndReceiversUntilTwoRoutersHaveTakenIt) {
     EXPECT_TRUE(ask(studio, node, next).is_taken) << node;
 }
 
+TEST(CameraRemoval, RoutersAreAskedAboutAFileThatEndsEveryProduction) {
+  Studio studio;
+  const auto next = edited(studio);
+  next->productions.clear();
+  next->outputs.clear();
+  EXPECT_TRUE(ask(studio, "v1", next).is_old_on_air);
+  const ShowPtr renumbered = edited(studio);
+  for (const std::string router : {"a/r1", "a/r2"}) node_of(studio, router).reload(renumbered);
+  studio.world.run_for(1s);
+  EXPECT_TRUE(ask(studio, "v1", next).is_taken);
+}
+
 TEST(CameraRemoval, CoversAFormatThatABookedCameraWouldLack) {
   Studio studio;
   const FrameNumber later = studio.leaving_in(1h);

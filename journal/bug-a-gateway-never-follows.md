@@ -1,0 +1,12 @@
+# A gateway never followed to a file with none of its productions
+
+**Found by** the test of the store fixes. A gateway that was switched off at the wall stayed on yesterday's file, though all three routers ran today's.
+At a reload, a gateway took a file that ended its production although the routers refused it.
+
+**Cause.** `RoutersInquiry` asked only the routers of productions that were in both files. With none, it asked nobody.
+
+**Fix.** It then asks the routers of the productions that end, if two of them stay in the show.
+
+**Test.** `CameraRemoval.RoutersAreAskedAboutAFileThatEndsEveryProduction`.
+
+**Cost.** Such a start may wait 2 s for the routers. If they are all replaced too, a crashed gateway still needs an orderly restart.
