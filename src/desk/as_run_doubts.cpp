@@ -31,12 +31,27 @@ Testimony hear(const Show& show, const Lineup& lineup, ShowTime first, ShowTime 
   return testimony;
 }
 
+/// Whether all the routers answer that a past production's log was handed on to. Only one may have copied it.
+bool do_heirs_answer(const Show& show, const std::string& name, const Lineups& past,
+                     const ClaimsByRouter& answers) {
+  bool has_heirs = false;
+  for (const auto& [lineup, end] : past) {
+    if (lineup.first != name || end.is_handed_on) continue;
+    if (hear(show, lineup, {}, {}, answers).silent > 0) return false;
+    has_heirs = true;
+  }
+  return has_heirs;
+}
+
 }  // namespace
 
 std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery& query, ShowTime asked,
                                              const ClaimsByRouter& answers) {
   const auto is_sought = [&](const std::string& name) {
-    return query.search.productions.empty() || query.search.productions.contains(name);
+    const AsRunSearch& search = query.search;
+    const auto is_its = [&](const NameOfTheDay& output) { return output.name.starts_with(name + '/'); };
+    return (search.productions.empty() || search.productions.contains(name)) &&
+           (search.outputs.empty() || std::ranges::any_of(search.outputs, is_its));
   };
   const ShowTime first = query.bounds().first.first;
   const ShowTime end = std::min(query.bounds().second.first, query.search.times_at(show.rate).second);
@@ -58,7 +73,9 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
   for (const auto& [lineup, lineup_end] : past) {
     const std::string& name = lineup.first;
     const bool has_moved = lookup_named(show.productions, name) != nullptr;
-    if (!is_sought(name) || lineup_end.last_day + 24h <= first || (has_moved && lineup_end.is_handed_on) ||
+    const bool is_copied =
+        lineup_end.is_handed_on && (has_moved || do_heirs_answer(show, name, past, answers));
+    if (!is_sought(name) || lineup_end.last_day + 24h <= first || is_copied ||
         std::ranges::count(doubted, name) > 0)
       continue;
     // Each cut was on two of its routers, so one may stay off for good.

@@ -41,8 +41,14 @@ void AsRunCoverage::poll(MonoTime now) {
 
 void AsRunCoverage::review(ShowTime now) {
   const Show& show = node_.show();
-  for (const auto& [id, production] : show.productions)
-    note({production.name, production.routers}, {day_of(now)});
+  for (const auto& [id, production] : show.productions) {
+    const Lineup lineup{production.name, production.routers};
+    note(lineup, {day_of(now)});
+    // One that is back has more to hand on. Only a later end outranks the old one at the other routers.
+    const LineupEnd* end = lookup(lineups_, lineup);
+    if (end != nullptr && end->is_handed_on) note(lineup, {end->last_day + 1ns});
+    taken_over_from_.erase(lineup);
+  }
   std::erase_if(lineups_,
                 [&](const auto& lineup) { return lineup.second.last_day + 24h + show.as_run_life <= now; });
   if (std::exchange(has_new_lineups_, false))

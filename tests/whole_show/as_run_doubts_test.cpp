@@ -212,6 +212,62 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   expect_whole(studio, 1);
 }
 
+TEST_F(PastProduction, IsNotMissedInASearchForAnotherProductionsOutput) {
+  kill_its_routers();
+  expect_doubted(studio, "early");
+  expect_whole(studio, 0, {{.outputs = {{id_of("home/out1"), "home/out1"}}}});
+  EXPECT_THAT(fetch(studio, {{.outputs = {{id_of("early/out1"), "early/out1"}}}}, true).missing,
+              ElementsAre("early"));
+}
+
+/// That production moves to the first three routers, which copy its log.
+class MovedProduction : public PastProduction {
+ protected:
+  MovedProduction() { restart_on(moved); }
+  void restart_on(const ShowPtr& show, bool with_old_routers = true) {
+    const auto& routers = studio.show->sites.at(id_of("a")).routers;
+    for (const Id router : routers) kill(studio, studio.show->name_of(router));
+    for (const Id router : routers) {
+      // With a schedule from an earlier line-up, it would wait to be started by hand.
+      studio.cluster.disk(router).contents.schedules.erase(early.id);
+      if (with_old_routers || std::ranges::count(early.routers, router) == 0)
+        start(studio, studio.show->name_of(router), show);
+    }
+    for (const auto& [id, node] : show->nodes) {
+      if (node.role != Role::kDesk) continue;
+      studio.cluster.machine(id).kill();
+      studio.cluster.machine(id).start<Desk>(show);
+    }
+    studio.world.run_for(20s);
+  }
+  ShowPtr parse_moved() const {
+    std::string routers;
+    for (const Id router : studio.show->productions.at(kHome).routers)
+      routers += '"' + studio.show->name_of(router) + "\", ";
+    const std::size_t table = text.find('\n', text.rfind("[[production]]"));
+    return parse_show(std::string(text).insert(table, "\nrouters = [" + routers + "]"));
+  }
+  std::vector<std::string> missing() { return fetch(studio, {{.productions = {"early"}}}, true).missing; }
+
+  const ShowPtr moved = parse_moved();
+};
+
+TEST_F(MovedProduction, ThatEndsIsNotMissedWhileItsLastRoutersAnswer) {
+  restart_on(without, false);
+  EXPECT_THAT(missing(), IsEmpty());
+  kill(studio, studio.show->name_of(moved->productions.at(early.id).routers[0]));
+  EXPECT_THAT(missing(), ElementsAre("early"));
+}
+
+TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
+  restart_on(studio.show);
+  restart_on(moved, false);
+  EXPECT_THAT(missing(), ElementsAre("early"));
+  restart_on(moved);
+  restart_on(moved, false);
+  EXPECT_THAT(missing(), IsEmpty());
+}
+
 TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {
   Studio spare("", "", 0.1, 0, "", "", 6);
   for (const Id router : spare.show->sites.at(id_of("a")).routers) {
