@@ -13,6 +13,17 @@ constexpr std::size_t kMostBytesOfAll = 32 << 20;
 /// A gateway or receiver holds only its own facts, for keepers that it cannot reach.
 constexpr std::size_t kMostBytesOfOne = 2 << 20;
 constexpr int kLooksForAFetch = kHistoryStep / kAskPeriod;
+/// The pulse of a run whose clock has yet to lock.
+constexpr ShowTime kNoPulse = ShowTime::max();
+
+void write_pulse(const PulseFile& file, ShowTime time) {
+  try {
+    file.write(time);
+  } catch (const std::system_error& error) {
+    // The store raises the alarm for a disk that fails.
+    spdlog::debug("{}", error.what());
+  }
+}
 
 void log(const std::vector<AlarmLog::Line>& lines) {
   for (const auto& [starts, text] : lines)
@@ -39,6 +50,10 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
       folder_(folder_of(*show_, self_, notes)) {
   if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
   if (pulse_ && follows_crash) last_pulse_ = pulse_->read();
+  if (last_pulse_ == kNoPulse) last_pulse_.reset();
+  // Or else a crash before the clock locks would be dated from the orderly stop.
+  if (pulse_ && !follows_crash && pulse_->read())
+    disk_thread_.post([this] { write_pulse(*pulse_, kNoPulse); });
   sync_.set_show(show_);
   node_.set_historian([this](MonoTime now, const Message& message) {
     thread_.post([this, now, message] { on_message(now, message); });
@@ -90,12 +105,7 @@ void Historian::note_pulse(const Look& look) {
     facts_.add(own_outage(*show_, show_->nodes.at(self_.id), run_, *last, look.time.show(*started_)));
   if (std::exchange(is_noting_, true)) return;
   disk_thread_.post([this, now = look.time.show(look.now)] {
-    try {
-      pulse_->write(now);
-    } catch (const std::system_error& error) {
-      // The store raises the alarm for a disk that fails.
-      spdlog::debug("{}", error.what());
-    }
+    write_pulse(*pulse_, now);
     thread_.post([this] { is_noting_ = false; });
   });
 }

@@ -48,6 +48,21 @@ describe("incidents", () => {
     assert.match(show.succeed("incidents"), /world\/out1: (up to )?about \d+ frames/);
   });
 
+  test("a router forgets the pulse of an orderly stop without waiting for its clock", async () => {
+    const [names, router] = [[...show.processes.keys()], ROUTERS[2]];
+    const pulse = () => fs.readFileSync(path.join(show.folder, "stores", router, "pulse"));
+    for (const name of names) await show.stop(name);
+    const last = pulse();
+    show.start(router);
+    try {
+      await eventually(() => !pulse().equals(last));
+      assert.ok(pulse().readBigInt64LE() - last.readBigInt64LE() > 10n ** 17n, "it is no time of this run");
+    } finally {
+      for (const name of names) if (name !== router) show.start(name);
+    }
+    await incident(() => true);
+  });
+
   test("what nodes saw while no keeper could hear them outlasts their restart", async () => {
     const [names, good] = [[...show.processes.keys()], fs.readFileSync(show.file)];
     const witnesses = ["v1", "london/receiver", "london/desk"];

@@ -10,13 +10,13 @@ Node& node_of(Studio& studio, const std::string& name) { return *studio.cluster.
 
 /// A show that stands for another file, for the test to change.
 std::shared_ptr<Show> edited(const Studio& studio) {
-  const auto next = std::make_shared<Show>(*studio.show);
+  auto next = std::make_shared<Show>(*studio.show);
   ++next->digest;
   return next;
 }
 
 std::shared_ptr<Show> without(const Studio& studio, int camera) {
-  const auto next = edited(studio);
+  auto next = edited(studio);
   next->cameras.erase(to(camera).at(kOutput).front());
   return next;
 }
