@@ -259,7 +259,7 @@ describe("the engineer's page", () => {
       `${monitor} .air:not(.over-picture)`,
       /OFF AIR.*cut off from all that feed it.*Frozen at/,
     );
-    await wall.says("#state", /^15 of 30 outputs OFF AIR$/);
+    await wall.says("#state", /^Not live: no router confirms this · 15 of 30 outputs OFF AIR$/);
     await tab.says("#as-run-gap", `Without ${HOST}`);
     await tab.page.click("#download");
     await tab.says("#downloaded", "incomplete");
