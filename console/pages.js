@@ -119,7 +119,7 @@ export class Pages {
   }
 
   get #found() {
-    return this.#query.value.trim() ? search(this.#switcher.cameras, this.#query.value) : undefined;
+    return this.#query.value.trim() ? search(this.#venues.from ?? [], this.#query.value) : undefined;
   }
 
   /** @param {string} key */

@@ -30,6 +30,8 @@ export class Switcher {
   #missedAt = -Infinity;
   /** How many bookings of the armed salvo await their answer. */
   #salvoBookings = 0;
+  /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
+  #previewed = new Set();
   #desk;
 
   /** @param {Desk} desk */
@@ -361,11 +363,14 @@ export class Switcher {
   #withdraw(name, dropped) {
     const output = this.#desk.outputs.get(name);
     if (!output || !dropped.some(Boolean)) return;
-    const isReplaced =
-      output.previewed_by &&
-      output.previewed_by !== this.#desk.grant?.operator &&
-      dropped.every((camera, layer) => !camera || camera !== output.preview[layer]);
-    if (!isReplaced) this.#preview({ [this.#ids.toIds(name)]: [] });
+    const [id, operator] = [this.#ids.toIds(name), this.#desk.grant?.operator ?? ""];
+    const setters = output.previewed_by?.split(" + ") ?? [];
+    // A clear from a sender that has no preview there clears everyone's.
+    const stands =
+      this.#previewed.has(id) &&
+      setters.includes(operator) &&
+      dropped.some((camera, layer) => camera && camera === output.preview[layer]);
+    if (stands || setters.every((setter) => setter === operator)) this.#preview({ [id]: [] });
   }
 
   /**
@@ -405,8 +410,13 @@ export class Switcher {
   /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
   async #preview(identified) {
     const changes = this.#ids.toNames(identified);
+    for (const [id, shot] of Object.entries(identified)) {
+      if (shot.length > 0) this.#previewed.add(id);
+      else this.#previewed.delete(id);
+    }
     const answer = await this.#desk.command("preview", { changes });
     if (answer.result === "ack") return;
+    for (const id of Object.keys(identified)) this.#previewed.delete(id);
     // A take does not need the schedule to have the preview, so one whose outcome is unknown stands.
     if (answer.result === "refused") this.#previews.drop((id, { shot }) => identified[id] === shot);
     this.onAnswer(`preview ${describe(changes)}`, this.#withHolders(answer, changes));

@@ -190,6 +190,22 @@ describe("a press acts on what the operator chose", () => {
     await anna.says("#other-preview", "anna + ben has lined up v1/cam4 + v2/cam1");
   });
 
+  test("choosing a layer after a reload of the page clears nobody else's preview", async () => {
+    assert.equal((await show.take("world/split", ["v2/cam1", "v2/cam2"])).result, "ack");
+    await choose("world/split");
+    await anna.press("3", " ");
+    await eventually(async () => (await show.output("world/split")).preview[0] === "v2/cam1");
+    await anna.reload();
+    await show.call("/v1/previews", { changes: { "world/split": [null, "v1/cam2"] } }, tokens.ben);
+    await anna.says("#other-preview", "ben has lined up");
+    // The lock is decided after whatever the key sends.
+    await anna.press("y", "l");
+    await eventually(async () => (await show.output("world/split")).locked_by === "anna");
+    const { preview } = await show.output("world/split");
+    show.succeed("unlock", "world/split", "--force");
+    assert.equal(preview[1], "v1/cam2");
+  });
+
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");
     await isPreviewed("world/out3", "v1/cam1");
@@ -222,6 +238,17 @@ describe("a press acts on what the operator chose", () => {
     await anna.page.waitForSelector(".tile:first-child[aria-label='v1/cam4']");
     assert.deepEqual(await anna.takes(), []);
     await anna.says("#log li", "the tiles have just moved, so your preview is empty now");
+  });
+
+  test("the tiles of a search are guarded likewise when they move", async () => {
+    await anna.page.fill("#search", "v1 cam");
+    await anna.press("Enter");
+    await anna.says("#found", "4 of 4");
+    await pressOnChange("tiles", "2", " ");
+    await reloadShow({ cameras: [...PLAIN.cameras].reverse() });
+    await anna.page.waitForSelector(".tile:first-child[aria-label='v1/cam4']");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log", "the tiles have just moved");
   });
 
   test("an arrow chooses no output that has just moved, and what follows cuts no other", async () => {
