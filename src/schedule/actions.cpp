@@ -68,7 +68,7 @@ struct Step {
       if (const Reason reason = sources.empty() ? check(id) : check(id, sources); reason != Reason::kNone) {
         return reason;
       }
-      if (is_older_than(state.outputs.at(id).pressed.preview)) return Reason::kHeldUp;
+      if (may_undo_newer_preview(state.outputs.at(id), sources)) return Reason::kHeldUp;
       for (const Previewed& old : state.outputs.at(id).previews) {
         const bool is_changed = sources.empty() || is_named(sources, old.level);
         if (is_changed && is_own(old) && old.id.sequence > command.id.sequence) return Reason::kOvertaken;
@@ -112,7 +112,8 @@ struct Step {
         if (!cut->second.is_booking() || !is_meant(*cut)) continue;
         if (const Reason reason = check(id); reason != Reason::kNone) return reason;
         // One that names a frame would find whatever has been booked there since.
-        if (std::holds_alternative<CancelAt>(command.action) && is_older_than(output.pressed.booking))
+        if (std::holds_alternative<CancelAt>(command.action) && is_older_than(output.pressed.booking) &&
+            is_older_than(cut->second.id))
           return Reason::kHeldUp;
         // The sources that it replaces would stay on, but nobody has asked for their frames from the booking
         // on.
@@ -150,6 +151,25 @@ struct Step {
   /// dates may be as far out as a press may be ahead.
   bool is_older_than(FrameNumber press) const {
     return command.pressed + state.rate.frames_in(kMaxPressAhead) < press;
+  }
+  /// A command whose answer has been forgotten is older than any that is still carried out.
+  bool is_older_than(const CommandId& other) const {
+    for (auto at = state.answers.lower_bound({other}); at != state.answers.end() && at->first.id == other;
+         ++at) {
+      if (is_older_than(at->second.pressed)) return true;
+    }
+    return false;
+  }
+  /// Nothing newer has changed a level on which an older preview still stands. No preview is warm before it
+  /// is decided, so that bounds its press.
+  bool may_undo_newer_preview(const OutputState& output, const Sources& sources) const {
+    if (!is_older_than(output.pressed.preview)) return false;
+    Sources in_doubt = sources;
+    for (const Previewed& old : output.previews) {
+      if (old.until == kForever && is_named(sources, old.level) && !is_older_than(old.warm_from))
+        in_doubt[old.level] = kNotNamed;
+    }
+    return sources.empty() || !named_sources(in_doubt).empty();
   }
   void note_press(FrameNumber& last) const { last = std::max(last, std::min(command.pressed, tick)); }
 

@@ -56,6 +56,43 @@ TEST(HeldUp, ACommandUndoesNoNewerOne) {
   EXPECT_EQ(machine.apply(harmless).result, Result::kAck);
 }
 
+TEST(HeldUp, APreviewDoesNotGiveWayToOneOfAnotherLevel) {
+  Machine machine;
+  OutputState& output = machine.state.outputs.at(kOut1);
+  output.cuts.begin()->second.cameras.assign(2, camera(1));
+  const auto on = [](Id first, Id second) { return Preview{{{kOut1, {first, second}}}}; };
+  ASSERT_EQ(machine.press("anna", on(camera(7), camera(2))).result, Result::kAck);
+  machine.tick += 500;
+  const JudgedCommand first_layer = machine.judged("anna", on(camera(3), kNotNamed));
+  const JudgedCommand second_layer = machine.judged("anna", on(kNotNamed, camera(4)));
+  machine.tick += 100;
+  ASSERT_EQ(machine.press("ben", on(kNotNamed, camera(5))).result, Result::kAck);
+  EXPECT_EQ(machine.apply(first_layer).result, Result::kAck);
+  EXPECT_EQ(machine.apply(second_layer).reason, Reason::kHeldUp);
+  EXPECT_EQ(output.preview(), (Sources{camera(3), camera(5)}));
+}
+
+TEST(HeldUp, APreviewUndoesNoNewerClear) {
+  Machine machine;
+  machine.press("anna", preview(kOut1, 7));
+  machine.tick += 500;
+  const JudgedCommand stuck = machine.judged("anna", preview(kOut1, 3));
+  machine.tick += 100;
+  ASSERT_EQ(machine.press("ben", Preview{{{kOut1, {}}}}).result, Result::kAck);
+  EXPECT_EQ(machine.apply(stuck).reason, Reason::kHeldUp);
+}
+
+TEST(HeldUp, ACancelDoesNotGiveWayToABookingOfAnotherFrame) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  ASSERT_EQ(machine.press("anna", exact(kOut1, 7, frame)).result, Result::kAck);
+  const JudgedCommand stuck = machine.judged("anna", CancelAt{frame, kOut1});
+  machine.tick += 100;
+  ASSERT_EQ(machine.press("ben", exact(kOut1, 8, frame + 100)).result, Result::kAck);
+  EXPECT_EQ(machine.apply(stuck).result, Result::kAck);
+  EXPECT_EQ(machine.on_air(kOut1, frame), camera(1));
+}
+
 TEST(Queues, AreSearchedNoFurtherThanAsked) {
   Machine machine;
   for (int count = 0; count < 500; ++count) machine.press("anna", take(kOut1, 1));
