@@ -123,6 +123,22 @@ TEST_F(InFlight, ARetryInBetweenLetsNothingPass) {
   EXPECT_EQ(output().locked_by, "");
 }
 
+class AfterAnOutage : public InFlight, public testing::WithParamInterface<int> {};
+
+TEST_P(AfterAnOutage, ThatOutlastsAnswersASteadyClientIsObeyedAgain) {
+  const int per_second = GetParam();
+  cut_off_for(9s);
+  for (int count = 0; count < 13 * per_second; ++count) {
+    send(Preview{to(1 + count % 3)});
+    studio.world.run_for(1000ms / per_second);
+  }
+  studio.world.run_for(1s);
+  EXPECT_THAT(std::vector(answers.begin() + std::ptrdiff_t{4} * per_second, answers.end()),
+              Each(Field(&Answer::result, Result::kAck)));
+}
+
+INSTANTIATE_TEST_SUITE_P(CommandsASecond, AfterAnOutage, testing::Values(5, 200));
+
 TEST(GivingUp, ACommandThatWasCalledUnknownNeverFollowsALaterOne) {
   Studio studio(R"({ at_s = 0, for_s = 8.5, do = "pause", node = ["a/r1", "a/r2", "a/r3"] })");
   studio.world.run_for(300ms);
@@ -256,6 +272,33 @@ TEST_F(InFlight, AFloodHoldsUpNoOtherOperator) {
   EXPECT_LT(studio.world.now() - pressed, 200ms);
   studio.world.run_for(4s);
   EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kNoSuchBooking)));
+}
+
+TEST_F(InFlight, ARundownHoldsUpNoTakeFromItsOperatorsPanel) {
+  for (int count = 0; count < 4000; ++count) send(CancelAt{count});
+  studio.world.run_for(300ms);
+  const ShowTime pressed = studio.world.now();
+  EXPECT_EQ(studio.press(Take{to(1)}, "anna").result, Result::kAck);
+  EXPECT_LT(studio.world.now() - pressed, 200ms);
+  studio.world.run_for(4s);
+  EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kNoSuchBooking)));
+}
+
+TEST_F(InFlight, ACancelDoesNotWaitForAColdTakesBacklog) {
+  const FrameNumber frame = studio.leaving_in(1min);
+  studio.press(Take{to(1), frame, frame, true});
+  const auto time_for = [&](const std::vector<Action>& actions) {
+    const ShowTime pressed = studio.world.now();
+    for (const Action& action : actions) send(action);
+    studio.world.run_until([&] { return answers.back() != Answer{}; }, 2s);
+    return studio.world.now() - pressed;
+  };
+  const Duration alone = time_for({CancelAt{frame + 1}});
+  studio.world.run_for(1s);
+  EXPECT_LT(time_for({Take{to(3)}, CancelAt{frame}}), alone + 30ms);
+  EXPECT_EQ(answers.back().result, Result::kAck);
+  studio.world.run_for(1s);
+  EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
 }
 
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {

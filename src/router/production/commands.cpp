@@ -48,6 +48,12 @@ bool has_lapsed(const Command& command, FrameNumber committed) {
   return take != nullptr && take->not_after <= committed;
 }
 
+bool lands_without_backlog(const ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
+  const auto& take = std::get<Take>(judged.command.action);
+  const FrameNumber from = std::max({tick, take.not_before, first_warm_frame(state, judged)});
+  return first_free_frame(state, judged.command, from, take.not_after) <= take.not_after;
+}
+
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
 /// takes, even if an earlier one cuts the camera away.
 void keep_warm(const ScheduleState& before_tick, JudgedCommand& judged) {
@@ -95,14 +101,16 @@ void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
 }
 
 std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, const Production& production) {
-  std::vector<std::pair<std::size_t, Pending*>> ready;  // Each with the weight of its operator's up to it.
-  std::map<std::string_view, std::size_t> weights;      // By operator.
-  std::set<std::uint64_t> passed;  // Decided, if only as a retry, and so is all before them.
-  std::set<std::uint64_t> ahead;   // On offer, or ready.
+  std::vector<std::pair<std::size_t, Pending*>> ready;  // Each with its rank.
+  // By share: each operator has one for bookings and cancels, and one for the rest.
+  std::map<std::pair<std::string_view, bool>, std::size_t> weights;
+  std::set<std::uint64_t> passed;              // Decided, if only as a retry, and so is all before them.
+  std::map<std::uint64_t, std::size_t> ahead;  // On offer, or ready, with their ranks.
   const ShowTime time = node_.timebase().show(now);
   std::size_t total = 0;
   for (auto& [place, pending] : pending_) {
-    std::size_t& weight = weights[pending.command.operator_name];
+    const bool is_rundown = pending.command.is_booking() || is_cancel(pending.command);
+    std::size_t& weight = weights[{pending.command.operator_name, is_rundown}];
     if (weight >= kMostInPlay) continue;
     Order& order = pending.command.order;
     std::erase_if(order.after, [&](std::uint64_t turn) {
@@ -115,10 +123,13 @@ std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, co
     if (pending.desks.empty() || time >= order.expires ||
         !std::ranges::all_of(order.after, [&](std::uint64_t turn) { return ahead.contains(turn); }))
       continue;
-    ahead.insert(order.turn);
+    std::size_t& rank = ahead[order.turn];
     if (pending.offered > member_.committed()) continue;
     total += weight_of(pending.command);
-    ready.emplace_back(weight += weight_of(pending.command), &pending);
+    // The weight of its share up to it, but never ahead of what it waits for.
+    rank = weight += weight_of(pending.command);
+    for (const std::uint64_t turn : order.after) rank = std::max(rank, ahead.at(turn));
+    ready.emplace_back(rank, &pending);
   }
   // In a flood operators share what there is. A command waits only for its own operator's.
   if (total >= kMostInPlay) std::ranges::stable_sort(ready, {}, [](const auto& each) { return each.first; });
@@ -163,13 +174,33 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
                             std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
   std::set<std::uint64_t> held_back;
-  for (Pending* pending : line_up(now, production)) {
+  // No router offers a try in a tick that leaves after its expiry, so from then on nothing need wait for it.
+  // If they waited for the desk's word, each would hold up the next until that had expired too.
+  const ShowTime leaves = production.due(node_.show().rate, tick);
+  std::set<std::uint64_t> expired;
+  for (auto& [place, pending] : pending_) {
+    Order& order = pending.command.order;
+    if (order.expires <= leaves) expired.insert(order.turn);
+    std::erase_if(order.after, [&](std::uint64_t turn) { return expired.contains(turn); });
+  }
+  const std::vector<Pending*> line = line_up(now, production);
+  // A cancel must be decided well before its booking, so the takes that it follows wait for no backlog.
+  std::set<std::uint64_t> urgent;
+  for (auto at = line.rbegin(); at != line.rend(); ++at) {
+    const Order& order = (*at)->command.order;
+    if (is_cancel((*at)->command) || urgent.contains(order.turn))
+      urgent.insert(order.after.begin(), order.after.end());
+  }
+  for (Pending* pending : line) {
     if (bytes >= most_bytes) break;
     const Order& order = pending->command.order;
+    if (order.expires <= leaves) continue;
     // Its camera may have left the air since it came.
     consider_backlog(now, production, *pending);
     if (std::ranges::any_of(order.after, [&](std::uint64_t turn) { return held_back.contains(turn); }) ||
-        waits_for_frames(now, production, tick, *pending) ||
+        (waits_for_frames(now, production, tick, *pending) &&
+         !(urgent.contains(order.turn) &&
+           lands_without_backlog(member_.state(), tick, judge(now, production, tick, *pending)))) ||
         waits_for_hold(now, production, tick, *pending)) {
       held_back.insert(order.turn);
       continue;
