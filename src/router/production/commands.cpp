@@ -186,9 +186,9 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
   const std::vector<Pending*> line = line_up(now, production);
   // A cancel must be decided well before its booking, so the takes that it follows wait for no backlog.
   std::set<std::uint64_t> urgent;
-  for (auto at = line.rbegin(); at != line.rend(); ++at) {
-    const Order& order = (*at)->command.order;
-    if (is_cancel((*at)->command) || urgent.contains(order.turn))
+  for (std::size_t at = line.size(); at-- > 0;) {
+    const Order& order = line[at]->command.order;
+    if (is_cancel(line[at]->command) || urgent.contains(order.turn))
       urgent.insert(order.after.begin(), order.after.end());
   }
   for (Pending* pending : line) {
