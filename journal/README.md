@@ -139,11 +139,14 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
+| [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
+| [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
 | [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
@@ -163,6 +166,8 @@ The last column names what a later entry has replaced.
 | [floods-of-commands](bug-floods-of-commands.md) | One operator, within every limit, took every production off air. |
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
+| [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
+| [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |
 | [held-up-commands](bug-held-up-commands.md) | Commands that were held up undid newer ones. |
 | [hidden-operator](bug-hidden-operator.md) | A search told that a hidden operator exists. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
@@ -175,11 +180,14 @@ The last column names what a later entry has replaced.
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
+| [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
+| [night-told-as-a-power-cut](bug-night-told-as-a-power-cut.md) | A night with the show off was told as a power cut. |
 | [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
+| [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
@@ -195,9 +203,12 @@ The last column names what a later entry has replaced.
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
+| [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
 | [saved-pages-lost](bug-saved-pages-lost.md) | Saved pages were lost. |
 | [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
+| [searched-tiles-moved](bug-searched-tiles-moved.md) | The tiles of a search moved unguarded. |
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
+| [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender is switched off shows as on air (open). |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
@@ -209,8 +220,10 @@ The last column names what a later entry has replaced.
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
+| [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
 | [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
+| [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
@@ -219,6 +232,7 @@ The last column names what a later entry has replaced.
 | bugs in the console | |
 | --- | --- |
 | [console-booked-salvo](bug-console-booked-salvo.md) | A booked salvo aired early. |
+| [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
 | [console-fallback-hidden](bug-console-fallback-hidden.md) | A fallback was out of sight. |
