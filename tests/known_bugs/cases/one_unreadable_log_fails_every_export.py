@@ -1,7 +1,7 @@
 """Every node is stopped in order. One day's file of h/r3's log can then no longer be opened (here a link to nowhere; a bad sector or the
 wrong owner would do). The show starts, and is on air on all three routers. h/r1 and h/r2 are sound, and each has every cut.
 
-one bad disk fails no export, and the sound routers' `as_run_copying` comes to 0. With --control the file is left alone.
+One bad disk must fail no export, and the sound routers' `as_run_copying` must come to 0. With --control the file is left alone.
 """
 import glob
 
