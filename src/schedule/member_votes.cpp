@@ -49,7 +49,9 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
   const bool on_time = slots_.last_passed_over() < closing - conditions.rate.frames_in(2 * hop) &&
                        !(hops_.is_beyond_limit(one) && hops_.is_beyond_limit(other));
   // A batch needs only one peer. The other may give up on every slot early, by another clock or delay.
-  const auto waits = [&](int member) { return slots_.is_open_at(member, closing); };
+  const auto waits = [&](int member) {
+    return closing >= slots_.first() && slots_.is_open_at(member, closing);
+  };
   const auto would_vote = [&](int peer) {
     return waits(peer) && votes_from(peer, now, conditions) <= closing;
   };
