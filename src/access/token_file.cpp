@@ -30,7 +30,7 @@ constexpr std::size_t kMaxOperatorNameBytes = 64;
 constexpr std::size_t kMaxTableBytes = 2 << 20;
 constexpr std::string_view kCopyPrefix = "tokens-";
 
-std::string text_of(const KnownTokens& tokens) {
+nlohmann::json entries_of(const KnownTokens& tokens) {
   auto list = nlohmann::json::array();
   for (const auto& [hash, grant] : tokens.in_force()) {
     list.push_back({{"operator", grant.name},
@@ -42,6 +42,18 @@ std::string text_of(const KnownTokens& tokens) {
   }
   for (const std::string& hash : tokens.shared.withdrawn)
     list.push_back({{"sha256", hash}, {"withdrawn", true}});
+  return list;
+}
+
+std::string text_of(const KnownTokens& tokens) { return entries_of(tokens).dump(2) + "\n"; }
+
+/// It ends with an index of its own tokens. That tells one which has been deleted from one which an older
+/// file never had. To earlier releases the index is the withdrawal of no token.
+std::string text_to_edit(const KnownTokens& tokens) {
+  auto index = nlohmann::json::array();
+  for (const auto& [hash, grant] : tokens.shared.grants) index.push_back(hash);
+  nlohmann::json list = entries_of(tokens);
+  list.push_back({{"index", index}, {"sha256", ""}, {"withdrawn", true}});
   return list.dump(2) + "\n";
 }
 
@@ -77,7 +89,7 @@ void edit_tokens(const Show& show, const Edit& edit) {
   checked(flock(folder.get(), LOCK_EX), show.secrets);
   KnownTokens tokens = read_tokens(show);
   edit(tokens);
-  write_secret_file(token_file(show.secrets), text_of(tokens));
+  write_secret_file(token_file(show.secrets), text_to_edit(tokens));
 }
 
 /// A slash parts the operator from the rest of a sender's name, so no operator's name has one.
@@ -89,15 +101,23 @@ void check_name(const std::string& name) {
   }
 }
 
-/// The as-run log has these operators without a token. Only a new token is held to this, so that a file
-/// which has such a name still opens.
-void check_not_reserved(const std::string& name) {
+/// The as-run log has some operators without a token. Empty if the name is not one of theirs.
+std::string_view reserved_for(const std::string& name) {
   const std::string plain = boost::to_lower_copy(boost::trim_copy(name));
-  if (plain == kFallbackOperator)
-    throw InputError(
-        fmt::format("\"{}\" is how the as-run log names automatic cuts: choose another name", name));
-  if (plain.starts_with(kPanelOperator) && Address::parse_ip(plain.substr(kPanelOperator.size())))
-    throw InputError(fmt::format("\"{}\" is how the as-run log names a panel: choose another name", name));
+  if (plain == kFallbackOperator) return "automatic cuts";
+  const bool is_panel =
+      plain.starts_with(kPanelOperator) && Address::parse_ip(plain.substr(kPanelOperator.size()));
+  return is_panel ? "a panel" : "";
+}
+
+void check_not_reserved(const std::string& name) {
+  if (const std::string_view owner = reserved_for(name); !owner.empty())
+    throw InputError(fmt::format("\"{}\" is how the as-run log names {}: choose another name", name, owner));
+}
+
+/// Earlier releases gave tokens such names. Those still work, under one that the log can tell apart.
+std::string unreserved(const std::string& name) {
+  return reserved_for(name).empty() ? name : boost::trim_copy(name) + " (token)";
 }
 
 std::string draw_token() {
@@ -128,13 +148,18 @@ fs::path local_token_file(const fs::path& secrets) { return secrets / "engineer.
 
 KnownTokens parse_tokens(std::string_view text) {
   KnownTokens tokens;
+  std::set<std::string> index;
   for (const auto& entry : nlohmann::json::parse(text).get<nlohmann::json::array_t>()) {
+    if (entry.contains("index")) {
+      index.merge(entry.at("index").get<std::set<std::string>>());
+      continue;
+    }
     const std::string hash = entry.at("sha256");
     if (entry.value("withdrawn", false)) {
       tokens.shared.withdraw(hash);
       continue;
     }
-    Grant grant{entry.at("operator"), entry.at("productions"), entry.at("supervisor")};
+    Grant grant{unreserved(entry.at("operator")), entry.at("productions"), entry.at("supervisor")};
     check_name(grant.name);
     if (entry.contains("expires")) grant.expires = entry.at("expires").get<std::int64_t>();
     if (entry.contains("watches")) {
@@ -145,6 +170,9 @@ KnownTokens parse_tokens(std::string_view text) {
       if (grant.productions.empty()) grant.watches = {kEveryProduction};
       tokens.local.emplace(hash, std::move(grant));
     }
+  }
+  for (const std::string& hash : index) {
+    if (!tokens.shared.grants.contains(hash)) tokens.shared.withdraw(hash);
   }
   return tokens;
 }
@@ -236,7 +264,7 @@ std::set<std::string> withdraw_token(const Show& show, const std::string& name) 
   std::set<std::string> hashes;
   edit_tokens(show, [&](KnownTokens& tokens) {
     for (const auto& [hash, grant] : tokens.in_force()) {
-      if (grant.name == name) hashes.insert(hash);
+      if (grant.name == unreserved(name)) hashes.insert(hash);
     }
     if (hashes.empty()) throw InputError(fmt::format("{} has no token that this machine knows of", name));
     tokens.shared.merge({.withdrawn = hashes});

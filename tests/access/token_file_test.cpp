@@ -1,5 +1,7 @@
 #include "access/token_file.h"
 
+#include <nlohmann/json.hpp>
+
 #include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -83,6 +85,38 @@ TEST_F(TokenFiles, DeletingWhatATokenWatchesWithdrawsIt) {
       token_file(show->secrets),
       R"([{"operator": "ben", "productions": ["world"], "supervisor": false, "sha256": "hash"}])");
   EXPECT_THAT(by_name(), IsEmpty());
+}
+
+TEST_F(TokenFiles, DeletingATokensEntryWithdrawsIt) {
+  const std::string token = issue_tokens(*show, {{"anna", {"world"}}, {"ben", {"world"}}}).front();
+  save_at_desk(read_tokens(*show).shared);
+  auto entries =
+      nlohmann::json::parse(read_text_file(token_file(show->secrets))).get<nlohmann::json::array_t>();
+  std::erase_if(entries, [](const nlohmann::json& entry) { return entry.value("operator", "") == "anna"; });
+  write_private_file(token_file(show->secrets), nlohmann::json(entries).dump());
+  EXPECT_THAT(by_name(), ElementsAre(testing::Key("ben")));
+  EXPECT_THAT(read_token_file(show->secrets).shared.withdrawn, ElementsAre(hash_token(token)));
+}
+
+TEST_F(TokenFiles, AFileThatIsRestoredOrLostWithdrawsNoToken) {
+  issue_tokens(*show, {{"anna", {"world"}}});
+  const std::string backup = read_text_file(token_file(show->secrets));
+  issue_tokens(*show, {{"ben", {"world"}}});
+  save_at_desk(read_tokens(*show).shared);
+  write_private_file(token_file(show->secrets), backup);
+  EXPECT_EQ(by_name().size(), 2);
+  fs::remove(token_file(show->secrets));
+  EXPECT_EQ(by_name().size(), 2);
+}
+
+TEST_F(TokenFiles, AnOldTokenDoesNotPassForAutomaticCutsOrAPanel) {
+  write_private_file(token_file(show->secrets), R"([
+      {"operator": "fallback", "productions": ["world"], "supervisor": false, "sha256": "one"},
+      {"operator": "panel 10.0.5.20", "productions": ["world"], "supervisor": false, "sha256": "two", "watches": []}])");
+  EXPECT_THAT(by_name(),
+              ElementsAre(testing::Key("fallback (token)"), testing::Key("panel 10.0.5.20 (token)")));
+  EXPECT_THAT(withdraw_token(*show, "fallback"), ElementsAre("one"));
+  EXPECT_THAT(withdraw_token(*show, "panel 10.0.5.20 (token)"), ElementsAre("two"));
 }
 
 TEST_F(TokenFiles, ADamagedCopyDoesNotStopAWithdrawal) {
