@@ -23,5 +23,18 @@ TEST(TokenScope, SeesACascadeButNoOtherOutputWhoseNameBeginsAsItsDoes) {
   }
 }
 
+TEST(TokenScope, DoesNotSeeAVenuesReceiverThatServesOnlyOthers) {
+  const ShowPtr show = parse_show(replaced(small_show(), "cameras = 4\n", R"(cameras = 4
+      receiver = { address = "10.1.1.100:7000" }
+      )") + R"(
+      [[production]]
+      name = "es"
+      output = [{ name = "back", deliver = ["v1"] }])");
+  EXPECT_TRUE(TokenScope(*show, std::set<std::string>{"es"}).sees_name("v1/receiver"));
+  const TokenScope scope(*show, std::set<std::string>{"world"});
+  EXPECT_FALSE(scope.sees_name("v1/receiver"));
+  EXPECT_TRUE(scope.sees_name("v1/cam1"));
+}
+
 }  // namespace
 }  // namespace framelock

@@ -85,6 +85,7 @@ bool TokenScope::hides_name(std::string_view name) const {
 }
 
 bool TokenScope::sees_name(std::string_view name) const {
+  if (hidden_names_.contains(name)) return false;  // Such as another's receiver, at a venue that it sees.
   return sees_all_ || seen_names_.contains(name) || seen_names_.contains(name.substr(0, name.find('/')));
 }
 
