@@ -40,7 +40,14 @@ ArrivedAt arrival_at(const DatedTls& stream) { return stream.next_layer().arrive
 struct Server {
   ServerConfig config;
   Handler& handler;
-  std::list<Tcp::socket*> connections;  ///< The one that has been quiet longest is first.
+  // In each, the connection that has been quiet longest is first.
+  std::list<Tcp::socket*> strangers;
+  std::list<Tcp::socket*> known;
+
+  void forget(Tcp::socket& socket) {
+    strangers.remove(&socket);
+    known.remove(&socket);
+  }
 };
 
 template <class Stream>
@@ -48,7 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
  public:
   Connection(std::shared_ptr<Server> server, Stream stream)
       : server_(std::move(server)), stream_(std::move(stream)) {}
-  ~Connection() { server_->connections.remove(&tcp()); }
+  ~Connection() { server_->forget(tcp()); }
 
   static asio::awaitable<void> run(std::shared_ptr<Connection> self) {
     self->mark_active();
@@ -67,14 +74,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   Tcp::socket& tcp() { return beast::get_lowest_layer(stream_); }
 
   void mark_active() {
-    auto& connections = server_->connections;
-    connections.remove(&tcp());
-    connections.push_back(&tcp());
-    if (connections.size() <= server_->config.max_connections) return;
-    server_->handler.count_refusal("too_many_connections");
-    beast::error_code ignored;
-    connections.front()->close(ignored);
-    connections.pop_front();
+    Server& server = *server_;
+    server.forget(tcp());
+    if (server.strangers.size() + server.known.size() >= server.config.max_connections) {
+      server.handler.count_refusal("too_many_connections");
+      auto& losers = server.strangers.empty() ? server.known : server.strangers;
+      beast::error_code ignored;
+      losers.front()->close(ignored);
+      losers.pop_front();
+    }
+    (is_known_ ? server.known : server.strangers).push_back(&tcp());
   }
 
   /// Cancels what is awaited after `span`. It tries again, since that may fall between two reads.
@@ -110,7 +119,6 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       co_return false;
     }
 
-    mark_active();
     Outcome outcome = co_await ask_handler(parser.get(), arrived);
     if (const auto* upgrade = std::get_if<Upgrade>(&outcome)) {
       co_await converse(parser.get(), *upgrade);
@@ -157,6 +165,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     const Request request{
         message.method_string(), message.target(), headers_of(message),
         message.body(),          arrived,          tcp().remote_endpoint(gone).address().to_string()};
+    is_known_ = server_->handler.knows(request);
+    mark_active();
     const Ask ask = [&](Reply reply) { server_->handler.handle(request, std::move(reply)); };
     co_return co_await await_reply(ask);
   }
@@ -234,7 +244,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   asio::awaitable<void> converse(const Parser::value_type& request, const Upgrade& upgrade) {
     watchdog_.cancel();
-    server_->connections.remove(&tcp());
+    server_->forget(tcp());
     setsockopt(tcp().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
                sizeof kMaxUnsentBytes);
     const auto socket = std::make_shared<BeastSocket<Stream>>(std::move(stream_));
@@ -255,6 +265,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   std::shared_ptr<Server> server_;
   Stream stream_;
+  bool is_known_ = false;  ///< By its last request.
   ArrivedAt opened_ = arrival_at(stream_);
   ArrivedAt held_by_handshake_until_ = ArrivedAt::min();
   asio::steady_timer watchdog_{stream_.get_executor()};

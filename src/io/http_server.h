@@ -19,7 +19,8 @@ struct ServerConfig {
   std::filesystem::path certificate;  ///< Empty for plain HTTP.
   std::filesystem::path private_key;
   Headers headers;  ///< Added to every response.
-  /// One more closes the one that has been quiet longest, so idle strangers cannot keep an operator out.
+  /// One more closes the stranger's that has been quiet longest, so strangers can neither keep an operator
+  /// out nor push one out. A known client's goes only if there is no stranger's.
   std::size_t max_connections = 2048;
   Duration request_time = 5s;  ///< From a request's first byte to its last.
 };
@@ -38,6 +39,8 @@ class Handler {
  public:
   virtual ~Handler() = default;
   virtual void handle(const Request& request, Reply reply) = 0;
+  /// Whether the request shows that its client is no stranger.
+  virtual bool knows(const Request& /*request*/) const { return false; }
   /// The server itself has turned a client away. The cause is a fixed word, such as "too_slow".
   virtual void count_refusal(std::string_view cause) = 0;
 };

@@ -34,6 +34,7 @@ class HttpServer : public testing::Test, public Handler {
                   return SocketEvents{[](const auto&) {}, [this](const auto& why) { closed.set_value(why); }};
                 }});
   }
+  bool knows(const Request& request) const override { return !request.header("authorization").empty(); }
   void count_refusal(std::string_view /*cause*/) override { ++refusals; }
 
   Remote remote() const { return {address.ip_string(), address.port}; }
@@ -58,15 +59,38 @@ TEST_F(HttpServer, IdleStrangersCannotKeepAClientOut) {
   EXPECT_EQ(refusals, 17);
 }
 
+std::string say(const Descriptor& client, std::string_view words) {
+  checked(send(client.get(), words.data(), words.size(), MSG_NOSIGNAL), "send");
+  const timeval patience{.tv_sec = 20};
+  setsockopt(client.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+  std::string heard(1000, 0);
+  heard.resize(checked(read(client.get(), heard.data(), heard.size()), "read"));
+  return heard;
+}
+
+constexpr std::string_view kKnownRequest = "HEAD / HTTP/1.1\r\nHost: a\r\nAuthorization: anna\r\n\r\n";
+
+TEST_F(HttpServer, StrangersCannotPushOutAKnownClient) {
+  const Descriptor known = connect_and_idle();
+  ASSERT_TRUE(say(known, kKnownRequest).starts_with("HTTP/1.1 200"));
+  std::vector<Descriptor> strangers(20);
+  for (Descriptor& socket : strangers) {
+    socket = connect_and_idle();
+    ASSERT_TRUE(say(socket, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n").starts_with("HTTP/1.1 200"));
+  }
+  EXPECT_TRUE(say(known, kKnownRequest).starts_with("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServer, IdleKnownClientsCannotKeepAnotherOut) {
+  std::vector<Descriptor> known(20);
+  for (Descriptor& socket : known) {
+    socket = connect_and_idle();
+    ASSERT_TRUE(say(socket, kKnownRequest).starts_with("HTTP/1.1 200"));
+  }
+  EXPECT_EQ(refusals, 16);
+}
+
 TEST_F(HttpServer, AClientThatWaitsToSendItsBodyIsToldToGoOnUnlessItIsTooLarge) {
-  const auto say = [](const Descriptor& client, std::string_view words) {
-    checked(write(client.get(), words.data(), words.size()), "write");
-    const timeval patience{.tv_sec = 20};
-    setsockopt(client.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
-    std::string heard(1000, 0);
-    heard.resize(checked(read(client.get(), heard.data(), heard.size()), "read"));
-    return heard;
-  };
   const std::string head = "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-Continue\r\nContent-Length: ";
   const Descriptor client = connect_and_idle();
   EXPECT_EQ(say(client, head + "2\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");

@@ -40,6 +40,12 @@ void Api::handle(const http::Request& request, http::Reply reply) {
   }
 }
 
+bool Api::knows(const http::Request& request) const try {
+  return context_.authorizer.grant(Authorizer::token_hash(request)) != nullptr;
+} catch (const ApiError&) {
+  return false;
+}
+
 void Api::route(const http::Request& request, const http::Reply& reply) {
   static constexpr auto kRoutes = std::to_array<Route>({
       {"POST", "/v1/takes", 1, &Api::post_command},

@@ -17,6 +17,7 @@ class Api final : public http::Handler {
   void open();
 
   void handle(const http::Request& request, http::Reply reply) override;
+  bool knows(const http::Request& request) const override;
   void count_refusal(std::string_view cause) override { context_.count_refusal(cause); }
 
  private:
