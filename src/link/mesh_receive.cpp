@@ -31,6 +31,13 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   PeerRun* run = peer->find_run(header->session);
   if (run != nullptr && run->window.seen(header->counter)) {
     ++counters_.copies;
+    // The one that came first may have been somebody's copy of this one, and have drawn the path away.
+    Address& address = run->ways[path].address;
+    if (address.is_set() && address != from && from == peer->listed_address(path) &&
+        open_packet(run->cipher, *header, packet)) {
+      address = from;
+      peer->health_at = kNever;
+    }
     return;
   }
   const SessionCipher cipher =
@@ -76,12 +83,15 @@ bool Mesh::fresh(MonoTime now, const Stamp& echo) const {
   return echo.session == session_ && echo.time <= now && now - echo.time < kFreshFor;
 }
 
-/// The address is not learnt, since the packet may be a replay.
+/// The packet may be a replay, so its address is not learnt, and the listed one is challenged too.
 void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
   Stamp& last = peer.challenged.at(arrival.path);
   if (last.session == stamp.session && arrival.now - last.time < kChallengeGap) return;
   last = {stamp.session, arrival.now};
-  transmit(arrival.path, arrival.from, encrypt(peer, {arrival.now, stamp, Challenge{}}));
+  const auto packet = encrypt(peer, {arrival.now, stamp, Challenge{}});
+  transmit(arrival.path, arrival.from, packet);
+  if (const Address listed = peer.listed_address(arrival.path); listed != arrival.from)
+    transmit(arrival.path, listed, packet);
 }
 
 void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents) {

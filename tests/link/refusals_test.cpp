@@ -134,6 +134,24 @@ TEST(Refusals, OnlyATimekeeperGivesTheTimeToAVenue) {
   EXPECT_FALSE(rig.node("v1").timebase().locked);
 }
 
+TEST(Refusals, CopiesThatWinEveryRaceFromTheStartDrawNoPathFromAListedAddress) {
+  Rig rig;
+  rig.world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    if (batch.peer.ip_string() == "10.2.1.1") {
+      rig.world.inject({*Address::parse("203.0.113.66:666"),
+                        batch.peer,
+                        {batch.bytes.begin(), batch.bytes.end()},
+                        batch.packet_bytes});
+    }
+    return true;
+  };
+  rig.start(kRouter);
+  rig.start("madrid/desk").active = {id_of(kRouter)};
+  rig.world.run_for(2s);
+  EXPECT_TRUE(rig.link("madrid/desk", kRouter).up);
+  for (const PathHealth& path : rig.link(kRouter, "madrid/desk").paths) EXPECT_NE(path.address.port, 666);
+}
+
 class Replays : public testing::Test, public Rig {
  protected:
   Replays() : recorder(*this, "10.2.1.1") {
