@@ -16,5 +16,4 @@ handed on is not missed if all the last routers answer. All are needed, since on
 
 **Tests.** `PastProduction.IsNotMissedInASearchForAnotherProductionsOutput` and `MovedProduction.ThatEndsIsNotMissedWhileItsLastRoutersAnswer`.
 
-**Still open.** Case 3, and a search of the whole show in case 1. Trusting two routers that have not joined would pass a partial log for whole
-if their disks were new, or if a cut were in a stored schedule and in no log. It was not built.
+Case 3, and a search of the whole show in case 1, needed [seals](bug-two-sound-logs-were-refused.md).

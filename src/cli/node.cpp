@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "desk/api/api_server.h"
+#include "desk/lineup_keeper.h"
 #include "drill/record/instruments.h"
 #include "io/historian.h"
 #include "io/metrics_server.h"
@@ -255,6 +256,7 @@ void run_router(NodeProcess& process) {
   router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);
   Historian historian(*router, process.follows_crash(), process.notes_folder());
   process.run(*router, historian);
+  router->close();
 }
 
 void run_receiver(NodeProcess& process) {
@@ -271,6 +273,7 @@ void run_desk(NodeProcess& process) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
+  const LineupKeeper lineups(process.config().store, desk.lineups());
   Historian historian(desk, process.follows_crash(), process.notes_folder());
   const ApiServer api(desk, historian, process.platform());
   process.run(desk, historian);

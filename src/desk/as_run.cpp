@@ -15,11 +15,12 @@ constexpr std::size_t kLeastPageCuts = 16;
 
 }  // namespace
 
-AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request)
+AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, Lineups past)
     : node_(node),
       query_(request.query),
       partial_(request.partial),
-      began_(node.timebase().locked ? node.timebase().show(now) : kEndOfTime),
+      past_(std::move(past)),
+      began_(node.timebase().locked ? std::optional(node.timebase().show(now)) : std::nullopt),
       result_{.silent = request.silent} {
   for (const auto& [id, config] : node_.show().nodes) {
     if (config.role != Role::kRouter || request.silent.contains(id)) continue;
@@ -62,6 +63,13 @@ std::optional<MonoTime> AsRunFetch::poll(MonoTime now) {
   return due_;
 }
 
+/// A desk that has just started goes by the routers' time. Their answers are later than the request.
+std::vector<std::string> AsRunFetch::doubted(const ClaimsByRouter& claims) const {
+  std::optional<ShowTime> answered;
+  for (const auto& [router, claim] : claims) answered = std::max(answered, claim.made);
+  return doubted_productions(node_.show(), query_, began_.value_or(answered.value_or(kEndOfTime)), claims);
+}
+
 void AsRunFetch::give_up_on_silent_routers(MonoTime now) {
   std::vector<Id> late;
   for (const auto& [router, reader] : readers_) {
@@ -70,7 +78,7 @@ void AsRunFetch::give_up_on_silent_routers(MonoTime now) {
   if (late.empty()) return;
   ClaimsByRouter prompt = claims_;
   for (const Id router : late) prompt.erase(router);
-  const bool are_needed = !doubted_productions(node_.show(), query_, began_, prompt).empty();
+  const bool are_needed = !doubted(prompt).empty();
   for (const Id router : late) {
     const bool may_answer = claims_.contains(router) || node_.link(now, router).up;
     if (!are_needed || !may_answer || now >= readers_.at(router).asked + kGiveUpIfNeeded) give_up_on(router);
@@ -112,14 +120,14 @@ void AsRunFetch::ask(MonoTime now, const Reach& merged_to) {
       reader.next_try = now + kRetry;
       const AsRunQuery page{query_.search, query_.newest_first,
                             reader.reached ? reader.reached : query_.after, reader.page_cuts};
-      node_.send(now, router, Topic::kAsRun, AsRunMessage{reader.asking, page});
+      node_.send(now, router, Topic::kAsRun, AsRunMessage{reader.asking, page, {.past = past_}});
     }
     due_ = std::min(due_, reader.next_try);
   }
 }
 
 AsRunResult AsRunFetch::take_result() {
-  result_.missing = doubted_productions(node_.show(), query_, began_, claims_);
+  result_.missing = doubted(claims_);
   if (!result_.missing.empty() && !partial_) {
     result_.failure = explain_doubts(node_.show(), result_) + ", or one broke off";
     result_.cuts.clear();
@@ -128,8 +136,8 @@ AsRunResult AsRunFetch::take_result() {
   return std::move(result_);
 }
 
-void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request, Done done) {
-  fetches_.push_back({{node_, now, request}, std::move(done)});
+void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request, Lineups past, Done done) {
+  fetches_.push_back({{node_, now, request, std::move(past)}, std::move(done)});
 }
 
 bool AsRunFetches::on_message(MonoTime now, const Message& message) {

@@ -11,7 +11,8 @@ namespace framelock {
 /// is read only as far as the merge has come, so the work follows the length of the answer.
 class AsRunFetch {
  public:
-  AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request);
+  /// It tells each router of the line-ups in `past`.
+  AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, Lineups past);
 
   /// The reply must hold a page.
   void on_page(MonoTime now, Id router, AsRunMessage& reply);
@@ -32,6 +33,7 @@ class AsRunFetch {
   };
 
   bool is_behind(const Reach& one, const Reach& other) const;
+  std::vector<std::string> doubted(const ClaimsByRouter& claims) const;
   void give_up_on_silent_routers(MonoTime now);
   void give_up_on(Id router);
   /// Moves to the result what no router can still add to, and returns how far that is.
@@ -41,9 +43,10 @@ class AsRunFetch {
   Node& node_;
   AsRunQuery query_;
   bool partial_;
-  ShowTime began_;
-  ClaimsByRouter claims_;         ///< Of the routers that have answered, and not fallen silent since.
-  std::map<Id, Reader> readers_;  ///< By router, until it has no more.
+  Lineups past_;
+  std::optional<ShowTime> began_;  ///< If the desk had show time.
+  ClaimsByRouter claims_;          ///< Of the routers that have answered, and not fallen silent since.
+  std::map<Id, Reader> readers_;   ///< By router, until it has no more.
   std::map<AsRunPlace, AsRun> unmerged_;
   AsRunResult result_;
   MonoTime due_ = MonoTime::min();
@@ -56,7 +59,7 @@ class AsRunFetches {
 
   explicit AsRunFetches(Node& node) : node_(node) {}
 
-  void fetch(MonoTime now, const AsRunRequest& request, Done done);
+  void fetch(MonoTime now, const AsRunRequest& request, Lineups past, Done done);
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   MonoTime poll(MonoTime now);

@@ -12,16 +12,23 @@ constexpr Duration kUpToDateWithin = 2s;
 /// What a production's routers say of the cuts from `first` up to `end`.
 struct Testimony {
   int silent = 0;
+  int gone = 0;               ///< From the show file.
   bool has_followed = false;  ///< One of them has followed the schedule, and dropped none of those cuts.
-  bool is_whole = false;      ///< One of them has them all.
+  bool is_whole = false;      ///< One of them has them all, or two between them.
 };
 
 Testimony hear(const Show& show, const Lineup& lineup, ShowTime first, ShowTime end,
                const ClaimsByRouter& answers) {
   Testimony testimony;
+  std::vector<const AsRunSeal*> seals;
   for (const Id router : lineup.second) {
     const AsRunClaims* claims = lookup(answers, router);
-    testimony.silent += claims == nullptr && show.nodes.contains(router) ? 1 : 0;
+    // Release 1.0.0 did not say which routers held a production.
+    if (claims == nullptr && router != Id{})
+      ++(show.nodes.contains(router) ? testimony.silent : testimony.gone);
+    const AsRunSeal* seal = claims != nullptr ? lookup(claims->seals, lineup.first) : nullptr;
+    for (const AsRunSeal* other : seals) testimony.is_whole |= vouch_together(seal, other, end);
+    seals.push_back(seal);
     const AsRunCover* cover = claims != nullptr ? lookup(claims->covers, lineup.first) : nullptr;
     if (cover == nullptr || (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first))
       continue;
@@ -53,7 +60,7 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
     return (search.productions.empty() || search.productions.contains(name)) &&
            (search.outputs.empty() || std::ranges::any_of(search.outputs, is_its));
   };
-  const ShowTime first = query.bounds().first.first;
+  const ShowTime first = std::max(query.bounds().first.first, query.search.from);
   const ShowTime end = std::min(query.bounds().second.first, query.search.times_at(show.rate).second);
   std::vector<std::string> doubted;
   for (const Id id : show.production_order) {
@@ -79,8 +86,11 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
         std::ranges::count(doubted, name) > 0)
       continue;
     // Each cut was on two of its routers, so one may stay off for good.
-    const Testimony routers = hear(show, lineup, first, has_moved ? first : end, answers);
-    if (!routers.is_whole && routers.silent > 1) doubted.push_back(name);
+    const Testimony routers = hear(show, lineup, first, end, answers);
+    // Once it has moved, a router's claims are of the new line-up. One that has ended leaves with its
+    // routers.
+    if (has_moved ? routers.silent + routers.gone > 1 : !routers.is_whole && routers.silent > 1)
+      doubted.push_back(name);
   }
   return doubted;
 }

@@ -69,6 +69,8 @@ struct AsRunResult {
   std::string failure;               ///< Why there are no cuts, if some may have been missing.
 };
 
+class DeskLineups;
+
 /// Only `shared_views` is for any thread. Call the rest on the control thread (Node::post), where each
 /// callback is also called: once, from a later poll or message.
 class Desk final : public Node {
@@ -82,6 +84,7 @@ class Desk final : public Node {
   AirWatch& air();
   SoundWatch& sound();
   DeskPages& pages();
+  DeskLineups& lineups();
 
   /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
   void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);

@@ -55,7 +55,10 @@ void AsRunBackfill::visit(MonoTime now, Peer& peer) {
     peer.is_settled = true;
     return end_visit(now, peer);
   }
-  if (tries_ == kMaxTries) return end_visit(now, peer);
+  if (tries_ == kMaxTries) {
+    peer.has_stalled = true;
+    return end_visit(now, peer);
+  }
   if (!peer.pass) {
     const ShowTime end = std::max(node_.timebase().show(now) - kSettledAfter,
                                   coverage_.wanted_from(*visiting_).value_or(ShowTime()) + 1ns);
@@ -175,8 +178,11 @@ void AsRunBackfill::compare(Peer& peer, const HourSummaries& theirs, const HourS
 void AsRunBackfill::add_status(Status& status) const {
   const auto is_done = [&](Id id) {
     const Peer* peer = lookup(peers_, id);
-    return peer != nullptr && peer->is_settled &&
-           !(id == visiting_ && peer->pass && !peer->pass->lacking.empty());
+    if (peer == nullptr) return false;
+    if (peer->pass && !peer->pass->lacking.empty()) return peer->is_settled && id != visiting_;
+    // One whose log cannot be read is not waited for, if the others have had all to give.
+    return peer->is_settled ||
+           (peer->has_stalled && coverage_.shares_with(id) && coverage_.has_all_that_it_keeps());
   };
   const bool has_all = has_peers_ && coverage_.is_whole() && std::ranges::all_of(coverage_.peers(), is_done);
   status.add("as_run_copying", {}, has_all ? 0 : 1);

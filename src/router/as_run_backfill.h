@@ -40,6 +40,7 @@ class AsRunBackfill {
     MonoTime visited = MonoTime::min();  ///< When the last visit ended.
     Duration rest{};                     ///< From then to the next.
     bool is_settled = false;             ///< It has been compared once, or could not be reached.
+    bool has_stalled = false;            ///< It can be reached, but has let a visit go unanswered.
   };
 
   void choose_peer(MonoTime now);

@@ -20,7 +20,24 @@ AsRunCoverage::AsRunCoverage(Node& node, schedule::Store& store)
       store_(store),
       first_edition_(node.host().random()),
       kept_edition_(edition()),
-      lineups_(decode<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())) {}
+      lineups_(decode<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())),
+      has_run_a_show_(!lineups_.empty()),
+      seals_(node.self().id, store) {
+  for (const auto& [lineup, end] : lineups_) inherit(lineup);
+}
+
+int AsRunCoverage::count_in_show(const Lineup& lineup) const {
+  return static_cast<int>(
+      std::ranges::count_if(lineup.second, [&](Id router) { return node_.show().nodes.contains(router); }));
+}
+
+/// A store that has come from another name, or from an earlier release, is all that is left of routers that
+/// have gone. So renaming a hub raises no doubt.
+void AsRunCoverage::inherit(const Lineup& lineup) {
+  const LineupEnd* end = lookup(lineups_, lineup);
+  if (end != nullptr && !seals_.was_own_disk() && count_in_show(lineup) < 2)
+    note(lineup, {end->last_day, true});
+}
 
 bool AsRunCoverage::is_in(const std::array<Id, 3>& routers) const {
   return std::ranges::count(routers, node_.self().id) > 0;
@@ -33,7 +50,9 @@ const Production* AsRunCoverage::in_show(const std::string& production) const {
 void AsRunCoverage::poll(MonoTime now) {
   if (std::exchange(kept_edition_, edition()) != kept_edition_) {
     for (auto& [production, kept] : kept_) follow(production, kept.cover.until, true);
+    seals_.clear();
   }
+  seals_.poll(now);
   if (!node_.timebase().locked) return;
   const ShowTime time = node_.timebase().show(now);
   if (std::exchange(noted_day_, day_of(time)) != noted_day_ || has_new_lineups_) review(time);
@@ -43,14 +62,21 @@ void AsRunCoverage::review(ShowTime now) {
   const Show& show = node_.show();
   for (const auto& [id, production] : show.productions) {
     const Lineup lineup{production.name, production.routers};
+    const auto known = lineups_.lower_bound({production.name, {}});
+    const bool is_new = known == lineups_.end() || known->first.first != production.name;
+    if (is_new && has_run_a_show_ && is_in(production.routers)) seals_.begin(production.name);
     note(lineup, {day_of(now)});
     // One that is back has more to hand on. Only a later end outranks the old one at the other routers.
     const LineupEnd* end = lookup(lineups_, lineup);
     if (end != nullptr && end->is_handed_on) note(lineup, {end->last_day + 1ns});
     taken_over_from_.erase(lineup);
   }
+  has_run_a_show_ = true;
   std::erase_if(lineups_,
-                [&](const auto& lineup) { return lineup.second.last_day + 24h + show.as_run_life <= now; });
+                [&](const auto& lineup) { return lineup.second.has_expired(now, show.as_run_life); });
+  std::set<std::string> productions;
+  for (const auto& [lineup, end] : lineups_) productions.insert(lineup.first);
+  seals_.keep_only(productions);
   if (std::exchange(has_new_lineups_, false))
     store_.save(lineups_key(), {.snapshot = encode(lineups_)}, [] {});
 
@@ -84,6 +110,17 @@ void AsRunCoverage::note(const HourSummaries& hours) {
   for (const auto& [key, hour] : hours) note({key.second, hour.routers}, {day_of(key.first)});
 }
 
+void AsRunCoverage::find(const HourSummaries& hours) {
+  note(hours);
+  seals_.find(hours);
+  for (const auto& [key, hour] : hours) inherit({key.second, hour.routers});
+}
+
+void AsRunCoverage::seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked) {
+  const AsRunCover& cover = kept_.at(production).cover;
+  seals_.follow(production, progress, are_rows_parked && !cover.dropped, cover.is_whole);
+}
+
 void AsRunCoverage::follow(const std::string& production, ShowTime until, bool has_gap) {
   const auto [at, is_new] = kept_.try_emplace(production);
   Kept& kept = at->second;
@@ -115,6 +152,7 @@ std::set<Id> AsRunCoverage::keepers_of(const std::string& production) const {
 
 void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
   take_over_from(peer);
+  const auto seals = claims().seals;
   for (auto& [production, kept] : kept_) {
     const AsRunCover* their = lookup(theirs.covers, production);
     const std::set<Id> keepers = keepers_of(production);
@@ -124,7 +162,8 @@ void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
     if (their->is_whole && !their->dropped && our.dropped && our.dropped->last < reached) our.dropped.reset();
     if (our.is_whole || reached < kept.since) continue;
     kept.copied_from.insert(peer);
-    our.is_whole = their->is_whole || kept.copied_from == keepers;
+    our.is_whole = their->is_whole || kept.copied_from == keepers ||
+                   vouch_together(lookup(seals, production), lookup(theirs.seals, production), kept.since);
     our.dropped = hull(our.dropped, their->dropped);
   }
 }
@@ -144,6 +183,7 @@ void AsRunCoverage::take_over_from(Id peer) {
 
 AsRunClaims AsRunCoverage::claims() const {
   AsRunClaims claims{edition()};
+  if (kept_edition_ == claims.edition) claims.seals = seals_.claims();
   for (const auto& [production, kept] : kept_)
     (claims.covers[production] = kept.cover).is_whole &= kept_edition_ == claims.edition;
   for (const auto& [lineup, end] : lineups_) {
@@ -154,10 +194,21 @@ AsRunClaims AsRunCoverage::claims() const {
 }
 
 bool AsRunCoverage::is_whole() const {
-  return kept_edition_ == edition() && std::ranges::all_of(node_.show().productions, [&](const auto& each) {
+  const auto awaits_copy = [&](const auto& each) {
+    const Lineup& lineup = each.first;
+    const Production* present = in_show(lineup.first);
+    return present != nullptr && is_in(present->routers) && present->routers != lineup.second &&
+           !each.second.is_handed_on && count_in_show(lineup) > 1;
+  };
+  return kept_edition_ == edition() && std::ranges::none_of(lineups_, awaits_copy) &&
+         std::ranges::all_of(node_.show().productions, [&](const auto& each) {
            const Kept* kept = lookup(kept_, each.second.name);
            return !is_in(each.second.routers) || (kept != nullptr && kept->cover.is_whole);
          });
+}
+
+bool AsRunCoverage::has_all_that_it_keeps() const {
+  return std::ranges::all_of(kept_, [](const auto& kept) { return kept.second.cover.is_whole; });
 }
 
 std::optional<ShowTime> AsRunCoverage::wanted_from(Id peer) const {

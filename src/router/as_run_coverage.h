@@ -1,13 +1,13 @@
 #pragma once
 
 #include "node/node.h"
-#include "schedule/store.h"
+#include "router/as_run_seals.h"
 
 namespace framelock {
 
-/// What a router may claim of its as-run log. It trusts nothing that it finds on its disk, which may be new
-/// or old. A production's log is whole once the router follows the schedule, and has copied all that is
-/// earlier from a router whose log is whole, or else from both of the others.
+/// What a router may claim of its as-run log. Its disk may be new or old, so that alone proves nothing. A
+/// production's log is whole once the router follows the schedule, and has copied all that is earlier: from a
+/// router whose log is whole, from one whose seal vouches with its own, or else from both of the others.
 class AsRunCoverage {
  public:
   AsRunCoverage(Node& node, schedule::Store& store);
@@ -18,17 +18,25 @@ class AsRunCoverage {
   void follow(const std::string& production, ShowTime until, bool has_gap);
   /// There was no room for this row.
   void drop(const AsRun& row);
+  /// Call it after `follow`, when the rows have been added.
+  void seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked);
+  AsRunSeals& seals() { return seals_; }
   /// It has all that the peer had before `end`, when the peer claimed `theirs`.
   void copied(Id peer, ShowTime end, const AsRunClaims& theirs);
-  /// It learns of line-ups from other routers' claims, and from any log.
+  /// It learns of line-ups from desks, from other routers' claims, and from any log.
   void note(const Lineups& lineups);
   void note(const HourSummaries& hours);
+  /// These were on its own disk when it started.
+  void find(const HourSummaries& hours);
 
   /// It changes when the log loses rows that it had.
   std::uint64_t edition() const { return first_edition_ + store_.as_run().days_lost(); }
   AsRunClaims claims() const;
-  /// Whether the logs of all the productions that it now holds are whole.
+  /// Whether the logs of all the productions that it now holds are whole, with all that their earlier
+  /// routers can still hand on.
   bool is_whole() const;
+  /// Whether each log that it keeps is whole, those of past productions included.
+  bool has_all_that_it_keeps() const;
   /// How far a copy from this peer must go to help make one of them whole. Empty if none would.
   std::optional<ShowTime> wanted_from(Id peer) const;
   /// The routers to compare logs with.
@@ -51,6 +59,9 @@ class AsRunCoverage {
   std::set<Id> keepers_of(const std::string& production) const;
   /// Of two ends of one line-up, the later is kept.
   void note(const Lineup& lineup, const LineupEnd& end);
+  /// Its own disk names that line-up.
+  void inherit(const Lineup& lineup);
+  int count_in_show(const Lineup& lineup) const;
   void review(ShowTime now);
   void take_over_from(Id peer);
 
@@ -63,6 +74,8 @@ class AsRunCoverage {
   /// missing while all three of a past one's are off, so they are saved, and passed from router to router.
   Lineups lineups_;
   bool has_new_lineups_ = false;
+  bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.
+  AsRunSeals seals_;
   std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.
   std::optional<ShowTime> noted_day_;               ///< The day for which the show's own are among them.
 };

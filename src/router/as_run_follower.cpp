@@ -61,6 +61,17 @@ bool is_replica(const Scene& scene, Id id, const OutputState& output) {
   return config != nullptr && std::ranges::count(config->replicas, scene.self) > 0;
 }
 
+AsRunProgress progress_in(const schedule::Ledger& ledger, Rate rate) {
+  const FrameNumber committed = ledger.next - 1;
+  FrameNumber last_cut = 0;
+  FrameNumber remembers_from = 0;
+  for (const auto& [id, output] : ledger.state.outputs) {
+    last_cut = std::max(last_cut, cut_in_force(output.cuts, committed)->first);
+    remembers_from = std::max(remembers_from, output.cuts.begin()->first);
+  }
+  return {rate.capture(committed), rate.capture(last_cut), rate.capture(remembers_from)};
+}
+
 }  // namespace
 
 AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
@@ -78,7 +89,7 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
     show_ = scene.show;
     add_first_sights(scene, airing, rows);
   }
-  rows.until = scene.show->rate.capture(committed);
+  rows.progress = progress_in(ledger, scene.show->rate);
   rows.has_gap = logged_ == 0 || std::ranges::any_of(ledger.state.outputs, [&](const auto& output) {
                    return output.second.cuts.begin()->first > logged_;
                  });

@@ -23,8 +23,8 @@ class AsRunFollower {
     /// A notice for each output that this process sees for the first time. It belongs in the log only if the
     /// output's last row there says otherwise.
     std::vector<AsRun> first_sights;
-    std::optional<ShowTime> until;  ///< How far it has now followed, if that is further than before.
-    bool has_gap = false;           ///< The schedule may have forgotten cuts that it never saw.
+    std::optional<AsRunProgress> progress;  ///< If it has followed further than before.
+    bool has_gap = false;                   ///< The schedule may have forgotten cuts that it never saw.
   };
 
   /// What has happened since the last call.

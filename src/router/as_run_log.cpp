@@ -48,9 +48,16 @@ void AsRunLog::on_show() {
   former_show_ = std::exchange(show_, node_.shared_show());
   std::erase_if(followers_, [&](const auto& follower) {
     const Production* production = lookup(show_->productions, follower.first);
-    return production == nullptr || std::ranges::count(production->routers, node_.self().id) == 0;
+    const bool has_left =
+        production == nullptr || std::ranges::count(production->routers, node_.self().id) == 0;
+    if (has_left) coverage_.seals().close(former_show_->name_of(follower.first));
+    return has_left;
   });
   coverage_.on_show();
+}
+
+void AsRunLog::close() {
+  for (const auto& [id, follower] : followers_) coverage_.seals().close(show_->name_of(id));
 }
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
@@ -59,8 +66,10 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);
-  if (rows.until) coverage_.follow(production.name, *rows.until, rows.has_gap);
+  if (is_joined) coverage_.seals().open(production.name);
+  if (rows.progress) coverage_.follow(production.name, rows.progress->until, rows.has_gap);
   for (const AsRun& row : rows.certain) add(row);
+  if (rows.progress) coverage_.seal(production.name, *rows.progress, unsaved_.can_park());
   for (AsRun& notice : rows.first_sights) first_sights_.add(std::move(notice));
 }
 
@@ -83,7 +92,7 @@ void AsRunLog::survey(MonoTime now) {
   summarize(unsurveyed_, [this, until = unsurveyed_](HourSummaries hours) {
     node_.post([this, until, hours = std::move(hours)](MonoTime /*now*/) {
       if (until != unsurveyed_) return;
-      coverage_.note(hours);
+      coverage_.find(hours);
       next_survey_ = hours.empty() ? kNever : MonoTime::min();
       if (!hours.empty()) unsurveyed_ = day_of(hours.begin()->first.first);
     });
@@ -110,12 +119,14 @@ void AsRunLog::expire(MonoTime now) {
                      show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays);
 }
 
-bool AsRunLog::on_message(const Message& message) {
+bool AsRunLog::on_message(MonoTime now, const Message& message) {
   auto body = decode<AsRunMessage>(message.body);
   if (!body || !is_well_formed(*body)) return false;
   coverage_.note(body->claims.past);
   const auto answer = [&] {
-    return [this, asker = message.from, number = body->number, claims = coverage_.claims()](auto found) {
+    AsRunClaims claims = coverage_.claims();
+    if (node_.timebase().locked) claims.made = node_.timebase().show(now);
+    return [this, asker = message.from, number = body->number, claims = std::move(claims)](auto found) {
       reply(asker, {number, std::move(found), claims});
     };
   };

@@ -17,9 +17,11 @@ class AsRunLog {
   /// Adds what has happened since the last call. A member that has yet to join calls it too.
   void follow(MonoTime now, const Production& production, const schedule::Ledger& ledger, bool is_joined);
   /// Takes Topic::kAsRun. False if it makes no sense.
-  bool on_message(const Message& message);
+  bool on_message(MonoTime now, const Message& message);
   /// Call it in each turn, after `follow`.
   MonoTime poll(MonoTime now);
+  /// The router stops in good order, and follows no more.
+  void close();
   void add_status(Status& status) const { backfill_.add_status(status); }
 
  private:

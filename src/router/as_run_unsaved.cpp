@@ -28,6 +28,8 @@ bool UnsavedRows::add(AsRun row) {
   return true;
 }
 
+bool UnsavedRows::can_park() const { return parked_bytes_ < kMaxParkedBytes; }
+
 void UnsavedRows::hold(AsRun row) {
   const AsRunPlace place = row.place();
   const AsRun* held = lookup(rows_, place);
@@ -90,7 +92,7 @@ void UnsavedRows::park() {
   std::vector<const AsRun*> rows;
   for (const AsRunPlace& place : std::exchange(unparked_, {})) rows.push_back(&rows_.at(place));
   // A record that does not fit would fail the schedules' saves with it.
-  if (parked_bytes_ >= kMaxParkedBytes) return;
+  if (!can_park()) return;
   Buffer record = packer_.pack(rows);
   const bool is_first =
       std::exchange(parked_bytes_, parked_bytes_ + record.size() + kRecordOverheadBytes) == 0;

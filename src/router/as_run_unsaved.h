@@ -15,6 +15,8 @@ class UnsavedRows {
 
   /// False if too many are waiting, so that it is dropped.
   bool add(AsRun row);
+  /// Whether all that it holds will have been parked by the end of the next `poll`.
+  bool can_park() const;
   void poll(MonoTime now);
   AsRunPage read(const AsRunQuery& query) const { return read_page(rows_, query); }
   /// As in AsRunDisk.

@@ -96,7 +96,7 @@ void Productions::on_message(MonoTime now, const Message& message) {
           return true;
         });
   } else if (message.topic == Topic::kAsRun) {
-    good = as_run_.on_message(message);
+    good = as_run_.on_message(now, message);
   } else {
     good = pass_on<ViewRequest>(members_, message, [&](ProductionMember& member, const ViewRequest& inquiry) {
       member.on_view_request(now, message.from, inquiry);

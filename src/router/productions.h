@@ -31,6 +31,7 @@ class Productions {
   /// Throws Replaced when the process must exit.
   MonoTime on_poll(MonoTime now);
   void on_status(MonoTime now, Status& status);
+  void close() { as_run_.close(); }
 
   /// By production, as of the last poll. `outputs` is never null.
   const std::map<Id, CutList>& cut_lists() const { return cut_lists_; }

@@ -22,6 +22,8 @@ class Router final : public Node, private CameraOutlook {
 
   Actor& worker(int index) override { return *workers_.workers.at(index); }
   TokenSync& tokens() { return tokens_; }
+  /// Notes on its disk that it has stopped in good order. Its threads must have ended.
+  void close() { productions_.close(); }
   /// Is given what desks ask about operators' pages. Set it before the node runs.
   std::function<void(const Message&)> on_pages = [](const Message& /*message*/) {};
 

@@ -102,10 +102,22 @@ void HourSummary::count(const AsRun& entry, int sign) {
   routers = entry.production.routers;
 }
 
+/// The third router cannot cut alone. Neither of these can have come back unknown to the other, since a start
+/// needs all three, so equal rosters show that neither disk has been put back to an earlier stop.
+bool vouch_together(const AsRunSeal* one, const AsRunSeal* other, ShowTime end) {
+  if (one == nullptr || other == nullptr) return false;
+  const bool have_ended_alike =
+      one->closed_under && one->closed_under == other->closed_under && one->last_cut == other->last_cut;
+  return have_ended_alike || std::min(one->until, other->until) >= end;
+}
+
+bool is_well_formed(const Lineups& lineups) {
+  return std::ranges::all_of(lineups, [](const auto& lineup) { return is_in_log(lineup.second.last_day); });
+}
+
 bool is_well_formed(const AsRunMessage& message) {
   return std::visit([](const auto& what) { return is_sound(what); }, message.what) &&
-         std::ranges::all_of(message.claims.past,
-                             [](const auto& lineup) { return is_in_log(lineup.second.last_day); });
+         is_well_formed(message.claims.past) && is_in_log(message.claims.made.value_or(ShowTime()));
 }
 
 }  // namespace framelock

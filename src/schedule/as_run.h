@@ -6,6 +6,7 @@
 #include <span>
 
 #include "schedule/command.h"
+#include "schedule/roster.h"
 
 namespace framelock {
 
@@ -166,6 +167,25 @@ struct AsRunCover {
   std::optional<TimeSpan> dropped;  ///< Of cuts for which there was no room.
 };
 
+/// How far a router has followed one production's schedule.
+struct AsRunProgress {
+  ShowTime until;
+  ShowTime last_cut;        ///< Zero if there has been none.
+  ShowTime remembers_from;  ///< The schedule still has every cut from then on.
+};
+
+/// What a router's disk says of its log of one production. Unlike a cover it outlasts a restart. But a disk
+/// may have been put back, or have lost files, so it takes two routers' seals to vouch for anything.
+struct AsRunSeal {
+  ShowTime until;  ///< It has every cut up to then.
+  ShowTime last_cut;
+  /// The roster under which it left the schedule in good order, if it has not taken part since.
+  std::optional<schedule::Roster> closed_under;
+};
+
+/// Whether two of a production's routers have every cut up to `end` between them. Either may be null.
+bool vouch_together(const AsRunSeal* one, const AsRunSeal* other, ShowTime end);
+
 /// A production's name, and its routers.
 using Lineup = std::pair<std::string, std::array<Id, 3>>;
 
@@ -174,6 +194,7 @@ struct LineupEnd {
   bool is_handed_on =
       false;  ///< The production has moved, and one of its present routers has copied this log.
 
+  bool has_expired(ShowTime now, Duration life) const { return last_day + 24h + life <= now; }
   auto operator<=>(const LineupEnd&) const = default;
 };
 
@@ -184,17 +205,20 @@ struct AsRunClaims {
   std::uint64_t edition = 0;                 ///< It changes when the router starts, or loses rows.
   std::map<std::string, AsRunCover> covers;  ///< By production. It has none of one that it has yet to join.
   Lineups past;  ///< Those that the show no longer has, whichever routers held them.
+  std::map<std::string, AsRunSeal> seals;  ///< By production.
+  std::optional<ShowTime> made;            ///< When, if the router has show time.
 };
 
 /// Topic::kAsRun.
 struct AsRunMessage {
   std::uint64_t number = 0;  ///< A reply has its query's.
   std::variant<AsRunQuery, AsRunPage, SummaryQuery, HourSummaries> what;
-  AsRunClaims claims;  ///< Of a reply, and of a router's first question.
+  AsRunClaims claims;  ///< Of a reply, and of a router's first question. A desk gives only `past`.
 };
 
 /// Whether its times, rates and lists are within their limits.
 bool is_well_formed(const AsRunMessage& message);
+bool is_well_formed(const Lineups& lineups);
 
 /// What becomes of the days that release 1.0.0 stored. It deleted nothing for its age.
 enum class Inherited : std::uint8_t { kStays, kExpires };

@@ -1,5 +1,6 @@
 // An answer from the as-run log has every cut, or says that it may not.
 #include "as_run_rig.h"
+#include "desk/lineups.h"
 #include "router/as_run_parking.h"
 
 namespace framelock::sim {
@@ -37,6 +38,137 @@ TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchFo
   start(studio, "a/r3", studio.show);
   studio.world.run_for(3s);
   expect_whole(studio, 3, {{.operators = {"anna"}}});
+}
+
+void stop_in_order(Studio& studio, std::span<const std::string> routers) {
+  for (const std::string& router : routers) {
+    Machine& machine = studio.cluster.machine(id_of(router));
+    dynamic_cast<Router&>(*machine.node()).close();
+    // Its store writes what is waiting, and has nobody left to tell.
+    machine.pause();
+    studio.world.run_for(50ms);
+    kill(studio, router);
+  }
+}
+
+/// Three cuts have been made, and all three routers have said that their logs are whole.
+class SealedLog : public testing::Test {
+ protected:
+  SealedLog() {
+    studio.world.run_for(5s);
+    cut(studio, 3);
+    studio.world.run_for(7s);
+  }
+  void start_all() {
+    for (const std::string& router : kRouters) start(studio, router, studio.show);
+    studio.world.run_for(10s);
+  }
+  void start_two() {
+    for (const std::string& router : two) start(studio, router, studio.show);
+    studio.world.run_for(10s);
+  }
+
+  Studio studio;
+  const std::span<const std::string> two = std::span(kRouters).first(2);
+  const AsRunQuery annas{{.operators = {"anna"}}};
+};
+
+TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
+  for (int night = 0; night < 2; ++night) {
+    stop_in_order(studio, kRouters);
+    start_two();
+    expect_whole(studio, 3, annas);
+    stop_in_order(studio, two);
+    start_two();
+    expect_whole(studio, 3, annas);
+    start(studio, "a/r3", studio.show);
+    studio.world.run_for(10s);
+  }
+}
+
+TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
+  stop_in_order(studio, kRouters);
+  start_all();
+  cut(studio, 1);
+  const ShowTime last = fetch(studio, annas).cuts.at(3).time;
+  studio.world.run_for(3s);
+  for (const std::string& router : kRouters) kill(studio, router);
+  start_two();
+  expect_whole(studio, 3, {{.until = last, .operators = {"anna"}}});
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
+  stop_in_order(studio, two.first(1));
+  cut(studio, 1);
+  stop_in_order(studio, std::span(kRouters).last(2));
+  start_two();
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
+  stop_in_order(studio, two.last(1));
+  const auto copy = disk_of(studio, "a/r2").contents;
+  start(studio, "a/r2", studio.show);
+  studio.world.run_for(10s);
+  stop_in_order(studio, two.first(1));
+  cut(studio, 1);
+  stop_in_order(studio, std::span(kRouters).last(2));
+  disk_of(studio, "a/r2").contents = copy;
+  start_two();
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
+  stop_in_order(studio, kRouters);
+  for (const std::string& router : two) log_of(studio, router).clear();
+  start_two();
+  expect_doubted(studio);
+  disk_of(studio, "a/r3").holds_up_reads = true;
+  start(studio, "a/r3", studio.show);
+  studio.world.run_for(20s);
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, TwoNewDisksDoNotVouch) {
+  stop_in_order(studio, kRouters);
+  for (const std::string& router : two) disk_of(studio, router).contents = {};
+  for (int starts = 0; starts < 2; ++starts) {
+    start_two();
+    expect_doubted(studio);
+    stop_in_order(studio, two);
+  }
+}
+
+TEST_F(SealedLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
+  for (const std::string& router : kRouters) kill(studio, router);
+  disk_of(studio, "a/r3").holds_up_reads = true;
+  start_all();
+  cut(studio, 1);
+  studio.world.run_for(10s);
+  const ShowTime began = studio.world.now();
+  expect_whole(studio, 4, annas);
+  EXPECT_LT(studio.world.now() - began, 2s);
+  for (const std::string& router : two) EXPECT_EQ(metric(studio, router, "as_run_copying"), 0) << router;
+}
+
+TEST_F(SealedLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
+  kill(studio, "a/r3");
+  const Studio larger("", R"(, { name = "late", outputs = 1 })");
+  for (const auto& [id, config] : studio.show->nodes) {
+    if (Node* node = studio.cluster.machine(id).node()) node->reload(larger.show);
+  }
+  studio.world.run_for(3s);
+  expect_whole(studio, 3, annas);
+}
+
+TEST_F(SealedLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
+  kill(studio, "a/r3");
+  Machine& desk = studio.cluster.machine(id_of("b/desk"));
+  desk.kill();
+  desk.start<Desk>(studio.show);
+  ASSERT_FALSE(desk.node()->timebase().locked);
+  expect_whole(studio, 3, annas);
 }
 
 TEST(AsRunDoubts, ARouterThatWasDownDoesNotAnswerForTheOthers) {
@@ -266,6 +398,72 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   restart_on(moved);
   restart_on(moved, false);
   EXPECT_THAT(missing(), IsEmpty());
+}
+
+/// The production moves to a/r4 to a/r6, which have never run before.
+class MoveToNewMachines : public testing::Test {
+ protected:
+  MoveToNewMachines() {
+    cut(studio, 1);
+    studio.world.run_for(7s);
+    for (const Id router : studio.show->sites.at(id_of("a")).routers)
+      kill(studio, studio.show->name_of(router));
+    for (const std::string& router : new_routers) disk_of(studio, router).contents = {};
+  }
+  ShowPtr moved(bool lists_old_routers) const {
+    Show show = *parse_show(std::string(text).insert(text.find('\n', text.rfind("[[production]]")),
+                                                     R"(
+        routers = ["a/r4", "a/r5", "a/r6"])"));
+    for (const std::string& router : kRouters) {
+      if (lists_old_routers) break;
+      show.nodes.erase(id_of(router));
+      std::erase(show.sites.at(id_of("a")).routers, id_of(router));
+    }
+    return std::make_shared<const Show>(std::move(show));
+  }
+  /// Only the desk in its own hub has seen it on air.
+  void start_on(const ShowPtr& show) {
+    for (const std::string& router : new_routers) start(studio, router, show);
+    for (const std::string hub : {"a", "b"}) {
+      const Lineups seen = *studio.desk(hub).lineups().seen().get();
+      Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
+      desk.kill();
+      desk.start<Desk>(show).lineups().learn(seen);
+    }
+    studio.world.run_for(20s);
+  }
+
+  Studio studio{"", "", 0.1, 0, "", "", 6};
+  const std::string text = studio.staging.show_text(studio.staging.opening());
+  const std::array<std::string, 3> new_routers{"a/r4", "a/r5", "a/r6"};
+  const AsRunQuery annas{{.operators = {"anna"}}};
+};
+
+TEST_F(MoveToNewMachines, TheLogIsMissedUntilTheOldRoutersAreBack) {
+  start_on(moved(true));
+  expect_doubted(studio);
+  EXPECT_EQ(metric(studio, "a/r4", "as_run_copying"), 1);
+  for (const std::string& router : kRouters) start(studio, router, moved(true));
+  studio.world.run_for(70s);
+  for (const std::string& router : new_routers) EXPECT_EQ(metric(studio, router, "as_run_copying"), 0);
+  for (const Id router : studio.show->sites.at(id_of("a")).routers)
+    kill(studio, studio.show->name_of(router));
+  start_on(moved(false));
+  expect_whole(studio, 1, annas);
+}
+
+TEST_F(MoveToNewMachines, TheLogIsMissedIfTheOldRoutersHaveLeftTheShowFile) {
+  start_on(moved(false));
+  expect_doubted(studio);
+  EXPECT_EQ(metric(studio, "a/r4", "as_run_copying"), 0) << "there is nobody to wait for";
+  expect_whole(studio, 0, {{.from = day_of(studio.world.now()) + kDay}});
+}
+
+TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {
+  for (std::size_t place = 0; place < kRouters.size(); ++place)
+    disk_of(studio, new_routers.at(place)).contents = disk_of(studio, kRouters.at(place)).contents;
+  start_on(moved(false));
+  expect_whole(studio, 1, annas);
 }
 
 TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {
