@@ -87,9 +87,9 @@ void AsRunCoverage::review(ShowTime now) {
   });
   for (const auto& [lineup, end] : lineups_) {
     if (in_show(lineup.first) != nullptr || !is_in(lineup.second)) continue;
-    // One that it had stopped following before the end may have gone on without it.
+    // The other two may go on without it, until one of them has the new show file too.
     const Kept* kept = lookup(kept_, lineup.first);
-    if (kept == nullptr || kept->cover.until < now - kMaxDelay - kHistory) follow(lineup.first, now, true);
+    if (kept == nullptr || kept->cover.until != kEndOfTime) follow(lineup.first, now, true);
     kept_.at(lineup.first).cover.until = kEndOfTime;
   }
 }
@@ -160,10 +160,13 @@ void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
     const ShowTime reached = std::min(end, their->until);
     AsRunCover& our = kept.cover;
     if (their->is_whole && !their->dropped && our.dropped && our.dropped->last < reached) our.dropped.reset();
-    if (our.is_whole || reached < kept.since) continue;
+    const AsRunSeal* their_seal = lookup(theirs.seals, production);
+    const bool has_their_last =
+        their->until == kEndOfTime && (their_seal == nullptr || their_seal->last_cut < end);
+    if (our.is_whole || reached < kept.since || (our.until == kEndOfTime && !has_their_last)) continue;
     kept.copied_from.insert(peer);
     our.is_whole = their->is_whole || kept.copied_from == keepers ||
-                   vouch_together(lookup(seals, production), lookup(theirs.seals, production), kept.since);
+                   vouch_together(lookup(seals, production), their_seal, kept.since);
     our.dropped = hull(our.dropped, their->dropped);
   }
 }
@@ -176,7 +179,7 @@ void AsRunCoverage::take_over_from(Id peer) {
         std::ranges::count(lineup.second, peer) == 0)
       continue;
     std::set<Id>& routers = taken_over_from_[lineup];
-    routers.insert(peer);
+    has_taken_over_ |= routers.insert(peer).second;
     if (routers.size() > 1) note(lineup, {end.last_day, true});
   }
 }

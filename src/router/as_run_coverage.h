@@ -23,6 +23,8 @@ class AsRunCoverage {
   AsRunSeals& seals() { return seals_; }
   /// It has all that the peer had before `end`, when the peer claimed `theirs`.
   void copied(Id peer, ShowTime end, const AsRunClaims& theirs);
+  /// Whether it has copied from another of a moved production's old routers since the last call.
+  bool take_has_taken_over() { return std::exchange(has_taken_over_, false); }
   /// It learns of line-ups from desks, from other routers' claims, and from any log.
   void note(const Lineups& lineups);
   void note(const HourSummaries& hours);
@@ -74,6 +76,7 @@ class AsRunCoverage {
   /// missing while all three of a past one's are off, so they are saved, and passed from router to router.
   Lineups lineups_;
   bool has_new_lineups_ = false;
+  bool has_taken_over_ = false;
   bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.
   AsRunSeals seals_;
   std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.

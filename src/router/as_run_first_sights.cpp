@@ -24,6 +24,10 @@ FirstSights::FirstSights(Node& node, schedule::Store& store, Read read, Log log)
       without_rows_(decode<Carried>(store.load(sights_key()).snapshot).value_or(Carried())),
       saved_(without_rows_) {}
 
+void FirstSights::look_again() {
+  for (auto& [output, notice] : std::exchange(judged_, {})) add(std::move(notice));
+}
+
 void FirstSights::poll(MonoTime now) {
   if (notices_.empty() || now < next_lookup_) return;
   next_lookup_ = now + kLookUpAgainAfter;
@@ -46,6 +50,8 @@ void FirstSights::judge(const AsRun& notice, const std::vector<AsRun>& last_row)
                                      ? without_rows_.try_emplace(notice.output.id, sources).first->second
                                      : sources_of(last_row.front());
   if (before != sources) log_(notice);
+  std::erase_if(judged_, [&](const auto& each) { return !node_.show().outputs.contains(each.first); });
+  judged_[notice.output.id] = notice;
   if (before != sources || !last_row.empty()) without_rows_.erase(notice.output.id);
 }
 

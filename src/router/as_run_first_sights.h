@@ -18,6 +18,8 @@ class FirstSights {
   FirstSights(Node& node, schedule::Store& store, Read read, Log log);
 
   void add(AsRun notice) { notices_.push_back(std::move(notice)); }
+  /// The log has gained earlier rows, so each output's last sight is judged again.
+  void look_again();
   void poll(MonoTime now);
 
  private:
@@ -29,7 +31,8 @@ class FirstSights {
   schedule::Store& store_;
   Read read_;
   Log log_;
-  std::deque<AsRun> notices_;  ///< They are looked up one at a time, since a busy disk drops reads.
+  std::deque<AsRun> notices_;   ///< They are looked up one at a time, since a busy disk drops reads.
+  std::map<Id, AsRun> judged_;  ///< By output.
   MonoTime next_lookup_ = MonoTime::min();
   Carried without_rows_;
   Carried saved_;  ///< The same, as on disk.

@@ -78,6 +78,7 @@ void AsRunLog::add(const AsRun& row) {
 }
 
 MonoTime AsRunLog::poll(MonoTime now) {
+  if (coverage_.take_has_taken_over()) first_sights_.look_again();
   first_sights_.poll(now);
   unsaved_.poll(now);
   survey(now);

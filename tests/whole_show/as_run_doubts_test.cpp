@@ -294,6 +294,27 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   expect_whole(studio, 0, {{.productions = {"home"}}});
 }
 
+TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
+  studio.world.run_for(5s);
+  studio.cluster.machine(early.routers[0]).node()->reload(without);
+  studio.desk("b").reload(without);
+  studio.world.run_for(8s);
+  ASSERT_EQ(studio
+                .submit({.operator_name = "anna",
+                         .sender = "anna",
+                         .production = early.id,
+                         .action = Take{{{id_of("early/out1"), {id_of("v1/cam3")}}}}})
+                .result,
+            Result::kAck);
+  for (const Id router : std::span(early.routers).last(2)) studio.cluster.disk(router).holds_up_reads = true;
+  expect_doubted(studio, "early");
+  for (const Id router : early.routers) studio.cluster.disk(router).holds_up_reads = false;
+  reload(studio, without);
+  studio.world.run_for(10s);
+  for (const Id router : std::span(early.routers).last(2)) kill(studio, without->name_of(router));
+  expect_whole(studio, 2);
+}
+
 TEST_F(PastProduction, IsCopiedToNewDisksOfRoutersThatNoLongerHoldAny) {
   reload(studio, without);
   for (const Id router : early.routers) {
@@ -404,7 +425,7 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
 class MoveToNewMachines : public testing::Test {
  protected:
   MoveToNewMachines() {
-    cut(studio, 1);
+    studio.press(Take{to(3)});
     studio.world.run_for(7s);
     for (const Id router : studio.show->sites.at(id_of("a")).routers)
       kill(studio, studio.show->name_of(router));
@@ -450,6 +471,15 @@ TEST_F(MoveToNewMachines, TheLogIsMissedUntilTheOldRoutersAreBack) {
     kill(studio, studio.show->name_of(router));
   start_on(moved(false));
   expect_whole(studio, 1, annas);
+}
+
+TEST_F(MoveToNewMachines, TheLastRowNamesTheAirOnceTheOldLogHasBeenCopied) {
+  start_on(moved(true));
+  for (const std::string& router : kRouters) start(studio, router, moved(true));
+  studio.world.run_for(70s);
+  const std::vector<AsRun> log = fetch(studio, {}).cuts;
+  ASSERT_THAT(log, SizeIs(2));
+  EXPECT_THAT(log.back().sources, ElementsAre(name_of_the_day("v1/cam1")));
 }
 
 TEST_F(MoveToNewMachines, TheLogIsMissedIfTheOldRoutersHaveLeftTheShowFile) {
