@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/store_file.h"
+#include "schedule/ledger.h"
 #include "show/private_file.h"
 #include "show/running_show.h"
 #include "show/setting.h"
@@ -60,19 +61,28 @@ std::optional<std::map<Id, schedule::Stored>> contents_of(const fs::path& store,
   return contents;
 }
 
-/// The show's productions that may have run while one of these stores was in use.
-std::set<Id> productions_known(const std::vector<fs::path>& stores, const Show& show,
-                               const fs::path& scratch) {
+/// How far a schedule has come. Routers save at different ticks, so only starts and commands count.
+using Progress = std::pair<schedule::Generation, std::uint64_t>;
+
+Progress progress_of(const schedule::Stored& stored) {
+  const auto ledger = schedule::Ledger::restore(stored);
+  return ledger ? Progress{ledger->generation, ledger->state.commands} : Progress{};
+}
+
+/// The show's productions that may have run while one of these stores was in use, and how far they came.
+std::map<Id, Progress> productions_known(const std::vector<fs::path>& stores, const Show& show,
+                                         const fs::path& scratch) {
   // It may be any of them, under an old name or the key of an older format.
   const auto is_stray = [&](const auto& entry) {
     return !show.productions.contains(entry.first) && entry.second.custody == schedule::Custody::kKept &&
            entry.second.roster != schedule::Roster{};
   };
-  std::set<Id> known;
+  std::map<Id, Progress> known;
   for (const fs::path& store : stores) {
     const auto contents = contents_of(store, scratch);
     for (const auto& [id, production] : show.productions) {
-      if (!contents || contents->contains(id) || std::ranges::any_of(*contents, is_stray)) known.insert(id);
+      if (!contents || std::ranges::any_of(*contents, is_stray)) known.try_emplace(id);
+      if (contents && contents->contains(id)) known[id] = std::max(known[id], progress_of(contents->at(id)));
     }
   }
   return known;
@@ -88,9 +98,10 @@ void note_store_moves(const fs::path& show_file, const Show& show, const NodeCon
   const fs::path left = fs::path(in_use).replace_extension(kLeft);
   const std::vector<fs::path> others = leave_stores(notes, show);
   if (fs::exists(in_use)) return;
-  for (const Id id : productions_known(others, show, router.store / "left-store.tmp")) {
-    // A store that has been copied to a new place is as good as it was.
-    if (fs::exists(left) || store.load(id).snapshot.empty())
+  for (const auto& [id, furthest] : productions_known(others, show, router.store / "left-store.tmp")) {
+    // A copy in a new place is as good as the store, unless that has run on since.
+    const schedule::Stored stored = store.load(id);
+    if (fs::exists(left) || stored.snapshot.empty() || progress_of(stored) < furthest)
       store.set_custody(id, schedule::Custody::kElsewhere);
   }
   // Only once the marks are on disk.

@@ -6,6 +6,7 @@
 #include "router/custodian.h"
 #include "schedule/ledger.h"
 #include "support/scratch.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
@@ -56,6 +57,34 @@ TEST_F(Moves, AStoreThatIsCopiedOrEmptiedByHandNeedsNoOrder) {
   store.reset();
   std::filesystem::remove_all(scratch / "new");
   EXPECT_EQ(start("new"), Custody::kKept);
+}
+
+TEST_F(Moves, ACopyIsNoLongerGoodOnceItsStoreHasHadATakeOrAStart) {
+  Ledger ledger;
+  const auto save = [&] { store->save(kProduction, {.snapshot = encode(ledger)}, [] {}); };
+  const auto copy = [&](const char* from, const char* to) {
+    store.reset();
+    std::filesystem::copy(scratch / from, scratch / to, std::filesystem::copy_options::recursive);
+    start(from);
+  };
+  start("first");
+  ledger.begin({{{1, 1, 0}}}, 100);
+  save();
+  copy("first", "second");
+  ledger.next += 50;
+  save();
+  EXPECT_EQ(start("second"), Custody::kKept) << "it lacks only empty ticks";
+
+  copy("second", "third");
+  ++ledger.state.commands;
+  save();
+  EXPECT_EQ(start("third"), Custody::kElsewhere);
+
+  save();
+  copy("third", "fourth");
+  ledger.begin({{{2, 1, 0}}}, 200);
+  save();
+  EXPECT_EQ(start("fourth"), Custody::kElsewhere);
 }
 
 TEST_F(Moves, AStoreThatWasLeftSaysNothingOfAProductionThatItNeverKnew) {
