@@ -43,6 +43,11 @@ bool gives_time(const NodeConfig& from, const NodeConfig& to) {
   return from.timekeeper || (to.timekeeper && from.key() == kRootKey);
 }
 
+/// Of two middles, all pick the earlier.
+Opinion middle_of(const std::vector<Opinion>& hosts) {
+  return median(hosts, std::ranges::min(hosts, {}, &Opinion::offset));
+}
+
 /// Indexed by Path.
 std::vector<Duration> stated_round_trips(const Show& show, const NodeConfig& one, const NodeConfig& other) {
   std::vector<Duration> round_trips(kMaxPaths + 1);
@@ -76,7 +81,7 @@ std::map<Id, Duration> Clock::probing(MonoTime now) const {
   const auto next_api = [&](Id id) { return show_->nodes.at(id).site == self().site && heard(id); };
   const bool served = !self().timekeeper && std::ranges::any_of(other_timekeepers_, next_api);
   std::map<Id, Duration> paces;
-  for (const Id id : timebase_.locked ? other_timekeepers_ : first_sources_) {
+  for (const Id id : is_settled() ? other_timekeepers_ : first_sources_) {
     Duration& pace = paces[id] = kSettledProbing;
     if (!(served ? next_api(id) : heard(id))) continue;
     const PeerClock& clock = sources_.at(id).clock;
@@ -106,12 +111,12 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
     const Duration way = timebase_.show(exchange.received) - report.on_air->time;
     confirmed_ |= way > -kGrossError && way < exchange.round_trip() + kGrossError;
   }
-  if (timebase_.locked && !peer.timekeeper) return;
+  if (is_settled() && !peer.timekeeper) return;
   Source* source = lookup(sources_, peer.id);
   if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
     Source fresh{session, PeerClock(exchange, stated_round_trips(*show_, self(), peer)), report,
                  exchange.peer_sent};
-    if (timebase_.locked && confirmed_ && source != nullptr) {
+    if (is_settled() && source != nullptr) {
       // It has restarted, perhaps while a queue hides the offset. Once on air, it should keep this node's
       // time.
       if (!report.on_air) return;
@@ -182,13 +187,19 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
   for (const auto& [id, source] : sources_) {
     if (now - source.heard > kSourceLife) continue;
     found.slow_paths |= source.clock.leeway() > kFitToLock;
-    const auto add = [&, peer = id](const OnAir& said, std::vector<Opinion>& opinions, bool& to_come) {
-      const auto heeded = opinion(now, peer, said);
+    const auto add = [&, from = id](const OnAir& said, std::vector<Opinion>& opinions, bool& to_come) {
+      const auto heeded = opinion(now, from, said);
       if (heeded) opinions.push_back(*heeded);
       to_come |= !heeded;
     };
-    const bool timekeeper = show_->nodes.at(id).timekeeper;
+    const NodeConfig& peer = show_->nodes.at(id);
+    const bool timekeeper = peer.timekeeper;
     if (timekeeper) add({.time = source.report.host}, found.hosts, found.hosts_to_come);
+    found.hears_another_hub |= timekeeper && peer.site != self().site;
+    if (!timekeeper && !is_settled() && peer.role == Role::kRouter && peer.site == self().site) {
+      if (const auto heeded = opinion(now, id, {.time = source.report.host}))
+        found.neighbours.push_back(*heeded);
+    }
     if (const auto& on_air = source.report.on_air)
       add(*on_air, timekeeper ? found.timekeepers : found.others, found.time_to_come);
   }
@@ -202,6 +213,29 @@ std::optional<bool> Clock::do_most_hosts_agree(const Survey& survey, const Opini
   return std::ranges::any_of(camp, [&](const Opinion& host) { return agree(host, time); });
 }
 
+/// While too few timekeepers agree to settle it, a guess yields to most of the hosts that a timekeeper hears,
+/// if they outvote another. A hub that is alone counts all its routers, since no schedule starts without
+/// three.
+std::optional<Opinion> Clock::better_guess(const Survey& survey) const {
+  if (!self().timekeeper || do_most_hosts_agree(survey, {}).has_value()) return std::nullopt;
+  std::vector<Opinion> hosts = survey.hosts;
+  if (!survey.hears_another_hub)
+    hosts.insert(hosts.end(), survey.neighbours.begin(), survey.neighbours.end());
+  const std::vector<Opinion> camp = largest_camp(hosts);
+  if (camp.size() == hosts.size() || 2 * camp.size() <= hosts.size()) return std::nullopt;
+  return middle_of(camp);
+}
+
+/// A router whose host is against a guess stays off it for a while, in case the timekeeper thinks again.
+bool Clock::waits_to_be_heard(MonoTime now, const Survey& survey, const Opinion& guess) const {
+  if (self().role != Role::kRouter || agree(survey.own_host, guess)) return false;
+  MonoTime heard_since = now;
+  for (const auto& [id, source] : sources_) {
+    if (now - source.heard <= kSourceLife) heard_since = std::min(heard_since, source.heard_since);
+  }
+  return now - heard_since < kWaitWithFew;
+}
+
 /// A time that is only a guess is joined once the hosts have had their say. If they are against it, its nodes
 /// are given time to let go, so that no schedule starts on two times.
 std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& survey) const {
@@ -209,7 +243,9 @@ std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& sur
   std::optional<Target> joined;
   if (!on_air.empty()) joined = Target{blend(largest_camp(on_air)), Reference::kTimekeepers};
   const std::optional<bool> is_right = joined ? do_most_hosts_agree(survey, joined->time) : std::nullopt;
-  if (joined && (joined->time.confirmed || is_right.value_or(!self().timekeeper))) return joined;
+  if (joined && (joined->time.confirmed || is_right == true)) return joined;
+  if (joined && !self().timekeeper && !is_right && !waits_to_be_heard(now, survey, joined->time))
+    return joined;
   if (!self().timekeeper || survey.time_to_come) return std::nullopt;
 
   const std::size_t timekeepers = other_timekeepers_.size() + 1;
@@ -217,12 +253,11 @@ std::optional<Clock::Target> Clock::first_target(MonoTime now, const Survey& sur
   if (survey.hosts_to_come && !most_agree) return std::nullopt;
   Duration patience = most_agree ? kWaitWithMost : kWaitWithFew;
   if (survey.hosts.size() == timekeepers) patience = kWaitWithAll;
-  const bool is_overruled = is_right.has_value();
+  const std::optional<Opinion> better = better_guess(survey);
+  const bool is_overruled = is_right.has_value() || (joined && better && !agree(*better, joined->time));
   if (now - *changed_at_ < (is_overruled ? kWaitWithFew : patience)) return std::nullopt;
   if (joined && !is_overruled) return joined;
-  // Of two middles, all pick the earlier.
-  return Target{median(survey.hosts, std::ranges::min(survey.hosts, {}, &Opinion::offset)),
-                Reference::kHosts};
+  return Target{better.value_or(middle_of(survey.hosts)), Reference::kHosts};
 }
 
 /// Timekeepers follow only their seniors, since a ring of followers drifts off when the hosts cannot agree.
@@ -275,7 +310,8 @@ void Clock::update(MonoTime now, ShowTime host) {
   const Survey found = survey(now, host);
   if (timebase_.locked && !confirmed_) {
     const std::optional<bool> is_right = do_most_hosts_agree(found, {});
-    if (is_right == false) return let_go(now);
+    const std::optional<Opinion> better = better_guess(found);
+    if (is_right == false || (better && !agree(*better, {}))) return let_go(now);
     confirmed_ = is_right.has_value();
   }
   const auto target =

@@ -67,9 +67,11 @@ class Clock {
     std::vector<Opinion> timekeepers;  ///< Those on air.
     std::vector<Opinion> others;       ///< Other nodes on air, heeded only by a timekeeper that is starting.
     std::vector<Opinion> hosts;        ///< The timekeepers' host clocks, this node's included.
+    std::vector<Opinion> neighbours;   ///< The host clocks of its hub's other routers, until it is confirmed.
     Opinion own_host;
     bool time_to_come = false;   ///< A node on air has been heard, but not yet measured well.
     bool hosts_to_come = false;  ///< The same, of any timekeeper.
+    bool hears_another_hub = false;
     bool slow_paths = false;
   };
   struct Target {
@@ -79,11 +81,14 @@ class Clock {
   };
 
   const NodeConfig& self() const { return show_->nodes.at(self_); }
+  bool is_settled() const { return timebase_.locked && confirmed_; }
   double offset_of(MonoTime now, const Source& source, ShowTime said, double skew) const;
   void blame_queues(MonoTime now);
   std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
   std::optional<bool> do_most_hosts_agree(const Survey& survey, const Opinion& time) const;
+  std::optional<Opinion> better_guess(const Survey& survey) const;
+  bool waits_to_be_heard(MonoTime now, const Survey& survey, const Opinion& guess) const;
   std::optional<Target> first_target(MonoTime now, const Survey& survey) const;
   std::optional<Target> next_target(const Survey& survey) const;
   std::optional<Target> heed_own_host(MonoTime now, const Survey& survey, std::optional<Target> probed);

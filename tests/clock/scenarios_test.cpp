@@ -243,6 +243,38 @@ TEST(Clock, ATimekeeperThatStartsFirstOnAWrongClockIsOverruledBeforeAllHaveLocke
   }
 }
 
+TEST(Clock, OneWrongHostOfThreeRoutersThatStartAloneIsOverruledBeforeAllHaveLocked) {
+  // One, two and three of them are timekeepers.
+  for (const auto& routers : {std::array{"oslo/r1", "oslo/r2", "oslo/r3"},
+                              {"london/r1", "london/r2", "london/r3"},
+                              {"london/r1", "london/r3", "london/r2"},
+                              {"oslo/r1", "london/r1", "london/r2"}}) {
+    for (const Duration error : {-3600'000ms, 300ms}) {
+      for (const auto& waits : {std::array{0s, 0s}, {5s, 0s}, {5s, 8s}}) {
+        SCOPED_TRACE(fmt::format("{} is {} ms out, and {} comes after {} and {} s", routers[0], to_ms(error),
+                                 routers[2], waits[0].count(), waits[1].count()));
+        ClockRig rig;
+        rig.machine(routers[0]).step_clock(error);
+        for (const auto* name : {routers[0], "oslo/desk", "london/desk", "v1"}) rig.start(name);
+        for (const int next : {1, 2}) {
+          rig.world.run_for(waits.at(next - 1));
+          rig.start(routers.at(next));
+        }
+        const auto is_locked = [&](const char* name) { return rig.node(name).timebase().locked; };
+        EXPECT_LT(rig.world.run_until([&] { return std::ranges::all_of(routers, is_locked); }, 10s), 6s);
+        const auto is_right = [&](const char* name) { return std::abs(rig.error_ms(rig.machine(name))) < 2; };
+        EXPECT_GE(std::ranges::count_if(routers, is_right), 2) << "a schedule starts on their median";
+        rig.world.run_for(500ms);
+        for (const auto* name : routers) rig.node(name).confirm_time();
+        rig.world.run_for(5s);
+        rig.start_site("madrid");
+        rig.lock();
+        EXPECT_THAT(rig.watch(3s), StaysWithin(3ms));
+      }
+    }
+  }
+}
+
 TEST(Clock, ATimeOnWhichAScheduleRunsIsNotOverruled) {
   ClockRig rig;
   rig.set_clocks("london", -60s);
@@ -428,6 +460,17 @@ TEST(KnownBug, ANodeWithAWrongHostStartsBehindAQueueThatStays) {
   rig.set_clocks("v1", 60s);
   rig.settle(3s);
   rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.start("v1");
+  rig.lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
+}
+
+// So is this, whose probes are those of ANodeWithATrueHostStartsBehindAQueueThatStays.
+TEST(KnownBug, ANodeWhoseHostIsOutByJustWhatItsRouteHasGrownLocksTrue) {
+  ClockRig rig;
+  rig.set_clocks("v1", 20ms);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .extra = 20ms});
   rig.start("v1");
   rig.lock();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
