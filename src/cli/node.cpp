@@ -74,10 +74,9 @@ RoutersWord ask_as_scout(const ShowPtr& from, Id self, const ShowPtr& next) {
 
 class NodeProcess {
  public:
-  NodeProcess(NodeOptions options, Role role)
+  NodeProcess(NodeOptions options, Role role, RunningShow& running)
       : options_(std::move(options)),
-        running_(options_.show_file, options_.name, real_platform().wall(), ask_as_scout,
-                 options_.refused_for),
+        running_(running),
         config_(find_node(*running_.show(), running_.node_name(), role)),
         keyring_(load_bundle(*running_.show(), config_)),
         instruments_(drill::instruments_for(options_.record_file, options_.faults_file)),
@@ -97,8 +96,8 @@ class NodeProcess {
   std::filesystem::path notes_folder() const { return RunningShow::notes_folder(options_.show_file); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
-  /// Called with each new show before the node has it, and not on any thread of the node's.
-  std::function<void(const Show&)> before_reload = [](const Show& /*show*/) {};
+  /// Slow work for each show, on no thread of the node's. A reload waits for it, and a start does not.
+  std::function<void(const Show&)> prepare = [](const Show& /*show*/) {};
 
   /// Returns when the process is told to stop, and throws if the node does.
   void run(Node& node, Historian& historian, std::vector<rtp::Service*> services = {}) {
@@ -118,6 +117,7 @@ class NodeProcess {
     running_.note_started();
     spdlog::info("{} has started", config_.name);
     await_routers(node);
+    prepare(*running_.show());
     for (int signal = 0;
          !must_start_again_ && sigwait(&signals_, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
       if (signal == SIGHUP) {
@@ -174,7 +174,7 @@ class NodeProcess {
   }
 
   void use_new_show(Node& node) {
-    before_reload(*running_.show());
+    prepare(*running_.show());
     node.reload(running_.show());
     nmos_ ? nmos_->reload(running_.show()) : reload_services(running_.show());
     spdlog::info("the new show file is in use");
@@ -210,9 +210,9 @@ class NodeProcess {
       status.alarm("show_refused", config_.name, *refusal);
   }
 
-  sigset_t signals_ = hold_signals();  ///< First, so that a reload does not end a node that is starting.
+  sigset_t signals_ = hold_signals();
   NodeOptions options_;
-  RunningShow running_;
+  RunningShow& running_;
   NodeConfig config_;
   Keyring keyring_;
   drill::Instruments instruments_;
@@ -246,10 +246,8 @@ void run_router(NodeProcess& process) {
   SqliteStore store(process.config().store, process.platform(), *process.setup().show);
   note_store_moves(process.show_file(), *process.setup().show, process.config(), store);
   router.emplace(process.setup(), store);
-  process.before_reload = [&](const Show& show) {
-    router->set_stills(rtp::make_stills(show, *router->stills()));
-  };
-  process.before_reload(*process.setup().show);
+  router->set_stills({.are_to_come = true});
+  process.prepare = [&](const Show& show) { router->set_stills(rtp::make_stills(show, *router->stills())); };
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);
   router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);
@@ -276,6 +274,23 @@ void run_desk(NodeProcess& process) {
   process.run(desk, historian);
 }
 
+/// Returns whether the node must start again.
+bool run_node(const NodeOptions& options, Role role, void (*run)(NodeProcess&)) {
+  hold_signals();  // First, so that a reload does not end a node that is starting.
+  RunningShow running(options.show_file, options.name, real_platform().wall(), ask_as_scout,
+                      options.refused_for);
+  while (true) {
+    try {
+      NodeProcess process(options, role, running);
+      run(process);
+      return process.must_start_again();
+    } catch (const std::exception& error) {
+      if (!running.give_way()) throw;
+      spdlog::warn("the old show file cannot start, so the new one is tried: {}", error.what());
+    }
+  }
+}
+
 void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(NodeProcess&)) {
   const auto options = std::make_shared<NodeOptions>();
   auto* command = app.add_subcommand(std::string(role_name(role)), purpose);
@@ -289,11 +304,7 @@ void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(
   command->callback([=] {
     spdlog::set_default_logger(spdlog::default_logger()->clone(options->name));
     require_cipher();
-    for (bool starts = true; starts;) {
-      NodeProcess process(*options, role);
-      run(process);
-      starts = process.must_start_again();
-    }
+    for (bool starts = true; starts;) starts = run_node(*options, role, run);
   });
 }
 

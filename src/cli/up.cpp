@@ -17,10 +17,37 @@
 namespace framelock {
 namespace {
 
+bool holds_for_most_routers(const Show& show, const std::function<bool(const std::string& name)>& holds) {
+  int lead = 0;
+  for (const auto& [id, node] : show.nodes) {
+    if (node.role == Role::kRouter) lead += holds(node.name) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
+/// The last good show, if its routers have crashed and will start on that, and not on the file. Else null.
+ShowPtr show_to_resume(const std::filesystem::path& file) {
+  const ShowPtr last = RunningShow::last_good(file);
+  const auto silence = [](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& /*next*/) {
+    return RoutersWord{"it drops a source that may be on air"};
+  };
+  const auto resumes = [&](const std::string& name) {
+    if (!RunningShow::has_crashed(file, name)) return false;
+    return !RunningShow(file, name, real_platform().wall(), silence).refusal().empty();
+  };
+  return last && holds_for_most_routers(*last, resumes) ? last : nullptr;
+}
+
 /// Every node of a show, as children of this process.
 class LocalShow {
  public:
-  explicit LocalShow(std::filesystem::path file) : file_(std::move(file)), show_(load()) {}
+  explicit LocalShow(std::filesystem::path file) : file_(std::move(file)), show_(show_to_resume(file_)) {
+    if (!show_) {
+      show_ = load();
+    } else if (exists(file_)) {
+      refused_text_ = read_text_file(file_);
+    }
+  }
 
   ~LocalShow() {
     for (auto& [id, child] : children_) child.signal(SIGTERM);
@@ -60,6 +87,7 @@ class LocalShow {
     std::string text = read_text_file(file_);
     next_ = load_next();
     next_text_ = std::move(text);
+    refused_text_.clear();
     is_reloaded_ = true;
     for (const Id id : std::exchange(stranded_, {})) children_.erase(id);
     for (auto& [id, child] : children_) {
@@ -106,6 +134,14 @@ class LocalShow {
 
   /// Once they have the new file, stops the nodes that cannot reload it, for `tend` to start afresh.
   void follow_routers() {
+    // Routers that cannot start on the last good file take the other by themselves.
+    const auto gave_way = [&](const std::string& name) {
+      return RunningShow::runs(file_, name, refused_text_);
+    };
+    if (!refused_text_.empty() && holds_for_most_routers(*show_, gave_way)) {
+      next_ = RunningShow::last_good(file_);
+      next_text_ = std::exchange(refused_text_, {});
+    }
     if (!next_ || !is_next_taken()) return;
     for (const auto& [id, node] : show_->nodes) {
       Child* child = lookup(children_, id);
@@ -144,6 +180,8 @@ class LocalShow {
   ShowPtr show_;
   ShowPtr next_;  ///< The nodes have been told to reload it.
   std::string next_text_;
+  std::string
+      refused_text_;  ///< The file at the start, while the nodes run their last good one in its place.
   std::map<Id, Child> children_;
   std::set<Id> restarted_;
   std::set<Id> stranded_;

@@ -12,12 +12,14 @@ struct Stills {
   std::map<std::pair<Id, Id>, GrainPtr> pictures;
   /// By still: why its file could not be used.
   std::map<Id, std::string> faults;
+  /// The router has just started, and is making them. It chooses fallbacks as if it had them, like its peers.
+  bool are_to_come = false;
 
   bool has(const Output& output, Id still) const {
-    return !output.format || pictures.contains({output.id, still});
+    return are_to_come || !output.format || pictures.contains({output.id, still});
   }
 
-  /// Null unless it `has` it. An output with no format carries test signals, so there a still is one too.
+  /// Null if it has no picture. An output with no format carries test signals, so there a still is one too.
   GrainPtr frame_of(const std::shared_ptr<SymbolPool>& pool, Rate rate, const Output& output, Id still,
                     FrameNumber frame) const {
     constexpr std::uint32_t kTestSignalBytes = 256;

@@ -141,7 +141,16 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
       word.is_old_on_air || must_resume || (bar.empty() && sends_any(from, *was, dropped));
   if (word.is_taken || cause.empty() || !may_be_on_air) return;
   if (differs) put_off_ = next;
+  if (!word.is_old_on_air) last_resort_ = next;
   throw InputError(cause);
+}
+
+bool RunningShow::give_way() {
+  if (!last_resort_.show) return false;
+  running_ = std::exchange(last_resort_, {});
+  put_off_ = {};
+  refusal_.clear();
+  return true;
 }
 
 RunningShow::Reading RunningShow::parse(std::string text, Hosts hosts) const {
@@ -245,11 +254,16 @@ bool RunningShow::has_started(fs::path file, std::string_view node, pid_t proces
   return RunningShow(Unread{}, std::move(file), node).read(Note::kRunning) == std::to_string(process);
 }
 
+bool RunningShow::has_crashed(fs::path file, std::string_view node) {
+  return RunningShow(Unread{}, std::move(file), node).follows_crash();
+}
+
 bool RunningShow::runs(fs::path file, std::string_view node, std::string_view text) {
   return RunningShow(Unread{}, std::move(file), node).read(Note::kCopy) == text;
 }
 
 void RunningShow::note_started() {
+  last_resort_ = {};
   if (!running_.hosts.empty()) save(Note::kHosts, running_.hosts);
   save(Note::kCopy, running_.text);
   save(Note::kId, text_of(id_.value()));

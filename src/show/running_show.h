@@ -33,6 +33,10 @@ class RunningShow {
   /// A refused show that the node should `follow` to if the routers take it. Null if there is none.
   const ShowPtr& put_off() const { return put_off_.show; }
 
+  /// For a node that cannot start on its copy. Takes the file after all, and returns true, if it was put
+  /// aside only because the routers were silent.
+  bool give_way();
+
   /// Whether the node's last process ended without `note_stopped`. Ask before `note_started`.
   bool follows_crash() const { return !read(Note::kRunning).empty(); }
 
@@ -40,8 +44,10 @@ class RunningShow {
   static void note_refusal(std::filesystem::path file, std::string_view node, std::string_view cause);
   void adopt_refusal();
 
-  /// For whoever runs the nodes too: whether that process has come up, and whether a node runs that text.
+  /// For whoever runs the nodes too: whether that process has come up, whether a node's last one crashed, and
+  /// whether a node runs that text.
   static bool has_started(std::filesystem::path file, std::string_view node, pid_t process);
+  static bool has_crashed(std::filesystem::path file, std::string_view node);
   static bool runs(std::filesystem::path file, std::string_view node, std::string_view text);
   /// The newest copy that a node on this machine keeps of the file. Null if there is none.
   static ShowPtr last_good(const std::filesystem::path& file);
@@ -103,6 +109,7 @@ class RunningShow {
   std::optional<Id> id_;  ///< Empty until a show is found that has the node.
   Reading running_;
   Reading put_off_;
+  Reading last_resort_;  ///< For `give_way`, until the node has started.
   std::string refusal_;
 };
 

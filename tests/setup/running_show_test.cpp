@@ -140,6 +140,23 @@ TEST_F(LastGoodFile, GivesWayAfterACrashOnceTheStoresHaveReallyMoved) {
   expect_start_in(router, "small");
 }
 
+TEST_F(LastGoodFile, GivesWayIfItCannotStartUnlessTheRoutersAreOnAirOnIt) {
+  const std::string narrower = first + "[network]\nmtu = 1400\n";
+  scratch.write("show.toml", narrower);
+  restart();
+  EXPECT_FALSE(running->give_way()) << "it has started";
+  routers_say = {.is_old_on_air = true};
+  start("v1");
+  EXPECT_FALSE(running->give_way());
+  routers_say = {};
+  start("v1");
+  EXPECT_TRUE(running->give_way());
+  expect_running(narrower, "");
+  EXPECT_FALSE(running->give_way());
+  start("v1");
+  expect_running(first, "MTU cannot change on air");  // Neither could start, so nothing has changed.
+}
+
 TEST_F(LastGoodFile, StandsInAfterAnOrderlyStopWhileTheRoutersAreOnAirOnIt) {
   scratch.write("show.toml", first + "[network]\nmtu = 1400\n");
   running->note_stopped();

@@ -1,6 +1,9 @@
+#include <fcntl.h>
+
 #include <csignal>
 #include <fstream>
 
+#include "io/descriptor.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -137,6 +140,39 @@ TEST_F(LiveUp, StopsTheGatewayOfADroppedVenueOnlyOnceTheRoutersAgree) {
     up->signal(SIGHUP);
     return !gateway_runs();
   })) << log();
+}
+
+TEST_F(LiveUp, StartsTheNodesOfTheLastGoodFileAfterAPowerCut) {
+  const std::string first = read_text_file(show);
+  reload(first + fmt::format("[[venue]]\nname = \"v9\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  ASSERT_TRUE(logs("v9 has started") && can_take("world/out1", "v9/cam1")) << log();
+  up.reset();  // The nodes are killed with it.
+  ASSERT_TRUE(eventually([&] {
+    return run_command({"ss", "--no-header", "--udp", "--tcp", "--listening", "src", ip}).output.empty();
+  }));
+  scratch.write("show.toml", first);
+  scratch.write("log", "");
+  up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  EXPECT_TRUE(logs("v9 has started")) << log();
+}
+
+TEST_F(LiveUp, TakesWhileTheRoutersAreStillReadingASlate) {
+  up->stop(60s);
+  scratch.write("show.toml", read_text_file(show) + "fallback = \"slate.png\"\n");
+  scratch.write("slate.png", "");
+  // Whoever else opens a leased file waits. Its holder gets a signal, and this one is ignored.
+  const Descriptor slate(open((scratch / "slate.png").c_str(), O_RDWR | O_CLOEXEC));
+  if (fcntl(slate.get(), F_SETSIG, SIGURG) != 0 || fcntl(slate.get(), F_SETLEASE, F_WRLCK) != 0)
+    GTEST_SKIP() << "this file system has no leases";
+  up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  EXPECT_TRUE(can_take("world/out1", "v1/cam2")) << log();
+  const auto is_read = [&] {
+    return run_command({program, "status", "--json", "--show", show}).output.find("still_unreadable") !=
+           std::string::npos;
+  };
+  EXPECT_FALSE(is_read());
+  ASSERT_EQ(fcntl(slate.get(), F_SETLEASE, F_UNLCK), 0);
+  EXPECT_TRUE(eventually(is_read));
 }
 
 TEST_F(LiveUp, ASecondCopyStopsWithTheCauseAndLeavesTheFirstOnAir) {
