@@ -11,4 +11,13 @@ incarnation, which nothing else does while a start waits, so the others take tha
 
 **Cost.** A start that waits for another reason, and has new layers too, can need a second order.
 
-**Left.** Two routers on the old file begin by themselves. The output then begins afresh, with no order, once two run the new file.
+## Two routers on the old file
+
+They begin by themselves, and lose nothing. But the output began afresh, with no order, when a second router came back on the new file, since a rejoin was not judged.
+
+Now a router does not rejoin without an order if its word would be the second against that output. The other two stay on air, and it joins by itself if the first goes back to the old file.
+Keeping out the first router too would cost a production its spare for a change that harms nothing yet.
+
+**Tests.** `Custody.NewLayersThatComeOneRouterAtATime*` and `Custody.ARouterThatWaitsOverNewLayers*`.
+
+**Cost.** While it waits, the production has two routers, and they send it their ledger about ten times a second.

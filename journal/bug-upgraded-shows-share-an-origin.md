@@ -16,3 +16,7 @@ rehearsal of the upgrade on a copy of the stores would not.
 **Cost.** A backup from before the upgrade counts as another show's disk. Beside one disk that has run since, two such backups need an order, which starts from them.
 
 **Left.** A foreign disk at the very first start after the upgrade, and a rehearsal that began on a copy of upgraded stores.
+
+No rule can tell that rehearsal's disk. Let the show itself be restarted, and two of its disks then be put back to copies from before. The third has the bytes of the rehearsal's,
+and alone holds the acknowledged takes. So a cold start waits for an order in both cases, and the order starts from the later disk. On air it is the same: that disk says just what it would if both
+other routers had been replaced while they were paused, and they must then exit. `KnownBug.ARehearsalThatBeganOnACopy*` is expected to fail.

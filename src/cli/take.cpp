@@ -162,7 +162,7 @@ void add_take(CLI::App& app) {
   add_lock(app, "unlock", "Open an output to other operators again");
 
   Request& start =
-      add_request(app, "start", "Start a production, and lose what the alarm start_needs_order says",
+      add_request(app, "start", "Start a production that waits for an order, and lose what its alarm says",
                   "/v1/starts", "ordered: `framelock status` shows when it is live");
   start.is_dated = false;
   start.add_field<std::string>("production", "/production", "Such as world")->required();

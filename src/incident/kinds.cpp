@@ -112,7 +112,7 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"start_needs_order", kSchedule, kProduct, kAtRisk, "{} needs an order to start",
      "Restore a disk. Or run `framelock start`, then check each output and booking."},
     {"schedule_ahead", kSchedule, kProduct, kAtRisk, "The schedule of {} is ahead of show time",
-     "Wait, or stop its three routers, empty their stores and start them again."},
+     "Wait, or order a start as the alarm says."},
     {"schedule_unreadable", kSchedule, kProduct, kAtRisk, "A router cannot read the schedule of {}",
      "Check that all three routers run one version, and restart that one."},
     {"schedule_disputed", kSchedule, kProduct, kAtRisk, "The schedule of {} is disputed",

@@ -34,16 +34,16 @@ Custodian::Custodian(schedule::Store& store, Id self)
 /// Saves reach the disk in order, so after a power cut midway the next start finishes the work.
 void Custodian::on_show(const Show& show, ShowTime now) {
   std::vector<Id> removed;
-  bool drops_bookings = false;
+  bool drops_work = false;
   for (const Id id : productions_) {
     if (show.productions.contains(id)) continue;
     removed.push_back(id);
     const schedule::Stored stored = store_.load(id);
     const auto ledger = schedule::Ledger::restore(stored);
-    drops_bookings |=
-        stored.custody == Custody::kKept && ledger && schedule::has_bookings_from(ledger->state, now);
+    drops_work |=
+        stored.custody == Custody::kKept && ledger && schedule::has_bookings_or_locks(ledger->state, now);
   }
-  if (drops_bookings) spdlog::warn("a production has left the show with bookings, which will not air");
+  if (drops_work) spdlog::warn("a production has left the show with bookings or locks, which end with it");
 
   std::set<Id> productions;
   for (const auto& [id, production] : show.productions) {
@@ -51,7 +51,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
     if (!productions_.contains(id)) find_in_older_format(store_, production, show.rate);
     if (std::ranges::count(production.routers, self_) == 0) {
       store_.set_custody(id, Custody::kElsewhere);
-    } else if (drops_bookings && !productions_.contains(id)) {
+    } else if (drops_work && !productions_.contains(id)) {
       store_.set_custody(id, Custody::kSuccessor);
     }
   }

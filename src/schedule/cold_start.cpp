@@ -1,6 +1,7 @@
 #include "schedule/cold_start.h"
 
 #include <tuple>
+#include <utility>
 
 #include "schedule/retime.h"
 
@@ -73,9 +74,30 @@ Doubt doubt_of(const PerMember<Offer>& offers, const Ledger& best, ShowTime now)
   }
   if (any_is(offers, Custody::kElsewhere)) return Doubt::kMoved;
   if (any_is(offers, Custody::kSuccessor)) return Doubt::kRenamed;
-  if (has_ended(offers, best)) return has_bookings_from(best.state, now) ? Doubt::kRemoved : Doubt::kNone;
+  if (has_ended(offers, best)) return has_bookings_or_locks(best.state, now) ? Doubt::kRemoved : Doubt::kNone;
   const bool is_first_start = !any_is(offers, Custody::kLost) && !has_history(best);
   return is_first_start ? Doubt::kNone : Doubt::kDisksLost;
+}
+
+/// Makes `tick` the next, though the schedule has run past it. Each output stays on its last cameras, with
+/// its previews, its lock and the bookings that have yet to air. Commands are forgotten.
+void wind_back(Ledger& ledger, FrameNumber tick) {
+  ScheduleState& state = ledger.state;
+  for (auto& [id, output] : state.outputs) {
+    // A live take that had yet to land is meant for now, and not for when time has caught up.
+    for (const auto& [frame, cut] : std::exchange(output.cuts, {}))
+      output.cuts[frame >= ledger.next && cut.is_booking() ? frame : 0] = cut;
+    std::erase_if(output.previews, [](const Previewed& preview) { return preview.until != kForever; });
+    for (Previewed& preview : output.previews) preview.warm_from = tick;
+    output.last_takes.clear();
+    output.pressed = {};
+    output.warm_from = std::min(output.warm_from, tick);
+    output.first_frame = std::min(output.first_frame, tick);
+  }
+  state.answers.clear();
+  state.turns.clear();
+  state.remembers = tick;
+  ledger.next = tick;
 }
 
 }  // namespace
@@ -94,14 +116,20 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   const bool was_set_aside =
       !is_whole && (any_is(offers, Custody::kElsewhere) || any_is(offers, Custody::kRemoved));
   if (was_set_aside || ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
+  if (opening.doubt == Doubt::kNone && ledger.next > first + rate.frames_in(kFurthestAhead)) {
+    opening.doubt = Doubt::kAhead;
+    opening.wound_back = ledger.next - first;
+    wind_back(ledger, first);
+  }
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
 }
 
-bool has_bookings_from(const ScheduleState& state, ShowTime time) {
+bool has_bookings_or_locks(const ScheduleState& state, ShowTime time) {
   return std::ranges::any_of(state.outputs, [&](const auto& output) {
     const Cuts& cuts = output.second.cuts;
-    return std::any_of(cuts.lower_bound(state.rate.frame_from(time)), cuts.end(),
+    return !output.second.locked_by.empty() ||
+           std::any_of(cuts.lower_bound(state.rate.frame_from(time)), cuts.end(),
                        [](const auto& cut) { return cut.second.is_booking(); });
   });
 }

@@ -17,21 +17,28 @@ enum class Doubt : std::uint8_t {
   kDisksLost,      ///< Two disks are empty, damaged, rolled back or from other shows.
   kLaterShow,      ///< Two are from one show, and the third from another that ran after it.
   kMoved,          ///< The production has been given to other routers or stores.
-  kRenamed,        ///< It may be one with bookings, under a new name.
-  kRemoved,        ///< It had left the show, with bookings that are still to come.
+  kRenamed,        ///< It may be one with bookings or locks, under a new name.
+  kRemoved,        ///< It had left the show, with locks, or bookings that are still to come.
   kLayersChanged,  ///< An output that has been cut or locked would begin afresh.
+  kLayersDiffer,   ///< The same, if this router rejoined two that are on air.
+  kAhead,          ///< The schedule has run on a later time than this, and would be wound back.
 };
 
 struct Opening {
   Ledger ledger;
   Doubt doubt = Doubt::kNone;
+  FrameNumber wound_back = 0;  ///< By how many ticks.
 };
 
-/// The ledger has begun generation `fresh`, at `rate`, on tick `first` unless it was already past that.
+/// A schedule that is further ahead of the air than this was committed by clocks that were wrong.
+inline constexpr Duration kFurthestAhead = kMaxLead + 3s;
+
+/// The ledger has begun generation `fresh`, at `rate`, on tick `first` unless it was a little past that.
 Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
                         FrameNumber first);
 
-/// Whether it has a booking for that time or later.
-bool has_bookings_from(const ScheduleState& state, ShowTime time);
+/// Whether it has a lock, or a booking for that time or later. A cut has aired, but these were asked to
+/// stand.
+bool has_bookings_or_locks(const ScheduleState& state, ShowTime time);
 
 }  // namespace framelock::schedule

@@ -92,6 +92,7 @@ void Membership::note(const Report& report) {
 }
 
 void Membership::offer_first(FrameNumber tick) {
+  if (doubt_ == Doubt::kAhead && first_ && tick - *first_ >= ahead_by_) renew();
   if (!first_) first_ = tick;
 }
 
@@ -104,8 +105,9 @@ void Membership::describe(Standing& standing) const {
   const auto peers = peers_of(self_);
   const auto has_view = [&](int peer) { return views_[peer].has_value(); };
   const auto has_begun = [&](int peer) { return views_[peer] && views_[peer]->generation == roster_; };
-  standing.wants_ledger = (std::ranges::all_of(peers, has_view) && (doubt_ == Doubt::kNone || ordered_)) ||
-                          std::ranges::any_of(peers, has_begun);
+  const bool may_enter = doubt_ == Doubt::kNone || doubt_ == Doubt::kLayersDiffer || ordered_;
+  standing.wants_ledger =
+      (std::ranges::all_of(peers, has_view) && may_enter) || std::ranges::any_of(peers, has_begun);
 }
 
 std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer) {
@@ -127,6 +129,11 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
              one->standing.generation == other->standing.generation) {
     entry = load(one->standing.next < other->standing.next ? *other : *one,
                  std::max(one->standing.high, other->standing.high));
+    if (entry && !ordered_ && life_.would_end(entry->ledger.state)) {
+      doubt_ = Doubt::kLayersDiffer;
+      entry.reset();
+      replies_ = {};  // It judges the next that come, since the peers' files may change.
+    }
   } else if (one && other && one->standing.first && other->standing.first && mine.first && mine.firm) {
     entry = cold_start(mine, offer);
   }
@@ -164,10 +171,12 @@ std::optional<Entry> Membership::cold_start(const Standing& mine, const Ledger& 
   // The median, so that one wrong clock neither darkens the show nor airs a frame again.
   std::ranges::sort(firsts);
   Opening opening = open_generation(offers, roster_, life_.rate, firsts[1]);
-  if (opening.doubt == Doubt::kNone && life_.would_lose(opening.ledger.state))
+  if ((opening.doubt == Doubt::kNone || opening.doubt == Doubt::kAhead) &&
+      life_.would_lose(opening.ledger.state))
     opening.doubt = Doubt::kLayersChanged;
   if (opening.doubt == Doubt::kNone || ordered_) return Entry{std::move(opening.ledger)};
   doubt_ = opening.doubt;
+  ahead_by_ = opening.wound_back;
   return std::nullopt;
 }
 

@@ -16,6 +16,8 @@ struct Life {
   Rate rate;                ///< The show file's. A cold start brings the schedule to it.
   /// Whether the show file would make an output of this state begin afresh, and lose something by it.
   std::function<bool(const ScheduleState&)> would_lose = [](const ScheduleState& /*state*/) { return false; };
+  /// The same, of an output that another member has dropped, so that this one's word would end it.
+  std::function<bool(const ScheduleState&)> would_end = [](const ScheduleState& /*state*/) { return false; };
 };
 
 /// What a starting router takes into a generation.
@@ -35,7 +37,7 @@ class Membership {
   bool starting() const { return starting_; }
   /// Another process has taken this member's place.
   bool replaced() const { return replaced_; }
-  /// Why the cold start that it could make waits for an order.
+  /// Why the start that it could make waits for an order.
   Doubt doubt() const { return doubt_; }
   /// It counts only while there is a doubt, and then until one of the three processes ends.
   void give_order();
@@ -46,7 +48,8 @@ class Membership {
   /// Keeps an admitted report for `enter` and `must_freeze`.
   void note(const Report& report);
 
-  /// Names the first tick that this router offers, once for each roster.
+  /// Names the first tick that this router offers, once for each roster. It makes a new roster once time has
+  /// caught up with a schedule that was ahead.
   void offer_first(FrameNumber tick);
   /// Fills in the roster, and what a starting router says.
   void describe(Standing& standing) const;
@@ -85,6 +88,7 @@ class Membership {
   PerMember<std::optional<Reply>> replies_;
   std::optional<FrameNumber> first_;
   Doubt doubt_ = Doubt::kNone;
+  FrameNumber ahead_by_ = 0;  ///< In ticks, with Doubt::kAhead.
 };
 
 }  // namespace framelock::schedule

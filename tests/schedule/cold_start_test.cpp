@@ -1,5 +1,6 @@
 #include "schedule/cold_start.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "schedule/membership.h"
@@ -123,7 +124,9 @@ TEST(ColdStart, EmptyDisksAreAFirstStartOnlyIfNoneKnowsBetter) {
 }
 
 TEST(ColdStart, AProductionThatWasRemovedBeginsAfresh) {
-  const Offer removed{with_booking(kShow, kNow - 100), Custody::kRemoved};
+  Offer removed{with_booking(kShow, kNow - 100), Custody::kRemoved};
+  EXPECT_EQ(open({removed, removed, {removed.ledger}}).doubt, Doubt::kRemoved) << "it has a lock";
+  removed.ledger.state.outputs.at(kOutput).locked_by.clear();
   const Opening opening = open({removed, removed, {removed.ledger}});
   EXPECT_EQ(opening.doubt, Doubt::kNone);
   EXPECT_TRUE(opening.ledger.state.outputs.empty());
@@ -154,6 +157,30 @@ TEST(ColdStart, ANewRateKeepsCamerasLocksAndTheTimesOfBookings) {
     EXPECT_EQ(opening.ledger.state.outputs.at(kOutput).locked_by, "anna");
     EXPECT_EQ(cuts_of(opening).rbegin()->first, rate.frame_from(Rate{}.capture(kNow + kHour)));
   }
+}
+
+TEST(ColdStart, AScheduleThatIsFarAheadIsWoundBackOnlyByAnOrder) {
+  Ledger ahead = with_booking(show_of(7, 2, kNow + kHour, 2), kNow + 2 * kHour);
+  ahead.state.outputs.at(kOutput).cuts[ahead.next + 3] = {{camera(3)}, {"anna", 3}};
+  const Opening opening = open({{{ahead}, {ahead}, {ahead}}});
+  EXPECT_EQ(opening.doubt, Doubt::kAhead);
+  EXPECT_EQ(opening.ledger.first, kNow);
+  EXPECT_EQ(on_air(opening), camera(3));
+  EXPECT_EQ(cuts_of(opening).size(), 2);
+  EXPECT_TRUE(cuts_of(opening).contains(kNow + 2 * kHour));
+
+  const Opening little = open({{{ahead}, {ahead}, {ahead}}}, {}, ahead.next - 100);
+  EXPECT_EQ(little.doubt, Doubt::kNone);
+  EXPECT_EQ(little.ledger.first, ahead.next);
+  EXPECT_EQ(open({{{ahead}, {}, {}}}).ledger.first, ahead.next) << "that order is for something else";
+}
+
+// Expected to fail: journal/bug-upgraded-shows-share-an-origin.md shows why.
+TEST(KnownBug, ARehearsalThatBeganOnACopyOfTheStoresLosesToTwoOfTheShowsDisks) {
+  const Ledger rehearsal = show_of(kShow.origin, 3, kNow - 1000, 4);
+  const Opening opening = open({{{kShow}, {kShow}, {rehearsal}}});
+  EXPECT_EQ(opening.doubt, Doubt::kDisksLost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air(opening), camera(2)), "on_air");
 }
 
 /// Three memberships that hear each other at once, on disks that hold `kShow`.

@@ -14,7 +14,7 @@ const std::array<Id, 3> kHomesRouters{id_of("a/r1"), id_of("a/r2"), id_of("a/r3"
 
 class Custody : public testing::Test {
  protected:
-  Custody() {
+  explicit Custody(const std::string& events = "") : studio(events) {
     studio.press(Take{to(2)});
     studio.press(Lock{kOutput});
   }
@@ -31,13 +31,19 @@ class Custody : public testing::Test {
     return parse_show(text.replace(text.find(from, text.find("[[production]]")), from.size(), to));
   }
 
-  void restart_routers(const ShowPtr& show) {
-    for (const Id router : kHomesRouters) {
+  ShowPtr with_two_layers() const {
+    Show show = *studio.show;
+    show.outputs.at(kOutput).initial.push_back(id_of("v1/cam4"));
+    return std::make_shared<const Show>(std::move(show));
+  }
+
+  void restart_routers(const ShowPtr& show, std::span<const Id> routers = kHomesRouters) {
+    for (const Id router : routers) {
       studio.cluster.machine(router).kill();
       studio.cluster.disk(router).crash();
     }
     studio.world.run_for(1s);
-    for (const Id router : kHomesRouters)
+    for (const Id router : routers)
       studio.cluster.machine(router).start<Router>(show, studio.cluster.disk(router));
     studio.world.run_for(4s);
   }
@@ -82,23 +88,89 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereAreBookingsAndTheOldOneGetsThem
 }
 
 TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
+  studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
   restart_routers(renamed);
   restart_routers(studio.show);
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
-  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
   for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>()))
     EXPECT_NE(row.frame(), booking);
 }
 
 TEST_F(Custody, ANewNumberOfLayersWaitsForAnOrder) {
   const FrameNumber booking = book(1h);
-  Show show = *studio.show;
-  show.outputs.at(kOutput).initial.push_back(id_of("v1/cam4"));
-  restart_routers(std::make_shared<const Show>(std::move(show)));
+  restart_routers(with_two_layers());
   EXPECT_THAT(doubt(), HasSubstr("new number of layers"));
   restart_routers(studio.show);
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, NewLayersThatComeOneRouterAtATimeWaitForAnOrderAtTheSecond) {
+  const FrameNumber booking = book(1h);
+  const ShowPtr layered = with_two_layers();
+  restart_routers(layered, std::array{kHomesRouters[2]});
+  restart_routers(layered, std::array{kHomesRouters[0]});
+  EXPECT_THAT(doubt(), HasSubstr("new number of layers"));
+  expect_all_kept(booking);
+  order();
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
+}
+
+TEST_F(Custody, ARouterThatWaitsOverNewLayersJoinsOnceTheOtherHasTheOldFileAgain) {
+  const FrameNumber booking = book(1h);
+  const ShowPtr layered = with_two_layers();
+  restart_routers(layered, std::array{kHomesRouters[2]});
+  restart_routers(layered, std::array{kHomesRouters[0]});
+  restart_routers(studio.show, std::array{kHomesRouters[2]});
+  EXPECT_THAT(doubt(), IsEmpty());
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
+  restart_routers(renamed);
+  EXPECT_THAT(doubt(), HasSubstr("or locks"));
+  restart_routers(studio.show);
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+}
+
+/// The whole show is down twice, and every host's clock is ahead for the run in between.
+template <int kSeconds>
+class RanAhead : public Custody {
+ protected:
+  RanAhead()
+      : Custody(fmt::format(R"({{ at_s = 2, for_s = 1, do = "kill", {0} }},
+                               {{ at_s = 7, for_s = 1, do = "kill", {0} }},
+                               {{ at_s = 2.5, for_s = 5, do = "clock_step", ms = {1}, {0} }})",
+                            R"(node = ["a", "v1", "a/desk", "b/desk", "a/receiver"])", kSeconds * 1000)) {}
+};
+using AnHourAhead = RanAhead<3600>;
+using HalfAMinuteAhead = RanAhead<30>;
+
+TEST_F(AnHourAhead, AnOrderWindsTheScheduleBackAndKeepsAllItsWork) {
+  const FrameNumber booking = book(2h);
+  studio.world.run_for(12s);
+  EXPECT_FALSE(studio.view().live);
+  order();
+  expect_all_kept(booking);
+  const Answer take = studio.press(Take{to(4)});
+  ASSERT_EQ(take.result, Result::kAck);
+  EXPECT_EQ(studio.shown(take.frame), "v1/cam4");
+  std::vector<FrameNumber> takes;
+  for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>())) {
+    if (row.operator_name == "anna") takes.push_back(row.frame());
+  }
+  EXPECT_THAT(takes, testing::AllOf(testing::SizeIs(2), testing::Contains(take.frame)));
+}
+
+TEST_F(HalfAMinuteAhead, TheScheduleStartsByItselfOnceTimeHasCaughtUp) {
+  const FrameNumber booking = book(2h);
+  studio.world.run_for(32s);
+  EXPECT_FALSE(studio.view().live);
+  studio.world.run_for(8s);
   expect_all_kept(booking);
 }
 

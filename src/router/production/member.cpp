@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kLeadSettles = 3s;
 /// A schedule that is further behind the air than this counts as stopped.
 constexpr Duration kStalledAfter = 200ms;
-/// A schedule that is further ahead of the air than this was committed by clocks that were wrong.
-constexpr Duration kFurthestAhead = kMaxLead + 3s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
 constexpr Duration kMendedAlarmLasts = 10min;
 
@@ -31,13 +29,18 @@ std::string explain(schedule::Doubt doubt) {
       return "The production has been on other routers or stores, so its switches, bookings and locks may be "
              "there. Give it those again, or order a start from whatever these three last held.";
     case schedule::Doubt::kRenamed:
-      return "It came in the show file that removed a production with bookings. Put that name back, or order "
-             "a "
-             "start on the initial cameras, without those bookings and locks.";
+      return "It came in the show file that removed a production with bookings or locks. Put that name back, "
+             "or order a start on the initial cameras, without them.";
     case schedule::Doubt::kRemoved:
-      return "A production of this name left the show, and has bookings still to come. Use another name, or "
+      return "A production of this name left the show, and has bookings still to come, or locks. Use another "
+             "name, or "
              "order a start, which brings back its cameras, bookings and locks.";
+    case schedule::Doubt::kAhead:
+      return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
+             "start, "
+             "which keeps its cameras, bookings and locks. The as-run log will then cover that time twice.";
     case schedule::Doubt::kLayersChanged:
+    case schedule::Doubt::kLayersDiffer:
       return "An output has a new number of layers. Put the number back, or order a start, which drops that "
              "output's switches, bookings and lock.";
   }
@@ -69,13 +72,15 @@ schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime 
           .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
           .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
           .rate = node_.show().rate,
-          .would_lose = [this](const ScheduleState& state) { return would_lose(state); }};
+          .would_lose = [this](const ScheduleState& state) { return would_lose(state, 0); },
+          .would_end = [this](const ScheduleState& state) { return would_lose(state, 1); }};
 }
 
-bool ProductionMember::would_lose(const ScheduleState& state) const {
+bool ProductionMember::would_lose(const ScheduleState& state, int others) const {
   return std::ranges::any_of(production_->outputs, [&](Id id) {
     const OutputState* held = lookup(state.outputs, id);
     return held != nullptr && held->layers() != node_.show().outputs.at(id).initial.size() &&
+           std::ranges::count(held->dropped, true) - (held->dropped.at(place_) ? 1 : 0) >= others &&
            (!held->locked_by.empty() || !held->cuts.rbegin()->second.id.sender.empty());
   });
 }
@@ -173,7 +178,7 @@ FrameNumber ProductionMember::leaving(MonoTime time) const {
 }
 
 bool ProductionMember::is_ahead(MonoTime now) const {
-  return node_.timebase().locked && member_.committed() > leaving(now + kFurthestAhead);
+  return node_.timebase().locked && member_.committed() > leaving(now + schedule::kFurthestAhead);
 }
 
 bool ProductionMember::on_time(MonoTime now) const {
@@ -291,15 +296,16 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "This router's schedule differs from a peer's, so it sends no pictures until the third "
                  "router is back.");
   } else if (member_.needs_order()) {
-    status.alarm("start_needs_order", name, explain(member_.doubt()));
+    status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
+                 explain(member_.doubt()));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for both of the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,
-        "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or stop the three "
-        "routers and empty their stores.");
+        "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or restart the three "
+        "routers and order a start.");
   } else if (!on_time(now)) {
     status.alarm("schedule_stalled", name,
                  "Ticks are not being committed in time, so this router sends no pictures.");

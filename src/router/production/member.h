@@ -48,7 +48,8 @@ class ProductionMember {
 
  private:
   schedule::Life life_of(const schedule::Store& store, MonoTime now);
-  bool would_lose(const ScheduleState& state) const;
+  /// Of an output that this many of the other members have dropped, or more.
+  bool would_lose(const ScheduleState& state, int others) const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
