@@ -29,3 +29,9 @@ secret with the rest, and its file would have been taken for the next replacemen
 **Tests.** `Secrets.OneBundleInUse*`, `Secrets.ThoseOfAnotherShow*`, `Secrets.AHubsFolderMayBeALink`, `ReturningNode.*` and `Secrets.AGatewayWithABundleUnderEachOfItsNamesTakesTheNewest`, in `tests/show/secrets_test.cpp`.
 
 **Cost.** Bundles are now of version 3, which earlier releases refuse. Versions 1 and 2 are still read.
+
+## Stale copies still outvoted two kinds of bundle
+
+The test of the stores found that `secrets` overwrote a gateway's bundle in use, and a router's of version 2, from the stale copies beside them.
+Now any node's lineage can show that a root has been replaced. A root with no lineage condemns nothing, since two such files give no sign of which is the later.
+So a stale bundle among files of version 2 goes unnamed, as it did in that release. `Secrets.AGatewaysBundleInUse*` and `Secrets.ThoseOfAnEarlierVersion*` show both.

@@ -84,12 +84,19 @@ std::vector<std::string> lineage_of(const BundleFile& root) {
   return marks;
 }
 
-/// Whether the bundle of one of the show's routers or desks says that this root has been replaced.
+/// Bundles reach a machine one by one, so a node's may also be a step ahead of the root's.
+bool is_retired(const Bundle& bundle, const Bundle& root) {
+  return !stems_from(bundle, root) && !is_one_step_behind(root.derive(bundle.key).value(), bundle);
+}
+
+/// Whether the bundle of one of the show's nodes says that this root has been replaced.
 bool is_replaced(const Show& show, const Folder& folder, const BundleFile& root) {
   return std::ranges::any_of(show.nodes, [&](const auto& node) {
     const BundleFile* own = lookup(folder.bundles, bundle_file(show, node.second));
-    return own != nullptr && own->bundle.key == kRootKey &&
-           supersedes({own->bundle, lineage_of(*own)}, {root.bundle, lineage_of(root)});
+    if (own == nullptr) return false;
+    const BundleFile earlier{root.bundle, lineage_of(root)};
+    if (own->bundle.key == kRootKey) return supersedes({own->bundle, lineage_of(*own)}, earlier);
+    return supersedes(*own, earlier) && is_retired(own->bundle, root.bundle);
   });
 }
 
@@ -133,9 +140,12 @@ std::optional<BundleFile> require_root(const Show& show, const Folder& folder) {
                                show.secrets.string()));
 }
 
-/// Bundles reach a machine one by one, so a node's may also be a step ahead of the root's.
-bool is_retired(const Bundle& bundle, const Bundle& root) {
-  return !stems_from(bundle, root) && !is_one_step_behind(root.derive(bundle.key).value(), bundle);
+/// Only a root with a lineage may say so of another bundle. Files of an earlier version give no sign of which
+/// is the later, and stale copies may be in the majority.
+bool is_known_retired(const Folder& folder, const Bundle& bundle, const Bundle& root) {
+  return is_retired(bundle, root) && std::ranges::any_of(folder.bundles, [&](const auto& file) {
+           return !file.second.lineage.empty() && file.second.bundle == root;
+         });
 }
 
 /// The key under a name changes when a receiver becomes a second twin or stops being one, and when a venue
@@ -242,7 +252,8 @@ std::vector<fs::path> find_retired_bundles(const Show& show) {
   for (const Id id : show.node_order) {
     const fs::path file = find_bundle(show, show.nodes.at(id));
     const BundleFile* own = lookup(folder.bundles, file);
-    if (root && own != nullptr && is_retired(own->bundle, root->bundle)) retired.push_back(file);
+    if (root && own != nullptr && is_known_retired(folder, own->bundle, root->bundle))
+      retired.push_back(file);
   }
   return retired;
 }
@@ -255,7 +266,7 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
     const NodeConfig& node = show.nodes.at(id);
     const fs::path file = bundle_file(show, node);
     const auto bundle = fs::exists(file) ? std::optional(read_bundle(file).bundle) : std::nullopt;
-    if (!bundle || is_outdated(*bundle, node) || (known && is_retired(*bundle, known->bundle)))
+    if (!bundle || is_outdated(*bundle, node) || (known && is_known_retired(folder, *bundle, known->bundle)))
       missing.push_back(&node);
   }
   if (missing.empty()) return {};

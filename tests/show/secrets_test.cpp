@@ -262,6 +262,30 @@ TEST_F(Secrets, OneBundleInUseOutweighsAnyNumberThatItHasReplaced) {
   EXPECT_EQ(bundle("london/r2"), in_use);
 }
 
+TEST_F(Secrets, AGatewaysBundleInUseIsNotOverwrittenFromThoseThatItHasReplaced) {
+  std::map<fs::path, std::string> retired;
+  for (const auto& [id, node] : show->nodes) retired[file(node.name)] = read_private_file(file(node.name));
+  for (const int step : {1, 2, 3}) replace_secrets(*show, step);
+  const Bundle in_use = bundle("v1");
+  retired.erase(file("v1"));
+  for (const auto& [path, text] : retired) write_private_file(path, text);
+  EXPECT_THAT(find_retired_bundles(*show), testing::IsEmpty());
+  EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
+  EXPECT_EQ(bundle("v1"), in_use);
+}
+
+TEST_F(Secrets, ThoseOfAnEarlierVersionCannotOutvoteAnother) {
+  const Bundle in_use = bundle("london/r1");
+  const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
+  for (const auto& [id, node] : show->nodes) {
+    if (node.name != "london/r1")
+      write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
+  }
+  EXPECT_THAT(find_retired_bundles(*show), testing::IsEmpty());
+  EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
+  EXPECT_EQ(bundle("london/r1"), in_use);
+}
+
 TEST_F(Secrets, ThoseOfAnotherShowInAFolderBelowAreNeitherTakenNorDeleted) {
   const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
   for (const auto& [id, node] : show->nodes)
