@@ -57,6 +57,17 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
     const Production& production = show.productions.at(id);
     routers_.insert(production.routers.begin(), production.routers.end());
   }
+  for (const auto& [id, production] : next.productions) {
+    const Production* was = lookup(show.productions, id);
+    if (was != nullptr && was->routers == production.routers) continue;
+    std::vector<Id> known;
+    std::ranges::copy_if(production.routers, std::back_inserter(known), [&](Id router) {
+      return show.nodes.contains(router) && show.nodes.at(router).role == Role::kRouter;
+    });
+    if (known.size() < 2) continue;
+    routers_.insert(known.begin(), known.end());
+    new_lineups_[id] = std::move(known);
+  }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
 }
@@ -77,9 +88,24 @@ bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
          (is_last_look && on_next == 1 && heard.size() == 1 && heard.front()->uses.contains(production));
 }
 
+/// Its old routers may be off, or held on the old file by a crash. Spares that merely have the new file prove
+/// nothing, so two must be on air on it.
+bool RoutersInquiry::is_on_air_elsewhere(Id production) const {
+  const auto airs_it = [&](Id router) {
+    const Reply* reply = lookup(replies_, router);
+    return reply != nullptr && reply->show_digest == next_digest_ && reply->uses.contains(production);
+  };
+  const std::vector<Id>* lineup = lookup(new_lineups_, production);
+  return lineup != nullptr && std::ranges::count_if(*lineup, airs_it) >= 2;
+}
+
 RoutersWord RoutersInquiry::word(bool is_last_look) const {
-  const auto runs = [&](Id production) { return runs_next(production, is_last_look); };
-  if (needs_each_ ? std::ranges::all_of(productions_, runs) : std::ranges::any_of(productions_, runs))
+  const auto runs = [&](Id production) {
+    return runs_next(production, is_last_look) || is_on_air_elsewhere(production);
+  };
+  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(lineup.first); };
+  if (needs_each_ ? std::ranges::all_of(productions_, runs)
+                  : std::ranges::any_of(productions_, runs) || std::ranges::any_of(new_lineups_, has_begun))
     return {.is_taken = true};
   RoutersWord word;
   for (const auto& [router, reply] : replies_) {

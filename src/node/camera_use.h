@@ -45,6 +45,7 @@ class RoutersInquiry {
   };
 
   bool runs_next(Id production, bool is_last_look) const;
+  bool is_on_air_elsewhere(Id production) const;
   RoutersWord word(bool is_last_look) const;
   std::string why_not_yet() const;
 
@@ -58,6 +59,8 @@ class RoutersInquiry {
   std::string a_dropped_source_;
   std::set<Id> productions_;  ///< Whose routers it asks.
   bool needs_each_ = false;   ///< They all lose sources, so the word of one is not enough.
+  /// The routers of each production that the new file adds or moves, if this file has two of them.
+  std::map<Id, std::vector<Id>> new_lineups_;
   std::set<Id> routers_;
   std::map<Id, Reply> replies_;
   MonoTime next_try_;

@@ -7,9 +7,9 @@
 
 namespace framelock {
 
-/// Three new machines cannot tell a production's first start from its move to them. So a router with a blank
-/// disk asks the show's other routers, and one that holds an earlier schedule says so. Nothing waits for an
-/// answer: it usually comes long before the clocks have locked.
+/// Three machines that were away cannot tell whether a production has run elsewhere meanwhile. So a router
+/// that starts asks the show's other routers, and one that has given up a schedule says when that last
+/// started. Nothing waits for an answer: it usually comes long before the clocks have locked.
 ///
 /// Both messages are Reports, in which the router that is no member has the place kMembers.
 class EarlierRouters {
@@ -17,7 +17,7 @@ class EarlierRouters {
   EarlierRouters(Node& node, schedule::Store& store) : node_(node), store_(store) {}
 
   /// This router has begun as one of the production's three.
-  void ask(MonoTime now, Id production) { asking_[production] = now; }
+  void ask(MonoTime now, Id production);
   MonoTime poll(MonoTime now);
 
   static bool is_for_it(const schedule::Report& report) {
@@ -27,11 +27,18 @@ class EarlierRouters {
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
 
  private:
-  bool is_blank(Id production) const;
+  struct Asking {
+    MonoTime since;
+    Buffer snapshot;  ///< As it was on the disk. A router that joins saves another.
+  };
+
+  bool is_unjoined(Id production, const Asking& asking) const;
+  /// The first frame of that snapshot's generation, at the show's rate. kNoTick if there is none.
+  FrameNumber last_start_of(Bytes snapshot) const;
 
   Node& node_;
   schedule::Store& store_;
-  std::map<Id, MonoTime> asking_;  ///< Since when.
+  std::map<Id, Asking> asking_;
   MonoTime next_round_;
 };
 

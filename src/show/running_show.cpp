@@ -208,8 +208,9 @@ void RunningShow::check_change(const Show& next, std::optional<ShowTime> now) co
 }
 
 bool RunningShow::reload(std::optional<ShowTime> now, const Ask& ask) try {
-  put_off_ = {};
+  Reading awaited = std::exchange(put_off_, {});
   Reading next = read_file();
+  if (awaited.show && awaited.text == next.text && awaited.hosts == next.hosts) put_off_ = std::move(awaited);
   check_change(*next.show, now);
   if (!sources_dropped(*show(), *next.show).empty()) {
     if (const std::string cause = ask(show(), id_.value(), next.show).refusal; !cause.empty()) {
@@ -236,6 +237,7 @@ bool RunningShow::follow(std::optional<ShowTime> now) try {
 
 void RunningShow::take(Reading next) {
   running_ = std::move(next);
+  put_off_ = {};
   refusal_.clear();
   note_started();
 }

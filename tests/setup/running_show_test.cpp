@@ -173,6 +173,18 @@ TEST_F(LastGoodFile, GivesWayToAnyFileThatTheRoutersRun) {
   expect_running(narrower, "");
 }
 
+TEST_F(LastGoodFile, StillWaitsToFollowTheRoutersAfterAReloadOfTheSameFile) {
+  const std::string narrower = first + "[network]\nmtu = 1400\n";
+  scratch.write("show.toml", narrower);
+  restart();
+  const ShowPtr awaited = running->put_off();
+  ASSERT_TRUE(awaited);
+  EXPECT_FALSE(reload(narrower));
+  EXPECT_EQ(running->put_off(), awaited);
+  EXPECT_TRUE(reload(first));
+  EXPECT_FALSE(running->put_off());
+}
+
 TEST_F(LastGoodFile, KeepsACameraWhileTheRoutersAreSilentAndThenFollowsThem) {
   const std::string fewer = replaced(first, "cameras = 4", "cameras = 3");
   scratch.write("show.toml", fewer);

@@ -192,9 +192,46 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
   studio.world.tap = {};
 }
 
-TEST(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
-  spdlog::set_level(spdlog::level::off);
-  const drill::Drill drill = drill::parse_drill(R"(
+/// A production on the first three of six routers, and a file that moves it to the others.
+class EarlierRouters : public testing::Test {
+ protected:
+  EarlierRouters() {
+    spdlog::set_level(spdlog::level::off);
+    world.run_for(2s);
+    std::string text = staging.show_text(staging.opening());
+    text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
+    moved = parse_show(text);
+  }
+
+  static Id router(int number) { return id_of(fmt::format("a/r{}", number)); }
+
+  void stop_all() {
+    for (int number = 1; number <= 6; ++number) {
+      cluster.machine(router(number)).kill();
+      cluster.disk(router(number)).crash();
+    }
+    world.run_for(1s);
+  }
+
+  void start(const ShowPtr& show, int first, int last) {
+    for (int number = first; number <= last; ++number)
+      cluster.machine(router(number)).start<Router>(show, cluster.disk(router(number)));
+    world.run_for(5s);
+  }
+
+  void move_as_if_new() {
+    stop_all();
+    for (const int number : {4, 5, 6}) cluster.disk(router(number)).contents = {};
+  }
+
+  bool knows_of_a_move(int number) {
+    Machine& machine = cluster.machine(router(number));
+    return std::ranges::any_of(machine.node()->status(machine.now()).alarms, [](const Alarm& alarm) {
+      return alarm.text.find("has been on other routers") != std::string::npos;
+    });
+  }
+
+  drill::Drill drill = drill::parse_drill(R"(
       video = { mbps = 0.1 }
       venue = [{ name = "v1", cameras = 1 }]
       hub = [{ name = "a", routers = 6 }]
@@ -203,24 +240,46 @@ TEST(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
   World world{staging.network()};
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
-  world.run_for(2s);
+  ShowPtr home = staging.whole_show(staging.opening());
+  ShowPtr moved;
+};
 
-  std::string text = staging.show_text(staging.opening());
-  text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
-  const ShowPtr moved = parse_show(text);
-  const auto router = [](int number) { return id_of(fmt::format("a/r{}", number)); };
-  for (int number = 1; number <= 6; ++number) {
-    cluster.machine(router(number)).kill();
-    cluster.disk(router(number)).crash();
-    if (number > 3) cluster.disk(router(number)).contents = {};
-  }
-  world.run_for(1s);
-  for (int number = 1; number <= 6; ++number)
-    cluster.machine(router(number)).start<Router>(moved, cluster.disk(router(number)));
-  world.run_for(5s);
-  Machine& machine = cluster.machine(router(4));
-  EXPECT_THAT(machine.node()->status(machine.now()).alarms,
-              testing::Contains(testing::Field(&Alarm::text, HasSubstr("has been on other routers"))));
+TEST_F(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
+  move_as_if_new();
+  start(moved, 1, 6);
+  EXPECT_TRUE(knows_of_a_move(4));
+}
+
+TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, HoldUpNoRestartOfTheRoutersThatCameAfterThem) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(moved, 1, 6);
+  EXPECT_FALSE(knows_of_a_move(4));
+}
+
+TEST_F(EarlierRouters, ThatComeBackOnTheOldFileLearnThatTheNewOneIsOnAir) {
+  const auto is_taken = [&](Id asker) {
+    std::optional<RoutersWord> word;
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kBrief,
+                                               [&](const RoutersWord& said) { word = said; });
+    world.run_until([&] { return word.has_value(); }, 5s);
+    return word.value().is_taken;
+  };
+  move_as_if_new();
+  start(moved, 4, 5);
+  EXPECT_FALSE(is_taken(id_of("v1")));
+  start(moved, 6, 6);
+  start(home, 1, 3);
+  for (const Id asker : {id_of("v1"), router(1), id_of("a/desk")}) EXPECT_TRUE(is_taken(asker));
 }
 
 }  // namespace
