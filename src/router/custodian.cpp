@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/store_keys.h"
+#include "router/level_moves.h"
 #include "schedule/cold_start.h"
 #include "wire/codec.h"
 
@@ -56,6 +57,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
     }
   }
   for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
+  note_level_moves(store_, show, std::exchange(is_start_, false));
   if (std::exchange(productions_, productions) != productions)
     store_.save(list_key(), {.snapshot = encode(productions)}, [] {});
 }

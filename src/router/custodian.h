@@ -20,6 +20,7 @@ class Custodian {
  private:
   schedule::Store& store_;
   Id self_;
+  bool is_start_ = true;
   std::set<Id> productions_;  ///< Those of the last show file, even if another process ran it.
 };
 

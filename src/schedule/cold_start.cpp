@@ -1,5 +1,6 @@
 #include "schedule/cold_start.h"
 
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -79,6 +80,17 @@ Doubt doubt_of(const PerMember<Offer>& offers, const Ledger& best, ShowTime now)
   return is_first_start ? Doubt::kNone : Doubt::kDisksLost;
 }
 
+void end_breakaways(ScheduleState& state) {
+  for (auto& [id, output] : state.outputs) {
+    const std::size_t layers = output.layers();
+    for (auto& [frame, cut] : output.cuts) {
+      std::ranges::fill(std::span(cut.cameras).subspan(layers), kFollow);
+      if (!cut.lost.empty()) std::ranges::fill(std::span(cut.lost).subspan(layers), kNotNamed);
+    }
+    std::erase_if(output.previews, [&](const Previewed& preview) { return preview.level >= layers; });
+  }
+}
+
 /// Makes `tick` the next, though the schedule has run past it. Each output stays on its last cameras, with
 /// its previews, its lock and the bookings that have yet to air. Commands are forgotten.
 void wind_back(Ledger& ledger, FrameNumber tick) {
@@ -105,7 +117,10 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
 Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
                         FrameNumber first) {
   const ShowTime now = rate.capture(first);
-  const PerMember<Offer> disks = without_unfinished_upgrade(offers);
+  PerMember<Offer> disks = without_unfinished_upgrade(offers);
+  for (Offer& disk : disks) {
+    if (disk.custody == Custody::kLevelsMoved) disk.custody = Custody::kKept;
+  }
   const Ledger& best = most_advanced(disks);
   Opening opening{best, doubt_of(disks, best, now)};
   Ledger& ledger = opening.ledger;
@@ -115,7 +130,14 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
   const bool was_set_aside =
       !is_whole && (any_is(offers, Custody::kElsewhere) || any_is(offers, Custody::kRemoved));
+  // One router's file may be a slip.
+  const bool have_levels_moved = std::ranges::count(offers, Custody::kLevelsMoved, &Offer::custody) >= 2;
   if (was_set_aside || ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
+  if (have_levels_moved) {
+    retime(ledger, rate, std::min(first, ledger.next) - 1);  // What has aired stays in the log as it was.
+    end_breakaways(ledger.state);
+    if (opening.doubt == Doubt::kNone) opening.doubt = Doubt::kLevelsMoved;
+  }
   if (opening.doubt == Doubt::kNone && ledger.next > first + rate.frames_in(kFurthestAhead)) {
     opening.doubt = Doubt::kAhead;
     opening.wound_back = ledger.next - first;
@@ -123,6 +145,15 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   }
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
+}
+
+bool has_breakaway(const OutputState& output) {
+  const auto breaks_away = [&](const auto& cut) {
+    return std::ranges::count(std::span(cut.second.cameras).subspan(output.layers()), kFollow) !=
+           output.sound_levels;
+  };
+  const auto is_sound = [&](const Previewed& preview) { return preview.level >= output.layers(); };
+  return std::ranges::any_of(output.cuts, breaks_away) || std::ranges::any_of(output.previews, is_sound);
 }
 
 bool has_bookings_or_locks(const ScheduleState& state, ShowTime time) {

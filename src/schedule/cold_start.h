@@ -21,6 +21,7 @@ enum class Doubt : std::uint8_t {
   kRemoved,        ///< It had left the show, with locks, or bookings that are still to come.
   kLayersChanged,  ///< An output that has been cut or locked would begin afresh.
   kLayersDiffer,   ///< The same, if this router rejoined two that are on air.
+  kLevelsMoved,    ///< A breakaway would be heard on another sound level.
   kAhead,          ///< The schedule has run on a later time than this, and would be wound back.
 };
 
@@ -36,6 +37,9 @@ inline constexpr Duration kFurthestAhead = kMaxLead + 3s;
 /// The ledger has begun generation `fresh`, at `rate`, on tick `first` unless it was a little past that.
 Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
                         FrameNumber first);
+
+/// Whether a sound level of that output is broken away in any of its cuts, or on preview.
+bool has_breakaway(const OutputState& output);
 
 /// Whether it has a lock, or a booking for that time or later. A cut has aired, but these were asked to
 /// stand.

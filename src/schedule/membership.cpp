@@ -171,7 +171,8 @@ std::optional<Entry> Membership::cold_start(const Standing& mine, const Ledger& 
   // The median, so that one wrong clock neither darkens the show nor airs a frame again.
   std::ranges::sort(firsts);
   Opening opening = open_generation(offers, roster_, life_.rate, firsts[1]);
-  if ((opening.doubt == Doubt::kNone || opening.doubt == Doubt::kAhead) &&
+  if ((opening.doubt == Doubt::kNone || opening.doubt == Doubt::kLevelsMoved ||
+       opening.doubt == Doubt::kAhead) &&
       life_.would_lose(opening.ledger.state))
     opening.doubt = Doubt::kLayersChanged;
   if (opening.doubt == Doubt::kNone || ordered_) return Entry{std::move(opening.ledger)};

@@ -54,7 +54,9 @@ enum class Custody : std::uint8_t {
   kLost = 1,       ///< There may have been one that this disk cannot give.
   kElsewhere = 2,  ///< The router has run a show file that gave the production to other routers or stores.
   kRemoved = 3,    ///< The router has run a show file without the production.
-  kSuccessor = 4,  ///< The production came in the same file that removed another, which had bookings.
+  kSuccessor =
+      4,  ///< The production came in the same file that removed another, which had bookings or locks.
+  kLevelsMoved = 5,  ///< It is kept, but the show file has removed or reordered levels under a breakaway.
 };
 
 }  // namespace framelock::schedule

@@ -14,7 +14,8 @@ const std::array<Id, 3> kHomesRouters{id_of("a/r1"), id_of("a/r2"), id_of("a/r3"
 
 class Custody : public testing::Test {
  protected:
-  explicit Custody(const std::string& events = "") : studio(events) {
+  explicit Custody(const std::string& events = "", int sound_channels = 0)
+      : studio(events, "", 0.1, sound_channels) {
     studio.press(Take{to(2)});
     studio.press(Lock{kOutput});
   }
@@ -135,6 +136,59 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
   order();
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
   EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+}
+
+/// The output has two unlike sound levels, and the first is broken away.
+class Breakaway : public Custody {
+ protected:
+  Breakaway() : Custody("", 2) {
+    restart_routers(with_levels({follows, stands}));
+    EXPECT_EQ(studio.press(Take{{{kOutput, {kNotNamed, sound}}}}).result, Result::kAck);
+    studio.world.run_for(1s);
+  }
+
+  ShowPtr with_levels(std::vector<SoundLevel> levels) const {
+    Show show = *studio.show;
+    for (SoundLevel& level : levels) level.flow = follows.flow;
+    show.outputs.at(kOutput).sound = std::move(levels);
+    return std::make_shared<const Show>(std::move(show));
+  }
+
+  Sources on_air() { return studio.view().view->outputs.at(kOutput).cuts.rbegin()->second.cameras; }
+
+  Id camera = id_of("v1/cam2");
+  Id sound = studio.show->cameras.at(id_of("v1/cam3")).sound;
+  SoundLevel follows = studio.show->outputs.at(kOutput).sound.at(0);
+  SoundLevel stands{.format = follows.format, .follow = Follow::kNothing, .initial = sound};
+};
+
+TEST_F(Breakaway, WaitsForAnOrderWhileItsLevelHasMovedOrGone) {
+  for (const auto& levels : {std::vector{stands, follows}, {stands, follows}, {stands}}) {
+    restart_routers(with_levels(levels));
+    EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+  }
+  restart_routers(with_levels({follows, stands}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, EndsAtTheOrderWhichIsNeededOnlyOnce) {
+  const ShowPtr swapped = with_levels({stands, follows});
+  restart_routers(swapped);
+  order();
+  EXPECT_EQ(on_air(), (Sources{camera, kFollow, kFollow}));
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+  studio.press(Take{{{kOutput, {kNotNamed, sound}}}});
+  restart_routers(swapped);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, OutlastsALevelThatIsEditedOrAddedAndOneRoutersSlip) {
+  restart_routers(with_levels({stands, follows}), std::array{kHomesRouters[1]});
+  restart_routers(with_levels({follows, follows, follows}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow, kFollow}));
 }
 
 /// The whole show is down twice, and every host's clock is ahead for the run in between.

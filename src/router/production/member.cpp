@@ -35,6 +35,10 @@ std::string explain(schedule::Doubt doubt) {
       return "A production of this name left the show, and has bookings still to come, or locks. Use another "
              "name, or "
              "order a start, which brings back its cameras, bookings and locks.";
+    case schedule::Doubt::kLevelsMoved:
+      return "Sound levels have been removed or reordered on an output that has a breakaway. Put them back, "
+             "or "
+             "order a start, which ends all of this production's breakaways, booked ones too.";
     case schedule::Doubt::kAhead:
       return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
              "start, "

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "schedule/store.h"
+#include "show/show.h"
+
+namespace framelock {
+
+/// The schedule knows a sound level by its place, and only a restart can remove or reorder levels. So a
+/// router's disk keeps those of its last show file. If they have moved under a breakaway, it marks the
+/// production, and a cold start waits for an order. Call it with each show file, before members are made.
+void note_level_moves(schedule::Store& store, const Show& show, bool is_start);
+
+}  // namespace framelock
