@@ -144,11 +144,12 @@ class NodeProcess {
   }
 
   void reload(Node& node) {
-    is_as_started_ = false;
+    const ShowPtr awaited = running_.put_off();
     const auto ask = [&](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& next) {
       return ask_through(node, next);
     };
     if (running_.reload(time_on_air(node), ask)) use_new_show(node);
+    is_as_started_ &= awaited && awaited == running_.put_off();
     refusal_.publish(running_.refusal());
     await_routers(node);
   }
