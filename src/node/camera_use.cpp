@@ -29,6 +29,17 @@ std::set<Id> outlived_by_their_routers(const Show& show, const NodeConfig& node,
   return productions;
 }
 
+/// A node that has been idle can ask the routers of those in which the new file gives it a part.
+std::set<Id> about_to_use(const Show& show, const NodeConfig& node, const Show& next) {
+  const NodeConfig* successor = lookup(next.nodes, node.id);
+  std::set<Id> productions;
+  for (const auto& [id, production] : next.productions) {
+    if (successor != nullptr && show.productions.contains(id) && has_part_in(next, *successor, production))
+      productions.insert(id);
+  }
+  return productions;
+}
+
 }  // namespace
 
 RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
@@ -51,6 +62,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
     if (next.productions.contains(id) && has_part_in(show, node.self(), production)) productions_.insert(id);
   }
   if (productions_.empty()) productions_ = outlived_by_their_routers(show, node.self(), next);
+  if (productions_.empty()) productions_ = about_to_use(show, node.self(), next);
   needs_each_ = std::ranges::any_of(losing, [&](Id id) { return productions_.contains(id); });
   if (needs_each_) std::erase_if(productions_, [&](Id id) { return !losing.contains(id); });
   for (const Id id : productions_) {

@@ -96,6 +96,16 @@ TEST(CameraRemoval, RoutersAreAskedAboutAFileThatEndsEveryProduction) {
   EXPECT_TRUE(ask(studio, "v1", next).is_taken);
 }
 
+TEST(CameraRemoval, AnIdleVenueAsksTheRoutersThatTheNewFileGivesIt) {
+  Studio studio("", "", 0.1, 0, R"(, { name = "v2", cameras = 1 })");
+  const auto idle = std::make_shared<Show>(*studio.show);
+  std::erase(idle->productions.at(kHome).venues, id_of("v2"));
+  ++idle->digest;
+  node_of(studio, "v2").reload(idle);
+  studio.world.run_for(1s);
+  EXPECT_TRUE(ask(studio, "v2", studio.show).is_taken);
+}
+
 TEST(CameraRemoval, CoversAFormatThatABookedCameraWouldLack) {
   Studio studio;
   const FrameNumber later = studio.leaving_in(1h);
