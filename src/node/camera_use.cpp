@@ -29,6 +29,17 @@ std::set<Id> outlived_by_their_routers(const Show& show, const NodeConfig& node,
   return productions;
 }
 
+/// A node that has been idle can ask the routers of those in which the new file gives it a part.
+std::set<Id> about_to_use(const Show& show, const NodeConfig& node, const Show& next) {
+  const NodeConfig* successor = lookup(next.nodes, node.id);
+  std::set<Id> productions;
+  for (const auto& [id, production] : next.productions) {
+    if (successor != nullptr && show.productions.contains(id) && has_part_in(next, *successor, production))
+      productions.insert(id);
+  }
+  return productions;
+}
+
 }  // namespace
 
 RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
@@ -51,11 +62,23 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
     if (next.productions.contains(id) && has_part_in(show, node.self(), production)) productions_.insert(id);
   }
   if (productions_.empty()) productions_ = outlived_by_their_routers(show, node.self(), next);
+  if (productions_.empty()) productions_ = about_to_use(show, node.self(), next);
   needs_each_ = std::ranges::any_of(losing, [&](Id id) { return productions_.contains(id); });
   if (needs_each_) std::erase_if(productions_, [&](Id id) { return !losing.contains(id); });
   for (const Id id : productions_) {
     const Production& production = show.productions.at(id);
     routers_.insert(production.routers.begin(), production.routers.end());
+  }
+  for (const auto& [id, production] : next.productions) {
+    const Production* was = lookup(show.productions, id);
+    if (was != nullptr && was->routers == production.routers) continue;
+    std::vector<Id> known;
+    std::ranges::copy_if(production.routers, std::back_inserter(known), [&](Id router) {
+      return show.nodes.contains(router) && show.nodes.at(router).role == Role::kRouter;
+    });
+    if (known.size() < 2) continue;
+    routers_.insert(known.begin(), known.end());
+    new_lineups_[id] = std::move(known);
   }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
@@ -77,9 +100,24 @@ bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
          (is_last_look && on_next == 1 && heard.size() == 1 && heard.front()->uses.contains(production));
 }
 
+/// Its old routers may be off, or held on the old file by a crash. Spares that merely have the new file prove
+/// nothing, so two must be on air on it.
+bool RoutersInquiry::is_on_air_elsewhere(Id production) const {
+  const auto airs_it = [&](Id router) {
+    const Reply* reply = lookup(replies_, router);
+    return reply != nullptr && reply->show_digest == next_digest_ && reply->uses.contains(production);
+  };
+  const std::vector<Id>* lineup = lookup(new_lineups_, production);
+  return lineup != nullptr && std::ranges::count_if(*lineup, airs_it) >= 2;
+}
+
 RoutersWord RoutersInquiry::word(bool is_last_look) const {
-  const auto runs = [&](Id production) { return runs_next(production, is_last_look); };
-  if (needs_each_ ? std::ranges::all_of(productions_, runs) : std::ranges::any_of(productions_, runs))
+  const auto runs = [&](Id production) {
+    return runs_next(production, is_last_look) || is_on_air_elsewhere(production);
+  };
+  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(lineup.first); };
+  if (needs_each_ ? std::ranges::all_of(productions_, runs)
+                  : std::ranges::any_of(productions_, runs) || std::ranges::any_of(new_lineups_, has_begun))
     return {.is_taken = true};
   RoutersWord word;
   for (const auto& [router, reply] : replies_) {

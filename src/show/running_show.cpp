@@ -141,7 +141,16 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
       word.is_old_on_air || must_resume || (bar.empty() && sends_any(from, *was, dropped));
   if (word.is_taken || cause.empty() || !may_be_on_air) return;
   if (differs) put_off_ = next;
+  if (!word.is_old_on_air) last_resort_ = next;
   throw InputError(cause);
+}
+
+bool RunningShow::give_way() {
+  if (!last_resort_.show) return false;
+  running_ = std::exchange(last_resort_, {});
+  put_off_ = {};
+  refusal_.clear();
+  return true;
 }
 
 RunningShow::Reading RunningShow::parse(std::string text, Hosts hosts) const {
@@ -199,8 +208,9 @@ void RunningShow::check_change(const Show& next, std::optional<ShowTime> now) co
 }
 
 bool RunningShow::reload(std::optional<ShowTime> now, const Ask& ask) try {
-  put_off_ = {};
+  Reading awaited = std::exchange(put_off_, {});
   Reading next = read_file();
+  if (awaited.show && awaited.text == next.text && awaited.hosts == next.hosts) put_off_ = std::move(awaited);
   check_change(*next.show, now);
   if (!sources_dropped(*show(), *next.show).empty()) {
     if (const std::string cause = ask(show(), id_.value(), next.show).refusal; !cause.empty()) {
@@ -227,6 +237,7 @@ bool RunningShow::follow(std::optional<ShowTime> now) try {
 
 void RunningShow::take(Reading next) {
   running_ = std::move(next);
+  put_off_ = {};
   refusal_.clear();
   note_started();
 }
@@ -245,11 +256,16 @@ bool RunningShow::has_started(fs::path file, std::string_view node, pid_t proces
   return RunningShow(Unread{}, std::move(file), node).read(Note::kRunning) == std::to_string(process);
 }
 
+bool RunningShow::has_crashed(fs::path file, std::string_view node) {
+  return RunningShow(Unread{}, std::move(file), node).follows_crash();
+}
+
 bool RunningShow::runs(fs::path file, std::string_view node, std::string_view text) {
   return RunningShow(Unread{}, std::move(file), node).read(Note::kCopy) == text;
 }
 
 void RunningShow::note_started() {
+  last_resort_ = {};
   if (!running_.hosts.empty()) save(Note::kHosts, running_.hosts);
   save(Note::kCopy, running_.text);
   save(Note::kId, text_of(id_.value()));

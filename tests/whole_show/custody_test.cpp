@@ -14,7 +14,8 @@ const std::array<Id, 3> kHomesRouters{id_of("a/r1"), id_of("a/r2"), id_of("a/r3"
 
 class Custody : public testing::Test {
  protected:
-  Custody() {
+  explicit Custody(const std::string& events = "", int sound_channels = 0)
+      : studio(events, "", 0.1, sound_channels) {
     studio.press(Take{to(2)});
     studio.press(Lock{kOutput});
   }
@@ -31,13 +32,19 @@ class Custody : public testing::Test {
     return parse_show(text.replace(text.find(from, text.find("[[production]]")), from.size(), to));
   }
 
-  void restart_routers(const ShowPtr& show) {
-    for (const Id router : kHomesRouters) {
+  ShowPtr with_two_layers() const {
+    Show show = *studio.show;
+    show.outputs.at(kOutput).initial.push_back(id_of("v1/cam4"));
+    return std::make_shared<const Show>(std::move(show));
+  }
+
+  void restart_routers(const ShowPtr& show, std::span<const Id> routers = kHomesRouters) {
+    for (const Id router : routers) {
       studio.cluster.machine(router).kill();
       studio.cluster.disk(router).crash();
     }
     studio.world.run_for(1s);
-    for (const Id router : kHomesRouters)
+    for (const Id router : routers)
       studio.cluster.machine(router).start<Router>(show, studio.cluster.disk(router));
     studio.world.run_for(4s);
   }
@@ -82,23 +89,142 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereAreBookingsAndTheOldOneGetsThem
 }
 
 TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
+  studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
   restart_routers(renamed);
   restart_routers(studio.show);
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
-  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
   for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>()))
     EXPECT_NE(row.frame(), booking);
 }
 
 TEST_F(Custody, ANewNumberOfLayersWaitsForAnOrder) {
   const FrameNumber booking = book(1h);
-  Show show = *studio.show;
-  show.outputs.at(kOutput).initial.push_back(id_of("v1/cam4"));
-  restart_routers(std::make_shared<const Show>(std::move(show)));
+  restart_routers(with_two_layers());
   EXPECT_THAT(doubt(), HasSubstr("new number of layers"));
   restart_routers(studio.show);
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, NewLayersThatComeOneRouterAtATimeWaitForAnOrderAtTheSecond) {
+  const FrameNumber booking = book(1h);
+  const ShowPtr layered = with_two_layers();
+  restart_routers(layered, std::array{kHomesRouters[2]});
+  restart_routers(layered, std::array{kHomesRouters[0]});
+  EXPECT_THAT(doubt(), HasSubstr("new number of layers"));
+  expect_all_kept(booking);
+  order();
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "");
+}
+
+TEST_F(Custody, ARouterThatWaitsOverNewLayersJoinsOnceTheOtherHasTheOldFileAgain) {
+  const FrameNumber booking = book(1h);
+  const ShowPtr layered = with_two_layers();
+  restart_routers(layered, std::array{kHomesRouters[2]});
+  restart_routers(layered, std::array{kHomesRouters[0]});
+  restart_routers(studio.show, std::array{kHomesRouters[2]});
+  EXPECT_THAT(doubt(), IsEmpty());
+  expect_all_kept(booking);
+}
+
+TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
+  restart_routers(renamed);
+  EXPECT_THAT(doubt(), HasSubstr("or locks"));
+  restart_routers(studio.show);
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+}
+
+/// The output has two unlike sound levels, and the first is broken away.
+class Breakaway : public Custody {
+ protected:
+  Breakaway() : Custody("", 2) {
+    restart_routers(with_levels({follows, stands}));
+    EXPECT_EQ(studio.press(Take{{{kOutput, {kNotNamed, sound}}}}).result, Result::kAck);
+    studio.world.run_for(1s);
+  }
+
+  ShowPtr with_levels(std::vector<SoundLevel> levels) const {
+    Show show = *studio.show;
+    for (SoundLevel& level : levels) level.flow = follows.flow;
+    show.outputs.at(kOutput).sound = std::move(levels);
+    return std::make_shared<const Show>(std::move(show));
+  }
+
+  Sources on_air() { return studio.view().view->outputs.at(kOutput).cuts.rbegin()->second.cameras; }
+
+  Id camera = id_of("v1/cam2");
+  Id sound = studio.show->cameras.at(id_of("v1/cam3")).sound;
+  SoundLevel follows = studio.show->outputs.at(kOutput).sound.at(0);
+  SoundLevel stands{.format = follows.format, .follow = Follow::kNothing, .initial = sound};
+};
+
+TEST_F(Breakaway, WaitsForAnOrderWhileItsLevelHasMovedOrGone) {
+  for (const auto& levels : {std::vector{stands, follows}, {stands, follows}, {stands}}) {
+    restart_routers(with_levels(levels));
+    EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+  }
+  restart_routers(with_levels({follows, stands}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, EndsAtTheOrderWhichIsNeededOnlyOnce) {
+  const ShowPtr swapped = with_levels({stands, follows});
+  restart_routers(swapped);
+  order();
+  EXPECT_EQ(on_air(), (Sources{camera, kFollow, kFollow}));
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+  studio.press(Take{{{kOutput, {kNotNamed, sound}}}});
+  restart_routers(swapped);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, OutlastsALevelThatIsEditedOrAddedAndOneRoutersSlip) {
+  restart_routers(with_levels({stands, follows}), std::array{kHomesRouters[1]});
+  restart_routers(with_levels({follows, follows, follows}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow, kFollow}));
+}
+
+/// The whole show is down twice, and every host's clock is ahead for the run in between.
+template <int kSeconds>
+class RanAhead : public Custody {
+ protected:
+  RanAhead()
+      : Custody(fmt::format(R"({{ at_s = 2, for_s = 1, do = "kill", {0} }},
+                               {{ at_s = 7, for_s = 1, do = "kill", {0} }},
+                               {{ at_s = 2.5, for_s = 5, do = "clock_step", ms = {1}, {0} }})",
+                            R"(node = ["a", "v1", "a/desk", "b/desk", "a/receiver"])", kSeconds * 1000)) {}
+};
+using AnHourAhead = RanAhead<3600>;
+using HalfAMinuteAhead = RanAhead<30>;
+
+TEST_F(AnHourAhead, AnOrderWindsTheScheduleBackAndKeepsAllItsWork) {
+  const FrameNumber booking = book(2h);
+  studio.world.run_for(12s);
+  EXPECT_FALSE(studio.view().live);
+  order();
+  expect_all_kept(booking);
+  const Answer take = studio.press(Take{to(4)});
+  ASSERT_EQ(take.result, Result::kAck);
+  EXPECT_EQ(studio.shown(take.frame), "v1/cam4");
+  std::vector<FrameNumber> takes;
+  for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>())) {
+    if (row.operator_name == "anna") takes.push_back(row.frame());
+  }
+  EXPECT_THAT(takes, testing::AllOf(testing::SizeIs(2), testing::Contains(take.frame)));
+}
+
+TEST_F(HalfAMinuteAhead, TheScheduleStartsByItselfOnceTimeHasCaughtUp) {
+  const FrameNumber booking = book(2h);
+  studio.world.run_for(32s);
+  EXPECT_FALSE(studio.view().live);
+  studio.world.run_for(8s);
   expect_all_kept(booking);
 }
 
@@ -120,9 +246,46 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
   studio.world.tap = {};
 }
 
-TEST(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
-  spdlog::set_level(spdlog::level::off);
-  const drill::Drill drill = drill::parse_drill(R"(
+/// A production on the first three of six routers, and a file that moves it to the others.
+class EarlierRouters : public testing::Test {
+ protected:
+  EarlierRouters() {
+    spdlog::set_level(spdlog::level::off);
+    world.run_for(2s);
+    std::string text = staging.show_text(staging.opening());
+    text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
+    moved = parse_show(text);
+  }
+
+  static Id router(int number) { return id_of(fmt::format("a/r{}", number)); }
+
+  void stop_all() {
+    for (int number = 1; number <= 6; ++number) {
+      cluster.machine(router(number)).kill();
+      cluster.disk(router(number)).crash();
+    }
+    world.run_for(1s);
+  }
+
+  void start(const ShowPtr& show, int first, int last) {
+    for (int number = first; number <= last; ++number)
+      cluster.machine(router(number)).start<Router>(show, cluster.disk(router(number)));
+    world.run_for(5s);
+  }
+
+  void move_as_if_new() {
+    stop_all();
+    for (const int number : {4, 5, 6}) cluster.disk(router(number)).contents = {};
+  }
+
+  bool knows_of_a_move(int number) {
+    Machine& machine = cluster.machine(router(number));
+    return std::ranges::any_of(machine.node()->status(machine.now()).alarms, [](const Alarm& alarm) {
+      return alarm.text.find("has been on other routers") != std::string::npos;
+    });
+  }
+
+  drill::Drill drill = drill::parse_drill(R"(
       video = { mbps = 0.1 }
       venue = [{ name = "v1", cameras = 1 }]
       hub = [{ name = "a", routers = 6 }]
@@ -131,24 +294,46 @@ TEST(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
   World world{staging.network()};
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
-  world.run_for(2s);
+  ShowPtr home = staging.whole_show(staging.opening());
+  ShowPtr moved;
+};
 
-  std::string text = staging.show_text(staging.opening());
-  text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
-  const ShowPtr moved = parse_show(text);
-  const auto router = [](int number) { return id_of(fmt::format("a/r{}", number)); };
-  for (int number = 1; number <= 6; ++number) {
-    cluster.machine(router(number)).kill();
-    cluster.disk(router(number)).crash();
-    if (number > 3) cluster.disk(router(number)).contents = {};
-  }
-  world.run_for(1s);
-  for (int number = 1; number <= 6; ++number)
-    cluster.machine(router(number)).start<Router>(moved, cluster.disk(router(number)));
-  world.run_for(5s);
-  Machine& machine = cluster.machine(router(4));
-  EXPECT_THAT(machine.node()->status(machine.now()).alarms,
-              testing::Contains(testing::Field(&Alarm::text, HasSubstr("has been on other routers"))));
+TEST_F(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
+  move_as_if_new();
+  start(moved, 1, 6);
+  EXPECT_TRUE(knows_of_a_move(4));
+}
+
+TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, HoldUpNoRestartOfTheRoutersThatCameAfterThem) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(moved, 1, 6);
+  EXPECT_FALSE(knows_of_a_move(4));
+}
+
+TEST_F(EarlierRouters, ThatComeBackOnTheOldFileLearnThatTheNewOneIsOnAir) {
+  const auto is_taken = [&](Id asker) {
+    std::optional<RoutersWord> word;
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kBrief,
+                                               [&](const RoutersWord& said) { word = said; });
+    world.run_until([&] { return word.has_value(); }, 5s);
+    return word.value().is_taken;
+  };
+  move_as_if_new();
+  start(moved, 4, 5);
+  EXPECT_FALSE(is_taken(id_of("v1")));
+  start(moved, 6, 6);
+  start(home, 1, 3);
+  for (const Id asker : {id_of("v1"), router(1), id_of("a/desk")}) EXPECT_TRUE(is_taken(asker));
 }
 
 }  // namespace
