@@ -9,5 +9,5 @@ another output, was refused as too late, and its booking aired.
 
 **Test.** `InFlight.ACancelDoesNotWaitForAColdTakesBacklog`. **Cost.** That take lands one way and the delay after its press.
 
-**Left.** An exact take still waits behind a cold take of its output, and any command behind a near booking of a cold camera. Hurrying the takes before an exact
+**Later.** [Exact takes](bug-exact-take-behind-a-cold-one.md) were mended another way. Hurrying the takes before an exact
 take too was tried: a cut in `ColdCuts.CostNoFrameInBurstsOfJitter` then took 678 ms, where 500 are allowed.

@@ -10,6 +10,4 @@ the remembered answers have. Nothing more is stored.
 
 **Tests.** `HeldUp.*`.
 
-**Left.** A standing preview is dated by when it turned warm, which is late with a delay of over a second. An empty level cannot be told from one that was
-just cleared. In both cases, and for a clear, the command is still refused. And a dated booking that is held up together with an undated cancel before it is
-refused as the older: the state does not say which connection a cancel came from.
+**Later.** That left clears and empty levels, so [presses are now kept by level](bug-held-up-by-the-wrong-press.md).

@@ -15,15 +15,22 @@ std::vector<Id> outputs_of(const Command& command) {
 void CommandOrder::add(const Production& production, const Command& command) {
   const Order& order = command.order;
   auto& places = places_[order.turn];
+  const bool is_take = std::holds_alternative<Take>(command.action);
   const auto line_up = [&](std::uint64_t source, const Place& place) {
-    const auto join = [&](Id id) {
-      places.emplace_back(LineName{source, id}, place);
-      // One that comes after its sender's higher number holds up no other.
-      if (std::set<Place>& line = lines_[{source, id}]; line.empty() || *line.rbegin() < place)
-        line.insert(place);
-    };
     const auto wait_behind = [&](Id id) {
-      if (lines_.contains({source, id})) places.emplace_back(LineName{source, id}, place);
+      for (const bool of_bookings : {false, true}) {
+        const LineName name{source, id, of_bookings};
+        if (lines_.contains(name)) places.emplace_back(name, place);
+      }
+    };
+    const auto join = [&](Id id) {
+      for (const bool of_bookings : {false, true}) {
+        if (is_take && of_bookings != command.is_booking()) continue;
+        // One that comes after its sender's higher number holds up no other.
+        if (std::set<Place>& line = lines_[{source, id, of_bookings}]; line.empty() || *line.rbegin() < place)
+          line.insert(place);
+      }
+      wait_behind(id);
     };
     if (is_cancel(command)) {
       join(production.id);

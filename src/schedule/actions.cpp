@@ -60,32 +60,55 @@ struct Step {
     return Reason::kNone;
   }
 
+  /// One that was held up leaves the levels that newer ones have changed, as if it had come before them.
   Reason operator()(const Preview& preview) {
-    std::vector<std::pair<Id, Previewed>> fresh;
-    // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
-    const std::map<Id, FrameNumber> warm = first_warm_frames(state, judged, preview.changes);
+    struct Change {
+      Id output{};
+      Level level = 0;
+      Id source = kNotNamed;  ///< None in a clear.
+      bool has_own = false;
+    };
+    std::vector<Change> changes;
+    bool gives_way = false;
     for (const auto& [id, sources] : preview.changes) {
       if (const Reason reason = sources.empty() ? check(id) : check(id, sources); reason != Reason::kNone) {
         return reason;
       }
-      if (may_undo_newer_preview(state.outputs.at(id), sources)) return Reason::kHeldUp;
-      for (const Previewed& old : state.outputs.at(id).previews) {
+      const OutputState& output = state.outputs.at(id);
+      std::set<Level> own;
+      for (const Previewed& old : output.previews) {
+        if (!is_own(old)) continue;
+        own.insert(old.level);
         const bool is_changed = sources.empty() || is_named(sources, old.level);
-        if (is_changed && is_own(old) && old.id.sequence > command.id.sequence) return Reason::kOvertaken;
+        if (is_changed && old.id.sequence > command.id.sequence) return Reason::kOvertaken;
       }
-      for (std::size_t level = 0; level < sources.size(); ++level) {
-        if (sources[level] == kNotNamed) continue;
-        const FrameNumber* from = lookup(warm, sources[level]);
-        fresh.push_back({id,
-                         {static_cast<Level>(level), sources[level], command.id,
-                          from != nullptr ? std::max(tick, *from) : tick}});
+      for (std::size_t at = 0; at < output.levels(); ++at) {
+        const auto level = static_cast<Level>(at);
+        // Clearing one's own preview leaves another sender's.
+        if (sources.empty() ? !own.empty() && !own.contains(level) : !is_named(sources, level)) continue;
+        const LastPress* last = lookup(output.pressed.previews, level);
+        if (last != nullptr && is_older_than(*last)) {
+          gives_way = true;
+        } else {
+          changes.push_back({id, level, sources.empty() ? kNotNamed : sources[level], own.contains(level)});
+        }
       }
     }
-    for (const auto& [id, sources] : preview.changes) {
-      note_press(state.outputs.at(id).pressed.preview);
-      if (sources.empty()) clear_preview(state.outputs.at(id).previews);
+    if (gives_way && changes.empty()) return Reason::kHeldUp;
+
+    // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
+    const std::map<Id, FrameNumber> warm = first_warm_frames(state, judged, preview.changes);
+    for (const Change& change : changes) {
+      OutputState& output = state.outputs.at(change.output);
+      note_press(output.pressed.previews[change.level]);
+      std::erase_if(output.previews,
+                    [&](const Previewed& old) { return old.level == change.level && is_own(old); });
+      if (change.source != kNotNamed || !change.has_own) displace(output.previews, change.level);
+      if (change.source == kNotNamed) continue;
+      const FrameNumber* from = lookup(warm, change.source);
+      add_preview(output.previews,
+                  {change.level, change.source, command.id, from != nullptr ? std::max(tick, *from) : tick});
     }
-    for (auto& [id, previewed] : fresh) put_on_preview(state.outputs.at(id).previews, std::move(previewed));
     return Reason::kNone;
   }
 
@@ -160,18 +183,18 @@ struct Step {
     }
     return false;
   }
-  /// Nothing newer has changed a level on which an older preview still stands. No preview is warm before it
-  /// is decided, so that bounds its press.
-  bool may_undo_newer_preview(const OutputState& output, const Sources& sources) const {
-    if (!is_older_than(output.pressed.preview)) return false;
-    Sources in_doubt = sources;
-    for (const Previewed& old : output.previews) {
-      if (old.until == kForever && is_named(sources, old.level) && !is_older_than(old.warm_from))
-        in_doubt[old.level] = kNotNamed;
-    }
-    return sources.empty() || !named_sources(in_doubt).empty();
+  bool is_older_than(const LastPress& last) const {
+    const bool follows_it = last.connection != 0 && last.connection == command.order.connection;
+    return is_older_than(follows_it ? last.otherwise : last.frame);
   }
-  void note_press(FrameNumber& last) const { last = std::max(last, std::min(command.pressed, tick)); }
+  void note_press(LastPress& last) const {
+    const FrameNumber press = std::min(command.pressed, tick);
+    const std::uint64_t connection = command.dated == 0 ? command.order.connection : 0;
+    if (connection != last.connection) last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
+    if (press < last.frame) return;
+    last.frame = press;
+    last.connection = connection;
+  }
 
   Reason check(Id id) const {
     const OutputState* output = lookup(state.outputs, id);
@@ -233,21 +256,14 @@ struct Step {
 
   bool is_own(const Previewed& preview) const { return preview.id.sender == command.id.sender; }
 
-  void displace(Previewed& preview) const {
-    preview.until = std::min(preview.until, tick + state.rate.frames_in(kDisplacedPreviewLife));
-  }
-
-  /// Clearing one's own preview leaves another sender's.
-  void clear_preview(std::vector<Previewed>& previews) const {
-    if (std::erase_if(previews, [&](const Previewed& old) { return is_own(old); }) > 0) return;
-    for (Previewed& old : previews) displace(old);
-  }
-
-  void put_on_preview(std::vector<Previewed>& previews, Previewed fresh) const {
-    std::erase_if(previews, [&](const Previewed& old) { return old.level == fresh.level && is_own(old); });
+  void displace(std::vector<Previewed>& previews, Level level) const {
     for (Previewed& old : previews) {
-      if (old.level == fresh.level) displace(old);
+      if (old.level == level)
+        old.until = std::min(old.until, tick + state.rate.frames_in(kDisplacedPreviewLife));
     }
+  }
+
+  static void add_preview(std::vector<Previewed>& previews, Previewed fresh) {
     if (std::cmp_equal(std::ranges::count(previews, fresh.level, &Previewed::level), kMaxPreviewsPerLevel)) {
       previews.erase(std::ranges::find(previews, fresh.level, &Previewed::level));
     }

@@ -67,12 +67,20 @@ struct LastTake {
   FrameNumber frame = 0;
 };
 
+/// A desk dates a command that has no date by its arrival, which may be long after the press of a dated one
+/// behind it. So such a date says nothing to later commands of the same connection.
+struct LastPress {
+  FrameNumber frame = 0;
+  std::uint64_t connection = 0;  ///< Zero if the client dated it.
+  FrameNumber otherwise = 0;     ///< The latest, leaving out that connection's undated ones.
+};
+
 /// The latest press of each kind that has changed an output.
 struct LastPresses {
-  FrameNumber preview = 0;
-  FrameNumber lock = 0;
-  FrameNumber booking = 0;
-  FrameNumber cancel = 0;
+  std::map<Level, LastPress> previews;
+  LastPress lock;
+  LastPress booking;
+  LastPress cancel;
 };
 
 struct OutputState {

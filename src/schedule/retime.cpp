@@ -26,7 +26,9 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
     for (auto& [sender, last] : output.last_takes) renumber(last.frame);
     renumber(output.warm_from, output.first_frame);
-    renumber(output.pressed.preview, output.pressed.lock, output.pressed.booking, output.pressed.cancel);
+    for (auto& [level, last] : output.pressed.previews) renumber(last.frame, last.otherwise);
+    for (LastPress* last : {&output.pressed.lock, &output.pressed.booking, &output.pressed.cancel})
+      renumber(last->frame, last->otherwise);
   }
   for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
   for (auto& [turn, pressed] : state.turns) renumber(pressed);

@@ -72,6 +72,85 @@ TEST(HeldUp, APreviewDoesNotGiveWayToOneOfAnotherLevel) {
   EXPECT_EQ(output.preview(), (Sources{camera(3), camera(5)}));
 }
 
+/// Anna's command for a split screen is held up, while Ben previews on its second layer.
+class HeldUpPreview : public testing::Test {
+ protected:
+  HeldUpPreview() { output.cuts.begin()->second.cameras.assign(2, camera(1)); }
+
+  Sources preview_after(const Sources& held_up, const Sources& bens = {kNotNamed, camera(5)}) {
+    machine.tick += 500;
+    const JudgedCommand stuck = machine.judged("anna", Preview{{{kOut1, held_up}}});
+    machine.tick += 100;
+    preview("ben", bens);
+    EXPECT_EQ(machine.apply(stuck).result, Result::kAck);
+    return output.preview();
+  }
+  void preview(const std::string& sender, const Sources& sources) {
+    EXPECT_EQ(machine.press(sender, Preview{{{kOut1, sources}}}).result, Result::kAck);
+  }
+
+  Machine machine;
+  OutputState& output = machine.state.outputs.at(kOut1);
+};
+
+TEST_F(HeldUpPreview, FillsAnEmptyLayer) {
+  EXPECT_EQ(preview_after({camera(3), kNotNamed}), (Sources{camera(3), camera(5)}));
+}
+
+TEST_F(HeldUpPreview, OfBothLayersChangesTheOneThatNothingNewerHas) {
+  preview("anna", {camera(7), camera(8)});
+  EXPECT_EQ(preview_after({camera(3), camera(4)}), (Sources{camera(3), camera(5)}));
+}
+
+TEST_F(HeldUpPreview, ClearsItsOwn) {
+  preview("anna", {camera(7), kNotNamed});
+  EXPECT_EQ(preview_after({}), (Sources{kNotNamed, camera(5)}));
+}
+
+TEST_F(HeldUpPreview, ClearsOnlyTheOlderOnesOfOthers) {
+  preview("carl", {camera(7), camera(8)});
+  EXPECT_EQ(preview_after({}), (Sources{kNotNamed, camera(5)}));
+}
+
+TEST_F(HeldUpPreview, DoesNotGiveWayToTheClearOfAnotherLayer) {
+  preview("ben", {kNotNamed, camera(5)});
+  EXPECT_EQ(preview_after({camera(3), kNotNamed}, {}), (Sources{camera(3), kNotNamed}));
+}
+
+/// The first has no date, and the second has one. Both are held up on one connection, and `meanwhile` is not.
+Reason refusal_behind_an_undated(Machine& machine, const Action& first, const Action& second,
+                                 const std::optional<Action>& meanwhile = {}) {
+  const FrameNumber pressed = machine.tick += 500;
+  machine.tick += 100;
+  if (meanwhile) {
+    EXPECT_EQ(machine.press("ben", *meanwhile).result, Result::kAck);
+  }
+  machine.tick += 10;
+  JudgedCommand undated = machine.judged("anna", first);
+  JudgedCommand dated = machine.judged("anna", second);
+  undated.command.order.connection = dated.command.order.connection = 1;
+  dated.command.dated = dated.command.pressed = pressed;
+  EXPECT_EQ(machine.apply(undated).result, Result::kAck);
+  return machine.apply(dated).reason;
+}
+
+TEST(HeldUp, ACommandDoesNotGiveWayToAnEarlierOneOfItsConnection) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  const Take booking = exact(kOut1, 7, frame);
+  EXPECT_EQ(refusal_behind_an_undated(machine, booking, CancelAt{frame}), Reason::kNone);
+  machine.press("anna", booking);
+  EXPECT_EQ(refusal_behind_an_undated(machine, CancelAt{frame}, booking), Reason::kNone);
+  EXPECT_EQ(refusal_behind_an_undated(machine, preview(kOut1, 7), preview(kOut1, 8)), Reason::kNone);
+  EXPECT_EQ(refusal_behind_an_undated(machine, Lock{kOut1}, Lock{kOut1, false}), Reason::kNone);
+}
+
+TEST(HeldUp, AnEarlierCommandOfItsConnectionHidesNoNewerOne) {
+  Machine machine;
+  EXPECT_EQ(refusal_behind_an_undated(machine, Lock{kOut1}, Lock{kOut1}, Lock{kOut1, false}),
+            Reason::kHeldUp);
+}
+
 TEST(HeldUp, APreviewUndoesNoNewerClear) {
   Machine machine;
   machine.press("anna", preview(kOut1, 7));
@@ -116,6 +195,10 @@ TEST(State, AtEveryLimitFitsAMessage) {
     OutputState& output = state.outputs[Id{number}];
     output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
     output.locked_by = id.sender;
+    const LastPress last{kForever, kLongest, kForever};
+    output.pressed = {{}, last, last, last};
+    for (std::size_t level = 0; level < kMaxLevels; ++level)
+      output.pressed.previews[static_cast<Level>(level)] = last;
   }
   OutputState& output = state.outputs.begin()->second;
   for (FrameNumber frame = 0; frame < FrameNumber{kMaxCuts + kMaxBookings}; ++frame)

@@ -301,6 +301,48 @@ TEST_F(InFlight, ACancelDoesNotWaitForAColdTakesBacklog) {
   EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
 }
 
+/// The camera on air is warm, and the third is cold.
+class BehindAColdTake : public InFlight {
+ protected:
+  /// How long the last takes to be answered.
+  Duration time_for(const std::vector<Action>& actions) {
+    const ShowTime pressed = studio.world.now();
+    for (const Action& action : actions) send(action);
+    studio.world.run_until([&] { return answers.back() != Answer{}; }, 2s);
+    const Duration taken = studio.world.now() - pressed;
+    studio.world.run_for(1s);
+    EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+    return taken;
+  }
+  Take exact(int camera, Duration ahead) {
+    const FrameNumber frame = studio.leaving_in(ahead);
+    return {to(camera), frame, frame, true};
+  }
+
+  const Duration alone = time_for({Take{to(1)}});
+};
+
+TEST_F(BehindAColdTake, AnExactTakeGetsItsFrame) {
+  EXPECT_LT(time_for({Take{to(3)}, exact(1, alone + 20ms)}), alone + 30ms);
+  EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
+}
+
+TEST_F(BehindAColdTake, AnExactTakeGetsItsFrameBehindAPreviewToo) {
+  EXPECT_LT(time_for({Take{to(3)}, Preview{to(2)}, exact(1, alone + 20ms)}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, ThatIsExactALiveTakeDoesNotWait) {
+  send(Preview{to(2)});
+  studio.world.run_for(1s);
+  EXPECT_LT(time_for({exact(3, alone + 160ms), Take{to(2)}}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {
+  time_for({Take{to(3)}, exact(2, 1min), Take{to(1)}, exact(2, 2min), Lock{kOutput}});
+  EXPECT_GT(answers[3].frame, answers[1].frame);
+  EXPECT_EQ(output().cut_at(studio.leaving_in(0s)).second.cameras, to(1).at(kOutput));
+}
+
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {
   const FrameNumber first = studio.leaving_in(1h);
   for (FrameNumber frame = first; frame < first + 1000; ++frame) send(Take{to(2), frame, frame, true});

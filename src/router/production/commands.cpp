@@ -54,6 +54,37 @@ bool lands_without_backlog(const ScheduleState& state, FrameNumber tick, const J
   return first_free_frame(state, judged.command, from, take.not_after) <= take.not_after;
 }
 
+/// Bookings and live takes do not land in the order in which they are decided. So neither waits while the
+/// other does.
+bool stand_apart(const Command& one, const Command& other) {
+  return std::holds_alternative<Take>(one.action) && std::holds_alternative<Take>(other.action) &&
+         one.is_booking() != other.is_booking();
+}
+
+/// Whether one of `others`, which are by turn, must be decided first.
+bool waits_for_any(const Command& command, const std::map<std::uint64_t, const Command*>& others) {
+  return std::ranges::any_of(command.order.after, [&](std::uint64_t turn) {
+    return others.contains(turn) && !stand_apart(command, *others.at(turn));
+  });
+}
+
+/// The turns that hold up a command which cannot wait: a cancel, which must be decided well before its
+/// booking, or a booking whose last frame is `soon`. Each of `line` comes after those that it waits for.
+std::set<std::uint64_t> urgent_turns(const std::vector<const Command*>& line, FrameNumber soon) {
+  std::map<std::uint64_t, const Command*> by_turn;
+  for (const Command* command : line) by_turn[command->order.turn] = command;
+  std::set<std::uint64_t> urgent;
+  for (std::size_t at = line.size(); at-- > 0;) {
+    const Command& command = *line[at];
+    const bool is_near = command.is_booking() && std::get<Take>(command.action).not_after < soon;
+    if (!is_cancel(command) && !is_near && !urgent.contains(command.order.turn)) continue;
+    for (const std::uint64_t turn : command.order.after) {
+      if (by_turn.contains(turn) && !stand_apart(command, *by_turn.at(turn))) urgent.insert(turn);
+    }
+  }
+  return urgent;
+}
+
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
 /// takes, even if an earlier one cuts the camera away.
 void keep_warm(const ScheduleState& before_tick, JudgedCommand& judged) {
@@ -173,7 +204,7 @@ void PendingCommands::read_uncommitted_batches(MonoTime now) {
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
                             std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
-  std::set<std::uint64_t> held_back;
+  std::map<std::uint64_t, const Command*> held_back;  // By turn.
   // No router offers a try in a tick that leaves after its expiry, so from then on nothing need wait for it.
   // If they waited for the desk's word, each would hold up the next until that had expired too.
   const ShowTime leaves = production.due(node_.show().rate, tick);
@@ -184,30 +215,29 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
     std::erase_if(order.after, [&](std::uint64_t turn) { return expired.contains(turn); });
   }
   const std::vector<Pending*> line = line_up(now, production);
-  // A cancel must be decided well before its booking, so the takes that it follows wait for no backlog.
-  std::set<std::uint64_t> urgent;
-  for (std::size_t at = line.size(); at-- > 0;) {
-    const Order& order = line[at]->command.order;
-    if (is_cancel(line[at]->command) || urgent.contains(order.turn))
-      urgent.insert(order.after.begin(), order.after.end());
-  }
+  std::vector<const Command*> commands;
+  commands.reserve(line.size());
+  for (const Pending* pending : line) commands.push_back(&pending->command);
+  const std::set<std::uint64_t> urgent =
+      urgent_turns(commands, tick + node_.show().rate.frames_in(kStandbyHorizon));
   for (Pending* pending : line) {
     if (bytes >= most_bytes) break;
     const Order& order = pending->command.order;
     if (order.expires <= leaves) continue;
     // Its camera may have left the air since it came.
     consider_backlog(now, production, *pending);
-    if (std::ranges::any_of(order.after, [&](std::uint64_t turn) { return held_back.contains(turn); }) ||
+    if (waits_for_any(pending->command, held_back) ||
         (waits_for_frames(now, production, tick, *pending) &&
          !(urgent.contains(order.turn) &&
            lands_without_backlog(member_.state(), tick, judge(now, production, tick, *pending)))) ||
         waits_for_hold(now, production, tick, *pending)) {
-      held_back.insert(order.turn);
+      held_back[order.turn] = &pending->command;
       continue;
     }
     pending->offered = tick;
     pending->ticks_waited = 0;
     JudgedCommand& judged = batch.commands.emplace_back(judge(now, production, tick, *pending));
+    std::erase_if(judged.command.order.after, [&](std::uint64_t turn) { return held_back.contains(turn); });
     if (tick == member_.committed() + 1) keep_warm(member_.state(), judged);
     cold_takes_.note_offered(pending->key);
     judged.held = lessor_.held(changes_of(pending->command));
