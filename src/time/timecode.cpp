@@ -24,7 +24,9 @@ ShowTime show_time(sys_days day, seconds second = {}) {
 /// tenth. At 59.94 a count is a pair of frames, each of which gets a label of its own here.
 class DropFrame {
  public:
-  static bool is_for(Rate rate) { return rate.seconds == 1001 && rate.frames % 30'000 == 0; }
+  static bool is_for(Rate rate) {
+    return rate.seconds == 1001 && (rate.frames == 30'000 || rate.frames == 60'000 || rate.frames == 120'000);
+  }
   explicit DropFrame(Rate rate) : rate_(rate) {}
 
   /// ST 2059-1's daily jam: the count starts afresh with the first that begins at or after midnight.

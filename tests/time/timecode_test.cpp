@@ -53,6 +53,14 @@ TEST(Timecode, EverySecondOfADayHasTheLabelsThatACounterGivesIt) {
   }
 }
 
+TEST(Timecode, DropsFramesOnlyAtTheThreeUsualRates) {
+  for (const FrameNumber thousands : {24, 30, 48, 60, 90, 120, 240}) {
+    const Rate rate = Rate::parse(std::to_string(thousands) + "000/1001").value();
+    EXPECT_EQ(timecode_of(rate, first_frame_of(rate, kDay)).drops,
+              thousands == 30 || thousands == 60 || thousands == 120);
+  }
+}
+
 TEST(Timecode, IsJammedToTheFirstPairOfFramesAfterMidnight) {
   EXPECT_TRUE(rc::check([](std::uint16_t days) {
     const auto day = kDay + std::chrono::days(days % 3650);
