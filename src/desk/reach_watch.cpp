@@ -1,6 +1,13 @@
 #include "desk/reach_watch.h"
 
 namespace framelock {
+namespace {
+
+/// After a partition each link is made again by itself, so a receiver may answer this much later than its
+/// neighbours.
+constexpr Duration kLinksReturnWithin = 2s;
+
+}  // namespace
 
 const Site& ReachWatch::site_of(Id receiver) const {
   return node_.show().sites.at(node_.show().nodes.at(receiver).site);
@@ -21,13 +28,14 @@ std::vector<Id> ReachWatch::feeders_of(const Site& site, const Output& output) c
 }
 
 void ReachWatch::ask(MonoTime now, const std::vector<std::pair<Id, const Output*>>& overdue) {
-  auto before = std::exchange(answers_, {});
+  auto before = std::exchange(witnesses_, {});
   for (const auto& [receiver, output] : overdue) {
     const Site& site = site_of(receiver);
     std::vector<Id> witnesses = feeders_of(site, *output);
     std::ranges::copy(site.routers, std::back_inserter(witnesses));
     for (const Id witness : witnesses) {
-      if (!answers_.try_emplace({site.id, witness}, before[{site.id, witness}]).second) continue;
+      const Witness& known = before.try_emplace({site.id, witness}, Witness{now}).first->second;
+      if (!witnesses_.try_emplace({site.id, witness}, known).second) continue;
       node_.keep(now, witness, Attention::kIdle);
       node_.send(now, witness, Topic::kReachRequest, ReachRequest{now, site.id});
     }
@@ -37,21 +45,23 @@ void ReachWatch::ask(MonoTime now, const std::vector<std::pair<Id, const Output*
 bool ReachWatch::on_answer(MonoTime now, const Message& message) {
   const auto reach = decode<Reach>(message.body);
   if (!reach || reach->request.asked > now) return false;
-  std::optional<Reach>* held = lookup(answers_, std::pair(reach->request.site, message.from));
-  if (held != nullptr && (!*held || reach->request.asked > (*held)->request.asked)) *held = reach;
+  Witness* witness = lookup(witnesses_, std::pair(reach->request.site, message.from));
+  if (witness == nullptr) return true;
+  if (now - std::exchange(witness->heard, now) > true_for_) witness->back = now;
+  if (!witness->answer || reach->request.asked > witness->answer->request.asked) witness->answer = reach;
   return true;
 }
 
 ReachWatch::Finding ReachWatch::find(MonoTime now, Id receiver, const Output& output) const {
   const Site& site = site_of(receiver);
-  const auto count = [&](const std::vector<Id>& witnesses, bool is_reached) {
-    return std::ranges::count_if(witnesses, [&](Id witness) {
-      const std::optional<Reach>* held = lookup(answers_, std::pair(site.id, witness));
-      return held != nullptr && *held && (*held)->request.asked > now - true_for_ &&
-             (*held)->is_reached == is_reached;
+  const auto count = [&](const std::vector<Id>& nodes, bool is_reached, Duration back_for = 0s) {
+    return std::ranges::count_if(nodes, [&](Id node) {
+      const Witness* witness = lookup(witnesses_, std::pair(site.id, node));
+      return witness != nullptr && witness->answer && witness->answer->request.asked > now - true_for_ &&
+             witness->answer->is_reached == is_reached && witness->back <= now - back_for;
     });
   };
-  if (count(site.routers, true) > 0) return Finding::kSiteAnswers;
+  if (count(site.routers, true, kLinksReturnWithin) > 0) return Finding::kSiteAnswers;
   // A desk that is cut off may still hear a few who are cut off with it, so most must agree.
   const std::vector<Id> feeders = feeders_of(site, output);
   const bool is_lost = count(feeders, true) == 0 && 2 * count(feeders, false) > std::ssize(feeders);

@@ -24,6 +24,12 @@ class ReachWatch {
   Finding find(MonoTime now, Id receiver, const Output& output) const;
 
  private:
+  struct Witness {
+    MonoTime heard;                   ///< Or else when it was first asked.
+    MonoTime back = MonoTime::min();  ///< When it last answered after a silence.
+    std::optional<Reach> answer;
+  };
+
   const Site& site_of(Id receiver) const;
   /// The nodes elsewhere that send this site the output, or the cameras from which it is made there.
   std::vector<Id> feeders_of(const Site& site, const Output& output) const;
@@ -31,7 +37,7 @@ class ReachWatch {
   Node& node_;
   Duration true_for_;
   /// By the site, and the node that is asked about it.
-  std::map<std::pair<Id, Id>, std::optional<Reach>> answers_;
+  std::map<std::pair<Id, Id>, Witness> witnesses_;
 };
 
 }  // namespace framelock

@@ -144,6 +144,18 @@ TEST_F(AirFromAfar, AHubThatOnlyTheDeskHasLostIsNeverOffAir) {
   EXPECT_THAT(states(15s), testing::ElementsAre(kUnheard));
 }
 
+TEST_F(AirFromAfar, AReceiverMayAnswerLaterThanItsRoutersAfterAPartition) {
+  start(show_at(60));
+  const auto part = [&] {
+    rig->world.impair({.lasts = 17s, .site = id_of("london"), .other = id_of("madrid")});
+    EXPECT_THAT(states(18500ms), testing::ElementsAre(kOnAir, kUnheard));
+  };
+  part();
+  EXPECT_EQ(states(1s, true).back(), kOnAir);
+  part();
+  EXPECT_EQ(states(3s).back(), kAbsent) << "one that stays silent is off air";
+}
+
 TEST_F(AirFromAfar, AHubThatItsVenuesHaveLostTooIsOffAirWithinASecond) {
   start(show_at(20));
   rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london")});
