@@ -13,4 +13,4 @@ reloads.
 **Test.** The first five of `tests/node/console-choices.test.js`.
 
 **Cost.** A tab that is reloaded across the upgrade has no output chosen. Commands still travel by name, so one that crosses a swap of names
-on its way to the desk means the other thing.
+on its way to the desk means the other thing, [unless it is dated](bug-names-swapped-under-a-command.md).

@@ -5,22 +5,28 @@
 namespace framelock {
 namespace {
 
-/// A retry may name what a reload has since renamed or removed. It is owed its first answer, so it is read by
-/// a file that was in use at its press.
+/// Names mean what they did at the press, so a dated command is read by the file that was then in use. A
+/// retry is owed its first answer, so for one that the present file cannot read, the frame of the reload
+/// counts too.
 Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::string_view type,
                           const Json& body) {
   const std::optional<FrameNumber> now = desk.snapshot().frame();
+  std::optional<Press> retry;
+  for (auto at = desk.former_shows().size(); at-- > 0;) {
+    const DeskHandle::FormerShow& former = desk.former_shows()[at];
+    try {
+      Press press = read_press(*former.show, grant, type, body, now);
+      if (!press.pressed_frame) break;
+      if (*press.pressed_frame < former.last_frame) return press;
+      if (press.sequence && *press.pressed_frame == former.last_frame) retry = std::move(press);
+    } catch (const ApiError&) {
+      continue;
+    }
+  }
   try {
     return read_press(*desk.show(), grant, type, body, now);
   } catch (const ApiError&) {
-    for (const DeskHandle::FormerShow& former : desk.former_shows()) {
-      try {
-        Press press = read_press(*former.show, grant, type, body, now);
-        if (press.sequence && press.pressed_frame && *press.pressed_frame <= former.last_frame) return press;
-      } catch (const ApiError&) {
-        continue;
-      }
-    }
+    if (retry) return *std::move(retry);
     throw;
   }
 }
