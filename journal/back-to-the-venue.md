@@ -52,7 +52,7 @@ A desk keeps its lamps as they were when a production is not live. A gateway put
 cut line, and then the camera's pictures are not arriving either. A report's age counts from the request, by the gateway's own clock, so one that was held up cannot pass for fresh.
 
 Twin gateways have no link, and share their lamps. One that is cut off would say "dark" for as long as the other said
-"red". So a twin in doubt says it once, and the other's next refresh, within 0.2 s, mends it. That blink remains.
+"red". So a twin in doubt says it once, and the other's next refresh, within 0.2 s, mends it. That blink [remains](bug-tally-in-doubt.md).
 
 ## Fallbacks by venue, and for a sound
 

@@ -35,16 +35,18 @@ Buffer tsl_display(std::size_t index, Lamp lamp, const std::string& text) {
 }
 
 std::vector<Buffer> Displays::set(const Show& show, const std::vector<Id>& sources, const Lamps& lamps,
-                                  bool knows_all) {
-  knows_all_ = knows_all;
+                                  const IsSure& is_sure) {
   // A display that a reload has left without a camera is kept dark and blank.
   told_.resize(std::max(told_.size(), sources.size()));
   std::vector<Buffer> datagrams;
   for (std::size_t index = 0; index < told_.size(); ++index) {
-    const Lamp* found = index < sources.size() ? lookup(lamps, sources[index]) : nullptr;
-    const Lamp lamp = found == nullptr ? Lamp::kOff : *found;
-    if (!knows_all && lamp != Lamp::kRed && told_[index] == Lamp::kOff) continue;
-    if (std::exchange(told_[index], lamp) != lamp) datagrams.push_back(datagram(show, sources, index));
+    const Id source = index < sources.size() ? sources[index] : Id{};
+    const Lamp* found = lookup(lamps, source);
+    const Lamp lamp = found == nullptr || source == Id{} ? Lamp::kOff : *found;
+    Told& told = told_[index];
+    told.is_sure = is_sure(source, lamp);
+    if (!told.is_sure && lamp != Lamp::kRed && told.lamp == Lamp::kOff) continue;
+    if (std::exchange(told.lamp, lamp) != lamp) datagrams.push_back(datagram(show, sources, index));
   }
   return datagrams;
 }
@@ -55,13 +57,13 @@ std::vector<Buffer> Displays::refresh(MonoTime now, Duration period, const Show&
   if (next_refresh_ < now - period) next_refresh_ = now;
   for (; !told_.empty() && next_refresh_ <= now; next_refresh_ += period / std::ssize(told_)) {
     const std::size_t index = refreshed_++ % told_.size();
-    if (knows_all_ || told_[index] != Lamp::kOff) datagrams.push_back(datagram(show, sources, index));
+    if (told_[index].is_sure) datagrams.push_back(datagram(show, sources, index));
   }
   return datagrams;
 }
 
 Buffer Displays::datagram(const Show& show, const std::vector<Id>& sources, std::size_t index) const {
-  return tsl_display(index, told_[index], index < sources.size() ? show.name_of(sources[index]) : "");
+  return tsl_display(index, told_[index].lamp, index < sources.size() ? show.name_of(sources[index]) : "");
 }
 
 }  // namespace framelock

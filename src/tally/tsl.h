@@ -1,6 +1,8 @@
 // TSL UMD v5, the protocol of tally lamps and under-monitor displays.
 #pragma once
 
+#include <functional>
+
 #include "tally/lamps.h"
 #include "wire/bytes.h"
 
@@ -12,19 +14,26 @@ Buffer tsl_display(std::size_t index, Lamp lamp, const std::string& text);
 /// What one listener has been told. Each call returns the datagrams to send it.
 class Displays {
  public:
-  /// `sources` are in the order of their displays. Unless it `knows_all`, it leaves alone the lamps that it
-  /// has not lit itself, but to turn them red: someone who knows better may have lit them.
+  /// Whether the sender vouches for that lamp of that source.
+  using IsSure = std::function<bool(Id, Lamp)>;
+
+  /// `sources` are in the order of their displays. Someone who knows better may work the same lamps. So a
+  /// change that it is not sure of is said only once, and only of a lamp that it has lit or that turns red.
   std::vector<Buffer> set(const Show& show, const std::vector<Id>& sources, const Lamps& lamps,
-                          bool knows_all);
-  /// Says every display again once in each `period`, evenly spread.
+                          const IsSure& is_sure);
+  /// Says every display that it is sure of again once in each `period`, evenly spread.
   std::vector<Buffer> refresh(MonoTime now, Duration period, const Show& show,
                               const std::vector<Id>& sources);
 
  private:
+  struct Told {
+    Lamp lamp = Lamp::kOff;
+    bool is_sure = false;
+  };
+
   Buffer datagram(const Show& show, const std::vector<Id>& sources, std::size_t index) const;
 
-  std::vector<Lamp> told_;
-  bool knows_all_ = false;
+  std::vector<Told> told_;
   std::size_t refreshed_ = 0;
   MonoTime next_refresh_;
 };

@@ -8,7 +8,8 @@ namespace framelock {
 /// Topic::kTallyRequest. It asks for a report now, and for each change during the next kTallyLife.
 struct TallyRequest {
   Id production{};
-  MonoTime sent;  ///< By the gateway's clock.
+  MonoTime sent;       ///< By the gateway's clock.
+  std::set<Id> hears;  ///< The productions whose lamps it can work out.
 };
 
 /// Topic::kTally. It is sent only by a router whose ticks are being committed on time.
@@ -17,6 +18,7 @@ struct TallyReport {
   MonoTime asked;             ///< Echoed, so that a report that was held up does not pass for a fresh one.
   FrameNumber committed = 0;  ///< A report with a higher value is newer.
   Routing routing;
+  std::optional<TallyRequest> twin;  ///< The last from the gateway's twin, while that stands.
 };
 
 /// A report is believed for this long after it was asked for. That covers a round trip and a lost request or

@@ -47,6 +47,10 @@ void TallyFollower::on_report(MonoTime now, const Message& message) {
   auto report = decode<TallyReport>(message.body);
   Followed* followed = report ? lookup(productions_, report->production) : nullptr;
   if (followed == nullptr || report->asked > now || report->asked < followed->since) return;
+  if (report->twin && (now >= twin_lapses_ || report->twin->sent > twin_.sent)) {
+    twin_ = *report->twin;
+    twin_lapses_ = std::max(twin_lapses_, report->asked + kTallyLife);
+  }
   if (followed->is_fresh(now)) {
     if (report->committed < followed->report->committed) return;
     report->asked = std::max(report->asked, followed->report->asked);
@@ -58,16 +62,25 @@ void TallyFollower::on_report(MonoTime now, const Message& message) {
 MonoTime TallyFollower::poll(MonoTime now) {
   if (outlet_ == nullptr || node_.self().api.tally.empty()) return kNever;
   if (now < next_look_) return next_look_;
-  if (now >= next_request_) ask(now);
+  const std::set<Id> before = std::exchange(hears_, heard(now));
+  if (hears_ != before || now >= next_request_) ask(now);
   light_lamps(now);
   return next_look_ = beat_after(now);
+}
+
+std::set<Id> TallyFollower::heard(MonoTime now) const {
+  std::set<Id> productions;
+  for (const auto& [id, followed] : productions_) {
+    if (followed.is_fresh(now) && node_.timebase().locked) productions.insert(id);
+  }
+  return productions;
 }
 
 void TallyFollower::ask(MonoTime now) {
   next_request_ = now + kRequestPeriod;
   for (const auto& [id, followed] : productions_) {
     for (const Id router : node_.show().productions.at(id).routers) {
-      node_.send(now, router, Topic::kTallyRequest, TallyRequest{id, now},
+      node_.send(now, router, Topic::kTallyRequest, TallyRequest{id, now, hears_},
                  followed.is_fresh(now) ? Haste::kRoutine : Haste::kUrgent);
     }
   }
@@ -77,27 +90,32 @@ void TallyFollower::light_lamps(MonoTime now) {
   const Show& show = node_.show();
   const ApiConfig& api = node_.self().api;
   const bool is_locked = node_.timebase().locked;
-  bool is_current = is_locked;
   Routing routing;
-  for (const auto& [id, followed] : productions_) {
-    is_current = is_current && followed.is_fresh(now);
-    if (followed.is_fresh(now))
-      routing.insert(followed.report->routing.begin(), followed.report->routing.end());
+  for (const Id id : hears_) {
+    const Routing& share = productions_.at(id).report->routing;
+    routing.insert(share.begin(), share.end());
   }
-  // A gateway that is in doubt must not fight a twin that is not.
-  const bool has_the_say = is_current || !show.twin_of(node_.self().id);
+  // Twins share their lamps. One that is in doubt must not fight one that knows, or may know, what it does
+  // not.
+  const bool is_current = is_locked && hears_.size() == productions_.size();
+  const bool has_word = now < twin_lapses_;
+  const bool has_the_say = is_current || !show.twin_of(node_.self().id) ||
+                           (has_word && std::ranges::includes(hears_, twin_.hears));
+  if (!has_the_say && has_word && std::ranges::includes(twin_.hears, hears_)) return;
+  const auto is_sure = [&](Id /*source*/, Lamp lamp) { return has_the_say || lamp == Lamp::kRed; };
   for (const TallyConfig& listener : api.tally) {
     const Lamps lamps =
         is_locked ? lit_sources(show, listener.productions, routing, node_.timebase().show(now)) : Lamps{};
     Displays& displays = listeners_[listener.to];
-    outlet_->send(listener.to, displays.set(show, api.cameras, lamps, has_the_say));
+    outlet_->send(listener.to, displays.set(show, api.cameras, lamps, is_sure));
     outlet_->send(listener.to, displays.refresh(now, kRefreshPeriod, show, api.cameras));
   }
 }
 
 void TallyFollower::darken() {
   for (auto& [to, displays] : listeners_)
-    outlet_->send(to, displays.set(node_.show(), node_.self().api.cameras, {}, false));
+    outlet_->send(to,
+                  displays.set(node_.show(), node_.self().api.cameras, {}, [](Id, Lamp) { return false; }));
 }
 
 void TallyFollower::report(MonoTime now, Status& status) const {

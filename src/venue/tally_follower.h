@@ -29,6 +29,7 @@ class TallyFollower {
     bool is_fresh(MonoTime now) const { return report && now < report->asked + kTallyLife; }
   };
 
+  std::set<Id> heard(MonoTime now) const;
   void ask(MonoTime now);
   void light_lamps(MonoTime now);
 
@@ -36,6 +37,9 @@ class TallyFollower {
   TallyOutlet* outlet_ = nullptr;
   std::map<Id, Followed> productions_;
   std::map<Address, Displays> listeners_;
+  std::set<Id> hears_;  ///< As it last told the routers.
+  TallyRequest twin_;   ///< The newest that a router has passed on.
+  MonoTime twin_lapses_ = MonoTime::min();
   MonoTime next_request_;
   MonoTime next_look_;
 };

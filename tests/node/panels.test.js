@@ -4,10 +4,9 @@ import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
 import { createRequire } from "node:module";
-import net from "node:net";
 import { after, before, describe, test } from "node:test";
 import { eventually, Show } from "./show.js";
-import { framed, unframed } from "./swp08.js";
+import { framed, Panel, unframed } from "./swp08.js";
 
 const show = new Show();
 const lampSocket = dgram.createSocket("udp4");
@@ -29,28 +28,6 @@ const stored = (command, output, camera, group = 0, level = 0) =>
 async function frameOfCut(name, ...cameras) {
   await eventually(async () => (await show.output(name)).program.join() === cameras.join());
   return (await show.output(name)).cuts.at(-1).frame;
-}
-
-class Panel {
-  heard = "";
-  socket;
-
-  constructor(localAddress = show.ip) {
-    this.socket = net.connect({ host: show.ip, port: 2008, localAddress, noDelay: true });
-    this.socket.on("data", (bytes) => (this.heard += bytes.toString("hex")));
-  }
-
-  /** @param {string} hex */
-  send(hex) {
-    this.socket.write(Buffer.from(hex, "hex"));
-  }
-
-  /** Waits for each of these, in any order, and forgets all that it has heard. @param {string[]} messages */
-  async expect(...messages) {
-    const signal = AbortSignal.timeout(60_000);
-    while (!messages.every((hex) => this.heard.includes(hex))) await once(this.socket, "data", { signal });
-    this.heard = "";
-  }
 }
 
 /** @param {number} camera @param {number} colour */
@@ -97,7 +74,7 @@ describe("panels and lamps", () => {
   });
 
   test("a connect of source 192 to output 30 cuts, and every panel hears of it", async () => {
-    const [one, other] = [new Panel(), new Panel()];
+    const [one, other] = [new Panel(show.ip), new Panel(show.ip)];
     other.send(framed(0x61));
     await other.expect(ACK + "100262");
     one.send("10020200011d3f059c1003");
@@ -109,7 +86,7 @@ describe("panels and lamps", () => {
   });
 
   test("every camera can be connected to every output", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     const outputs = [...Array(30).keys()];
     for (let turn = 0; turn < 192; ++turn) {
       /** @param {number} command */
@@ -124,7 +101,7 @@ describe("panels and lamps", () => {
   });
 
   test("extended commands get extended replies, and names come in the length asked for", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(framed(0x82, 0, 0, 0, 16, 0, 3) + framed(0xe4, 0, 0, 1) + framed(0x66, 0, 2));
     const hex = (/** @type {string} */ text) => Buffer.from(text).toString("hex");
     await panel.expect(
@@ -135,14 +112,14 @@ describe("panels and lamps", () => {
   });
 
   test("levels are layers, and connects to two of them in a row both hold", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(crosspoint(0x02, 30, 50, 0) + crosspoint(0x02, 30, 60, 1));
     await panel.expect(crosspoint(0x04, 30, 50, 0), crosspoint(0x04, 30, 60, 1));
     await eventually(async () => (await show.output("split/out1")).program.join() === "v1/cam51,v1/cam61");
   });
 
   test("a connect that is refused is answered with the true source, and never as connected", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     await show.take("world/out2", ["v1/cam8"]);
     await eventually(async () => (await show.output("world/out2")).program[0] === "v1/cam8");
     show.succeed("lock", "world/out2");
@@ -155,7 +132,7 @@ describe("panels and lamps", () => {
 
   test("every name is distinct at each length", async () => {
     for (const [code, length] of [4, 8, 12].entries()) {
-      const panel = new Panel();
+      const panel = new Panel(show.ip);
       panel.send(framed(0x64, 0, code) + framed(0x08));
       // It follows the names. News of the last test's lock may follow it in turn.
       await eventually(() => panel.heard.includes(framed(0x09, 0x02, 0)));
@@ -167,7 +144,7 @@ describe("panels and lamps", () => {
   });
 
   test("a salvo waits for its go, and then cuts each production on one frame", async () => {
-    const [panel, other] = [new Panel(), new Panel()];
+    const [panel, other] = [new Panel(show.ip), new Panel(show.ip)];
     /** @type {[number, number, number, number][]} */
     const points = [
       [10, 140, 5, 0],
@@ -198,7 +175,7 @@ describe("panels and lamps", () => {
   });
 
   test("a salvo that has a locked, hidden or unknown part, or is too long to store, cuts nothing", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     const flood = Array.from({ length: 2048 }, (_, at) =>
       framed(0xf8, 0, 2 + (at >> 4), 0, at & 15, 0, 1, 0),
     );
@@ -218,7 +195,7 @@ describe("panels and lamps", () => {
   });
 
   test("a go fires the named salvo that has its number", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(stored(0x78, 10, 3, 100) + framed(0x79, 0, 100));
     await panel.expect(ACK + ACK, framed(0x7b, 0, 100), crosspoint(0x04, 20, 99), crosspoint(0x04, 21, 99));
     assert.equal(await frameOfCut("world/out21", "v2/cam4"), await frameOfCut("world/out22", "v2/cam4"));
@@ -226,7 +203,7 @@ describe("panels and lamps", () => {
   });
 
   test("a protect is a lock, which keeps off other panels and operators until it is ended or forced", async () => {
-    const [owner, other] = [new Panel(), new Panel(SECOND_IP)];
+    const [owner, other] = [new Panel(show.ip), new Panel(show.ip, SECOND_IP)];
     /** @param {number} command */
     const held = (command, level = 0) => framed(command, level, 3, 1, 30, 2);
     /** @param {number} command */
@@ -261,7 +238,7 @@ describe("panels and lamps", () => {
   });
 
   test("an operator's lock is a protect that no panel can end", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(framed(0x11, 7, 127));
     await panel.expect(framed(0x12, 7, 127, ...Buffer.from("operator")));
     show.succeed("lock", "world/out9");
@@ -273,7 +250,7 @@ describe("panels and lamps", () => {
   });
 
   test("a panel hears nothing of a production that it is not given", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(framed(0x01, 0, 0, 31) + crosspoint(0x02, 31, 99) + framed(0x66, 0, 2));
     for (const camera of ["v1/cam2", "v2/cam96"]) {
       await show.take("news/out1", [camera]);
@@ -288,13 +265,13 @@ describe("panels and lamps", () => {
   test("a reload that moves the numbers disconnects panels, which then read the new ones", async () => {
     await show.take("world/out4", ["v2/cam96"]);
     await eventually(async () => (await show.output("world/out4")).program[0] === "v2/cam96");
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(framed(0x61));
     await panel.expect(ACK);
     fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace("cameras = 96", "cameras = 97"));
     for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
     await once(panel.socket, "close");
-    const again = new Panel();
+    const again = new Panel(show.ip);
     again.send(framed(0x01, 0, 0, 3));
     await again.expect(crosspoint(0x03, 3, 192));
   });
@@ -308,13 +285,13 @@ describe("panels and lamps", () => {
   });
 
   test("keep-alives are acknowledged, and a controller's status request is answered", async () => {
-    const panel = new Panel();
+    const panel = new Panel(show.ip);
     panel.send(framed(0) + "100200001003" + framed(0x08));
     await panel.expect(ACK + ACK + ACK + framed(0x09, 0x02, 0));
   });
 
   test("an address that is not listed is turned away", async () => {
-    const stranger = new Panel("127.0.0.1");
+    const stranger = new Panel(show.ip, "127.0.0.1");
     await once(stranger.socket, "close");
     assert.equal(await show.metric("london/desk", 'desk_refusals_total{cause="panel_address"'), 1);
   });

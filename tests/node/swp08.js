@@ -1,3 +1,6 @@
+import { once } from "node:events";
+import net from "node:net";
+
 /** One SW-P-08 message, in hex. @param {number[]} data */
 export function framed(...data) {
   const counted = [...data, data.length];
@@ -18,4 +21,27 @@ export function unframed(hex) {
     else if (bytes[at] === 0x03) messages.push(Buffer.from(body.slice(0, -2)));
   }
   return messages;
+}
+
+export class Panel {
+  heard = "";
+  socket;
+
+  /** @param {string} host */
+  constructor(host, localAddress = host) {
+    this.socket = net.connect({ host, port: 2008, localAddress, noDelay: true });
+    this.socket.on("data", (bytes) => (this.heard += bytes.toString("hex")));
+  }
+
+  /** @param {string} hex */
+  send(hex) {
+    this.socket.write(Buffer.from(hex, "hex"));
+  }
+
+  /** Waits for each of these, in any order, and forgets all that it has heard. @param {string[]} messages */
+  async expect(...messages) {
+    const signal = AbortSignal.timeout(60_000);
+    while (!messages.every((hex) => this.heard.includes(hex))) await once(this.socket, "data", { signal });
+    this.heard = "";
+  }
 }

@@ -288,6 +288,43 @@ TEST_F(BackToTwinGateways, OneThatIsCutOffDoesNotFightTheOther) {
   EXPECT_EQ(lamps_after(kTallyLife + 25ms), "----");
 }
 
+/// The second camera is on air in a production whose routers are in another hub.
+class TwinsOfTwoProductions : public BackToTheVenue {
+ protected:
+  TwinsOfTwoProductions()
+      : BackToTheVenue(kTwinGateways, kRough, R"(
+          hub = "london"
+          survive = "router"
+          [[production]]
+          name = "es"
+          hub = "madrid"
+          survive = "router"
+          output = { name = "out1", initial = "v1/cam2", on_air = true }
+        )" + hub_text("madrid", 2)) {}
+};
+
+TEST_F(TwinsOfTwoProductions, LightGreenLampsWhileOneIsDown) {
+  EXPECT_EQ(panel.lamps, "RR--");
+  for (const char* router : {"madrid/r1", "madrid/r2", "madrid/r3"}) machine(router).kill();
+  EXPECT_EQ(lamps_after(1500ms), "R---");
+  press(Preview{to("v1/cam3")});
+  EXPECT_EQ(lamps_after(200ms), "R-G-");
+}
+
+TEST_F(TwinsOfTwoProductions, LeaveTheLampsToTheOneThatHearsBoth) {
+  press(Preview{to("v1/cam2")});
+  world.tap = [](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+    return sender.config().name != "v1/g1" || !batch.peer.to_string().starts_with("10.2.2.");
+  };
+  EXPECT_EQ(lamps_after(5s), "RR--");
+  EXPECT_NE(alarms("v1/g1", "tally_stale"), "");
+  EXPECT_EQ(panel.changes, 0);
+  machine("v1/g2").kill();
+  world.tap = nullptr;
+  press(Take{to("v1/cam3")});
+  EXPECT_EQ(lamps_after(3s), "-RR-");
+}
+
 TEST(ReturnsDrill, Passes) {
   spdlog::set_level(spdlog::level::off);
   const Outcome outcome =

@@ -10,7 +10,7 @@ void TallyWatchers::on_show() {
       if (show.nodes.at(gateway).api.tally.empty()) continue;
       std::set<Id> showing = productions_showing(show, venue);
       if (showing.contains(production_))
-        watchers_[gateway] = {venue, std::move(showing), before[gateway].asked, before[gateway].until};
+        watchers_[gateway] = {venue, std::move(showing), before[gateway].request, before[gateway].until};
     }
   }
 }
@@ -18,9 +18,19 @@ void TallyWatchers::on_show() {
 void TallyWatchers::on_request(MonoTime now, Id gateway, const TallyRequest& request) {
   Watcher* watcher = lookup(watchers_, gateway);
   if (watcher == nullptr) return;
-  watcher->asked = request.sent;
+  TallyRequest known = request;
+  std::erase_if(known.hears, [&](Id production) { return !watcher->showing.contains(production); });
+  if (Watcher* twin = twin_of(now, gateway); twin != nullptr && known.hears != watcher->request.hears)
+    twin->awaits_answer = true;
+  watcher->request = std::move(known);
   watcher->until = now + kTallyLife;
   watcher->awaits_answer = true;
+}
+
+TallyWatchers::Watcher* TallyWatchers::twin_of(MonoTime now, Id gateway) {
+  const auto twin = node_.show().twin_of(gateway);
+  Watcher* watcher = twin ? lookup(watchers_, *twin) : nullptr;
+  return watcher != nullptr && now < watcher->until ? watcher : nullptr;
 }
 
 void TallyWatchers::tell(MonoTime now, const ScheduleState& state, FrameNumber committed) {
@@ -37,8 +47,9 @@ void TallyWatchers::tell(MonoTime now, const ScheduleState& state, FrameNumber c
       watcher.share = std::move(share);
     }
     if (!std::exchange(watcher.awaits_answer, false) && !is_news) continue;
-    node_.send(now, gateway, Topic::kTally, TallyReport{production_, watcher.asked, committed, watcher.share},
-               is_news ? Haste::kUrgent : Haste::kRoutine);
+    TallyReport report{production_, watcher.request.sent, committed, watcher.share};
+    if (const Watcher* twin = twin_of(now, gateway)) report.twin = twin->request;
+    node_.send(now, gateway, Topic::kTally, report, is_news ? Haste::kUrgent : Haste::kRoutine);
   }
 }
 

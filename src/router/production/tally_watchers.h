@@ -19,12 +19,15 @@ class TallyWatchers {
   struct Watcher {
     Id venue{};
     std::set<Id> showing;  ///< The productions that can show its venue.
-    MonoTime asked;        ///< By the gateway's clock.
+    TallyRequest request;
     MonoTime until;
     bool awaits_answer = false;
     std::optional<FrameNumber> changed;  ///< Of the state that `share` was made from.
     Routing share;
   };
+
+  /// Null unless it has one, whose request stands.
+  Watcher* twin_of(MonoTime now, Id gateway);
 
   Node& node_;
   Id production_;

@@ -219,10 +219,10 @@ void Panels::note_answer(const Changes& changes, const Answer& answer) {
       if (sources[level] == kNotNamed) continue;
       if (const Id* asked = lookup(destination.asked, level); asked != nullptr && *asked == sources[level])
         destination.asked.erase(level);
-      if (answer.result != Result::kAck || answer.frame <= destination.acknowledged[level].first) continue;
+      if (answer.result != Result::kAck) continue;
       destination.acknowledged[level] = {answer.frame, sources[level]};
       // Panels wait to hear of their connect, even if it changed nothing.
-      if (level < destination.told.size()) destination.told[level] = Id{};
+      if (level < destination.told.size()) destination.told[level].reset();
     }
     announce(context_.desk_handle.snapshot(), output);
   }
@@ -267,7 +267,11 @@ std::vector<Id> Panels::routed(const Snapshot& snapshot, Id id) {
     return {};
   Sources cameras = program->second.cameras;
   for (const auto& [level, connect] : destinations_[id].acknowledged) {
-    if (connect.first > program->first && level < cameras.size()) cameras[level] = connect.second;
+    const auto& [frame, source] = connect;
+    // A view from after that frame lacks the cut only if the output has begun afresh.
+    const bool is_void = snapshot.views->at(output->production).view->changed >= frame &&
+                         !snapshot.view(*output)->cuts.contains(frame);
+    if (frame > program->first && !is_void && level < cameras.size()) cameras[level] = source;
   }
   const auto layers = cameras_in(*output, cameras);
   std::vector<Id> numbered(layers.begin(), layers.end());
@@ -277,12 +281,16 @@ std::vector<Id> Panels::routed(const Snapshot& snapshot, Id id) {
   return numbered;
 }
 
+std::size_t Panels::number_of(Id source) const {
+  if (const std::size_t* number = lookup(sources_, source)) return *number;
+  return config().cameras.size() <= swp08::kLastPlainSource ? swp08::kLastPlainSource : swp08::kLastSource;
+}
+
 std::optional<std::size_t> Panels::source_at(const Snapshot& snapshot, std::size_t destination,
                                              std::size_t level) {
   if (destination >= config().outputs.size()) return std::nullopt;
   const std::vector<Id> cameras = routed(snapshot, config().outputs[destination]);
-  const std::size_t* source = level < cameras.size() ? lookup(sources_, cameras[level]) : nullptr;
-  return source == nullptr ? std::nullopt : std::optional(*source);
+  return level < cameras.size() ? std::optional(number_of(cameras[level])) : std::nullopt;
 }
 
 void Panels::announce() {
@@ -303,13 +311,14 @@ void Panels::announce(const Snapshot& snapshot, Id output) {
   const std::size_t* number = lookup(destination_numbers_, output);
   if (number == nullptr) return;
   const std::vector<Id> cameras = routed(snapshot, output);
-  const std::vector<Id> told = std::exchange(destinations_[output].told, cameras);
+  auto& told = destinations_[output].told;
+  told.resize(cameras.size());
   for (std::size_t level = 0; level < cameras.size(); ++level) {
-    const std::size_t* source = lookup(sources_, cameras[level]);
-    if (source == nullptr || (level < told.size() && told[level] == cameras[level])) continue;
+    const std::size_t source = number_of(cameras[level]);
+    if (std::exchange(told[level], source) == source) continue;
     for (const Panel& panel : panels_) {
       panel.stream->send(
-          swp08::crosspoint(swp08::Command::kConnected, {level, *number, *source}, panel.extended));
+          swp08::crosspoint(swp08::Command::kConnected, {level, *number, source}, panel.extended));
     }
   }
 }

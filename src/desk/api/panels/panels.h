@@ -35,15 +35,21 @@ class Panels {
     bool extended = false;  ///< It has used an extended command, so it is told of changes that way.
     std::map<std::size_t, Group> groups;
   };
+  /// The protects and unprotects of one output from one address.
+  struct Protector {
+    std::optional<std::size_t> device;  ///< The number that its last protect gave, while that may stand.
+    std::size_t in_flight = 0;
+    bool last_locks = false;
+  };
   struct Destination {
     std::map<std::size_t, Id> asked;  ///< By level, the source of the newest connect, until it is answered.
-    std::vector<Id> told;             ///< What every panel has been told.
-    /// By level, the frame and source of the newest connect that was acknowledged. The desk's view may not
+    std::vector<std::optional<std::size_t>> told;  ///< By level, the number that every panel has been told.
+    /// By level, the frame and source of the connect that was last acknowledged. The desk's view may not
     /// show it yet.
     std::map<std::size_t, std::pair<FrameNumber, Id>> acknowledged;
     /// Likewise the tick and holder of the newest protect or unprotect.
     std::pair<FrameNumber, std::string> acknowledged_lock;
-    std::map<std::string, std::size_t> devices;  ///< By operator, the number that its last protect gave.
+    std::map<std::string, Protector> protectors;  ///< By operator.
     swp08::Protect told_protect;
   };
 
@@ -76,6 +82,8 @@ class Panels {
   void send_dump(const Panel& panel, const swp08::Request& request);
   /// Empty while the production is not live, and for one that panels are not given.
   std::vector<Id> routed(const Snapshot& snapshot, Id id);
+  /// What has none of its own, such as a still, gets one that nothing has.
+  std::size_t number_of(Id source) const;
   std::optional<std::size_t> source_at(const Snapshot& snapshot, std::size_t destination, std::size_t level);
   void follow_show();
   void announce();
@@ -86,9 +94,13 @@ class Panels {
   void send_stored(const Panel& panel, const swp08::Request& request) const;
   void go(Panel& panel, const swp08::Request& request, ArrivedAt arrived);
   Takes takes_of_salvo(const std::string& name) const;
+  /// Whether the desk can see that a production would not obey.
+  bool would_fail(const Panel& panel, const Takes& takes);
 
   // In panels_protects.cpp.
   void protect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived);
+  /// The operator who has locked it, or "". Empty while it is not live.
+  std::optional<std::string> holder_of(const Snapshot& snapshot, const Output& output);
   /// Empty where `source_at` would be for want of a live output or a level.
   std::optional<swp08::Protect> protect_at(const Snapshot& snapshot, std::size_t number, std::size_t level);
   void send_protect(const Panel& panel, swp08::Command command, const swp08::Request& request);

@@ -1,4 +1,5 @@
 // A protect is the lock on an output. A connect names no device, so the lock belongs to the panel's address.
+// The desk keeps the devices at one address from undoing each other's.
 #include "desk/api/panels/panels.h"
 
 namespace framelock {
@@ -13,10 +14,21 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
     return send_protect(panel, reply, request);
   }
   const std::string name = operator_of(panel);
-  if (locks) destinations_[output->id].devices[name] = request.device;
+  Protector& protector = destinations_[output->id].protectors[name];
+  const bool stands = protector.in_flight > 0
+                          ? protector.last_locks
+                          : holder_of(context_.desk_handle.snapshot(), *output).value_or(name) == name;
+  if (stands && protector.device.value_or(request.device) != request.device) {
+    context_.count_refusal("panel_protect");
+    return send_protect(panel, reply, request);
+  }
+  if (locks) protector.device = request.device;
+  protector.last_locks = locks;
+  ++protector.in_flight;
   submit(panel, output->production, Lock{output->id, locks}, arrived,
          [=, this, id = output->id](const Panel* asker, const Answer& answer) {
            Destination& destination = destinations_[id];
+           --destination.protectors[name].in_flight;
            if (answer.result == Result::kAck && answer.frame >= destination.acknowledged_lock.first)
              destination.acknowledged_lock = {answer.frame, locks ? name : ""};
            const bool has_told_all = announce_protect(context_.desk_handle.snapshot(), id);
@@ -24,20 +36,23 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
          });
 }
 
+std::optional<std::string> Panels::holder_of(const Snapshot& snapshot, const Output& output) {
+  const OutputView* view = snapshot.view(output);
+  if (view == nullptr || !snapshot.is_live(output.production)) return std::nullopt;
+  const auto& [tick, acknowledged] = destinations_[output.id].acknowledged_lock;
+  return tick > snapshot.views->at(output.production).view->changed ? acknowledged : view->locked_by;
+}
+
 std::optional<swp08::Protect> Panels::protect_at(const Snapshot& snapshot, std::size_t number,
                                                  std::size_t level) {
   const Output* output = output_at(number);
-  const OutputView* view = output == nullptr ? nullptr : snapshot.view(*output);
-  if (view == nullptr || !snapshot.is_live(output->production) || level >= levels_of(*output))
-    return std::nullopt;
-  const Destination& destination = destinations_[output->id];
-  const auto& [tick, acknowledged] = destination.acknowledged_lock;
-  const std::string& holder =
-      tick > snapshot.views->at(output->production).view->changed ? acknowledged : view->locked_by;
-  if (holder.empty()) return swp08::Protect{};
-  const std::size_t* device = lookup(destination.devices, holder);
-  return device != nullptr ? swp08::Protect{swp08::Protect::By::kPanel, *device}
-                           : swp08::Protect{swp08::Protect::By::kRouter, swp08::kOperatorDevice};
+  const auto holder = output == nullptr ? std::nullopt : holder_of(snapshot, *output);
+  if (!holder || level >= levels_of(*output)) return std::nullopt;
+  if (holder->empty()) return swp08::Protect{};
+  const Protector* protector = lookup(destinations_[output->id].protectors, *holder);
+  return protector != nullptr && protector->device
+             ? swp08::Protect{swp08::Protect::By::kPanel, *protector->device}
+             : swp08::Protect{swp08::Protect::By::kRouter, swp08::kOperatorDevice};
 }
 
 void Panels::send_protect(const Panel& panel, swp08::Command command, const swp08::Request& request) {
@@ -58,6 +73,11 @@ bool Panels::announce_protect(const Snapshot& snapshot, Id output) {
   const std::size_t* number = lookup(destination_numbers_, output);
   const auto state = number == nullptr ? std::nullopt : protect_at(snapshot, *number, 0);
   if (!state || std::exchange(destinations_[output].told_protect, *state) == *state) return false;
+  // The next lock from such an address may come through another desk, for any device.
+  for (auto& [name, protector] : destinations_[output].protectors) {
+    if (protector.in_flight == 0 && holder_of(snapshot, show_->outputs.at(output)) != name)
+      protector.device.reset();
+  }
   const auto command = *state == swp08::Protect{} ? swp08::Command::kUnprotected : swp08::Command::kProtected;
   for (std::size_t level = 0; level < levels_of(show_->outputs.at(output)); ++level) {
     for (const Panel& panel : panels_)

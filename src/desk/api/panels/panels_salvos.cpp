@@ -45,9 +45,21 @@ void Panels::go(Panel& panel, const swp08::Request& request, ArrivedAt arrived) 
     }
     asker.stream->send(swp08::gone(request.group, is_acknowledged ? GoResult::kSet : GoResult::kNothing));
   };
-  if (takes) return cut(panel, *takes, arrived, done);
+  // Productions share no schedule, so one's refusal could not call off another's cut.
+  if (takes && (takes->size() == 1 || !would_fail(panel, *takes))) return cut(panel, *takes, arrived, done);
   context_.count_refusal("panel_salvo");
   done(panel, false);
+}
+
+bool Panels::would_fail(const Panel& panel, const Takes& takes) {
+  const Snapshot snapshot = context_.desk_handle.snapshot();
+  for (const auto& [production, take] : takes) {
+    for (const auto& [output, sources] : take.changes) {
+      const std::optional<std::string> holder = holder_of(snapshot, show_->outputs.at(output));
+      if (!holder || (!holder->empty() && *holder != operator_of(panel))) return true;
+    }
+  }
+  return false;
 }
 
 Panels::Takes Panels::takes_of_salvo(const std::string& name) const {

@@ -87,6 +87,9 @@ struct Protect {
 };
 /// Stands for any holder of a lock that has given no device number.
 inline constexpr std::size_t kOperatorDevice = 1023;
+/// The highest source numbers of the plain and the extended form.
+inline constexpr std::size_t kLastPlainSource = 1023;
+inline constexpr std::size_t kLastSource = 65535;
 
 enum class GoResult : std::uint8_t { kSet, kCleared, kNothing };
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kUpdatePeriod = 10ms;
 constexpr Duration kRefreshPeriod = 1s;
+/// A desk that starts hears of its productions one by one. One that it has not heard by then is down.
+constexpr Duration kAllHeardWithin = 2s;
 
 }  // namespace
 
@@ -32,26 +34,45 @@ void Tally::update() {
       has_news |= listener.lookout.has_news(snapshot, show.productions.at(production));
     }
     // A cut upstream changes the lamps only when it has come through the cascade, which no lookout sees.
-    if (has_news || listener.has_cascade) tell_changes(snapshot, config, listener);
+    if (has_news || listener.has_cascade || listener.is_starting) tell_changes(snapshot, config, listener);
     sender_->send(config.to,
                   listener.displays.refresh(context_.desk_handle.now(), kRefreshPeriod, show, api.cameras));
   }
 }
 
-/// While a production is not live its lamps stay as they were, since the camera may well still be on air.
+/// While a production is not live its lamps stay as they were, since the camera may well still be on air. But
+/// they are not said again, since it may not be.
 void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Listener& listener) {
   if (!snapshot.time) return;
   const Show& show = *snapshot.show;
-  // A desk that has just started must not put out lamps of which it knows nothing yet.
-  bool knows_all = true;
-  Routing routing;
+  bool has_heard_all = true;
+  std::size_t live = 0;
+  Routing last_heard;
   for (const Id production : listener.productions) {
     const Watched* watched = lookup(*snapshot.views, production);
-    knows_all = knows_all && watched != nullptr && watched->view->changed != 0;
-    if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, routing);
+    has_heard_all = has_heard_all && watched != nullptr && watched->view->changed != 0;
+    if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, last_heard);
+    live += snapshot.is_live(production) ? 1 : 0;
   }
-  const Lamps lamps = lit_sources(show, config.productions, routing, *snapshot.time);
-  sender_->send(config.to, listener.displays.set(show, context_.self().api.cameras, lamps, knows_all));
+  if (live > 0 && !listener.first_heard) listener.first_heard = snapshot.taken;
+  listener.is_starting =
+      !has_heard_all && (!listener.first_heard || snapshot.taken < *listener.first_heard + kAllHeardWithin);
+
+  const Lamps lamps = lit_sources(show, config.productions, last_heard, *snapshot.time);
+  Lamps confirmed = lamps;
+  if (live < listener.productions.size()) {
+    std::erase_if(last_heard, [&](const auto& flow) {
+      return !snapshot.is_live(show.outputs.at(show.output_flows.at(flow.first).output).production);
+    });
+    confirmed = lit_sources(show, config.productions, last_heard, *snapshot.time);
+  }
+  const auto is_sure = [&](Id source, Lamp lamp) {
+    // A desk that has just started must not put out lamps of which it knows nothing yet.
+    if (lamp == Lamp::kOff) return has_heard_all && (live > 0 || listener.productions.empty());
+    const Lamp* by_the_live = lookup(confirmed, source);
+    return by_the_live != nullptr && *by_the_live == lamp && (lamp == Lamp::kRed || !listener.is_starting);
+  };
+  sender_->send(config.to, listener.displays.set(show, context_.self().api.cameras, lamps, is_sure));
 }
 
 }  // namespace framelock

@@ -17,6 +17,8 @@ class Tally {
     ShowPtr show;
     std::set<Id> productions;  ///< In that show: its own, and those that they take outputs of.
     bool has_cascade = false;
+    std::optional<MonoTime> first_heard;  ///< When one of them was first live.
+    bool is_starting = true;
     ViewEvents lookout;
     Displays displays;
   };
