@@ -109,9 +109,10 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
 void DeskCommands::number(MonoTime now, Press& press) {
   if (press.sequence) return;
   // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
-  const ShowTime time = node_.timebase().locked ? node_.timebase().show(now) : node_.host().wall(now);
-  last_sequence_ = std::max<std::uint64_t>(last_sequence_ + 1, time.time_since_epoch() / 1us);
-  press.sequence = last_sequence_;
+  const bool is_locked = node_.timebase().locked;
+  const ShowTime time = is_locked ? node_.timebase().show(now) : node_.host().wall(now);
+  std::uint64_t& last = is_locked ? last_sequence_ : last_unsent_sequence_;
+  press.sequence = last = std::max<std::uint64_t>(last + 1, time.time_since_epoch() / 1us);
   press.sender += "@" + node_.self().name;
 }
 
