@@ -212,6 +212,20 @@ TEST(Names, ADeskWithNoClockGivesEachCommandItsOwn) {
   EXPECT_GT(studio.submit(press, "b").key.id, first.key.id);
 }
 
+TEST(Names, OweNothingToTheHostClockOfADeskThatHadNotLocked) {
+  Studio studio(R"({ at_s = 0, do = "clock_step", ms = 3600000, node = "b/desk" },
+                   { at_s = 0.1, for_s = 1, do = "kill", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  studio.world.run_until([&] { return studio.cluster.desk(id_of("b/desk")) != nullptr; }, 2s);
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
+  const Answer unlocked = studio.submit(press, "b");
+  ASSERT_EQ(unlocked.reason, Reason::kNoClock);
+  studio.world.run_for(5s);
+  const Answer locked = studio.submit(press, "b");
+  EXPECT_EQ(locked.result, Result::kAck);
+  EXPECT_LT(locked.key.id.sequence, unlocked.key.id.sequence);
+}
+
 TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
   Studio studio;
   const auto submit = [&](Duration ahead) {
@@ -282,6 +296,19 @@ TEST_F(InFlight, ARundownHoldsUpNoTakeFromItsOperatorsPanel) {
   EXPECT_LT(studio.world.now() - pressed, 200ms);
   studio.world.run_for(4s);
   EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kNoSuchBooking)));
+}
+
+TEST_F(InFlight, ARundownHoldsUpNoBookingOrCancelThatIsDueSoon) {
+  const FrameNumber frame = studio.leaving_in(2s);
+  const CommandId booking = studio.press(Take{to(1), frame, frame, true}).key.id;
+  for (int count = 0; count < 4000; ++count) send(CancelAt{frame + 9000 + count});
+  studio.world.run_for(300ms);
+  for (const Action& action :
+       std::vector<Action>{Cancel{booking}, Take{to(1), frame, frame, true}, CancelAt{frame}}) {
+    const ShowTime pressed = studio.world.now();
+    EXPECT_EQ(studio.press(action).result, Result::kAck);
+    EXPECT_LT(studio.world.now() - pressed, 200ms);
+  }
 }
 
 TEST_F(InFlight, ACancelDoesNotWaitForAColdTakesBacklog) {

@@ -18,6 +18,8 @@ constexpr std::size_t kMostInPlay = 1000;
 constexpr std::size_t kLongestShortQueue = 128;
 /// A command is decided long before a frame that is this far ahead.
 constexpr Duration kStandbyHorizon = 1s;
+/// A command may wait this long in a flood, since its desk then gives it up.
+constexpr Duration kDueSoonWithin = 8s;
 /// How many waiting commands are searched for the previews that a take will find.
 constexpr std::size_t kMostPreviewsSought = 16;
 
@@ -53,6 +55,48 @@ bool lands_without_backlog(const ScheduleState& state, FrameNumber tick, const J
   const FrameNumber from = std::max({tick, take.not_before, first_warm_frame(state, judged)});
   return first_free_frame(state, judged.command, from, take.not_after) <= take.not_after;
 }
+
+/// Each operator has a share of a flooded production for each of these.
+enum class Share : std::uint8_t { kLive, kDueSoon, kRundown };
+
+/// Tells the bookings and cancels that cannot wait behind a rundown from those that can.
+class Shares {
+ public:
+  Shares(const ScheduleState& state, FrameNumber committed)
+      : first_(committed + 1), end_(first_ + state.rate.frames_in(kDueSoonWithin)), state_(state) {}
+
+  Share of(const Command& command) {
+    bool is_soon = false;
+    if (const auto* by_name = std::get_if<Cancel>(&command.action)) {
+      is_soon = booked_soon().contains(by_name->booking);
+    } else if (const auto* by_frame = std::get_if<CancelAt>(&command.action)) {
+      is_soon = by_frame->frame >= first_ && by_frame->frame < end_;
+    } else if (command.is_booking()) {
+      const auto& take = std::get<Take>(command.action);
+      is_soon = take.not_after >= first_ && take.not_before < end_;
+    } else {
+      return Share::kLive;
+    }
+    return is_soon ? Share::kDueSoon : Share::kRundown;
+  }
+
+ private:
+  const std::set<CommandId>& booked_soon() {
+    if (booked_soon_) return *booked_soon_;
+    std::set<CommandId>& ids = booked_soon_.emplace();
+    for (const auto& [id, output] : state_.outputs) {
+      for (auto cut = output.cuts.lower_bound(first_); cut != output.cuts.end() && cut->first < end_; ++cut) {
+        if (cut->second.is_booking()) ids.insert(cut->second.id);
+      }
+    }
+    return ids;
+  }
+
+  FrameNumber first_;
+  FrameNumber end_;
+  const ScheduleState& state_;
+  std::optional<std::set<CommandId>> booked_soon_;
+};
 
 /// Bookings and live takes do not land in the order in which they are decided. So neither waits while the
 /// other does.
@@ -133,15 +177,14 @@ void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
 
 std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, const Production& production) {
   std::vector<std::pair<std::size_t, Pending*>> ready;  // Each with its rank.
-  // By share: each operator has one for bookings and cancels, and one for the rest.
-  std::map<std::pair<std::string_view, bool>, std::size_t> weights;
+  Shares shares(member_.state(), member_.committed());
+  std::map<std::pair<std::string_view, Share>, std::size_t> weights;
   std::set<std::uint64_t> passed;              // Decided, if only as a retry, and so is all before them.
   std::map<std::uint64_t, std::size_t> ahead;  // On offer, or ready, with their ranks.
   const ShowTime time = node_.timebase().show(now);
   std::size_t total = 0;
   for (auto& [place, pending] : pending_) {
-    const bool is_rundown = pending.command.is_booking() || is_cancel(pending.command);
-    std::size_t& weight = weights[{pending.command.operator_name, is_rundown}];
+    std::size_t& weight = weights[{pending.command.operator_name, shares.of(pending.command)}];
     if (weight >= kMostInPlay) continue;
     Order& order = pending.command.order;
     std::erase_if(order.after, [&](std::uint64_t turn) {
