@@ -8,6 +8,7 @@
 #include "schedule/warmth.h"
 #include "show/show.h"
 #include "time/invariant.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -21,6 +22,11 @@ void carry_forward(OutputState& output, FrameNumber from) {
     follow_on(std::prev(cut)->second, cut->second, output.layers());
     if (lost == cut->second.lost && cut->second.kept.empty() && cut->first > from) return;
   }
+}
+
+std::uint64_t hash_of(const Action& cancel) {
+  const Buffer bytes = encode(cancel);
+  return XXH64(bytes.data(), bytes.size(), 0);
 }
 
 /// Each action gives the reason to refuse it, or kNone once it is done.
@@ -54,6 +60,7 @@ struct Step {
     const FrameNumber landing = first_free_frame(state, command, std::max(soonest, warm), take.not_after);
     if (landing > take.not_after) return Reason::kFrameTaken;
     if (is_superseded(state, command, landing)) return Reason::kSuperseded;
+    if (command.is_booking() && was_cancelled_on_its_way(landing)) return Reason::kHeldUp;
 
     frame = landing;
     for (const auto& [id, sources] : changes) add_cut(state.outputs.at(id), sources, take.exact);
@@ -157,7 +164,19 @@ struct Step {
       carry_forward(state.outputs.at(id), at);
       note_press(state.outputs.at(id).pressed.cancel);
     }
-    return booked.empty() ? Reason::kNoSuchBooking : Reason::kNone;
+    if (!booked.empty()) return Reason::kNone;
+    note_press(state.missed_cancels[hash_of(command.action)]);
+    return Reason::kNoSuchBooking;
+  }
+
+  bool was_cancelled_on_its_way(FrameNumber landing) const {
+    if (state.missed_cancels.empty()) return false;
+    std::vector<Action> cancels{Cancel{command.id}, CancelAt{landing}};
+    for (const auto& change : changes_of(command)) cancels.emplace_back(CancelAt{landing, change.first});
+    return std::ranges::any_of(cancels, [&](const Action& cancel) {
+      const LastPress* last = lookup(state.missed_cancels, hash_of(cancel));
+      return last != nullptr && is_older_than(*last);
+    });
   }
 
   Reason operator()(const Lock& lock) {

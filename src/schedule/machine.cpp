@@ -17,6 +17,7 @@ void forget_before(ScheduleState& state, FrameNumber pressed) {
   state.remembers = std::max(state.remembers, pressed);
   std::erase_if(state.answers, [&](const auto& answer) { return answer.second.pressed < pressed; });
   std::erase_if(state.turns, [&](const auto& turn) { return turn.second < pressed; });
+  std::erase_if(state.missed_cancels, [&](const auto& cancel) { return cancel.second.frame < pressed; });
 }
 
 void forget_oldest_answers(ScheduleState& state) {

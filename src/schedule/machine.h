@@ -128,6 +128,8 @@ struct ScheduleState {
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
   /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
   std::set<std::pair<std::uint8_t, Id>> outlived;
+  /// Cancels that found no booking, by a hash of what they named. It may have been held up on its way.
+  std::map<std::uint64_t, LastPress> missed_cancels;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

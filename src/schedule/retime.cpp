@@ -12,6 +12,7 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     ((frames = frames > 0 && frames < end ? rate.frame_from(was.capture(frames)) : frames), ...);
   };
   std::map<Id, Cuts> past_cuts;
+  std::map<std::pair<FrameNumber, CommandId>, std::map<Id, Switch>> takes;
   for (auto& [id, output] : state.outputs) {
     for (const auto& [old_frame, cut] : std::exchange(output.cuts, {})) {
       if (old_frame <= past) {
@@ -19,9 +20,7 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
         output.cuts[0] = cut;
         continue;
       }
-      FrameNumber frame = old_frame;
-      renumber(frame);
-      while (!output.cuts.try_emplace(frame, cut).second) ++frame;  // Two may meet at a slower rate.
+      takes[{old_frame, cut.id}][id] = cut;
     }
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
     for (auto& [sender, last] : output.last_takes) renumber(last.frame);
@@ -30,6 +29,17 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     for (LastPress* last : {&output.pressed.lock, &output.pressed.booking, &output.pressed.cancel})
       renumber(last->frame, last->otherwise);
   }
+  for (const auto& [take, cuts] : takes) {
+    FrameNumber frame = take.first;
+    renumber(frame);
+    // Two may meet at a slower rate. A salvo then moves as a whole.
+    for (const auto& [id, cut] : cuts) {
+      const Cuts& earlier = state.outputs.at(id).cuts;
+      if (!earlier.empty()) frame = std::max(frame, earlier.rbegin()->first + 1);
+    }
+    for (const auto& [id, cut] : cuts) state.outputs.at(id).cuts[frame] = cut;
+  }
+  state.missed_cancels.clear();  // They name frames, and no command outlasts a start.
   for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
   for (auto& [turn, pressed] : state.turns) renumber(pressed);
   if (state.leases.unlisted_at) renumber(*state.leases.unlisted_at);

@@ -3,6 +3,7 @@
 
 #include "fixture.h"
 #include "link/message.h"
+#include "schedule/retime.h"
 #include "schedule/slots.h"
 #include "show/show.h"
 #include "wire/codec.h"
@@ -172,6 +173,45 @@ TEST(HeldUp, ACancelDoesNotGiveWayToABookingOfAnotherFrame) {
   EXPECT_EQ(machine.on_air(kOut1, frame), camera(1));
 }
 
+TEST(HeldUp, ABookingGivesWayToTheCancelThatMissedIt) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  std::vector<JudgedCommand> stuck;
+  stuck.reserve(4);
+  for (int each = 0; each < 4; ++each) stuck.push_back(machine.judged("anna", exact(kOut1, 7, frame + each)));
+  machine.tick += 150;
+  for (const Action& cancel : std::vector<Action>{Cancel{stuck[0].command.id}, CancelAt{frame + 1},
+                                                  CancelAt{frame + 2, kOut1}, CancelAt{frame + 3, kOut2}})
+    ASSERT_EQ(machine.press("anna", cancel).reason, Reason::kNoSuchBooking);
+  for (int each = 0; each < 3; ++each) EXPECT_EQ(machine.apply(stuck.at(each)).reason, Reason::kHeldUp);
+  EXPECT_EQ(machine.apply(stuck[3]).result, Result::kAck);
+  EXPECT_EQ(machine.press("anna", exact(kOut1, 7, frame + 1)).result, Result::kAck) << "it is the newer";
+
+  machine.tick += 2 * kAnswerLifeFrames;
+  machine.press("ben", preview(kOut1, 7));
+  EXPECT_TRUE(machine.state.missed_cancels.empty());
+}
+
+TEST(Retiming, MovesASalvoAsAWhole) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9001;
+  machine.press("anna", exact(kOut1, 7, frame));
+  machine.press("anna", Take{{{kOut1, {camera(8)}}, {kOut2, {camera(8)}}}, frame + 1, frame + 1, true});
+  machine.press("anna", exact(kOut2, 9, frame + 2));
+  schedule::Ledger ledger{.state = machine.state};
+  schedule::retime(ledger, Rate{25}, kStart);
+  const auto cameras_of = [&](Id output) {
+    std::map<FrameNumber, Id> cameras;
+    for (const auto& [at, cut] : ledger.state.outputs.at(output).cuts) cameras[at] = cut.cameras.at(0);
+    return cameras;
+  };
+  const FrameNumber first = (frame + 1) / 2;
+  EXPECT_EQ(cameras_of(kOut1),
+            (std::map<FrameNumber, Id>{{0, camera(1)}, {first, camera(7)}, {first + 1, camera(8)}}));
+  EXPECT_EQ(cameras_of(kOut2),
+            (std::map<FrameNumber, Id>{{0, camera(2)}, {first + 1, camera(8)}, {first + 2, camera(9)}}));
+}
+
 TEST(Queues, AreSearchedNoFurtherThanAsked) {
   Machine machine;
   for (int count = 0; count < 500; ++count) machine.press("anna", take(kOut1, 1));
@@ -211,6 +251,7 @@ TEST(State, AtEveryLimitFitsAMessage) {
     state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {
         kForever, kForever, {}, {}, kForever};
     state.turns[kLongest - each] = kForever;
+    state.missed_cancels[kLongest - each] = {kForever, kLongest, kForever};
   }
   EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);
 }
