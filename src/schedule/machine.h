@@ -67,12 +67,20 @@ struct LastTake {
   FrameNumber frame = 0;
 };
 
+/// A desk dates a command that has no date by its arrival, which may be long after the press of a dated one
+/// behind it. So such a date says nothing to later commands of the same connection.
+struct LastPress {
+  FrameNumber frame = 0;
+  std::uint64_t connection = 0;  ///< Zero if the client dated it.
+  FrameNumber otherwise = 0;     ///< The latest, leaving out that connection's undated ones.
+};
+
 /// The latest press of each kind that has changed an output.
 struct LastPresses {
-  FrameNumber preview = 0;
-  FrameNumber lock = 0;
-  FrameNumber booking = 0;
-  FrameNumber cancel = 0;
+  std::map<Level, LastPress> previews;
+  LastPress lock;
+  LastPress booking;
+  LastPress cancel;
 };
 
 struct OutputState {
@@ -120,6 +128,8 @@ struct ScheduleState {
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
   /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
   std::set<std::pair<std::uint8_t, Id>> outlived;
+  /// Cancels that found no booking, by a hash of what they named. It may have been held up on its way.
+  std::map<std::uint64_t, LastPress> missed_cancels;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -3,6 +3,7 @@
 
 #include "fixture.h"
 #include "link/message.h"
+#include "schedule/retime.h"
 #include "schedule/slots.h"
 #include "show/show.h"
 #include "wire/codec.h"
@@ -72,6 +73,85 @@ TEST(HeldUp, APreviewDoesNotGiveWayToOneOfAnotherLevel) {
   EXPECT_EQ(output.preview(), (Sources{camera(3), camera(5)}));
 }
 
+/// Anna's command for a split screen is held up, while Ben previews on its second layer.
+class HeldUpPreview : public testing::Test {
+ protected:
+  HeldUpPreview() { output.cuts.begin()->second.cameras.assign(2, camera(1)); }
+
+  Sources preview_after(const Sources& held_up, const Sources& bens = {kNotNamed, camera(5)}) {
+    machine.tick += 500;
+    const JudgedCommand stuck = machine.judged("anna", Preview{{{kOut1, held_up}}});
+    machine.tick += 100;
+    preview("ben", bens);
+    EXPECT_EQ(machine.apply(stuck).result, Result::kAck);
+    return output.preview();
+  }
+  void preview(const std::string& sender, const Sources& sources) {
+    EXPECT_EQ(machine.press(sender, Preview{{{kOut1, sources}}}).result, Result::kAck);
+  }
+
+  Machine machine;
+  OutputState& output = machine.state.outputs.at(kOut1);
+};
+
+TEST_F(HeldUpPreview, FillsAnEmptyLayer) {
+  EXPECT_EQ(preview_after({camera(3), kNotNamed}), (Sources{camera(3), camera(5)}));
+}
+
+TEST_F(HeldUpPreview, OfBothLayersChangesTheOneThatNothingNewerHas) {
+  preview("anna", {camera(7), camera(8)});
+  EXPECT_EQ(preview_after({camera(3), camera(4)}), (Sources{camera(3), camera(5)}));
+}
+
+TEST_F(HeldUpPreview, ClearsItsOwn) {
+  preview("anna", {camera(7), kNotNamed});
+  EXPECT_EQ(preview_after({}), (Sources{kNotNamed, camera(5)}));
+}
+
+TEST_F(HeldUpPreview, ClearsOnlyTheOlderOnesOfOthers) {
+  preview("carl", {camera(7), camera(8)});
+  EXPECT_EQ(preview_after({}), (Sources{kNotNamed, camera(5)}));
+}
+
+TEST_F(HeldUpPreview, DoesNotGiveWayToTheClearOfAnotherLayer) {
+  preview("ben", {kNotNamed, camera(5)});
+  EXPECT_EQ(preview_after({camera(3), kNotNamed}, {}), (Sources{camera(3), kNotNamed}));
+}
+
+/// The first has no date, and the second has one. Both are held up on one connection, and `meanwhile` is not.
+Reason refusal_behind_an_undated(Machine& machine, const Action& first, const Action& second,
+                                 const std::optional<Action>& meanwhile = {}) {
+  const FrameNumber pressed = machine.tick += 500;
+  machine.tick += 100;
+  if (meanwhile) {
+    EXPECT_EQ(machine.press("ben", *meanwhile).result, Result::kAck);
+  }
+  machine.tick += 10;
+  JudgedCommand undated = machine.judged("anna", first);
+  JudgedCommand dated = machine.judged("anna", second);
+  undated.command.order.connection = dated.command.order.connection = 1;
+  dated.command.dated = dated.command.pressed = pressed;
+  EXPECT_EQ(machine.apply(undated).result, Result::kAck);
+  return machine.apply(dated).reason;
+}
+
+TEST(HeldUp, ACommandDoesNotGiveWayToAnEarlierOneOfItsConnection) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  const Take booking = exact(kOut1, 7, frame);
+  EXPECT_EQ(refusal_behind_an_undated(machine, booking, CancelAt{frame}), Reason::kNone);
+  machine.press("anna", booking);
+  EXPECT_EQ(refusal_behind_an_undated(machine, CancelAt{frame}, booking), Reason::kNone);
+  EXPECT_EQ(refusal_behind_an_undated(machine, preview(kOut1, 7), preview(kOut1, 8)), Reason::kNone);
+  EXPECT_EQ(refusal_behind_an_undated(machine, Lock{kOut1}, Lock{kOut1, false}), Reason::kNone);
+}
+
+TEST(HeldUp, AnEarlierCommandOfItsConnectionHidesNoNewerOne) {
+  Machine machine;
+  EXPECT_EQ(refusal_behind_an_undated(machine, Lock{kOut1}, Lock{kOut1}, Lock{kOut1, false}),
+            Reason::kHeldUp);
+}
+
 TEST(HeldUp, APreviewUndoesNoNewerClear) {
   Machine machine;
   machine.press("anna", preview(kOut1, 7));
@@ -91,6 +171,45 @@ TEST(HeldUp, ACancelDoesNotGiveWayToABookingOfAnotherFrame) {
   ASSERT_EQ(machine.press("ben", exact(kOut1, 8, frame + 100)).result, Result::kAck);
   EXPECT_EQ(machine.apply(stuck).result, Result::kAck);
   EXPECT_EQ(machine.on_air(kOut1, frame), camera(1));
+}
+
+TEST(HeldUp, ABookingGivesWayToTheCancelThatMissedIt) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  std::vector<JudgedCommand> stuck;
+  stuck.reserve(4);
+  for (int each = 0; each < 4; ++each) stuck.push_back(machine.judged("anna", exact(kOut1, 7, frame + each)));
+  machine.tick += 150;
+  for (const Action& cancel : std::vector<Action>{Cancel{stuck[0].command.id}, CancelAt{frame + 1},
+                                                  CancelAt{frame + 2, kOut1}, CancelAt{frame + 3, kOut2}})
+    ASSERT_EQ(machine.press("anna", cancel).reason, Reason::kNoSuchBooking);
+  for (int each = 0; each < 3; ++each) EXPECT_EQ(machine.apply(stuck.at(each)).reason, Reason::kHeldUp);
+  EXPECT_EQ(machine.apply(stuck[3]).result, Result::kAck);
+  EXPECT_EQ(machine.press("anna", exact(kOut1, 7, frame + 1)).result, Result::kAck) << "it is the newer";
+
+  machine.tick += 2 * kAnswerLifeFrames;
+  machine.press("ben", preview(kOut1, 7));
+  EXPECT_TRUE(machine.state.missed_cancels.empty());
+}
+
+TEST(Retiming, MovesASalvoAsAWhole) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9001;
+  machine.press("anna", exact(kOut1, 7, frame));
+  machine.press("anna", Take{{{kOut1, {camera(8)}}, {kOut2, {camera(8)}}}, frame + 1, frame + 1, true});
+  machine.press("anna", exact(kOut2, 9, frame + 2));
+  schedule::Ledger ledger{.state = machine.state};
+  schedule::retime(ledger, Rate{25}, kStart);
+  const auto cameras_of = [&](Id output) {
+    std::map<FrameNumber, Id> cameras;
+    for (const auto& [at, cut] : ledger.state.outputs.at(output).cuts) cameras[at] = cut.cameras.at(0);
+    return cameras;
+  };
+  const FrameNumber first = (frame + 1) / 2;
+  EXPECT_EQ(cameras_of(kOut1),
+            (std::map<FrameNumber, Id>{{0, camera(1)}, {first, camera(7)}, {first + 1, camera(8)}}));
+  EXPECT_EQ(cameras_of(kOut2),
+            (std::map<FrameNumber, Id>{{0, camera(2)}, {first + 1, camera(8)}, {first + 2, camera(9)}}));
 }
 
 TEST(Queues, AreSearchedNoFurtherThanAsked) {
@@ -116,6 +235,10 @@ TEST(State, AtEveryLimitFitsAMessage) {
     OutputState& output = state.outputs[Id{number}];
     output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
     output.locked_by = id.sender;
+    const LastPress last{kForever, kLongest, kForever};
+    output.pressed = {{}, last, last, last};
+    for (std::size_t level = 0; level < kMaxLevels; ++level)
+      output.pressed.previews[static_cast<Level>(level)] = last;
   }
   OutputState& output = state.outputs.begin()->second;
   for (FrameNumber frame = 0; frame < FrameNumber{kMaxCuts + kMaxBookings}; ++frame)
@@ -128,6 +251,7 @@ TEST(State, AtEveryLimitFitsAMessage) {
     state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {
         kForever, kForever, {}, {}, kForever};
     state.turns[kLongest - each] = kForever;
+    state.missed_cancels[kLongest - each] = {kForever, kLongest, kForever};
   }
   EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);
 }

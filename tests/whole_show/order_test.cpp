@@ -212,6 +212,20 @@ TEST(Names, ADeskWithNoClockGivesEachCommandItsOwn) {
   EXPECT_GT(studio.submit(press, "b").key.id, first.key.id);
 }
 
+TEST(Names, OweNothingToTheHostClockOfADeskThatHadNotLocked) {
+  Studio studio(R"({ at_s = 0, do = "clock_step", ms = 3600000, node = "b/desk" },
+                   { at_s = 0.1, for_s = 1, do = "kill", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  studio.world.run_until([&] { return studio.cluster.desk(id_of("b/desk")) != nullptr; }, 2s);
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
+  const Answer unlocked = studio.submit(press, "b");
+  ASSERT_EQ(unlocked.reason, Reason::kNoClock);
+  studio.world.run_for(5s);
+  const Answer locked = studio.submit(press, "b");
+  EXPECT_EQ(locked.result, Result::kAck);
+  EXPECT_LT(locked.key.id.sequence, unlocked.key.id.sequence);
+}
+
 TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
   Studio studio;
   const auto submit = [&](Duration ahead) {
@@ -284,6 +298,19 @@ TEST_F(InFlight, ARundownHoldsUpNoTakeFromItsOperatorsPanel) {
   EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kNoSuchBooking)));
 }
 
+TEST_F(InFlight, ARundownHoldsUpNoBookingOrCancelThatIsDueSoon) {
+  const FrameNumber frame = studio.leaving_in(2s);
+  const CommandId booking = studio.press(Take{to(1), frame, frame, true}).key.id;
+  for (int count = 0; count < 4000; ++count) send(CancelAt{frame + 9000 + count});
+  studio.world.run_for(300ms);
+  for (const Action& action :
+       std::vector<Action>{Cancel{booking}, Take{to(1), frame, frame, true}, CancelAt{frame}}) {
+    const ShowTime pressed = studio.world.now();
+    EXPECT_EQ(studio.press(action).result, Result::kAck);
+    EXPECT_LT(studio.world.now() - pressed, 200ms);
+  }
+}
+
 TEST_F(InFlight, ACancelDoesNotWaitForAColdTakesBacklog) {
   const FrameNumber frame = studio.leaving_in(1min);
   studio.press(Take{to(1), frame, frame, true});
@@ -299,6 +326,48 @@ TEST_F(InFlight, ACancelDoesNotWaitForAColdTakesBacklog) {
   EXPECT_EQ(answers.back().result, Result::kAck);
   studio.world.run_for(1s);
   EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
+}
+
+/// The camera on air is warm, and the third is cold.
+class BehindAColdTake : public InFlight {
+ protected:
+  /// How long the last takes to be answered.
+  Duration time_for(const std::vector<Action>& actions) {
+    const ShowTime pressed = studio.world.now();
+    for (const Action& action : actions) send(action);
+    studio.world.run_until([&] { return answers.back() != Answer{}; }, 2s);
+    const Duration taken = studio.world.now() - pressed;
+    studio.world.run_for(1s);
+    EXPECT_THAT(answers, Each(Field(&Answer::result, Result::kAck)));
+    return taken;
+  }
+  Take exact(int camera, Duration ahead) {
+    const FrameNumber frame = studio.leaving_in(ahead);
+    return {to(camera), frame, frame, true};
+  }
+
+  const Duration alone = time_for({Take{to(1)}});
+};
+
+TEST_F(BehindAColdTake, AnExactTakeGetsItsFrame) {
+  EXPECT_LT(time_for({Take{to(3)}, exact(1, alone + 20ms)}), alone + 30ms);
+  EXPECT_EQ(studio.shown(answers[1].frame), "v1/cam3");
+}
+
+TEST_F(BehindAColdTake, AnExactTakeGetsItsFrameBehindAPreviewToo) {
+  EXPECT_LT(time_for({Take{to(3)}, Preview{to(2)}, exact(1, alone + 20ms)}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, ThatIsExactALiveTakeDoesNotWait) {
+  send(Preview{to(2)});
+  studio.world.run_for(1s);
+  EXPECT_LT(time_for({exact(3, alone + 160ms), Take{to(2)}}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {
+  time_for({Take{to(3)}, exact(2, 1min), Take{to(1)}, exact(2, 2min), Lock{kOutput}});
+  EXPECT_GT(answers[3].frame, answers[1].frame);
+  EXPECT_EQ(output().cut_at(studio.leaving_in(0s)).second.cameras, to(1).at(kOutput));
 }
 
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {

@@ -18,6 +18,8 @@ constexpr std::size_t kMostInPlay = 1000;
 constexpr std::size_t kLongestShortQueue = 128;
 /// A command is decided long before a frame that is this far ahead.
 constexpr Duration kStandbyHorizon = 1s;
+/// A command may wait this long in a flood, since its desk then gives it up.
+constexpr Duration kDueSoonWithin = 8s;
 /// How many waiting commands are searched for the previews that a take will find.
 constexpr std::size_t kMostPreviewsSought = 16;
 
@@ -52,6 +54,79 @@ bool lands_without_backlog(const ScheduleState& state, FrameNumber tick, const J
   const auto& take = std::get<Take>(judged.command.action);
   const FrameNumber from = std::max({tick, take.not_before, first_warm_frame(state, judged)});
   return first_free_frame(state, judged.command, from, take.not_after) <= take.not_after;
+}
+
+/// Each operator has a share of a flooded production for each of these.
+enum class Share : std::uint8_t { kLive, kDueSoon, kRundown };
+
+/// Tells the bookings and cancels that cannot wait behind a rundown from those that can.
+class Shares {
+ public:
+  Shares(const ScheduleState& state, FrameNumber committed)
+      : first_(committed + 1), end_(first_ + state.rate.frames_in(kDueSoonWithin)), state_(state) {}
+
+  Share of(const Command& command) {
+    bool is_soon = false;
+    if (const auto* by_name = std::get_if<Cancel>(&command.action)) {
+      is_soon = booked_soon().contains(by_name->booking);
+    } else if (const auto* by_frame = std::get_if<CancelAt>(&command.action)) {
+      is_soon = by_frame->frame >= first_ && by_frame->frame < end_;
+    } else if (command.is_booking()) {
+      const auto& take = std::get<Take>(command.action);
+      is_soon = take.not_after >= first_ && take.not_before < end_;
+    } else {
+      return Share::kLive;
+    }
+    return is_soon ? Share::kDueSoon : Share::kRundown;
+  }
+
+ private:
+  const std::set<CommandId>& booked_soon() {
+    if (booked_soon_) return *booked_soon_;
+    std::set<CommandId>& ids = booked_soon_.emplace();
+    for (const auto& [id, output] : state_.outputs) {
+      for (auto cut = output.cuts.lower_bound(first_); cut != output.cuts.end() && cut->first < end_; ++cut) {
+        if (cut->second.is_booking()) ids.insert(cut->second.id);
+      }
+    }
+    return ids;
+  }
+
+  FrameNumber first_;
+  FrameNumber end_;
+  const ScheduleState& state_;
+  std::optional<std::set<CommandId>> booked_soon_;
+};
+
+/// Bookings and live takes do not land in the order in which they are decided. So neither waits while the
+/// other does.
+bool stand_apart(const Command& one, const Command& other) {
+  return std::holds_alternative<Take>(one.action) && std::holds_alternative<Take>(other.action) &&
+         one.is_booking() != other.is_booking();
+}
+
+/// Whether one of `others`, which are by turn, must be decided first.
+bool waits_for_any(const Command& command, const std::map<std::uint64_t, const Command*>& others) {
+  return std::ranges::any_of(command.order.after, [&](std::uint64_t turn) {
+    return others.contains(turn) && !stand_apart(command, *others.at(turn));
+  });
+}
+
+/// The turns that hold up a command which cannot wait: a cancel, which must be decided well before its
+/// booking, or a booking whose last frame is `soon`. Each of `line` comes after those that it waits for.
+std::set<std::uint64_t> urgent_turns(const std::vector<const Command*>& line, FrameNumber soon) {
+  std::map<std::uint64_t, const Command*> by_turn;
+  for (const Command* command : line) by_turn[command->order.turn] = command;
+  std::set<std::uint64_t> urgent;
+  for (std::size_t at = line.size(); at-- > 0;) {
+    const Command& command = *line[at];
+    const bool is_near = command.is_booking() && std::get<Take>(command.action).not_after < soon;
+    if (!is_cancel(command) && !is_near && !urgent.contains(command.order.turn)) continue;
+    for (const std::uint64_t turn : command.order.after) {
+      if (by_turn.contains(turn) && !stand_apart(command, *by_turn.at(turn))) urgent.insert(turn);
+    }
+  }
+  return urgent;
 }
 
 /// Routers change their requests only between ticks. So what is warm before a tick stays so for all its
@@ -102,15 +177,14 @@ void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
 
 std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, const Production& production) {
   std::vector<std::pair<std::size_t, Pending*>> ready;  // Each with its rank.
-  // By share: each operator has one for bookings and cancels, and one for the rest.
-  std::map<std::pair<std::string_view, bool>, std::size_t> weights;
+  Shares shares(member_.state(), member_.committed());
+  std::map<std::pair<std::string_view, Share>, std::size_t> weights;
   std::set<std::uint64_t> passed;              // Decided, if only as a retry, and so is all before them.
   std::map<std::uint64_t, std::size_t> ahead;  // On offer, or ready, with their ranks.
   const ShowTime time = node_.timebase().show(now);
   std::size_t total = 0;
   for (auto& [place, pending] : pending_) {
-    const bool is_rundown = pending.command.is_booking() || is_cancel(pending.command);
-    std::size_t& weight = weights[{pending.command.operator_name, is_rundown}];
+    std::size_t& weight = weights[{pending.command.operator_name, shares.of(pending.command)}];
     if (weight >= kMostInPlay) continue;
     Order& order = pending.command.order;
     std::erase_if(order.after, [&](std::uint64_t turn) {
@@ -173,7 +247,7 @@ void PendingCommands::read_uncommitted_batches(MonoTime now) {
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
                             std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
-  std::set<std::uint64_t> held_back;
+  std::map<std::uint64_t, const Command*> held_back;  // By turn.
   // No router offers a try in a tick that leaves after its expiry, so from then on nothing need wait for it.
   // If they waited for the desk's word, each would hold up the next until that had expired too.
   const ShowTime leaves = production.due(node_.show().rate, tick);
@@ -184,30 +258,29 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
     std::erase_if(order.after, [&](std::uint64_t turn) { return expired.contains(turn); });
   }
   const std::vector<Pending*> line = line_up(now, production);
-  // A cancel must be decided well before its booking, so the takes that it follows wait for no backlog.
-  std::set<std::uint64_t> urgent;
-  for (std::size_t at = line.size(); at-- > 0;) {
-    const Order& order = line[at]->command.order;
-    if (is_cancel(line[at]->command) || urgent.contains(order.turn))
-      urgent.insert(order.after.begin(), order.after.end());
-  }
+  std::vector<const Command*> commands;
+  commands.reserve(line.size());
+  for (const Pending* pending : line) commands.push_back(&pending->command);
+  const std::set<std::uint64_t> urgent =
+      urgent_turns(commands, tick + node_.show().rate.frames_in(kStandbyHorizon));
   for (Pending* pending : line) {
     if (bytes >= most_bytes) break;
     const Order& order = pending->command.order;
     if (order.expires <= leaves) continue;
     // Its camera may have left the air since it came.
     consider_backlog(now, production, *pending);
-    if (std::ranges::any_of(order.after, [&](std::uint64_t turn) { return held_back.contains(turn); }) ||
+    if (waits_for_any(pending->command, held_back) ||
         (waits_for_frames(now, production, tick, *pending) &&
          !(urgent.contains(order.turn) &&
            lands_without_backlog(member_.state(), tick, judge(now, production, tick, *pending)))) ||
         waits_for_hold(now, production, tick, *pending)) {
-      held_back.insert(order.turn);
+      held_back[order.turn] = &pending->command;
       continue;
     }
     pending->offered = tick;
     pending->ticks_waited = 0;
     JudgedCommand& judged = batch.commands.emplace_back(judge(now, production, tick, *pending));
+    std::erase_if(judged.command.order.after, [&](std::uint64_t turn) { return held_back.contains(turn); });
     if (tick == member_.committed() + 1) keep_warm(member_.state(), judged);
     cold_takes_.note_offered(pending->key);
     judged.held = lessor_.held(changes_of(pending->command));
