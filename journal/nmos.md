@@ -25,7 +25,7 @@ The two legs of a sender leave two processes, and IS-05 wants one sender with tw
 a control system with no SDP file for the pair. Passing each PATCH on to the twin would need a queue for the time that it is down,
 and a place in its `accept`. So each twin reads the other's record, which is the text that it keeps on disk, and keeps the later
 connection of each stream. An activation is always stamped after the one that it replaces, so their clocks need not agree.
-The price is that the other leg moves up to 250 ms later.
+A twin that takes a change has the other [ask at once](bug-nmos-record.md).
 
 ## What was wrong at first
 

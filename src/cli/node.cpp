@@ -23,6 +23,7 @@
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
+#include "show/destination_numbers.h"
 #include "show/running_show.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -82,13 +83,11 @@ class NodeProcess {
         keyring_(load_bundle(*running_.show(), config_)),
         instruments_(drill::instruments_for(options_.record_file, options_.faults_file)),
         host_(config_, platform(), instruments_.make_observer) {
-    if (config_.nmos.listen.is_set()) nmos_.emplace(running_.show(), config_.id, platform());
+    if (config_.nmos.listen.is_set()) nmos_.emplace(numbered_, config_.id, platform());
   }
 
   NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
-  rtp::Setup service_setup() const {
-    return {nmos_ ? nmos_->show() : running_.show(), config_.id, platform()};
-  }
+  rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : numbered_, config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
   std::filesystem::path show_file() const { return options_.show_file; }
   /// Whether `run` has ended so that the node can start on the file that its routers run.
@@ -176,7 +175,8 @@ class NodeProcess {
   void use_new_show(Node& node) {
     before_reload(*running_.show());
     node.reload(running_.show());
-    nmos_ ? nmos_->reload(running_.show()) : reload_services(running_.show());
+    numbered_ = numbers_.apply(running_.show());
+    nmos_ ? nmos_->reload(numbered_) : reload_services(numbered_);
     spdlog::info("the new show file is in use");
   }
 
@@ -217,6 +217,8 @@ class NodeProcess {
   Keyring keyring_;
   drill::Instruments instruments_;
   ProcessHost host_;
+  DestinationNumbers numbers_{config_.id, notes_folder()};
+  ShowPtr numbered_ = numbers_.apply(running_.show());  ///< For RTP and NMOS.
   std::vector<rtp::Service*> services_;
   std::optional<nmos::Server> nmos_;
   Mailbox<std::exception_ptr> failures_;

@@ -20,16 +20,33 @@ unsigned status_of(const Json& staged) {
 
 Refusal not_found() { return Refusal("there is nothing at this path", 404); }
 
+Json sent_json(const std::vector<SentStream>& streams) {
+  Json list = Json::array();
+  for (const SentStream& sent : streams)
+    list.push_back({{"to", sent.to.to_string()},
+                    {"from", sent.from ? sent.from->ip_string() : ""},
+                    {"name", sent.name}});
+  return list;
+}
+
 /// One request, as it goes down the path.
 class Exchange {
  public:
-  Exchange(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now)
-      : bay_(bay), resources_(resources), request_(request), now_(now), path_(request.path()) {}
+  Exchange(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
+           std::span<const SentStream> elsewhere)
+      : bay_(bay),
+        resources_(resources),
+        request_(request),
+        now_(now),
+        elsewhere_(elsewhere),
+        path_(request.path()) {}
 
   http::Response answer() {
     const std::string root = next();
     if (root.empty()) return list({"x-nmos"});
-    if ("/" + root == kRecordPath) return get({200, {{"content-type", "application/json"}}, bay_.record()});
+    if ("/" + root == kRecordPath)
+      return get({200, {{"content-type", "application/json"}}, bay_.record(now_)});
+    if ("/" + root == kSentPath) return get_json(sent_json(bay_.sent()));
     if (root != "x-nmos") throw not_found();
     const std::string api = next();
     if (api.empty()) return list({"connection", "node"});
@@ -127,7 +144,7 @@ class Exchange {
     if (part != "staged") throw not_found();
     if (request_.method != "PATCH") return get_json(bay_.staged(stream));
     allow({"PATCH"});
-    const PatchBay::Answer answer = bay_.patch({{stream.id, change()}}, now_).front();
+    const PatchBay::Answer answer = bay_.patch({{stream.id, change()}}, now_, elsewhere_).front();
     if (const auto* const refusal = std::get_if<Refusal>(&answer)) throw Refusal(*refusal);
     return http::json_response(status_of(std::get<Json>(answer)), std::get<Json>(answer));
   }
@@ -145,7 +162,7 @@ class Exchange {
     std::vector<PatchBay::Patch> patches;
     for (const Json& entry : body) patches.push_back({is_own_kind ? entry["id"] : "", entry["params"]});
     Json results = Json::array();
-    for (const PatchBay::Answer& answer : bay_.patch(patches, now_)) {
+    for (const PatchBay::Answer& answer : bay_.patch(patches, now_, elsewhere_)) {
       const auto* const refusal = std::get_if<Refusal>(&answer);
       Json result =
           refusal != nullptr ? error_of(*refusal) : Json{{"code", status_of(std::get<Json>(answer))}};
@@ -155,14 +172,9 @@ class Exchange {
     return http::json_response(200, results);
   }
 
-  /// The body, if its sender may change things. NMOS lets any web page call it, so unless loopback is
-  /// listed, a browser on this machine is not trusted.
+  /// The body, if its sender may change things.
   Json change() const {
-    const std::vector<Address>& accept = bay_.node().nmos.accept;
-    const auto peer = Address::parse_ip(request_.peer);
-    const bool is_accepted = peer && (accept.empty() ? is_loopback(*peer) && request_.header("origin").empty()
-                                                     : std::ranges::count(accept, *peer) > 0);
-    if (!is_accepted)
+    if (!is_accepted_change(bay_.node(), request_))
       throw Refusal(fmt::format("{} is not in the `nmos.accept` of {}", request_.peer, bay_.node().name),
                     403);
     return parse_json(request_.body);
@@ -172,14 +184,35 @@ class Exchange {
   const Resources& resources_;
   const http::Request& request_;
   ShowTime now_;
+  std::span<const SentStream> elsewhere_;
   std::istringstream path_;
 };
 
 }  // namespace
 
-http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now) {
+/// NMOS lets any web page call it, so unless loopback is listed, a browser on this machine is not trusted.
+bool is_accepted_change(const NodeConfig& node, const http::Request& request) {
+  const std::vector<Address>& accept = node.nmos.accept;
+  const auto peer = Address::parse_ip(request.peer);
+  if (!peer || (request.method != "PATCH" && request.method != "POST")) return false;
+  return accept.empty() ? is_loopback(*peer) && request.header("origin").empty()
+                        : std::ranges::count(accept, *peer) > 0;
+}
+
+std::vector<SentStream> read_sent(std::string_view text, Id receiver) {
+  std::vector<SentStream> streams;
+  for (const Json& sent : parse_json(text)) {
+    streams.push_back({Address::parse(sent.at("to").get<std::string>()).value(),
+                       Address::parse_ip(sent.at("from").get<std::string>()), receiver,
+                       sent.at("name").get<std::string>()});
+  }
+  return streams;
+}
+
+http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
+                      std::span<const SentStream> elsewhere) {
   try {
-    return Exchange(bay, resources, request, now).answer();
+    return Exchange(bay, resources, request, now, elsewhere).answer();
   } catch (const Refusal& refusal) {
     return http::json_response(refusal.status, error_of(refusal));
   }

@@ -9,6 +9,15 @@ namespace framelock::nmos {
 /// Where a twin reads PatchBay::record.
 inline constexpr const char* kRecordPath = "/connections";
 
-http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now);
+/// Where another receiver reads PatchBay::sent.
+inline constexpr const char* kSentPath = "/sent";
+
+/// Whether it asks for a change, and may.
+bool is_accepted_change(const NodeConfig& node, const http::Request& request);
+/// `elsewhere` is as for PatchBay::patch.
+http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
+                      std::span<const SentStream> elsewhere = {});
+/// Reads that receiver's answer at kSentPath. Throws if it is no such answer.
+std::vector<SentStream> read_sent(std::string_view text, Id receiver);
 
 }  // namespace framelock::nmos

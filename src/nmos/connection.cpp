@@ -16,6 +16,8 @@ namespace {
 const std::array<Json, 4> kModes{nullptr, "activate_immediate", "activate_scheduled_absolute",
                                  "activate_scheduled_relative"};
 constexpr const char* kSdpType = "application/sdp";
+/// Two such times still add up inside a Duration.
+constexpr std::int64_t kMaxSeconds = 4'500'000'000;
 
 void require(bool holds, const std::string& cause) {
   if (!holds) throw Refusal(cause);
@@ -66,6 +68,7 @@ Leg resolve_leg(const Stream& stream, const Leg& usual, const Json& params) {
     require(!is_wildcard(leg.to), "destination_ip must be a group, or the address of a device");
   } else {
     if (params.at("interface_ip") != "auto") leg.interface = ip("interface_ip");
+    if (is_wildcard(leg.interface)) leg.interface = usual.interface;
     const bool has_group = !params.at("multicast_ip").is_null();
     leg.to = has_group ? ip("multicast_ip") : leg.interface;
     require(has_group == is_multicast(leg.to), "multicast_ip must be a group, or null for unicast");
@@ -127,6 +130,13 @@ void check_constraints(const Json& constraints, const Json& before, const Json& 
   }
 }
 
+bool is_where_file_has_it(const Stream& stream, const Connection& connection) {
+  return std::ranges::equal(connection.legs, stream.legs, [](const Leg& leg, const Leg& usual) {
+    return !leg.is_enabled ||
+           (leg.to == usual.to && (!leg.source || !usual.source || leg.source == usual.source));
+  });
+}
+
 }  // namespace
 
 Json parse_json(std::string_view text) {
@@ -143,8 +153,6 @@ Json parse_json(std::string_view text) {
 std::string time_text(Duration time) { return fmt::format("{}:{}", time / 1s, (time % 1s).count()); }
 
 Duration read_time(const Json& text) {
-  // Two such times still add up inside a Duration.
-  constexpr std::int64_t kMaxSeconds = 4'500'000'000;
   static const std::regex kGrammar(R"((\d{1,10}):(\d{1,9}))");
   const std::string given = short_text(text);
   std::smatch parts;
@@ -170,6 +178,7 @@ Activation Activation::read(const Json& request, ShowTime now) {
   const Duration time = read_time(requested);
   activation.requested = requested;
   activation.time = activation.mode == Mode::kRelative ? now + time : std::max(now, ShowTime(time));
+  require(activation.time.time_since_epoch() / 1s <= kMaxSeconds, "that time is too far off");
   return activation;
 }
 
@@ -198,8 +207,10 @@ Connection resolve(const Stream& stream, const Json& staged) {
     connection.legs.push_back(resolve_leg(stream, stream.legs[leg], staged.at("transport_params").at(leg)));
   if (!stream.is_sender() && !staged.at("transport_file").at("data").is_null()) {
     connection.sdp = staged["transport_file"]["data"];
-    connection.media_clock_offset =
-        read_transport_file(connection.sdp, stream.format, stream.rate).media_clock_offset;
+    if (stream.kind == Stream::Kind::kSoundIn) {
+      connection.media_clock_offset =
+          read_transport_file(connection.sdp, stream.format, stream.rate).media_clock_offset;
+    }
   }
   return connection;
 }
@@ -229,6 +240,7 @@ Json constraints_of(const Stream& stream, const Machine& machine) {
 Json patched(const Stream& stream, const Machine& machine, Json staged, const Json& patch) {
   require_keys_among(patch, staged, "what is staged");
   const Json before = staged["transport_params"];
+  const bool was_away = !is_where_file_has_it(stream, resolve(stream, staged));
   for (const char* key : {"master_enable", peer_key(stream)}) {
     if (patch.contains(key)) staged[key] = patch[key];
   }
@@ -236,7 +248,11 @@ Json patched(const Stream& stream, const Machine& machine, Json staged, const Js
   if (patch.contains("transport_file")) stage_transport_file(stream, patch["transport_file"], staged);
   if (patch.contains("transport_params")) stage_params(patch["transport_params"], staged["transport_params"]);
   check_constraints(constraints_of(stream, machine), before, staged["transport_params"]);
-  resolve(stream, staged);  // For what it throws.
+  const Connection connection = resolve(stream, staged);
+  // An input that is put back takes the show file's stream, which the last SDP file does not describe.
+  if (!connection.sdp.empty() && !patch.contains("transport_file") && was_away &&
+      std::ranges::any_of(connection.legs, &Leg::is_enabled) && is_where_file_has_it(stream, connection))
+    staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
   return staged;
 }
 

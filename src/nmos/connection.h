@@ -41,7 +41,9 @@ struct Connection {
   std::vector<Leg> legs;
   std::optional<std::uint32_t> media_clock_offset;  ///< From `sdp`.
   Activation activation;
-  std::string gave_way;  ///< Why the node has switched it off, if it has.
+  /// Of two connections, the later stays. It is after that of the one replaced, whatever the clock says.
+  ShowTime order;
+  std::string gave_way;  ///< Why the node has switched it off, or one of its legs, if it has.
 
   bool is_on(std::size_t leg) const { return is_enabled && legs.at(leg).is_enabled; }
   bool operator==(const Connection&) const = default;

@@ -9,94 +9,79 @@ namespace {
 
 using Mode = Activation::Mode;
 
-constexpr int kRecordFormat = 1;
+using Part = Record::Part;
 
-std::string format_and_rate(const Stream& stream) {
-  return fmt::format("{} at {}", text_of(stream.format), stream.rate.to_string());
-}
-
-/// What is left of a recorded connection: the legs that the show file still has as it had them then.
-std::optional<Connection> read_entry(const Stream& stream, const Json& entry) {
-  const auto in_file = entry.at("in_file").get<std::vector<std::string>>();
-  Json active = entry.at("active");
-  Json legs = to_json(stream, as_in_file(stream))["transport_params"];
-  bool has_leg = false;
-  for (std::size_t leg = 0; leg < legs.size(); ++leg) {
-    const auto same = std::ranges::find(in_file, stream.in_file[leg]);
-    if (same == in_file.end()) continue;
-    legs[leg] = active.at("transport_params").at(same - in_file.begin());
-    has_leg = true;
-  }
-  if (!has_leg) return std::nullopt;
-  active["transport_params"] = legs;
-  if (entry.at("format") != format_and_rate(stream)) active["transport_file"]["data"] = nullptr;
-  Connection connection = resolve(stream, active);
-  connection.activation = Activation::read(active.at("activation"), {});
-  connection.activation.time = ShowTime(read_time(active["activation"].at("activation_time")));
-  connection.gave_way = entry.value("gave_way", "");
-  return connection;
-}
+/// A scheduled activation is made one step after its request's order, at both twins alike. The next request
+/// is two steps after, so that a cancel outranks it at a twin that did not hear in time.
+constexpr Duration kStep = 1ns;
 
 }  // namespace
 
 PatchBay::PatchBay(ShowPtr show, Id self, Machine machine, Save save)
-    : self_(self), save_(std::move(save)), saved_(record_of({})) {
+    : self_(self), save_(std::move(save)), saved_(Record().text()) {
   reload(std::move(show), std::move(machine));
 }
 
 /// By way of the record, so that a reload and a restart end alike.
 void PatchBay::reload(ShowPtr show, Machine machine) {
-  const std::string before = record();
+  Record before = record_of(active_, staged_);
   file_ = std::move(show);
   machine_ = std::move(machine);
+  std::vector<std::string> were_scheduled;
   for (const Stream& old : std::exchange(streams_, streams_of(*file_, self_, machine_))) {
     const auto stream = std::ranges::find(streams_, old.key, &Stream::key);
     if (stream != streams_.end() && stream->in_file == old.in_file && stream->legs == old.legs &&
         stream->format == old.format)
       continue;
-    const bool was_scheduled = staged_.contains(old.key) && staged_[old.key].activation.is_scheduled();
+    if (is_scheduled(old.key)) were_scheduled.push_back(old.key);
     staged_.erase(old.key);
     troubles_.erase(old.key);
-    if (was_scheduled)
-      troubles_[old.key] = "its scheduled activation was dropped, since the stream has changed";
   }
   active_.clear();
   take_up(before);
+  for (const std::string& key : were_scheduled) {
+    if (!is_scheduled(key))
+      troubles_[key] = "its scheduled activation was dropped, since the stream has changed";
+  }
   settle();
+  save();
 }
 
 void PatchBay::restore(const std::string& record) {
-  take_up(record);
-  saved_ = record;
+  Record saved(record);
+  take_up(saved);
   settle();
+  if (!saved.damage().empty()) throw Refusal(saved.damage());
+  saved_ = record;
+  save();
 }
 
-void PatchBay::follow(std::string_view twins_record) {
-  const std::vector<std::string> keys = take_up(twins_record);
+void PatchBay::follow(std::string_view twins_record, ShowTime now) {
+  Record told(twins_record);
+  const std::vector<std::string> keys = take_up(told, now - told.written_at().value_or(now));
   for (const std::string& key : keys) {
     troubles_.erase(key);
-    if (staged_.contains(key) && !staged_[key].activation.is_scheduled()) staged_.erase(key);
+    if (!is_scheduled(key)) staged_.erase(key);
   }
-  if (!keys.empty()) settle();
+  if (!keys.empty()) {
+    settle();
+    save();
+  }
+  if (!told.damage().empty()) throw Refusal(told.damage());
 }
 
-std::vector<std::string> PatchBay::take_up(std::string_view record) {
-  const Json json = parse_json(record);
-  if (!json.is_object() || json.value("format", Json()) != kRecordFormat || !json.contains("streams"))
-    throw Refusal("it is not a record of connections that this version can read");
-  Connections newer;
+std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
+  std::vector<std::string> keys;
   for (const Stream& stream : streams_) {
-    if (!json["streams"].contains(stream.key)) continue;
-    try {
-      const std::optional<Connection> connection = read_entry(stream, json["streams"][stream.key]);
-      if (connection && connection->activation.time > active(stream).activation.time)
-        newer[stream.key] = *connection;
-    } catch (const std::exception& error) {
-      throw Refusal(fmt::format("its entry for {} is damaged: {}", stream.name, error.what()));
+    if (const auto made = record.find(stream, Part::kActive); made && made->order > active(stream).order) {
+      if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
+      active_[keys.emplace_back(stream.key)] = *made;
+    }
+    if (auto next = record.find(stream, Part::kScheduled); next && next->order > last_order(stream)) {
+      next->activation.time = std::max(next->activation.time + lag, ShowTime());
+      staged_[keys.emplace_back(stream.key)] = {to_json(stream, *next), next->activation, next->order};
     }
   }
-  std::vector<std::string> keys;
-  for (auto& [key, connection] : newer) active_[keys.emplace_back(key)] = std::move(connection);
   return keys;
 }
 
@@ -105,19 +90,39 @@ void PatchBay::settle() {
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     const auto conflicts = conflicts_in(active_);
     for (const Stream& stream : streams_) {
-      Connection* const connection = lookup(active_, stream.key);
+      const Connection* const connection = lookup(active_, stream.key);
       if (connection == nullptr || !conflicts.contains(stream.key)) continue;
       if (!connection->is_enabled && connection->legs == stream.legs) continue;
-      *connection = {.is_enabled = false,
-                     .legs = stream.legs,
-                     .activation = connection->activation,
-                     .gave_way = conflicts.at(stream.key)};
-      staged_.erase(stream.key);
+      give_way(stream, conflicts.at(stream.key));
       has_changed = true;
       break;
     }
   }
   connect();
+}
+
+/// One leg is enough, if the other can then stay. One that is as the file has it was not connected, so it
+/// goes first.
+void PatchBay::give_way(const Stream& stream, const std::string& cause) {
+  if (!is_scheduled(stream.key)) staged_.erase(stream.key);
+  Connection& connection = active_.at(stream.key);
+  connection.gave_way = cause;
+  if (connection.legs.size() == 2 && connection.is_on(0) && connection.is_on(1)) {
+    const std::size_t first = connection.legs[0] == stream.legs[0] ? 0 : 1;
+    for (const std::size_t leg : {first, 1 - first}) {
+      connection.legs[leg].is_enabled = false;
+      if (!conflicts_in(active_).contains(stream.key)) return;
+      connection.legs[leg].is_enabled = true;
+    }
+  }
+  connection = {.is_enabled = false,
+                .legs = stream.legs,
+                .activation = connection.activation,
+                .order = connection.order,
+                .gave_way = cause};
+}
+
+void PatchBay::save() {
   try {
     if (const std::string text = record(); text != saved_) {
       save_(text);
@@ -133,17 +138,32 @@ void PatchBay::connect() {
   connected_ = std::make_shared<const Show>(with_connections(*file_, self_, machine_, streams_, active_));
 }
 
-std::string PatchBay::record_of(const Connections& connections) const {
-  Json entries = Json::object();
+Record PatchBay::record_of(const Connections& active, const Batch& staged) const {
+  Record record;
   for (const Stream& stream : streams_) {
-    if (const Connection* connection = lookup(connections, stream.key))
-      entries[stream.key] = {{"name", stream.name},
-                             {"format", format_and_rate(stream)},
-                             {"in_file", stream.in_file},
-                             {"gave_way", connection->gave_way},
-                             {"active", to_json(stream, *connection)}};
+    if (const Connection* connection = lookup(active, stream.key))
+      record.add(stream, Part::kActive, *connection);
+    if (const Staged* next = lookup(staged, stream.key); next != nullptr && next->activation.is_scheduled())
+      record.add(stream, Part::kScheduled, next->connection(stream));
   }
-  return Json{{"format", kRecordFormat}, {"streams", entries}}.dump(1);
+  return record;
+}
+
+std::vector<SentStream> PatchBay::sent() const {
+  Batch scheduled = staged_;
+  std::erase_if(scheduled, [](const auto& entry) { return !entry.second.activation.is_scheduled(); });
+  std::vector<SentStream> sent = sent_by(*connected_, self_);
+  if (scheduled.empty()) return sent;
+  const Show later = with_connections(*file_, self_, machine_, streams_, with(scheduled));
+  std::ranges::copy(sent_by(later, self_), std::back_inserter(sent));
+  return sent;
+}
+
+Connection PatchBay::Staged::connection(const Stream& stream) const {
+  Connection connection = resolve(stream, parameters);
+  connection.activation = activation;
+  connection.order = order;
+  return connection;
 }
 
 PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const Batch& earlier,
@@ -152,21 +172,26 @@ PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const B
   Staged next{patched(stream, machine_, staged(stream), body)};
   const bool has_activation = body.contains("activation");
   if (has_activation) next.activation = Activation::read(body["activation"], now);
-  const Staged* const before = lookup(staged_, stream.key);
   const bool cancels = has_activation && next.activation.mode == Mode::kNone;
-  if (before != nullptr && before->activation.is_scheduled() && !cancels)
+  if (is_scheduled(stream.key) && !cancels)
     throw Refusal("an activation is scheduled; cancel it first, with a mode of null", 423);
-  if (next.activation.mode == Mode::kImmediate) next.activation.time = activation_time(stream.key, now);
+  if (next.activation.mode != Mode::kNone || is_scheduled(stream.key))
+    next.order = std::max(now, last_order(stream) + 2 * kStep);
   return next;
 }
 
-/// Twins keep the later of two connections, whatever their clocks say.
-ShowTime PatchBay::activation_time(const std::string& key, ShowTime now) const {
-  const Connection* const before = lookup(active_, key);
-  return before != nullptr ? std::max(now, before->activation.time + 1ns) : now;
+bool PatchBay::is_scheduled(const std::string& key) const {
+  const Staged* const staged = lookup(staged_, key);
+  return staged != nullptr && staged->activation.is_scheduled();
 }
 
-std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches, ShowTime now) {
+ShowTime PatchBay::last_order(const Stream& stream) const {
+  const Staged* const staged = lookup(staged_, stream.key);
+  return std::max(active(stream).order, staged != nullptr ? staged->order : ShowTime());
+}
+
+std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches, ShowTime now,
+                                              std::span<const SentStream> elsewhere) {
   poll(now);
   std::vector<Answer> answers;
   Batch batch;
@@ -184,15 +209,18 @@ std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches,
 
   Batch immediate;
   Batch scheduled;
+  Batch cancels;
   for (const auto& [key, next] : batch) {
-    if (next.activation.mode == Mode::kNone) staged_[key] = next;
+    if (next.activation.mode == Mode::kNone) (is_scheduled(key) ? cancels : staged_)[key] = next;
     if (next.activation.mode == Mode::kImmediate) immediate[key] = next;
     if (next.activation.is_scheduled()) scheduled[key] = next;
   }
   Refusals refusals;
-  activate(std::move(immediate), refusals);
-  judge(scheduled, refusals);
-  for (const auto& [key, next] : scheduled) staged_[key] = next;
+  judge(immediate, refusals, elsewhere);
+  activate(immediate, refusals);
+  judge(scheduled, refusals, elsewhere);
+  scheduled.merge(cancels);
+  schedule(scheduled, refusals);
 
   for (std::size_t index = 0; index < patches.size(); ++index) {
     if (std::holds_alternative<Refusal>(answers[index])) continue;
@@ -207,11 +235,21 @@ void PatchBay::poll(ShowTime now) {
   for (auto& [key, staged] : staged_) {
     if (!staged.activation.is_scheduled() || staged.activation.time > now) continue;
     due[key] = staged;
-    due[key].activation.time = activation_time(key, now);
+    due[key].activation.time = now;
+    due[key].order += kStep;
     staged.activation = {};
   }
-  Refusals refusals;
-  activate(std::move(due), refusals);
+  Refusals broken;
+  judge(due, broken);
+  Refusals refusals = broken;
+  activate(due, refusals);
+  // It counts as cancelled, or a twin that was down would make it whenever it came back.
+  Batch cancels;
+  for (const auto& [key, refusal] : broken) {
+    cancels[key] = staged_.at(key);
+    cancels[key].order += 2 * kStep;
+  }
+  schedule(cancels, refusals);
   for (const auto& [key, refusal] : refusals)
     troubles_[key] = fmt::format("its scheduled activation was not made, since {}", refusal.what());
 }
@@ -228,22 +266,22 @@ std::optional<ShowTime> PatchBay::due() const {
 Connections PatchBay::with(const Batch& batch) const {
   Connections connections = active_;
   for (const Stream& stream : streams_) {
-    const Staged* const staged = lookup(batch, stream.key);
-    if (staged == nullptr) continue;
-    connections[stream.key] = resolve(stream, staged->parameters);
-    connections[stream.key].activation = staged->activation;
+    if (const Staged* staged = lookup(batch, stream.key))
+      connections[stream.key] = staged->connection(stream);
   }
   return connections;
 }
 
-std::map<std::string, std::string> PatchBay::conflicts_in(const Connections& connections) const {
-  return find_conflicts(with_connections(*file_, self_, machine_, streams_, connections), self_, streams_);
+std::map<std::string, std::string> PatchBay::conflicts_in(const Connections& connections,
+                                                          std::span<const SentStream> elsewhere) const {
+  return find_conflicts(with_connections(*file_, self_, machine_, streams_, connections), self_, streams_,
+                        elsewhere);
 }
 
 /// A stream that is refused stays where it was, which may be where another of the batch was to go.
-void PatchBay::judge(Batch& batch, Refusals& refusals) const {
+void PatchBay::judge(Batch& batch, Refusals& refusals, std::span<const SentStream> elsewhere) const {
   for (std::size_t refused = 1; !batch.empty() && std::exchange(refused, 0) > 0;) {
-    for (const auto& [key, cause] : conflicts_in(with(batch))) {
+    for (const auto& [key, cause] : conflicts_in(with(batch), elsewhere)) {
       if (batch.erase(key) == 0) continue;
       refusals.emplace(key, cause);
       ++refused;
@@ -251,25 +289,43 @@ void PatchBay::judge(Batch& batch, Refusals& refusals) const {
   }
 }
 
-void PatchBay::activate(Batch batch, Refusals& refusals) {
-  judge(batch, refusals);
+void PatchBay::activate(const Batch& batch, Refusals& refusals) {
   if (batch.empty()) return;
-  Connections next = with(batch);
-  std::string text = record_of(next);
+  Batch staged = staged_;
+  for (const auto& [key, next] : batch) staged[key] = {next.parameters};
+  if (!commit(with(batch), std::move(staged), batch, refusals)) return;
+  for (const auto& entry : batch) troubles_.erase(entry.first);
+  connect();
+}
+
+/// A cancel gives its order to what is active, which so outranks the scheduled activation at a twin.
+void PatchBay::schedule(const Batch& batch, Refusals& refusals) {
+  if (batch.empty()) return;
+  Connections active = active_;
+  Batch staged = staged_;
+  for (const Stream& stream : streams_) {
+    const Staged* const next = lookup(batch, stream.key);
+    if (next == nullptr) continue;
+    staged[stream.key] = *next;
+    if (!next->activation.is_scheduled())
+      active.try_emplace(stream.key, as_in_file(stream)).first->second.order = next->order;
+  }
+  commit(std::move(active), std::move(staged), batch, refusals);
+}
+
+bool PatchBay::commit(Connections active, Batch staged, const Batch& batch, Refusals& refusals) {
+  std::string text = record_of(active, staged).text();
   try {
     save_(text);
   } catch (const std::runtime_error& error) {
     for (const auto& entry : batch) refusals.try_emplace(entry.first, error.what(), 500);
-    return;
+    return false;
   }
   saved_ = std::move(text);
   save_error_.clear();
-  active_ = std::move(next);
-  for (const auto& [key, staged] : batch) {
-    staged_[key] = {staged.parameters};
-    troubles_.erase(key);
-  }
-  connect();
+  active_ = std::move(active);
+  staged_ = std::move(staged);
+  return true;
 }
 
 const Stream& PatchBay::stream(const std::string& id) const {
@@ -295,8 +351,9 @@ void PatchBay::report(Status& status) const {
     const auto alarm = [&](const std::string& trouble) {
       status.alarm("nmos_connection", stream.name, fmt::format("{}: {}", stream.name, trouble));
     };
-    if (const std::string cause = active(stream).gave_way; !cause.empty()) {
-      alarm("it has been switched off, since " + cause);
+    if (const Connection connection = active(stream); !connection.gave_way.empty()) {
+      alarm(fmt::format("{} has been switched off, since {}", connection.is_enabled ? "one leg" : "it",
+                        connection.gave_way));
     } else if (const std::string* trouble = lookup(troubles_, stream.key)) {
       alarm(*trouble);
     }

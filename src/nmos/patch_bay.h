@@ -1,9 +1,10 @@
 // What is staged, scheduled and active on all of a node's streams (IS-05). It has no socket, clock or disk.
 #pragma once
 
-#include "nmos/connection.h"
+#include "nmos/record.h"
 #include "nmos/refusal.h"
 #include "node/status.h"
+#include "show/sent_stream.h"
 
 namespace framelock::nmos {
 
@@ -16,12 +17,18 @@ class PatchBay {
 
   /// A connection stays, unless the file has edited that very leg, or now needs its address.
   void reload(ShowPtr show, Machine machine);
-  // Each of these throws a Refusal, and changes nothing, if the record is damaged.
+  // Each of these takes every entry that is whole, and then throws a Refusal if the record was damaged.
+  /// Nothing is saved over a damaged one until the next change.
   void restore(const std::string& record);
   /// Of two connections of one stream, the later stays.
-  void follow(std::string_view twins_record);
-  /// Of every connection that a control system has made.
-  std::string record() const { return record_of(active_); }
+  void follow(std::string_view twins_record, ShowTime now = {});
+  /// Of every connection that a control system has made or scheduled. A twin is given it with `now`.
+  std::string record(std::optional<ShowTime> now = {}) const { return record_of(active_, staged_).text(now); }
+  /// Saves the record, if it has changed. A failure is reported.
+  void save();
+
+  /// What this receiver and its twin send, or are scheduled to.
+  std::vector<SentStream> sent() const;
 
   struct Patch {
     std::string id;
@@ -29,8 +36,10 @@ class PatchBay {
   };
   /// What /staged answers.
   using Answer = std::variant<Json, Refusal>;
-  /// Their activations are judged together, so two streams can swap addresses.
-  std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now);
+  /// Their activations are judged together, so two streams can swap addresses. `elsewhere` is what
+  /// other receivers have `sent`.
+  std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now,
+                            std::span<const SentStream> elsewhere = {});
   /// Makes the scheduled activations that are due.
   void poll(ShowTime now);
   /// When the next one is.
@@ -51,23 +60,33 @@ class PatchBay {
   struct Staged {
     Json parameters;
     Activation activation;  ///< While it is scheduled, nothing else may be staged.
+    ShowTime order;         ///< As a Connection's.
+
+    Connection connection(const Stream& stream) const;
   };
   /// By Stream::key.
   using Batch = std::map<std::string, Staged>;
   using Refusals = std::map<std::string, Refusal>;
 
   Staged stage(const Stream& stream, const Json& body, const Batch& earlier, ShowTime now) const;
-  ShowTime activation_time(const std::string& key, ShowTime now) const;
+  bool is_scheduled(const std::string& key) const;
+  ShowTime last_order(const Stream& stream) const;
   Connections with(const Batch& batch) const;
-  std::map<std::string, std::string> conflicts_in(const Connections& connections) const;
+  std::map<std::string, std::string> conflicts_in(const Connections& connections,
+                                                  std::span<const SentStream> elsewhere = {}) const;
   /// Takes out of the batch, and into `refusals`, what would break a rule.
-  void judge(Batch& batch, Refusals& refusals) const;
-  void activate(Batch batch, Refusals& refusals);
-  /// Returns the keys of the connections that were newer there.
-  std::vector<std::string> take_up(std::string_view record);
+  void judge(Batch& batch, Refusals& refusals, std::span<const SentStream> elsewhere = {}) const;
+  void activate(const Batch& batch, Refusals& refusals);
+  /// Those of the batch that are not scheduled cancel what was.
+  void schedule(const Batch& batch, Refusals& refusals);
+  /// Saves these, and then takes them. If it cannot, the batch is refused.
+  bool commit(Connections active, Batch staged, const Batch& batch, Refusals& refusals);
+  /// Returns the keys of the streams of which it had later news. A scheduled time is put off by `lag`.
+  std::vector<std::string> take_up(Record& record, Duration lag = {});
+  void give_way(const Stream& stream, const std::string& cause);
   void settle();
   void connect();
-  std::string record_of(const Connections& connections) const;
+  Record record_of(const Connections& active, const Batch& staged) const;
 
   ShowPtr file_;
   Id self_;

@@ -76,6 +76,11 @@ void Registration::add(const Resource& resource, const Ask& ask) {
     has_cleared_ = true;
     return;
   }
+  // To a registry that has just restarted, this was a new node. Its heartbeats will not show that all else is
+  // gone, and nor need this answer, if it is to a retry.
+  if (resource.type == "node" && !is_refused) {
+    for (Entry& entry : entries_) entry.version = {};
+  }
   auto entry = std::ranges::find(entries_, resource.id, &Entry::id);
   if (entry == entries_.end()) entry = entries_.insert(entry, {resource.type, resource.id});
   entry->version = resource.version;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "show/address_kind.h"
-#include "show/sent_stream.h"
 
 namespace framelock::nmos {
 namespace {
@@ -31,6 +30,7 @@ void connect_input(RtpInput& input, const Stream& stream, const Connection& conn
   input = legs.empty() ? input.on_leg(0) : legs[0];
   if (legs.empty()) input.listen = {};
   if (legs.size() > 1) input.second_leg = {legs[1].listen, legs[1].interface, legs[1].sender};
+  input.connected_at = connection.activation.time;
   if (stream.kind == Stream::Kind::kSoundIn && input.timing == Timing::kSt2110)
     input.media_clock_offset = connection.media_clock_offset.value_or(input.media_clock_offset);
 }
@@ -103,7 +103,7 @@ std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
 /// A stream that the show sends, or its RTCP.
 struct Claim {
   SentStream sent;
-  const RtpOutput* output = nullptr;
+  const RtpOutput* output = nullptr;  ///< Null for one that another receiver has told of.
   std::size_t layer = 0;
   bool is_on = true;
   bool is_rtcp = false;
@@ -132,10 +132,13 @@ std::multimap<Address, Claim> all_claims(const Show& show) {
   return claims;
 }
 
-/// A receiver tells a level's destinations apart by their addresses, even while they are switched off.
+/// A receiver tells a level's destinations apart by their addresses and sources, even while they are switched
+/// off.
 bool collide(const Show& show, const Claim& one, const Claim& other) {
   if (one.output == other.output && one.layer == other.layer) return false;
-  if (one.sent.receiver == other.sent.receiver && one.output->flow == other.output->flow) return true;
+  if (other.output != nullptr && one.sent.receiver == other.sent.receiver &&
+      one.output->flow == other.output->flow && one.sent.from == other.sent.from)
+    return true;
   return one.is_on && other.is_on && collide(show, one.sent, other.sent);
 }
 
@@ -155,8 +158,10 @@ std::optional<std::string> conflict_of(const Show& show, const std::multimap<Add
 }
 
 std::map<std::string, std::string> sender_conflicts(const Show& show, Id self,
-                                                    std::span<const Stream> streams) {
-  const std::multimap<Address, Claim> claims = all_claims(show);
+                                                    std::span<const Stream> streams,
+                                                    std::span<const SentStream> elsewhere) {
+  std::multimap<Address, Claim> claims = all_claims(show);
+  for (const SentStream& sent : elsewhere) claims.emplace(sent.to, Claim{sent});
   std::map<std::string, std::string> conflicts;
   for (const Stream& stream : streams) {
     for (const Id receiver : show.nodes.at(self).with_twin()) {
@@ -186,10 +191,21 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
   return show;
 }
 
+std::vector<SentStream> sent_by(const Show& connected, Id receiver) {
+  const std::vector<Id> twins = connected.nodes.at(receiver).with_twin();
+  std::vector<SentStream> sent;
+  for (const auto& [to, claim] : all_claims(connected)) {
+    if (claim.is_on && std::ranges::count(twins, claim.sent.receiver) > 0) sent.push_back(claim.sent);
+  }
+  return sent;
+}
+
 std::map<std::string, std::string> find_conflicts(const Show& connected, Id self,
-                                                  std::span<const Stream> streams) {
-  return connected.nodes.at(self).role == Role::kVenue ? input_conflicts(connected, self, streams)
-                                                       : sender_conflicts(connected, self, streams);
+                                                  std::span<const Stream> streams,
+                                                  std::span<const SentStream> elsewhere) {
+  return connected.nodes.at(self).role == Role::kVenue
+             ? input_conflicts(connected, self, streams)
+             : sender_conflicts(connected, self, streams, elsewhere);
 }
 
 }  // namespace framelock::nmos

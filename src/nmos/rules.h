@@ -4,6 +4,7 @@
 #include <span>
 
 #include "nmos/connection.h"
+#include "show/sent_stream.h"
 
 namespace framelock::nmos {
 
@@ -11,8 +12,13 @@ namespace framelock::nmos {
 Show with_connections(Show show, Id self, const Machine& machine, std::span<const Stream> streams,
                       const Connections& connections);
 
+/// What a receiver and its twin send in that show.
+std::vector<SentStream> sent_by(const Show& connected, Id receiver);
+
 /// Why streams cannot be as they are in that show, by Stream::key. Each of two that collide has an entry.
+/// `elsewhere` is what other receivers have said that they send.
 std::map<std::string, std::string> find_conflicts(const Show& connected, Id self,
-                                                  std::span<const Stream> streams);
+                                                  std::span<const Stream> streams,
+                                                  std::span<const SentStream> elsewhere = {});
 
 }  // namespace framelock::nmos

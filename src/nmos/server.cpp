@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "io/http_client.h"
 #include "io/http_server.h"
 #include "io/tcp.h"
 #include "nmos/api.h"
+#include "nmos/neighbours.h"
 #include "nmos/registration.h"
 #include "node/channel.h"
 #include "show/private_file.h"
@@ -20,6 +23,8 @@ constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
 constexpr Duration kRequestTime = 2s;
+/// A twin that has been given a change asks with this, and is asked back at once.
+constexpr const char* kWithNews = "?news";
 /// Far below a process's limit of descriptors, which its cameras need too.
 constexpr std::size_t kMaxConnections = 128;
 
@@ -36,8 +41,8 @@ Machine this_machine() {
 
 }  // namespace
 
-/// One thread owns the patch bay. The registry and the twin have one each, since either may be slow to
-/// answer.
+/// One thread owns the patch bay. The registry, the twin and the other receivers have one each, since any may
+/// be slow to answer.
 class Server::Parts final : private http::Handler {
  public:
   Parts(ShowPtr show, Id self, const Platform& platform)
@@ -52,7 +57,7 @@ class Server::Parts final : private http::Handler {
     http::serve(thread_, {.listen = config_.listen, .headers = cors, .max_connections = kMaxConnections},
                 *this);
     restore();
-    publish();
+    poll();
   }
   ~Parts() override { stop(); }
 
@@ -61,19 +66,21 @@ class Server::Parts final : private http::Handler {
     thread_.every(kSurveyInterval, [this] { survey(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_}) thread->start();
+    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_})
+      thread->start();
   }
 
   void stop() {
     is_stopping_ = true;
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_}) thread->stop();
+    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_})
+      thread->stop();
   }
 
   void reload(const ShowPtr& show) {
     thread_.post([this, show] {
       file_ = show;
       bay_.reload(file_, bay_.machine());
-      publish();
+      poll();
     });
   }
 
@@ -102,7 +109,7 @@ class Server::Parts final : private http::Handler {
     const NodeConfig& node() const { return show->nodes.at(self); }
   };
 
-  /// A file that cannot be read must not keep the node off the air, nor be overwritten.
+  /// A file that is damaged must not keep the node off the air, nor be overwritten.
   void restore() {
     std::error_code error;
     if (!std::filesystem::exists(config_.store, error)) return;
@@ -111,16 +118,31 @@ class Server::Parts final : private http::Handler {
     } catch (const std::runtime_error& cause) {
       const std::string aside = config_.store.string() + ".unreadable";
       std::filesystem::rename(config_.store, aside, error);
-      unreadable_ =
-          fmt::format("The saved connections are not in use, and are now {}: {}", aside, cause.what());
+      unreadable_ = fmt::format("Saved connections may have been lost, and their file is now {}: {}", aside,
+                                cause.what());
+      bay_.save();
     }
   }
 
   void handle(const http::Request& request, http::Reply reply) override {
-    http::Response response = answer(bay_, view_.get()->resources, request, platform_.wall());
-    if (request.method == "PATCH" || request.method == "POST") poll();
+    if (request.target == std::string(kRecordPath) + kWithNews) ask_twin_soon(has_heard_news_, "");
+    if (!is_accepted_change(bay_.node(), request))
+      return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
+    changes_.emplace_back(request, std::move(reply));
+    neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
+      thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
+    });
+  }
+
+  void make_next_change(std::span<const SentStream> elsewhere) {
+    const auto [request, reply] = std::move(changes_.front());
+    changes_.pop_front();
+    http::Response response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere);
+    ask_twin_soon(has_news_, kWithNews);
+    poll();
     reply(std::move(response));
   }
+
   void count_refusal(std::string_view cause) override {
     spdlog::debug("NMOS turned a client away: {}", cause);
   }
@@ -187,13 +209,22 @@ class Server::Parts final : private http::Handler {
     }
   }
 
-  void ask_twin() {
+  /// The flag keeps more than one from waiting.
+  void ask_twin_soon(std::atomic<bool>& is_waiting, const char* query) {
+    if (is_waiting.exchange(true)) return;
+    twin_thread_.post([this, &is_waiting, query] {
+      is_waiting = false;
+      ask_twin(query);
+    });
+  }
+
+  void ask_twin(const std::string& query = "") {
     const auto view = view_.get();
     if (!view->node().has_twin()) return twin_trouble_.publish({});
     const Address& twin = view->show->nodes.at(view->node().twin).nmos.listen;
     try {
       std::string record =
-          http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath}, kRequestTime).body;
+          http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath + query}, kRequestTime).body;
       thread_.post([this, record = std::move(record)] { follow_twin(record); });
     } catch (const std::runtime_error& error) {
       twin_trouble_.publish(error.what());
@@ -202,12 +233,12 @@ class Server::Parts final : private http::Handler {
 
   void follow_twin(const std::string& record) {
     try {
-      bay_.follow(record);
-      publish();
+      bay_.follow(record, platform_.wall());
       twin_trouble_.publish({});
     } catch (const Refusal& refusal) {
       twin_trouble_.publish(refusal.what());
     }
+    poll();
   }
 
   const Platform& platform_;
@@ -215,14 +246,21 @@ class Server::Parts final : private http::Handler {
   ServiceThread thread_;
   ServiceThread registry_thread_;
   ServiceThread twin_thread_;
+  ServiceThread neighbour_thread_;
   asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> has_heard_news_ = false;
 
   ShowPtr file_;
   PatchBay bay_;
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   std::map<std::string, ShowTime> logged_;
+  /// In the order that they came, each until the other receivers have been asked.
+  std::deque<std::pair<http::Request, http::Reply>> changes_;
+
+  Neighbours neighbours_{platform_};
 
   std::string registry_;
   Registration registration_;

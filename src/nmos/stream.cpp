@@ -14,8 +14,8 @@ std::string key_of(Id id, std::string_view part) {
   return fmt::format("{:08x}/{}", static_cast<std::uint32_t>(id), part);
 }
 
-std::string words_for(const Address& to, const std::optional<Address>& from, const std::string& interface) {
-  return fmt::format("{},{},{}", to.to_string(), from ? from->to_string() : "", interface);
+LegInFile words_for(const Address& to, const std::optional<Address>& from, const std::string& interface) {
+  return {to.to_string(), from ? from->to_string() : "", interface};
 }
 
 class Lister {
@@ -45,6 +45,22 @@ class Lister {
     return without_port(machine_.address_toward(to, interface).value_or(usual));
   }
 
+  /// A wildcard stands for "wherever the show file says", for as long as that has no address.
+  Address own_address_for(const RtpInput& input) const {
+    const Address none{.v6 = input.listen.v6};
+    const bool is_any = is_wildcard(input.listen);
+    // The route to a wildcard is loopback, so it goes by the route to any group.
+    const Address to = is_any ? Address::parse_ip(none.v6 ? "ff0e::" : "239.0.0.0").value() : input.listen;
+    const Address routed = without_port(machine_.address_toward(to, input.interface).value_or(none));
+    if (input.interface.empty()) return is_any ? address_toward(to, "") : routed;
+    // For an interface that has no address, the kernel offers another's.
+    const auto named = std::ranges::find(machine_.interfaces, input.interface, &rtp::Interface::name);
+    if (named == machine_.interfaces.end()) return none;
+    if (std::ranges::count(named->addresses, routed) > 0) return routed;
+    const auto first = std::ranges::find(named->addresses, none.v6, &Address::v6);
+    return first != named->addresses.end() ? *first : none;
+  }
+
   void add_camera(const Camera& camera) {
     const auto add = [&](Kind kind, const std::string& role, const std::string& name) {
       add_input({.kind = kind, .subject = camera.id, .name = name, .group = camera.name, .role = role});
@@ -70,9 +86,9 @@ class Lister {
       const RtpInput alone = input.on_leg(index);
       Leg& leg = stream.legs.emplace_back(Leg{.to = alone.listen, .interface = without_port(alone.listen)});
       if (alone.sender) leg.source = without_port(*alone.sender);
-      if (is_multicast(leg.to) || is_wildcard(leg.to))
-        leg.interface = address_toward(leg.to, alone.interface);
-      if (is_wildcard(leg.to)) leg.to.ip = leg.interface.ip;
+      leg.is_at_any_address = is_wildcard(leg.to);
+      if (is_multicast(leg.to) || leg.is_at_any_address) leg.interface = own_address_for(alone);
+      if (leg.is_at_any_address) leg.to.ip = leg.interface.ip;
       stream.in_file.push_back(words_for(alone.listen, alone.sender, alone.interface));
     }
     add(std::move(stream));
@@ -81,10 +97,9 @@ class Lister {
   void add_output(const Output& output) {
     const Delivery* const delivery = output.delivery_to(node_.id);
     if (delivery == nullptr) return;
-    std::map<Id, int> destinations;
     for (std::size_t index = 0; index < delivery->rtp.size(); ++index) {
       const RtpOutput& rtp = delivery->rtp[index];
-      const int copy = ++destinations[rtp.flow];
+      const int copy = rtp.number;
       for (std::size_t layer = 0; layer < rtp.layers.size(); ++layer) {
         const std::string part = (rtp.layers.size() > 1 ? fmt::format(" layer {}", layer + 1) : "") +
                                  (copy > 1 ? fmt::format(" copy {}", copy) : "");

@@ -24,10 +24,21 @@ inline Address without_port(Address address) { return {address.ip, 0, address.v6
 struct Leg {
   Address to;                     ///< A group, or the address of whoever takes the stream.
   std::optional<Address> source;  ///< A sender's own, or the only one that an input listens to. No port.
-  Address interface;              ///< Of an input: this machine's address on that network. No port.
+  Address
+      interface;  ///< Of an input: this machine's address on that network, or a wildcard if it has none now.
   bool is_enabled = true;
+  bool is_at_any_address = false;  ///< Of an input whose address in the show file is a wildcard.
 
   bool operator==(const Leg&) const = default;
+};
+
+/// The show file's own words for a leg, to tell when it has been edited. Any but `to` may be empty.
+struct LegInFile {
+  std::string to;
+  std::string from;
+  std::string interface;
+
+  bool operator==(const LegInFile&) const = default;
 };
 
 /// An NMOS sender or an NMOS receiver. Here the latter is called an input, since a receiver is a node.
@@ -38,15 +49,15 @@ struct Stream {
   Id subject{};           ///< The camera, sound or output.
   std::size_t index = 0;  ///< Of a sender: its place in Delivery::rtp.
   std::size_t layer = 0;
-  std::string key;  ///< Tells it from the node's others. It outlasts a rename, and is the same at a twin.
+  std::string key;  ///< Tells it from the node's others. It outlasts a rename.
   std::string id;   ///< A UUID.
   std::string name;
   std::string group;  ///< The camera or output, and what this is in it (BCP-002-01).
   std::string role;
   RtpFormat format;
   Rate rate;
-  std::vector<Leg> legs;             ///< As the show file has them.
-  std::vector<std::string> in_file;  ///< The file's own words for each, to tell when it has been edited.
+  std::vector<Leg> legs;  ///< As the show file has them.
+  std::vector<LegInFile> in_file;
 
   bool is_sender() const { return kind == Kind::kSender; }
   bool operator==(const Stream&) const = default;

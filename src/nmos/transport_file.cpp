@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
+#include <cmath>
+#include <sstream>
 
 #include "nmos/refusal.h"
 #include "rtp/sdp.h"
@@ -33,6 +35,15 @@ Number read_number(std::string_view text, std::string_view what) {
   if (error != std::errc() || end != text.end())
     throw Refusal(fmt::format("in the SDP file, \"{}\" is not {}", text, what));
   return number;
+}
+
+/// RFC 8866, section 6.13. It is a decimal, so 23.98 must pass for 24000/1001, though not for 24.
+bool is_rate(std::string_view text, Rate rate) {
+  constexpr double kRounding = 0.0005;
+  if (Rate::parse(text) == rate) return true;
+  double stated = 0;
+  std::istringstream(std::string(text)) >> stated;
+  return std::abs(stated / rate.per_second() - 1) < kRounding;
 }
 
 /// A TTL or a count may follow it.
@@ -83,6 +94,8 @@ class Medium {
     if (const auto* text = lookup(stated, "exactframerate"); text != nullptr && Rate::parse(*text) != rate)
       return fmt::format("it has {} frames a second, and not {}", *text, rate.to_string());
     const auto* const video = std::get_if<VideoFormat>(&format);
+    if (const std::string_view text = own_or_shared("a=framerate:"); !text.empty() && !is_rate(text, rate))
+      return fmt::format("it has {} frames a second, and not {}", text, rate.to_string());
     return video != nullptr ? picture_misfit(*video, stated) : std::nullopt;
   }
 

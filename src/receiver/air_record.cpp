@@ -38,6 +38,12 @@ Air judge_outlet(const Status& outlet, const std::string& name) {
   const bool is_unsent = std::ranges::any_of(outlet.metrics, [&](const Metric& metric) {
     return metric.name == "rtp_out_packets_total" && metric.value == 0 && metric.labels.at("output") == name;
   });
+  std::optional<bool> is_off;  // At every destination.
+  for (const Metric& metric : outlet.metrics) {
+    if (metric.name == "rtp_out_switched_off" && metric.labels.at("output") == name)
+      is_off = is_off.value_or(true) && metric.value > 0;
+  }
+  if (is_off.value_or(false)) return {kAbsent, "a control system has switched its sender off"};
   Air air;
   for (const Alarm& alarm : outlet.alarms) {
     if (alarm.subject != name) continue;

@@ -34,6 +34,11 @@ void Destination::rename(const RtpOutput& setting) {
   picture_ ? picture_->rename(setting.name) : level_->rename(setting.name);
 }
 
+void Destination::number_as(const Destination& other) {
+  if (picture_ && setting_.format == other.setting_.format && origins_.size() == other.origins_.size())
+    picture_->number_as(other.picture_.value());
+}
+
 /// Each is bound to its origin, so that the SDP's source filter stays true.
 void Destination::open() {
   std::exception_ptr failure;

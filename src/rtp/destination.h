@@ -18,6 +18,8 @@ class Destination {
   const RtpOutput& setting() const { return setting_; }
   /// Takes up a setting that sends the same, with no break in the stream.
   void rename(const RtpOutput& setting);
+  /// Before its first frame: takes up the sequence numbers of another destination of its level.
+  void number_as(const Destination& other);
   /// By layer.
   const std::vector<Origin>& origins() const { return origins_; }
   bool needs_sockets() const { return needs_sockets_; }

@@ -42,8 +42,9 @@ class Sender final : public ServiceLoop {
  private:
   /// As in a Playout.
   using Level = std::tuple<Id, Essence, std::size_t>;
-  /// A level, and where it goes.
-  using Key = std::pair<Level, std::vector<Address>>;
+  /// Where a stream goes, and from where. Two sources may send to one group.
+  using Way = std::pair<std::vector<Address>, std::optional<Address>>;
+  using Key = std::pair<Level, Way>;
 
   /// The streams of one output that are in one SDP file.
   struct Session {
@@ -56,16 +57,19 @@ class Sender final : public ServiceLoop {
   void on_show() override {
     std::map<Key, Destination> kept;
     Sessions sessions;
+    std::vector<Key> added;
     for (const auto& [id, output] : show().outputs) {
       const Delivery* const delivery = output.delivery_to(self());
       if (delivery == nullptr || delivery->rtp.empty() || !serves(id)) continue;
       for (const RtpOutput& setting : delivery->rtp) {
         const OutputFlow& flow = show().output_flows.at(setting.flow);
-        const Key key({id, flow.essence, flow.level}, setting.layers);
+        const Key key({id, flow.essence, flow.level}, {setting.layers, setting.from});
         if (const Destination* old = lookup(streams_, key);
             old != nullptr && old->setting().sends_the_same_as(setting))
           kept.insert(streams_.extract(key));
-        Destination& stream = kept.try_emplace(key, show(), self(), setting).first->second;
+        const auto [entry, is_new] = kept.try_emplace(key, show(), self(), setting);
+        Destination& stream = entry->second;
+        if (is_new) added.push_back(key);
         stream.rename(setting);
         const bool is_shared = std::ranges::count(delivery->rtp, setting.sdp, &RtpOutput::sdp) > 1;
         stream.set_session(is_shared ? output.first_name : "");
@@ -77,10 +81,20 @@ class Sender final : public ServiceLoop {
       set_up(key.first, session);
     }
     sessions_ = std::move(sessions);
-    streams_ = std::move(kept);
+    const std::map<Key, Destination> ended = std::exchange(streams_, std::move(kept));
+
+    // A new stream takes the numbers and waiting frames of one of its level's, so that both send the same.
     const std::scoped_lock lock(mutex_);
-    std::erase_if(waiting_, [&](const auto& entry) { return !streams_.contains(entry.first); });
-    for (const auto& [key, stream] : streams_) waiting_.try_emplace(key);
+    std::map<Key, std::deque<Playout>> waiting;
+    for (auto& [key, stream] : streams_) {
+      const bool is_new = std::ranges::count(added, key) > 0;
+      const auto before = is_new ? waiting_.lower_bound({key.first, {}}) : waiting_.find(key);
+      waiting.try_emplace(key);
+      if (before == waiting_.end() || before->first.first != key.first) continue;
+      waiting[key] = before->second;
+      if (is_new) stream.number_as((ended.contains(before->first) ? ended : streams_).at(before->first));
+    }
+    waiting_ = std::move(waiting);
   }
 
   /// Opens what needs it, and writes the SDP file if that has changed.
@@ -149,11 +163,20 @@ class Sender final : public ServiceLoop {
     for (const auto& [key, stream] : streams_) {
       const std::size_t first = status.metrics.size();
       stream.report(now, status);
-      const Level flow = key.first;
-      if (std::ranges::count_if(streams_, [&](const auto& other) { return other.first.first == flow; }) == 1)
-        continue;
-      for (Metric& metric : std::span(status.metrics).subspan(first))
-        metric.labels["to"] = key.second.front().to_string();
+      const auto shares_level = [&, &own = key](const auto& other) {
+        return other.first != own && other.first.first == own.first;
+      };
+      const auto shares_group = [&, &own = key](const auto& other) {
+        return shares_level(other) && other.first.second.first.front() == own.second.first.front();
+      };
+      const RtpOutput& setting = stream.setting();
+      status.add("rtp_out_switched_off", {{"output", setting.name}}, setting.switched_off.empty() ? 0 : 1);
+      if (std::ranges::none_of(streams_, shares_level)) continue;
+      const bool needs_source = setting.from && std::ranges::any_of(streams_, shares_group);
+      for (Metric& metric : std::span(status.metrics).subspan(first)) {
+        metric.labels["to"] = setting.layers.front().to_string();
+        if (needs_source) metric.labels["from"] = setting.from.value().ip_string();
+      }
     }
   }
 

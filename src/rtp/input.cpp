@@ -40,6 +40,7 @@ void Input::change(std::string camera, RtpInput setting) {
     aligner_.reset();
     if (setting_.second_leg) merger_.emplace(setting_.sender, setting_.second_leg->sender, is_video());
   }
+  if (setting_.connected_at != old.connected_at) lock_.reopen();
   const bool reads_anew = old.format != setting_.format || old.timing != setting_.timing ||
                           old.ntp_extension != setting_.ntp_extension ||
                           old.media_clock_offset != setting_.media_clock_offset;

@@ -107,6 +107,12 @@ void Output::play(MonoTime start, FrameNumber frame, bool repeat, std::span<cons
   numbered_until_ = frame + 1;
 }
 
+void Output::number_as(const Output& other) {
+  numbered_until_ = other.numbered_until_;
+  for (std::size_t index = 0; index < layers_.size(); ++index)
+    layers_[index].next_sequence = other.layers_.at(index).next_sequence;
+}
+
 bool Output::fit(std::span<const Bytes> pictures) const {
   return pictures.size() == layers_.size() &&
          std::ranges::all_of(pictures, [&](Bytes picture) { return !fields_of(format_, picture).empty(); });

@@ -48,6 +48,8 @@ class Output {
   /// the next is due.
   MonoTime poll(MonoTime now);
   bool is_sending() const;
+  /// Before its first frame: goes on from the sequence numbers of another that has as many layers.
+  void number_as(const Output& other);
   /// For its reports alone. The SSRC stays that of the name that it was made with.
   void rename(std::string name) { name_ = std::move(name); }
   void report(MonoTime now, Status& status) const;

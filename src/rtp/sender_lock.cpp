@@ -18,6 +18,12 @@ void SenderLock::name(const std::optional<Address>& sender) {
   std::erase_if(heard_, [&](const auto& entry) { return !listens_to(entry.first.address); });
 }
 
+void SenderLock::reopen() {
+  open_for_ = kTurnsBeside;
+  barred_.clear();
+  for (auto& entry : heard_) entry.second.turns = 0;
+}
+
 void SenderLock::forget(const Address& address) {
   std::erase_if(heard_,
                 [&](const auto& entry) { return entry.first.address == address && entry.first != holder_; });
@@ -31,7 +37,8 @@ SenderLock::Standing SenderLock::standing(const Sender& sender) const {
   const bool was_beside = std::ranges::any_of(barred_, [&](const Sender& barred) {
     return barred.address == from && (barred.ssrc == sender.ssrc || from != holder_->address);
   });
-  return was_beside || from.ip != holder_->address.ip ? Standing::kBarred : Standing::kCandidate;
+  const bool is_foreign = from.ip != holder_->address.ip && open_for_ == 0;
+  return was_beside || is_foreign ? Standing::kBarred : Standing::kCandidate;
 }
 
 SenderLock::Standing SenderLock::hear(MonoTime now, const Sender& sender, std::uint16_t sequence) {
@@ -64,9 +71,11 @@ bool SenderLock::deliver(MonoTime now, const Sender& sender) {
     last_holder_ = may_have_paused(now, sender) ? std::nullopt : holder_;
     taken_over_at_ = now;
     holder_ = sender;
+    open_for_ = 0;
     for (auto& entry : heard_) entry.second.turns = 0;
   }
   delivered_at_ = now;
+  open_for_ = std::max(open_for_ - 1, 0);
   for (auto& [other, heard] : heard_) {
     if (!std::exchange(heard.has_turn, false)) continue;
     heard.turns = std::min(heard.turns + 1, kTurnsBeside);

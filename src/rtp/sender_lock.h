@@ -7,6 +7,7 @@
 //     holder has stopped delivering.
 //  4. If the old holder soon proves to have only paused, it gets the input back.
 //  5. The engineer may name a machine, or a port on it. Nobody else is then listened to.
+//  6. A control system's connection sets rule 2 aside, unless the holder then goes on delivering.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -50,6 +51,8 @@ class SenderLock {
 
   /// A holder that does not match loses the input.
   void name(const std::optional<Address>& sender);
+  /// The input has been connected anew, perhaps to another machine that sends to the same address.
+  void reopen();
   bool listens_to(const Address& from) const { return is_named(named_, from); }
   /// That address has turned out to be another sender's second leg.
   void forget(const Address& address);
@@ -86,6 +89,7 @@ class SenderLock {
   MonoTime delivered_at_;
   std::optional<Sender> last_holder_;
   MonoTime taken_over_at_;
+  int open_for_ = 0;  ///< Deliveries of the holder's, until which another machine is a candidate.
 };
 
 }  // namespace framelock::rtp

@@ -108,6 +108,8 @@ RtpInput as_taken_by(const NodeConfig& gateway, RtpInput input) {
 bool RtpOutput::sends_the_same_as(RtpOutput other) const {
   other.name = name;
   other.sdp = sdp;
+  other.number = number;
+  other.names_sdp = names_sdp;
   other.switched_off = switched_off;
   return other == *this;
 }

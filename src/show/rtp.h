@@ -58,6 +58,7 @@ struct RtpInput {
   Duration offset{};      ///< How long after the capture the stamp, or the first packet, comes.
   std::optional<SecondLeg> second_leg;
   std::uint32_t media_clock_offset = 0;  ///< What a locked sound adds to its timestamps (RFC 7273).
+  ShowTime connected_at;                 ///< When a control system last connected it, if one has.
 
   std::size_t legs() const { return second_leg ? 2 : 1; }
   /// The stream as it would be if it came on that leg alone.
@@ -97,7 +98,10 @@ struct RtpOutput {
   int dscp = 34;              ///< AF41, which AES67 gives to media.
   Stamping stamp = Stamping::kCapture;
   std::vector<Address> switched_off;  ///< Those of `layers` that a control system has stopped.
+  int number = 1;          ///< Among the receiver's destinations for the level. DestinationNumbers keeps it.
+  bool names_sdp = false;  ///< Otherwise `sdp` is named for `number`.
 
+  void set_number(int given);
   /// Whether the two differ in nothing but their names and what is switched off, which are not in packets.
   bool sends_the_same_as(RtpOutput other) const;
   bool operator==(const RtpOutput&) const = default;

@@ -120,6 +120,13 @@ int read_packet_samples(const Setting& setting, const SoundFormat& format) {
 
 }  // namespace
 
+void RtpOutput::set_number(int given) {
+  number = given;
+  if (names_sdp) return;
+  sdp.replace_filename(fmt::format("{}{}.sdp", name.substr(name.rfind('/') + 1),
+                                   number == 1 ? "" : fmt::format(".{}", number)));
+}
+
 int channels_in(const std::string& group) {
   static const std::map<std::string, int> kGroups{{"M", 1},  {"DM", 2},   {"ST", 2},   {"LtRt", 2}, {"51", 6},
                                                   {"71", 8}, {"222", 24}, {"SGRP", 4}, {"AES3", 2}};
@@ -145,8 +152,9 @@ void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput
     const Delivery* const delivery = output.delivery_to(receiver.id);
     const auto earlier =
         delivery != nullptr ? std::ranges::count(delivery->rtp, level.flow, &RtpOutput::flow) : 0;
-    rtp.sdp = entry["sdp"].path(fmt::format("sdp/{}/{}{}.sdp", receiver.name, level.name,
-                                            earlier == 0 ? "" : fmt::format(".{}", earlier + 1)));
+    rtp.names_sdp = static_cast<bool>(entry["sdp"]);
+    rtp.sdp = entry["sdp"].path(fmt::format("sdp/{}/{}.sdp", receiver.name, level.name));
+    rtp.set_number(static_cast<int>(earlier) + 1);
     rtp.stamp = entry["stamp"].choice<Stamping>(
         {{"capture", Stamping::kCapture}, {"playout", Stamping::kPlayout}}, rtp.stamp);
     const auto is_out_of_step = [&](const RtpOutput& other) {

@@ -40,6 +40,14 @@ Json scheduled(Json body, const std::string& how, const std::string& time) {
   return body;
 }
 
+template <class Act>
+std::string refusal_of(const Act& act) try {
+  act();
+  return "";
+} catch (const Refusal& refusal) {
+  return refusal.what();
+}
+
 class NmosSender : public testing::Test {
  protected:
   PlantNode node_{"h/receiver"};
@@ -227,16 +235,167 @@ TEST_F(NmosSender, ThatGaveWayKeepsItsAlarmThroughARestartUntilItIsConnected) {
   EXPECT_THAT(alarms_of(restarted), IsEmpty());
 }
 
-TEST_F(NmosSender, TakesNothingFromADamagedRecord) {
+TEST_F(NmosSender, TakesNothingFromARecordOfAnotherVersion) {
   node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
-  node_.connect("world/out1/data", one_leg(sending_to("239.1.1.2")));
-  for (const std::string& record : {node_.disk.substr(0, 200), replaced(node_.disk, "239.1.1.2", "x"),
-                                    replaced(node_.disk, R"("format": 1)", R"("format": 2)")}) {
-    PlantNode restarted("h/receiver");
-    EXPECT_THROW(restarted.bay.restore(record), Refusal);
-    EXPECT_EQ(restarted.bay.record(), PlantNode("h/receiver").bay.record());
-    EXPECT_THAT(restarted.disk, IsEmpty());
+  PlantNode restarted("h/receiver");
+  EXPECT_THROW(restarted.bay.restore(replaced(node_.disk, R"("format": 1)", R"("format": 2)")), Refusal);
+  EXPECT_EQ(restarted.bay.record(), PlantNode("h/receiver").bay.record());
+  EXPECT_THAT(restarted.disk, IsEmpty());
+}
+
+TEST_F(NmosSender, ADamagedByteCostsOneEntryAtMostAndNeverMovesAStreamElsewhere) {
+  const std::array<std::array<std::string, 3>, 2> moves{
+      {{"world/out1", "239.20.1.1", "239.1.1.1"}, {"world/out1/data", "239.20.3.1", "239.1.1.2"}}};
+  for (const auto& [name, from, to] : moves) node_.connect(name, one_leg(sending_to(to)));
+  const ShowPtr show = parse_show(kPlant);
+  for (std::size_t place = 0; place < node_.disk.size(); ++place) {
+    std::string record = node_.disk;
+    record[place] ^= 1;
+    if (record.find(R"("format": 0)") != std::string::npos) continue;  // That of another version.
+    PlantNode restarted("h/receiver", show);
+    const bool is_told = !refusal_of([&] { restarted.bay.restore(record); }).empty();
+    int lost = 0;
+    for (const auto& [name, from, to] : moves) {
+      ASSERT_THAT(sent_to(restarted, name), testing::AnyOf(from + ":5004", to + ":5004")) << record;
+      lost += sent_to(restarted, name) == from + ":5004" ? 1 : 0;
+    }
+    ASSERT_LE(lost, is_told ? 1 : 0) << record;
+    ASSERT_TRUE(!is_told || restarted.disk.empty());
   }
+}
+
+TEST_F(NmosSender, AScheduledActivationOutlastsARestartAndSoDoesItsCancel) {
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
+  PlantNode restarted("h/receiver");
+  restarted.bay.restore(node_.disk);
+  EXPECT_EQ(restarted.bay.due(), node_.now + 8s);
+  EXPECT_EQ(sent_to(restarted, "world/out1"), "239.20.1.1:5004");
+  restarted.bay.poll(node_.now + 1h);
+  EXPECT_EQ(sent_to(restarted, "world/out1"), "239.1.1.1:5004");
+
+  node_.patch("world/out1", {{"activation", {{"mode", nullptr}}}});
+  for (const PlantNode* node : {&node_, &restarted}) {
+    PlantNode again("h/receiver");
+    again.bay.restore(node->disk);
+    EXPECT_EQ(again.bay.due(), std::nullopt);
+    EXPECT_EQ(sent_to(again, "world/out1"), sent_to(*node, "world/out1"));
+  }
+}
+
+TEST_F(NmosSender, SchedulesAndCancelsNothingUnlessThatIsSaved) {
+  const Json move = scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0");
+  EXPECT_EQ(node_.patch("world/out1", move).status, 202);
+  node_.is_disk_full = true;
+  EXPECT_THAT(node_.patch("world/out1", {{"activation", {{"mode", nullptr}}}}), IsRefused(500, "no space"));
+  EXPECT_THAT(node_.patch("world/out1/data", scheduled({}, "relative", "1:0")), IsRefused(500, "no space"));
+  EXPECT_GT(node_.bay.due(), node_.now + 7s);
+}
+
+TEST_F(NmosSender, AScheduledActivationIsDroppedWithAnAlarmIfTheFileMovesItsStream) {
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
+  node_.bay.reload(parse_show(replaced(kPlant, "239.20.1.1", "239.20.1.9")), two_networks());
+  EXPECT_EQ(node_.bay.due(), std::nullopt);
+  EXPECT_THAT(alarms_of(node_), ElementsAre(HasSubstr("was dropped")));
+}
+
+TEST(NmosDestinations, AConnectionFollowsItsEntryWhenAnEarlierOneGoes) {
+  PlantNode node("h/receiver", replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")",
+                                        R"(rtp = [{ to = "239.20.1.9:5004" }, { to = "239.20.1.1:5004" }])"));
+  node.connect("world/out1", {{"master_enable", false}});
+  node.connect("world/out1 copy 2", one_leg(sending_to("239.1.1.1")));
+  PlantNode restarted("h/receiver");
+  restarted.bay.restore(node.disk);
+  node.bay.reload(parse_show(kPlant), two_networks());
+  EXPECT_EQ(sent_to(node, "world/out1"), "239.1.1.1:5004");
+  EXPECT_EQ(sent_to(restarted, "world/out1"), "239.1.1.1:5004");
+}
+
+TEST(NmosDestinations, TwoSourcesOfOneGroupCanEachBeConnected) {
+  PlantNode node(
+      "h/receiver",
+      replaced(
+          kPlant, R"(rtp.to = "239.20.1.1:5004")",
+          R"(rtp = [{ to = "232.1.1.1:5004", from = "10.8.0.1" }, { to = "232.1.1.1:5004", from = "10.9.0.1" }])"));
+  EXPECT_EQ(node.connect("world/out1 copy 2", {{"master_enable", false}}).status, 200);
+  node.bay.reload(node.bay.show(), two_networks());
+  EXPECT_EQ(sent_to(node, "world/out1"), "232.1.1.1:5004");
+}
+
+TEST_F(NmosSender, CannotTakeAnAddressThatAnotherReceiverHasOrIsToHave) {
+  PlantNode red("h/red");
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  red.patch("safe/out1", scheduled(with_legs({sending_to("239.1.1.3"), Json::object()}), "relative", "8:0"));
+  node_.elsewhere = read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red"));
+  for (const char* group : {"239.1.1.1", "239.1.1.2", "239.1.1.3"})
+    EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))),
+                IsRefused(400, "h/red already sends"));
+  EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.1.1.4"))).status, 200);
+}
+
+TEST(NmosTwins, AConnectionStaysWhenItsSourceIsWrittenInForANewTwin) {
+  const std::string twins = replaced(kPlant, "10.8.0.5", "10.8.0.1");
+  const std::string alone = replaced(
+      replaced(twins, R"(, from = "10.8.0.1", twin = { to = "239.22.1.1:5004", from = "10.9.0.6" })", ""),
+      R"(twin_of = "red", )", "");
+  for (const std::string& text : {twins, kPlant}) {
+    PlantNode red("h/red", alone);
+    red.connect("safe/out1", one_leg(sending_to("239.1.1.1")));
+    red.bay.reload(parse_show(text), two_networks());
+    EXPECT_EQ(sent_to(red, "safe/out1"), text == twins ? "239.1.1.1:5004" : "239.21.1.1:5004");
+  }
+}
+
+class NmosTwinSchedule : public testing::Test {
+ protected:
+  /// Their clocks are an hour apart.
+  NmosTwinSchedule() {
+    blue_.now += 1h;
+    red_.patch("safe/out1",
+               scheduled(with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}), "relative", "8:0"));
+    tell(red_, blue_);
+  }
+  static void tell(PlantNode& from, PlantNode& to) {
+    to.bay.follow(from.ask({"GET", kRecordPath}).body, to.now);
+  }
+
+  PlantNode red_{"h/red"};
+  PlantNode blue_{"h/blue"};
+};
+
+TEST_F(NmosTwinSchedule, TheOtherTwinMakesItAloneAtItsTime) {
+  blue_.bay.poll(blue_.now + 7900ms);
+  EXPECT_EQ(sent_to(blue_, "safe/out1"), "239.22.1.1:5004");
+  blue_.bay.poll(blue_.now + 8s);
+  EXPECT_EQ(sent_to(blue_, "safe/out1"), "239.1.1.2:5004");
+  tell(red_, blue_);
+  EXPECT_EQ(blue_.bay.due(), std::nullopt);
+}
+
+TEST_F(NmosTwinSchedule, EitherTwinCancelsIt) {
+  EXPECT_EQ(blue_.patch("safe/out1", {{"activation", {{"mode", nullptr}}}}).status, 200);
+  tell(red_, blue_);
+  tell(blue_, red_);
+  EXPECT_EQ(red_.bay.due(), std::nullopt);
+  EXPECT_EQ(blue_.bay.due(), std::nullopt);
+}
+
+TEST_F(NmosTwinSchedule, ATwinThatMissedTheCancelGoesBack) {
+  red_.patch("safe/out1", {{"activation", {{"mode", nullptr}}}});
+  blue_.bay.poll(blue_.now += 9s);
+  tell(blue_, red_);
+  tell(red_, blue_);
+  EXPECT_EQ(sent_to(red_, "safe/out1"), "239.21.1.1:5004");
+  EXPECT_EQ(sent_to(blue_, "safe/out1"), "239.22.1.1:5004");
+}
+
+TEST_F(NmosTwinSchedule, ATwinThatMakesItLateUndoesNoLaterConnection) {
+  red_.bay.poll(red_.now += 9s);
+  red_.connect("safe/out1", with_legs({sending_to("239.1.1.3"), sending_to("239.1.1.4")}));
+  blue_.bay.poll(blue_.now += 1h);
+  tell(blue_, red_);
+  tell(red_, blue_);
+  EXPECT_EQ(sent_to(red_, "safe/out1"), "239.1.1.3:5004");
+  EXPECT_EQ(sent_to(blue_, "safe/out1"), "239.1.1.4:5004");
 }
 
 TEST(NmosTwins, TheSurvivorKeepsItsLegWhenTheOtherIsTakenOut) {
@@ -371,12 +530,70 @@ TEST_F(NmosInput, CannotTakeAPortThatItsGatewayHasBound) {
 
 TEST_F(NmosInput, IsAsItWasWhenSwitchedOffAndOn) {
   for (const char* name : {"v1/xs", "v1/small"}) {
-    const RtpInput before = taken(node_, name);
+    RtpInput before = taken(node_, name);
     node_.connect(name, {{"master_enable", false}});
     EXPECT_FALSE(taken(node_, name).listen.is_set());
     node_.connect(name, {{"master_enable", true}});
+    before.connected_at = node_.now;
     EXPECT_EQ(taken(node_, name), before);
   }
+}
+
+TEST_F(NmosInput, KeepsItsConnectedLegWhenTheFileAddsOneThatCannotGoWithIt) {
+  PlantNode node("v1",
+                 replaced(kPlant, R"(second_leg = { rtp = "239.11.1.1:5004", interface = "blue" })", ""));
+  node.connect("v1/xs", with_sdp(kXsSdp));
+  const RtpInput before = taken(node, "v1/xs");
+  node.bay.reload(parse_show(kPlant), two_networks());
+  EXPECT_EQ(taken(node, "v1/xs"), before);
+  node_.bay.restore(node.disk);
+  EXPECT_THAT(alarms_of(node_), ElementsAre(HasSubstr("one leg has been switched off")));
+}
+
+TEST_F(NmosInput, AWildcardHasTheAddressOfItsNetworkAndIsNotTiedToIt) {
+  EXPECT_EQ(node_.get(node_.path("v1/small", "active"))["transport_params"][0]["interface_ip"], "10.8.0.1");
+  node_.connect("v1/small", one_leg({{"destination_port", 6000}}));
+  Machine moved = two_networks();
+  moved.address_toward = [](const Address& /*to*/, const std::string& /*interface*/) {
+    return ip("10.9.0.1");
+  };
+  node_.bay.reload(parse_show(kPlant), moved);
+  EXPECT_EQ(taken(node_, "v1/small").listen.to_string(), "0.0.0.0:6000");
+  node_.connect("v1/small", one_leg({{"multicast_ip", "239.1.1.1"}}));
+  EXPECT_EQ(taken(node_, "v1/small").interface, "blue");
+}
+
+TEST_F(NmosInput, ALegStaysOnItsInterfaceThoughThatHadNoAddressWhenItWasConnected) {
+  Machine unplugged = two_networks();
+  unplugged.interfaces.back().addresses.clear();
+  unplugged.address_toward = [](const Address& /*to*/, const std::string& /*interface*/) {
+    return ip("10.8.0.1");
+  };
+  node_.bay.reload(parse_show(kPlant), unplugged);
+  EXPECT_EQ(
+      node_.connect("v1/xs", with_legs({{{"multicast_ip", "239.1.1.1"}}, {{"multicast_ip", "239.1.1.2"}}}))
+          .status,
+      200);
+  node_.bay.reload(parse_show(kPlant), two_networks());
+  EXPECT_EQ(taken(node_, "v1/xs").second_leg, (SecondLeg{ip("239.1.1.2").plus(5004), "blue"}));
+}
+
+TEST_F(NmosInput, JudgesARateThatIsStatedAsADecimal) {
+  const std::string sdp = replaced(kXsSdp, "exactframerate=25; ", "") + "a=framerate:";
+  PlantNode node("v1", replaced(kPlant, "video.fps = 25", R"(video.fps = "30000/1001")"));
+  for (const char* rate : {"29.97", "29.970", "30000/1001"})
+    EXPECT_EQ(node.patch("v1/xs", with_sdp(sdp + rate)).status, 200) << rate;
+  for (const char* rate : {"30", "25", "fast"})
+    EXPECT_THAT(node.patch("v1/xs", with_sdp(sdp + rate)), IsRefused(400, "frames a second")) << rate;
+}
+
+TEST_F(NmosInput, LeavesASendersClockOffsetBehindWhenItIsPutBack) {
+  node_.connect("v1/xs/sound", with_sdp("v=0\nm=audio 6002 RTP/AVP 97\nc=IN IP4 239.10.2.1\n"
+                                        "a=rtpmap:97 L24/48000/2\na=mediaclk:direct=77\n"));
+  node_.connect("v1/xs/sound", one_leg({{"destination_port", 6004}}));
+  EXPECT_EQ(taken(node_, "v1/xs/sound").media_clock_offset, 77);
+  node_.connect("v1/xs/sound", one_leg({{"destination_port", "auto"}}));
+  EXPECT_EQ(taken(node_, "v1/xs/sound").media_clock_offset, 0);
 }
 
 TEST(NmosAccess, OnlyListedAddressesChangeAnything) {

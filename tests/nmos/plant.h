@@ -78,7 +78,8 @@ inline Address ip(std::string_view text) { return Address::parse_ip(text).value(
 
 inline Machine two_networks() {
   return {{{"red", {2, 0, 0, 0, 0, 1}, {ip("10.8.0.1")}}, {"blue", {2, 0, 0, 0, 0, 2}, {ip("10.9.0.1")}}},
-          [](const Address& /*to*/, const std::string& interface) {
+          [](const Address& to, const std::string& interface) {
+            if (to.ip == Address().ip) return ip("127.0.0.1");
             return ip(interface == "blue" ? "10.9.0.1" : "10.8.0.1");
           }};
 }
@@ -96,7 +97,7 @@ struct PlantNode {
     now += 1ms;
     if (request.peer.empty()) request.peer = "127.0.0.1";
     resources = resources_of(bay, resources, now);
-    return answer(bay, resources, request, now);
+    return answer(bay, resources, request, now, elsewhere);
   }
   Json get(const std::string& path) { return Json::parse(ask({"GET", path}).body); }
 
@@ -120,6 +121,7 @@ struct PlantNode {
   ShowTime now{1'800'000'000s};
   std::string disk;
   bool is_disk_full = false;
+  std::vector<SentStream> elsewhere;
   PatchBay bay;
   Resources resources;
 };

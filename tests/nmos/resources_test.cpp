@@ -135,6 +135,14 @@ TEST_F(NmosRegistration, OutlastsARestartOfTheRegistry) {
   EXPECT_TRUE(holds_all());
 }
 
+TEST_F(NmosRegistration, OutlastsARestartOfTheRegistryThatAChangeOfTheNodeHides) {
+  run(1s);
+  held_.clear();
+  node_.resources.front().version += 1s;
+  run(1s);
+  EXPECT_TRUE(holds_all());
+}
+
 TEST_F(NmosRegistration, ClearsWhatItLeftBeforeItsOwnRestart) {
   run(1s);
   held_["gone"] = "sender";

@@ -167,7 +167,7 @@ describe("the console says only what is true", () => {
     await tab.says("#operator", /^engineer$/);
   });
 
-  test("an output whose sender a control system has switched off is OFF AIR", { todo: true }, async () => {
+  test("an output whose sender a control system has switched off is OFF AIR", async () => {
     const senders = `http://${show.ip}:8090/x-nmos/connection/v1.1/single/senders/`;
     const [sender] = await (await fetch(senders)).json();
     const enable = async (/** @type {boolean} */ isOn) => {

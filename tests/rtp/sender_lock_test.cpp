@@ -44,6 +44,36 @@ TEST_F(Lock, AnotherMachineNeverTakesOver) {
   EXPECT_EQ(run(10, {kRemote, kFirst}), 10);
 }
 
+TEST_F(Lock, ANewConnectionLetsAnotherMachineReplaceAHolderThatHasStopped) {
+  run(10, {kFirst, kRemote});
+  EXPECT_EQ(run(100, {kRemote}), 0);
+  lock_.reopen();
+  EXPECT_EQ(run(10, {kRemote}), 10);
+  run(100, {});
+  EXPECT_EQ(run(100, {kFirst}), 0);
+}
+
+TEST_F(Lock, ANewConnectionCostsAHolderThatGoesOnNothing) {
+  run(10, {kFirst});
+  lock_.reopen();
+  EXPECT_EQ(run(10, {kRemote, kFirst}), 10);
+  EXPECT_EQ(run(100, {kRemote}), 0);
+}
+
+TEST(ConnectedInput, AirsASpareEncoderAtTheSameAddress) {
+  Venue venue(kRaw);
+  Recorder encoder(kRaw);
+  const auto film = [&](FrameNumber first, const Address& from) {
+    for (FrameNumber frame = first; frame < first + 10; ++frame)
+      venue.receive(frame, encoder.play(frame, {noise_picture(kRaw, frame)}), from);
+    return venue.pictures.contains(first + 9);
+  };
+  EXPECT_TRUE(film(kToday, kEncoder));
+  EXPECT_FALSE(film(kToday + 100, kOtherMachine));
+  venue.reload([](RtpInput& setting) { setting.connected_at += 1s; });
+  EXPECT_TRUE(film(kToday + 200, kOtherMachine));
+}
+
 TEST_F(Lock, ASenderHeardBesideTheHolderNeverTakesOver) {
   for (const Sender& stray : {kNeighbour, Sender{kEncoder, 2}}) {
     EXPECT_EQ(run(10, {kFirst, stray}), 0);

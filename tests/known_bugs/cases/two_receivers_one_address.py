@@ -1,7 +1,8 @@
-"""A control system moves a sender of one receiver to a new address, and then a sender of another receiver to the same.
+"""A control system moves a sender of one receiver to a new address. While that receiver is paused, it moves a sender of another to the same.
 
-The second should be answered 400. --control moves it to another address.
+The device should get one stream. --control has no pause.
 """
+import signal
 import time
 
 from connectors_rig import CONTROL, Nmos, nmos_keys, to_port
@@ -16,7 +17,10 @@ with Nodes(whole_text([venue_keys([camera_keys(0), camera_keys(1)])], [hub], out
     first, second = Nmos("senders", 0), Nmos("senders", 1)
     first.must(first.ids()["p/out0"], to_port(MONITOR + 4))
     time.sleep(2)
-    status, _ = second.patch(second.ids()["p/out1"], to_port(MONITOR + (6 if CONTROL else 4)))
+    if not CONTROL:
+        show.send(signal.SIGSTOP, "h/receiver")
+    status, _ = second.patch(second.ids()["p/out1"], to_port(MONITOR + 4))
+    show.send(signal.SIGCONT, "h/receiver")
     time.sleep(2)
     streams = {packet[8:12].hex() for _, packet in device.packets[-500:]}
     expect("the device gets one stream", f"answer {status}; SSRCs {streams}", len(streams) == 1)

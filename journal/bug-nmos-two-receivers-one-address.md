@@ -1,0 +1,16 @@
+# NMOS could give two receivers one address
+
+**Found by** reading the manual against the promises, and shown by the test of the connectors. A device got two streams at one address.
+
+**Cause.** A receiver knew the others' addresses only from the show file.
+
+**Fix.** Before it answers a change, a receiver asks the others of its hub what they send or are scheduled to. Asking in the background was not built:
+it would refuse an address that another had just left, and miss one that it had just taken.
+
+**Still open.** One that does not answer counts as sending nothing. It cannot be told from a dead one, whose address a control system must be able to give
+to a spare. Two that are asked at one moment may both agree. Other hubs are not asked, since their control networks are mostly apart.
+The case `two_receivers_one_address` now shows the first of these.
+
+**Test.** `NmosSender.CannotTakeAnAddressThatAnotherReceiverHas*`.
+
+**Cost.** A request to each other receiver for each change. One that is silent holds up a change by half a second, once in five seconds.

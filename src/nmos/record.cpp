@@ -1,0 +1,167 @@
+#include "nmos/record.h"
+
+#include <fmt/core.h>
+
+#include "nmos/refusal.h"
+#include "show/address_kind.h"
+
+namespace framelock::nmos {
+namespace {
+
+constexpr int kFormat = 1;
+
+std::string key_of(const Stream& stream, Record::Part part) {
+  return stream.key + (part == Record::Part::kScheduled ? " scheduled" : "");
+}
+
+/// The key without a destination's number, which may be another at a twin. Its legs tell which it is.
+std::string kin_of(const std::string& key) {
+  return key.substr(0, key.find('/')) + "/" + key.substr(key.rfind('/') + 1);
+}
+
+std::string check_of(const std::string& key, const Json& entry) {
+  const std::string text = key + entry.dump();
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+std::string format_and_rate(const Stream& stream) {
+  return fmt::format("{} at {}", text_of(stream.format), stream.rate.to_string());
+}
+
+/// To write in the source that a sender already has, or to leave it out, does not change the leg.
+bool is_same_leg(const Stream& stream, std::size_t leg, LegInFile then, const Json& params) {
+  const LegInFile& now = stream.in_file[leg];
+  if (stream.is_sender() && (then.from.empty() || now.from.empty()) &&
+      params.at("source_ip") == stream.legs[leg].source.value().ip_string())
+    then.from = now.from;
+  return then == now;
+}
+
+LegInFile read_words(const std::string& words) {
+  const std::size_t first = words.find(',');
+  const std::size_t second = words.find(',', first + 1);
+  if (second == std::string::npos) throw Refusal("a leg lacks its address, source or interface");
+  return {words.substr(0, first), words.substr(first + 1, second - first - 1), words.substr(second + 1)};
+}
+
+std::optional<Connection> read_entry(const Stream& stream, Record::Part part, const Json& entry) {
+  const auto in_file = entry.at("in_file").get<std::vector<std::string>>();
+  Json active = entry.at("active");
+  Json legs = to_json(stream, as_in_file(stream))["transport_params"];
+  bool has_leg = false;
+  for (std::size_t leg = 0; leg < legs.size(); ++leg) {
+    for (std::size_t then = 0; then < in_file.size(); ++then) {
+      const Json& params = active.at("transport_params").at(then);
+      if (!is_same_leg(stream, leg, read_words(in_file[then]), params)) continue;
+      legs[leg] = params;
+      has_leg = true;
+      // The release whose entries have no order wrote loopback for a wildcard.
+      if (!entry.contains("order") && stream.legs[leg].is_at_any_address &&
+          is_loopback(Address::parse_ip(params.at("interface_ip").get<std::string>()).value()))
+        legs[leg]["interface_ip"] = "auto";
+    }
+  }
+  const bool has_format = entry.at("format") == format_and_rate(stream);
+  if (!has_leg || (part == Record::Part::kScheduled && !has_format)) return std::nullopt;
+  active["transport_params"] = legs;
+  if (!has_format) active["transport_file"]["data"] = nullptr;
+  Connection connection = resolve(stream, active);
+  connection.activation = Activation::read(active.at("activation"), {});
+  if (connection.activation.mode != Activation::Mode::kNone)
+    connection.activation.time = ShowTime(read_time(active["activation"].at("activation_time")));
+  if (part == Record::Part::kScheduled && !connection.activation.is_scheduled())
+    throw Refusal("it has no time");
+  connection.order =
+      entry.contains("order") ? ShowTime(read_time(entry["order"])) : connection.activation.time;
+  if (!connection.is_enabled || !std::ranges::all_of(connection.legs, &Leg::is_enabled))
+    connection.gave_way = entry.value("gave_way", "");
+  return connection;
+}
+
+}  // namespace
+
+Record::Record(std::string_view text) {
+  try {
+    const Json json = parse_json(text);
+    if (json.at("format").is_number() && json["format"] != kFormat) {
+      damage_ = "it is not a record of connections that this version can read";
+      return;
+    }
+    if (json.contains("now")) written_at_ = ShowTime(read_time(json["now"]));
+    take_entries(json.at("streams"));
+  } catch (const std::exception&) {
+    damage_ = "it is damaged";
+    salvage(text);
+  }
+}
+
+void Record::take_entries(const Json& entries) {
+  for (auto [key, entry] : entries.get<std::map<std::string, Json>>()) {
+    const Json check = entry.contains("check") ? entry["check"] : Json();
+    if (!check.is_null()) entry.erase("check");
+    if (check.is_null() || check == check_of(key, entry)) {
+      entries_.emplace(kin_of(key), std::pair(key, std::move(entry)));
+    } else {
+      damage_ = "an entry is damaged";
+    }
+  }
+}
+
+/// By the indents that `text` gives.
+void Record::salvage(std::string_view text) {
+  constexpr std::string_view kStart = "\n  \"";
+  constexpr std::string_view kEnd = "\n  }";
+  for (std::size_t start = text.find(kStart); start != std::string_view::npos;
+       start = text.find(kStart, start + 1)) {
+    const std::size_t end = text.find(kEnd, start);
+    if (end == std::string_view::npos) return;
+    try {
+      take_entries(parse_json(fmt::format("{{{}}}", text.substr(start, end + kEnd.size() - start))));
+    } catch (const Refusal&) {
+      damage_ = "an entry is damaged";
+    }
+  }
+}
+
+void Record::add(const Stream& stream, Part part, const Connection& connection) {
+  Json entry{{"name", stream.name},
+             {"format", format_and_rate(stream)},
+             {"gave_way", connection.gave_way},
+             {"order", time_text(connection.order)},
+             {"active", to_json(stream, connection)}};
+  for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
+    const LegInFile& words = stream.in_file[leg];
+    entry["in_file"].push_back(fmt::format("{},{},{}", words.to, words.from, words.interface));
+    // It must not be tied to the address that stands for the wildcard today.
+    if (stream.legs[leg].is_at_any_address && connection.legs[leg].interface == stream.legs[leg].interface)
+      entry["active"]["transport_params"][leg]["interface_ip"] = "auto";
+  }
+  const std::string key = key_of(stream, part);
+  entries_.emplace(kin_of(key), std::pair(key, std::move(entry)));
+}
+
+std::optional<Connection> Record::find(const Stream& stream, Part part) {
+  std::optional<Connection> latest;
+  for (auto [entry, end] = entries_.equal_range(kin_of(key_of(stream, part))); entry != end; ++entry) {
+    try {
+      const std::optional<Connection> connection = read_entry(stream, part, entry->second.second);
+      if (connection && (!latest || connection->order > latest->order)) latest = connection;
+    } catch (const std::exception& error) {
+      damage_ = fmt::format("its entry for {} is damaged: {}", stream.name, error.what());
+    }
+  }
+  return latest;
+}
+
+std::string Record::text(std::optional<ShowTime> now) const {
+  Json json{{"format", kFormat}, {"streams", Json::object()}};
+  if (now) json["now"] = time_text(*now);
+  for (const auto& [kin, keyed] : entries_) {
+    const auto& [key, entry] = keyed;
+    json["streams"][key] = entry;
+    json["streams"][key]["check"] = check_of(key, entry);
+  }
+  return json.dump(1);
+}
+
+}  // namespace framelock::nmos

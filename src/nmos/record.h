@@ -1,0 +1,39 @@
+// The text in which a node saves its connections, and tells them to its twin.
+#pragma once
+
+#include "nmos/connection.h"
+
+namespace framelock::nmos {
+
+class Record {
+ public:
+  Record() = default;
+  /// Takes every entry that is whole.
+  explicit Record(std::string_view text);
+
+  /// It is active, or scheduled for its activation's time.
+  enum class Part : std::uint8_t { kActive, kScheduled };
+
+  void add(const Stream& stream, Part part, const Connection& connection);
+  /// What is left of the stream's entry: the legs that the show file still has as it had them then. An entry
+  /// that makes no sense counts as damage.
+  std::optional<Connection> find(const Stream& stream, Part part);
+  /// With `now`, a twin can set the scheduled times by its own clock.
+  std::string text(std::optional<ShowTime> now = {}) const;
+
+  /// The `now` that it was written with.
+  std::optional<ShowTime> written_at() const { return written_at_; }
+  /// Empty if nothing was lost.
+  const std::string& damage() const { return damage_; }
+
+ private:
+  void take_entries(const Json& entries);
+  void salvage(std::string_view text);
+
+  /// Each is a key and its entry. They are by `kin_of` the key.
+  std::multimap<std::string, std::pair<std::string, Json>> entries_;
+  std::optional<ShowTime> written_at_;
+  std::string damage_;
+};
+
+}  // namespace framelock::nmos

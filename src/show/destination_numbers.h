@@ -1,0 +1,23 @@
+// Keeps each destination's number, and so its SDP file and its NMOS id, when others come and go.
+#pragma once
+
+#include "show/show.h"
+
+namespace framelock {
+
+class DestinationNumbers {
+ public:
+  /// They are saved in `folder`, for the next start.
+  DestinationNumbers(Id self, std::filesystem::path folder) : self_(self), folder_(std::move(folder)) {}
+
+  /// The show, with this node's destinations numbered as they were in the last. A new address takes the
+  /// number of one that has gone, since it may be that entry edited, or else the lowest that is free.
+  ShowPtr apply(const ShowPtr& show);
+
+ private:
+  Id self_;
+  std::filesystem::path folder_;
+  std::optional<std::string> last_;  ///< As it is saved.
+};
+
+}  // namespace framelock
