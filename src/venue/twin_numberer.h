@@ -19,6 +19,8 @@ class TwinNumberer {
 
   explicit TwinNumberer(Rate rate) : rate_(rate) {}
 
+  /// Takes up an earlier cadence, unless it has one.
+  void resume(const std::optional<Cadence>& cadence) { cadence_ = cadence_ ? cadence_ : cadence; }
   /// With no twin to tell, the gateway's own number stands.
   void lead_alone(const Sighting& picture);
   /// `captured` is by the quicker of the twins' arrivals.

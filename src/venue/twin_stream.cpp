@@ -31,12 +31,36 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   standing_ = standing;
   twins_.reset();
   if (twins == nullptr || standing.is_gone || is_wild(*twins)) return;
+  if (essence_ == Essence::kData && twins->cadence) {
+    const bool is_between_cues = twins->receipts == Receipts{};
+    if (twins->leads || is_between_cues) hear_cue_cadence(*twins->cadence);
+    if (is_between_cues) return;
+  }
   twins_ = *twins;
   twins_ssrc_ = twins->ssrc;
   unreported_since_.reset();
   twins_tie_ = twins->tie;
   twins_tie_said_ = standing.twin_said;
   tally_.compare(standing.routers_said, twins->receipts);
+}
+
+/// The later cue's stands. Of two for one cue, the first gateway's does.
+void TwinStream::hear_cue_cadence(const Cadence& twins) {
+  if (!has_cue_cadence(standing_.routers_said) ||
+      (twins.timestamp == cue_cadence_->timestamp ? !standing_.is_first : twins.count > cue_cadence_->count))
+    cue_cadence_ = twins;
+}
+
+/// It is kept for longer than it serves, so that the twins' clocks have no say in whether it does.
+bool TwinStream::has_cue_cadence(ShowTime now) const {
+  return cue_cadence_ && std::abs(rate_.frame_at(now) - cue_cadence_->count) <=
+                             rate_.frames_in(kCueCadenceLife + 2 * kMaxDelay);
+}
+
+std::optional<Cadence> TwinStream::cue_cadence_for(const Sighting& sighting) const {
+  if (!has_cue_cadence(sighting.arrival) || !sighting.captured) return std::nullopt;
+  const double ticks = static_cast<std::int32_t>(sighting.timestamp - cue_cadence_->timestamp);
+  return std::abs(ticks) <= to_seconds(kCueCadenceLife) * kVideoTicksPerSecond ? cue_cadence_ : std::nullopt;
 }
 
 bool TwinStream::has_news(ShowTime now) const {
@@ -148,11 +172,23 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
     return sighting.frame;
   }
   const TwinReport* const leads = leads_report(sighting.arrival);
-  const auto [frame, has_decided] =
-      run_.leads ? run_.numberer.lead(sighting, tie ? std::optional(tie->captured) : std::nullopt)
-                 : run_.numberer.follow(sighting, leads != nullptr ? leads->cadence : std::nullopt);
-  if (has_decided) ++revision_;
-  run_.is_in_step = run_.leads || (leads != nullptr && run_.numberer.cadence());
+  if (run_.leads) {
+    run_.numberer.resume(cue_cadence_for(sighting));
+    const auto [frame, has_decided] =
+        run_.numberer.lead(sighting, tie ? std::optional(tie->captured) : std::nullopt);
+    if (has_decided) ++revision_;
+    if (essence_ == Essence::kData) cue_cadence_ = run_.numberer.cadence();
+    run_.is_in_step = true;
+    return frame;
+  }
+  std::optional<Cadence> cadence = leads != nullptr ? leads->cadence : std::nullopt;
+  if (leads == nullptr && sighting.arrival - standing_.twin_said <= kTimingLife)
+    cadence = cue_cadence_for(sighting);
+  const auto frame = run_.numberer.follow(sighting, cadence).frame;
+  // Twins make the same of a cue that tells its own time, unless that lies between two frames.
+  const bool is_plain = essence_ == Essence::kData && !sighting.is_free && sighting.captured && frame &&
+                        std::chrono::abs(*sighting.captured - rate_.capture(*frame)) < rate_.period() / 4;
+  run_.is_in_step = is_plain || (cadence && run_.numberer.cadence());
   return frame;
 }
 
@@ -198,7 +234,10 @@ bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Byte
 
 std::optional<TwinReport> TwinStream::report(ShowTime now) const {
   const std::scoped_lock lock(mutex_);
-  if (std::chrono::abs(now - seen_at_) > kStreamLife) return std::nullopt;
+  if (std::chrono::abs(now - seen_at_) > kStreamLife) {
+    if (!has_cue_cadence(now)) return std::nullopt;
+    return TwinReport{.revision = revision_, .cadence = cue_cadence_};
+  }
   return TwinReport{
       revision_,        ssrc_, run_.term, run_.leads, run_.tie, run_.numberer.cadence(), run_.course,
       tally_.receipts()};

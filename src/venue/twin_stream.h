@@ -35,12 +35,15 @@ class TwinStream final : public Pairing {
   static constexpr Duration kFirstsTurn = 1s;
   /// The lead's timing holds for this long after it spoke, since it gives notice of any change.
   static constexpr Duration kTimingLife = TwinNumberer::kSlipNotice - 500ms;
+  /// Cues may be far apart, so a cadence for data outlasts its stream by this much. A clock that is 100 ppm
+  /// out drifts 6 ms in that time.
+  static constexpr Duration kCueCadenceLife = 60s;
 
   TwinStream(Rate rate, Essence essence) : rate_(rate), essence_(essence) {}
 
   /// `twins` is null if the twin does not have the stream.
   void hear(const TwinStanding& standing, const TwinReport* twins);
-  /// Empty if the stream has ended.
+  /// Empty if the stream has ended. Between cues it has only their cadence, for a twin that has missed that.
   std::optional<TwinReport> report(ShowTime now) const;
   /// Whether the twin cannot be counted on for its part of each frame.
   bool twin_falls_short() const;
@@ -71,6 +74,9 @@ class TwinStream final : public Pairing {
   void see(ShowTime now, std::uint32_t ssrc, bool is_free);
   void settle_lead(ShowTime now, bool is_free);
   void claim(ShowTime now, Duration notice);
+  void hear_cue_cadence(const Cadence& twins);
+  std::optional<Cadence> cue_cadence_for(const Sighting& sighting) const;
+  bool has_cue_cadence(ShowTime now) const;
   std::optional<ClockTie> quicker_tie(const Sighting& sighting);
   ShowTime captured_by(const ClockTie& tie, std::uint32_t timestamp) const;
   const TwinReport* leads_report(ShowTime now) const;
@@ -91,6 +97,8 @@ class TwinStream final : public Pairing {
   std::optional<std::uint32_t> shared_ssrc_;
   /// When the first packet came that the twin has not reported on. Cues that are far apart are each a run.
   std::optional<ShowTime> unreported_since_;
+  /// Of data: the latest that either twin has decided on.
+  std::optional<Cadence> cue_cadence_;
 
   ShowTime seen_at_;
   std::uint32_t ssrc_ = 0;
