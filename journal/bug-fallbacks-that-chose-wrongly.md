@@ -12,4 +12,15 @@ The media test found the first two, and the core test the third. The last was kn
 **Costs.** A camera that really dies while the routers stand still falls back later. A later layer with a held sound falls back one decision after the first.
 Naming the layer in the command would avoid that, and would change the store.
 
-**Left.** Where two layers show the same camera, the schedule still ties a hold to the first of them.
+## Two that those fixes left
+
+The test of the media fixes found the first.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| An output froze for 6.6 s beside a fallback whose link had recovered. | Any fallback that was left with a signal was passed over for 10 s. | Only one that gave nothing when it was tried is, and only until another has given a picture. | `FallbackWatch.TriesAHollowFallbackAgainOnceAnotherHasBeenOnAir` |
+| Where two layers had lost one camera, a take of the first ended the held sound of the second. | A hold named its layer by the camera that it had lost. | Where that would name an earlier layer, it has the layer's number. What older releases stored reads as before. | `Fallbacks.HoldASoundForItsOwnLayerThoughBothHaveLostOneCamera` |
+
+**Cost.** Two fallbacks that both seem well and send nothing may take one more turn.
+
+**Left.** If every fallback has been tried in vain, one that recovers off air still waits out its 10 s.

@@ -178,13 +178,19 @@ bool FallbackWatch::is_left_dead(const Scene& scene, const Output& output, const
 }
 
 /// The best usable source, and a shed one only for want of another. From a fallback it `goes_on` down the
-/// list and then from the top, but not soon to a hollow one, or two dead cameras would take turns.
-Id FallbackWatch::choose(const Scene& scene, const Output& output, const std::vector<Id>& sources, Id dead,
-                         bool goes_on) {
-  auto& hollow = outputs_.at(output.id).hollow;
+/// list and then from the top, but not soon to a hollow one, or two dead cameras would take turns. One that
+/// has been on air ends such a round.
+Id FallbackWatch::choose(const Scene& scene, const Output& output, Level level,
+                         const std::vector<Id>& sources, Id dead, bool goes_on) {
+  Watched& watched = outputs_.at(output.id);
+  auto& hollow = watched.hollow;
   const auto place = static_cast<std::size_t>(std::ranges::find(sources, dead) - sources.begin());
   const std::size_t start = goes_on && place < sources.size() ? place : 0;
-  if (place < sources.size() && scene.is_usable(output, dead)) hollow[dead] = scene.leaving;
+  if (watched.levels[level].has_shown) {
+    for (const Id source : sources) hollow.erase(source);
+  } else if (place < sources.size() && scene.is_usable(output, dead)) {
+    hollow[dead] = scene.leaving;
+  }
   Id shed = kNotNamed;
   for (std::size_t at = start; at < start + sources.size(); ++at) {
     const Id source = sources[at % sources.size()];
@@ -281,7 +287,7 @@ void FallbackWatch::choose_spares(const Scene& scene, const Output& output, cons
         !has_had_its_time(scene, output, sound))
       continue;
     const Id dead = sound_on(scene.show, output, cut.cameras, sound);
-    sources[level] = choose(scene, output, config.fallback, dead, is_on_spare(cut, level));
+    sources[level] = choose(scene, output, level, config.fallback, dead, is_on_spare(cut, level));
     if (sources[level] == kNotNamed) stranded_.insert(output.id);
   }
 }
@@ -297,7 +303,7 @@ std::vector<Command> FallbackWatch::decide(const Scene& scene) {
     Sources sources(cut.cameras.size(), kNotNamed);
     for (Level level = 0; level < std::min(sources.size(), output.initial.size()); ++level) {
       if (!is_guarded(output, cut, level) || !is_dead(scene, output, watched, level)) continue;
-      sources[level] = choose(scene, output, fallbacks_for(scene.show, output, cut, level),
+      sources[level] = choose(scene, output, level, fallbacks_for(scene.show, output, cut, level),
                               cut.cameras[level], stands_in_for(cut, level) != kNotNamed);
       if (sources[level] == kNotNamed) stranded_.insert(id);
     }

@@ -90,7 +90,7 @@ class FallbackWatch {
     std::optional<AnswerRun> answered;
     FrameNumber proposed_for = -1;  ///< The cut that its last fallback named.
     FrameNumber proposal_lapses = 0;
-    /// Sources that gave nothing though they seemed usable, and when.
+    /// Sources that gave nothing when they were tried, though they seemed usable, and when.
     std::map<Id, FrameNumber> hollow;
   };
   /// The frames that were captured while this router made none.
@@ -107,7 +107,8 @@ class FallbackWatch {
   FrameNumber own_fault(const Scene& scene, const Signal& signal) const;
   /// An operator has taken its dead source back, and that has yet to give a picture.
   static bool is_left_dead(const Scene& scene, const Output& output, const Watched& watched, Level level);
-  Id choose(const Scene& scene, const Output& output, const std::vector<Id>& sources, Id dead, bool goes_on);
+  Id choose(const Scene& scene, const Output& output, Level level, const std::vector<Id>& sources, Id dead,
+            bool goes_on);
   bool is_dead(const Scene& scene, const Output& output, const Watched& watched, Level level) const;
   void choose_sounds(const Scene& scene, const Output& output, const Switch& cut, Sources& sources) const;
   void choose_spares(const Scene& scene, const Output& output, const Switch& cut, Sources& sources);

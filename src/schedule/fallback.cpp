@@ -3,11 +3,28 @@
 #include <algorithm>
 #include <utility>
 
+#include "show/show.h"
+
 namespace framelock {
 namespace {
 
 Id lost_on(const Switch& cut, std::size_t level) {
   return level < cut.lost.size() ? cut.lost[level] : kNotNamed;
+}
+
+/// The layer whose fallback holds that sound level.
+std::size_t holding_layer(const Switch& cut, std::size_t level) {
+  const auto first =
+      static_cast<std::size_t>(std::ranges::find(cut.lost, cut.lost[level]) - cut.lost.begin());
+  const auto number = static_cast<std::size_t>(cut.lost[level]);
+  return number < std::min(level, kMaxLayers) ? number : first;
+}
+
+/// What a sound level that the layer holds has for its `lost`.
+Id held_by(const Switch& cut, std::size_t layer) {
+  const bool is_first =
+      std::cmp_equal(std::ranges::find(cut.lost, cut.lost[layer]) - cut.lost.begin(), layer);
+  return is_first ? cut.lost[layer] : static_cast<Id>(layer);
 }
 
 }  // namespace
@@ -40,7 +57,7 @@ void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
       cut.lost[level] = was;
     } else if (cut.fallback && was != source) {
       cut.lost[level] = was != kNotNamed ? was : before.cameras[level];
-      if (first_lost == kNotNamed) first_lost = cut.lost[level];
+      if (first_lost == kNotNamed) first_lost = held_by(cut, level);
     }
   }
   const bool is_for_sound =
@@ -54,9 +71,9 @@ void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
       if (cut.fallback && first_lost == kNotNamed) cut.cameras[level] = kFollow;
       if (cut.cameras[level] != kFollow) cut.lost[level] = first_lost;
     } else if (is_held(before, level)) {
-      const auto layer = std::ranges::find(before.lost, before.lost[level]) - before.lost.begin();
+      const std::size_t layer = holding_layer(before, level);
       if (stands_in_for(cut, static_cast<Level>(layer)) != kNotNamed) {
-        cut.lost[level] = before.lost[level];
+        cut.lost[level] = held_by(cut, layer);
       } else {
         cut.cameras[level] = kFollow;
       }

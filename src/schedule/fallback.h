@@ -8,6 +8,7 @@
 //
 // A fallback also names each healthy sound that would have followed the picture off the air, and so holds it
 // there. That level's `lost` is the dead camera's, and it follows again once that layer is off its fallback.
+// Where an earlier layer has lost the same camera, it is the number of its own layer instead.
 //
 // A fallback that names no layer breaks a dead sound level away to a spare. That level's `lost` is kFollow,
 // until a take names it.

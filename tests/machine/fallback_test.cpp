@@ -43,6 +43,22 @@ TEST_F(Fallbacks, HoldASoundOnlyWhileItsLayerStandsOnThem) {
   EXPECT_EQ(cut_at(booking).cameras[2], mix) << "an operator's breakaway stays";
 }
 
+TEST_F(Fallbacks, HoldASoundForItsOwnLayerThoughBothHaveLostOneCamera) {
+  const Id mix = id_of("v1/mix");
+  declare(0, {{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
+  const Take first{{{kOut1, {camera(kSpare), kNotNamed, kNotNamed}}}};
+  const Take second{{{kOut1, {kNotNamed, camera(kSpare), mix}}}};
+  for (const auto& [one, other] : {std::pair(first, second), {second, first}}) {
+    const FrameNumber taken = press("anna", Take{{{kOut1, {camera(1), camera(1), kFollow}}}}).frame;
+    tick = taken + 10;
+    const FrameNumber fallen = fall_back(one, taken).frame;
+    tick = fallen + 10;
+    ASSERT_EQ(cut_at(fall_back(other, fallen).frame).cameras, (Sources{camera(kSpare), camera(kSpare), mix}));
+    EXPECT_EQ(cut_at(press("anna", left(4)).frame).cameras[2], mix);
+    EXPECT_EQ(cut_at(press("anna", right(5)).frame).cameras[2], kFollow);
+  }
+}
+
 TEST_F(Fallbacks, ChangeOnlyTheDeadLayerEvenUnderALock) {
   press("anna", Lock{kOut1});
   EXPECT_EQ(fall_back(right(kSpare), 0).frame, tick);

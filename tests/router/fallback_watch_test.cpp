@@ -51,16 +51,7 @@ class RepeatingReplica {
           {.output = output_, .how = SendResult::kRepeat, .frame = leaving - 1, .missing_levels = all_layers},
           state_);
       news(leaving);
-      const FallbackWatch::Scene scene{.show = show_,
-                                       .production = production_,
-                                       .state = state_,
-                                       .committed = leaving,
-                                       .leaving = leaving,
-                                       .is_usable = [](const Output&, Id) { return true; },
-                                       .is_shed = [](Id) { return false; }};
-      watch_.tell(scene, 0);
-      proposals_ = watch_.decide(scene);
-      if (!proposals_.empty()) return leaving;
+      if (decides(leaving)) return leaving;
     }
     return kForever;
   }
@@ -107,6 +98,33 @@ class RepeatingReplica {
     }
   }
 
+  /// The output has two fallbacks, and has gone to that one.
+  void stand_on(const std::string& fallback, bool gives_pictures) {
+    show_.outputs.at(output_).fallback.sources = {id_of("v1/cam2"), id_of("v1/cam3")};
+    Cuts& cuts = state_.outputs.at(output_).cuts;
+    const FrameNumber since = cuts.rbegin()->first + 1;
+    cuts[since].cameras = {id_of(fallback)};
+    cuts[since].lost = {id_of("v1/cam1")};
+    cut_ = since;
+    if (gives_pictures)
+      watch_.note({.output = output_, .how = SendResult::kPicture, .frame = leaving_++, .cut = since},
+                  state_);
+  }
+  /// What it proposes within two seconds of repeats, if anything.
+  Id goes_on_to() {
+    for (const FrameNumber end = leaving_ + 2 * kSecond; ++leaving_ < end;) {
+      watch_.note({.output = output_,
+                   .how = SendResult::kRepeat,
+                   .frame = leaving_ - 1,
+                   .cut = cut_,
+                   .missing_levels = 1},
+                  state_);
+      hear(kFellow, leaving_, {0});
+      if (decides(leaving_)) return proposed().front();
+    }
+    return kNotNamed;
+  }
+
   /// For how many frames the router stops, just after its last picture.
   FrameNumber standstill = 0;
 
@@ -114,6 +132,21 @@ class RepeatingReplica {
   Id proposed_sound() const { return std::get<Take>(proposals_.at(0).action).changes.at(output_).at(1); }
 
  private:
+  bool decides(FrameNumber leaving) {
+    const FallbackWatch::Scene scene{.show = show_,
+                                     .production = production_,
+                                     .state = state_,
+                                     .committed = leaving,
+                                     .leaving = leaving,
+                                     .is_usable = [](const Output&, Id) { return true; },
+                                     .is_shed = [](Id) { return false; }};
+    watch_.tell(scene, 0);
+    proposals_ = watch_.decide(scene);
+    return !proposals_.empty();
+  }
+
+  FrameNumber leaving_ = kLastPicture + 1;
+  FrameNumber cut_ = 0;
   Id output_ = id_of("world/out1");
   Show show_;
   Production production_;
@@ -179,6 +212,16 @@ TEST(FallbackWatch, LeavesALaterLayerWhoseSoundItWouldHoldToACutOfItsOwn) {
   replica.split(kLastPicture + 5);
   replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture, kLastPicture}); });
   EXPECT_EQ(replica.proposed(), (Sources{id_of(kBlackStill), kNotNamed, kNotNamed}));
+}
+
+TEST(FallbackWatch, TriesAHollowFallbackAgainOnceAnotherHasBeenOnAir) {
+  for (const bool gives_pictures : {true, false}) {
+    RepeatingReplica replica(100ms);
+    replica.stand_on("v1/cam2", false);
+    ASSERT_EQ(replica.goes_on_to(), id_of("v1/cam3"));
+    replica.stand_on("v1/cam3", gives_pictures);
+    EXPECT_EQ(replica.goes_on_to(), gives_pictures ? id_of("v1/cam2") : kNotNamed);
+  }
 }
 
 TEST(FallbackWatch, TakesADeadSoundToItsSpareUnderAPictureThatIsOverruled) {
