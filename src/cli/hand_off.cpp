@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "cli/commands.h"
+#include "cli/signals.h"
+#include "io/child.h"
 #include "rtp/origin.h"
 #include "rtp/sockets.h"
 #include "show/address_kind.h"
@@ -15,6 +18,9 @@ namespace framelock {
 namespace {
 
 constexpr Duration kWaitForLeg = 10s;
+constexpr Duration kTimeToHangUp = 1s;
+constexpr timespec kWatchEvery{0, 10'000'000};
+constexpr int kCannotRun = 127;
 
 struct HandOffOptions {
   std::filesystem::path sdp;
@@ -41,14 +47,48 @@ const rtp::HandOffLeg& first_heard(const std::vector<rtp::HandOffLeg>& legs, con
   throw std::runtime_error("nothing comes on either twin's leg");
 }
 
+/// False if the file now describes other streams. A file that has gone describes none.
+bool still_describes(const HandOffOptions& options, const Address& listen, const rtp::HandOffLeg& leg,
+                     std::filesystem::file_time_type& read_at) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(options.sdp, error);
+  if (error || std::exchange(read_at, written) == written) return true;
+  return std::ranges::any_of(rtp::read_hand_off(read_text_file(options.sdp), listen),
+                             [&](const rtp::HandOffLeg& next) { return rtp::reads_alike(leg, next); });
+}
+
+/// True if it is to be run again. ffmpeg reads the SDP file once, and would make noise of another format.
+bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
+  const auto legs = rtp::read_hand_off(read_text_file(options.sdp), listen);
+  const rtp::HandOffLeg& leg = first_heard(legs, listen);
+  const Descriptor preset(checked(memfd_create("preset", MFD_CLOEXEC), "cannot make ffmpeg's preset"));
+  const rtp::HandOffCommand command = rtp::hand_off_command(
+      leg, listen, options.video_rate, options.url, fmt::format("/proc/{}/fd/{}", getpid(), preset.get()));
+  checked(write(preset.get(), command.preset.data(), command.preset.size()), "cannot write ffmpeg's preset");
+
+  const sigset_t signals = hold_signals();
+  Child ffmpeg(command.words);
+  std::filesystem::file_time_type read_at;
+  while (still_describes(options, listen, leg, read_at)) {
+    if (const auto status = ffmpeg.status()) {
+      if (*status == 0) return false;
+      throw std::runtime_error(*status == kCannotRun ? "cannot run ffmpeg"
+                                                     : fmt::format("ffmpeg ended with status {}", *status));
+    }
+    if (sigtimedwait(&signals, nullptr, &kWatchEvery) > 0) {
+      ffmpeg.stop(kTimeToHangUp);
+      return false;
+    }
+  }
+  ffmpeg.stop(kTimeToHangUp);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return true;
+}
+
 void hand_off(const HandOffOptions& options) {
   const auto listen = Address::parse_ip(options.listen);
   if (!listen) throw InputError(fmt::format("--listen: {} is not an IP address", options.listen));
-  const auto legs = rtp::read_hand_off(read_text_file(options.sdp), *listen);
-  auto command = rtp::hand_off_command(first_heard(legs, *listen), *listen, options.video_rate, options.url);
-  std::vector<char*> words(command.size() + 1);
-  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
-  checked(execvp(words.front(), words.data()), "cannot run ffmpeg");
+  while (run_ffmpeg(options, *listen)) fmt::print(stderr, "{} has changed\n", options.sdp.string());
 }
 
 }  // namespace
@@ -58,7 +98,9 @@ void add_hand_off(CLI::App& app) {
   CLI::App* command = app.add_subcommand("hand-off", "Encode an output with ffmpeg, and send it on as SRT");
   command->add_option("sdp", options->sdp, "The SDP file that the output's picture and sound share")
       ->required();
-  command->add_option("url", options->url, "Where to send it, as ffmpeg takes it")->required();
+  command->add_option("url", options->url, "Where to send it, as ffmpeg takes it")
+      ->envname("URL")
+      ->required();
   command->add_option("--listen", options->listen, "This machine's address, to which the streams are sent")
       ->capture_default_str();
   command->add_option("--video-rate", options->video_rate, "Bits a second")->capture_default_str();

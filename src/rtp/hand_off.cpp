@@ -1,10 +1,11 @@
 #include "rtp/hand_off.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
 #include <regex>
+#include <set>
 #include <span>
 #include <sstream>
 
@@ -15,6 +16,10 @@ namespace framelock::rtp {
 namespace {
 
 constexpr int kKbpsPerChannel = 128;
+/// RFC 2435 has no room for more, and ffmpeg does not read `a=x-dimensions`.
+constexpr int kMostJpegPixels = 2040;
+/// What may wait to leave, for each stream: two or three seconds' worth.
+constexpr std::size_t kQueuedPackets = 128;
 
 /// The session's lines, and then each medium's. None tells of twins' groups.
 std::vector<std::string> sections_of(const std::string& sdp) {
@@ -45,15 +50,40 @@ SoundFormat sound_format_of(const std::string& encoding) try {
   throw InputError(fmt::format("the SDP file's sound \"{}\": {}", encoding, error.what()));
 }
 
+std::string parameter(const std::string& medium, const std::string& name) {
+  return field(medium, (R"(\na=fmtp:.*[ ;])" + name + R"(=([^;\s]+))").c_str());
+}
+
+void add_picture(HandOffLeg& leg, const std::string& medium, const std::string& encoding) {
+  const std::string samples = parameter(medium, "sampling") + " of " + parameter(medium, "depth") + " bits";
+  const std::set<std::string> readable{"YCbCr-4:2:2 of 8 bits", "YCbCr-4:2:2 of 10 bits",
+                                       "YCbCr-4:2:0 of 8 bits", "RGB of 8 bits"};
+  if (encoding.starts_with("raw") && !readable.contains(samples)) {
+    throw InputError(
+        fmt::format("ffmpeg cannot decode raw {}. It can decode {}", samples, fmt::join(readable, ", ")));
+  }
+  for (const char* side : {R"(\na=x-dimensions:(\d{1,5}),)", R"(\na=x-dimensions:\d{1,5},(\d{1,5}))"}) {
+    if (std::stoi("0" + field(medium, side)) > kMostJpegPixels)
+      throw InputError(
+          fmt::format("ffmpeg cannot decode JPEG that is over {} pixels wide or high", kMostJpegPixels));
+  }
+  leg.has_picture = true;
+  leg.is_interlaced = !field(medium, R"(; (interlace)\b)").empty();
+  leg.colorimetry = parameter(medium, "colorimetry");
+  leg.transfer = parameter(medium, "TCS");
+}
+
 void add_medium(HandOffLeg& leg, const std::string& medium) {
   const std::string encoding = field(medium, R"(\na=rtpmap:\d+ (\S+))");
   const bool is_sound = medium.starts_with("m=audio");
   if (encoding.starts_with("smpte291") || (!is_sound && leg.has_picture)) return;
   if (encoding.starts_with("jxsv") || encoding.starts_with("AM824"))
     throw InputError(fmt::format("ffmpeg cannot decode {}: give that stream another `sdp`", encoding));
-  if (is_sound)
+  if (is_sound) {
     leg.tracks.push_back({sound_format_of(encoding), field(medium, R"(SMPTE2110\.\((.*)\))") == "51"});
-  leg.has_picture = leg.has_picture || !is_sound;
+  } else {
+    add_picture(leg, medium, encoding);
+  }
   if (!leg.first_stream) leg.first_stream = destination_of(medium);
   leg.sdp += medium;
 }
@@ -66,6 +96,48 @@ std::string aac_layout(const HandOffLeg::Track& track) {
                                            {4, "4.0"},  {5, "5.0"},       {6, "6.0"},
                                            {7, "7.0"},  {8, "octagonal"}, {16, "hexadecagonal"}};
   return layouts.contains(track.format.channels) ? layouts.at(track.format.channels) : "";
+}
+
+/// ffmpeg passes on neither the scan nor all of the colours that the SDP file states.
+std::string picture_filter(const HandOffLeg& leg) {
+  const bool is_wide = leg.colorimetry == "BT2020" || leg.colorimetry == "BT2100";
+  const std::string primaries = is_wide ? "bt2020" : leg.colorimetry == "BT601" ? "smpte170m" : "bt709";
+  const std::string transfer = leg.transfer == "HLG"  ? "arib-std-b67"
+                               : leg.transfer == "PQ" ? "smpte2084"
+                               : is_wide              ? "bt2020-10"
+                                                      : primaries;
+  std::string filter = leg.is_interlaced ? "setfield=tff,scale=interl=1" : "scale=interl=0";
+  if (leg.colorimetry.empty()) return filter;
+  return filter + fmt::format(
+                      ":in_color_matrix={0}:out_color_matrix={0}:out_range=tv,format=yuv420p,"
+                      "setparams=color_primaries={0}:color_trc={1}:colorspace={2}",
+                      primaries, transfer, is_wide ? "bt2020nc" : primaries);
+}
+
+/// Takes it out of the URL, and reads it as ffmpeg would there.
+std::string take_passphrase(std::string& url) {
+  constexpr std::string_view kKey = "passphrase=";
+  std::size_t at = url.find(fmt::format("?{}", kKey));
+  if (at == std::string::npos) at = url.find(fmt::format("&{}", kKey));
+  if (at == std::string::npos) return "";
+  const std::size_t start = at + 1 + kKey.size();
+  const std::size_t end = std::min(url.find('&', start), url.size());
+  std::string passphrase = url.substr(start, end - start);
+  std::ranges::replace(passphrase, '+', ' ');
+  end < url.size() ? url.erase(at + 1, end - at) : url.erase(at);
+  return passphrase;
+}
+
+/// The lines by which ffmpeg finds and reads the streams, less the delays that they state.
+std::string essentials(const HandOffLeg& leg) {
+  std::string kept;
+  std::istringstream lines(leg.sdp);
+  for (std::string line; std::getline(lines, line);) {
+    for (const char* start : {"m=", "c=", "a=rtpmap:", "a=fmtp:", "a=x-dimensions:", "a=source-filter:"}) {
+      if (line.starts_with(start)) kept += std::regex_replace(line, std::regex(R"((TSDELAY|TROFF)=\d+)"), "");
+    }
+  }
+  return kept;
 }
 
 }  // namespace
@@ -88,17 +160,25 @@ std::vector<HandOffLeg> read_hand_off(const std::string& sdp, const Address& lis
   return legs;
 }
 
-std::vector<std::string> hand_off_command(const HandOffLeg& leg, const Address& listen,
-                                          const std::string& video_rate, const std::string& url) {
+bool reads_alike(const HandOffLeg& one, const HandOffLeg& other) {
+  return essentials(one) == essentials(other);
+}
+
+HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, const std::string& video_rate,
+                                const std::string& url, const std::string& preset_file) {
   std::vector<std::string> command;
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
   add({"ffmpeg", "-nostdin", "-hide_banner", "-nostats", "-loglevel", "error"});
   add({"-protocol_whitelist", "data,udp,rtp", "-localaddr", listen.ip_string(), "-buffer_size", "16000000"});
+  // A receiver that restarts may number its packets from further back, and a queue would drop them as old.
+  add({"-reorder_queue_size", "0"});
   add({"-f", "sdp", "-i", "data:application/sdp," + leg.sdp});
   // ffmpeg lines sound up with picture only once it has had RTCP of each.
   add({"-ss", "1"});
+  std::string flags = leg.is_interlaced ? "+ildct+ilme" : "";
   if (leg.has_picture) {
     add({"-map", "0:v:0", "-fps_mode", "passthrough", "-enc_time_base:v", "1/90000", "-pix_fmt", "yuv420p"});
+    add({"-vf", picture_filter(leg)});
     add({"-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "50"});
     add({"-b:v", video_rate, "-maxrate", video_rate, "-bufsize", video_rate});
   }
@@ -119,8 +199,19 @@ std::vector<std::string> hand_off_command(const HandOffLeg& leg, const Address& 
            of_track("-c"), "aac"});
     }
   }
-  fits_mpeg_ts ? add({"-f", "mpegts", url}) : add({"-f", "matroska", "-cluster_time_limit", "100", url});
-  return command;
+  if (!fits_mpeg_ts) flags += "+global_header";
+  if (!flags.empty()) add({"-flags", flags});
+  // While it waits for the far end, ffmpeg goes on reading, and throws away what is old.
+  add({"-f", "fifo", "-fifo_format", fits_mpeg_ts ? "mpegts" : "matroska", "-drop_pkts_on_overflow", "1"});
+  add({"-queue_size", std::to_string(kQueuedPackets * (leg.tracks.size() + 1))});
+
+  std::string open_url = url;
+  std::vector<std::string> options;
+  if (!fits_mpeg_ts) options.emplace_back("cluster_time_limit=100");
+  if (const std::string passphrase = take_passphrase(open_url); !passphrase.empty())
+    options.push_back("passphrase=" + std::regex_replace(passphrase, std::regex(R"([\\':= ])"), R"(\$&)"));
+  add({"-fpre", preset_file, open_url});
+  return {command, options.empty() ? "" : fmt::format("format_opts={}\n", fmt::join(options, ":"))};
 }
 
 }  // namespace framelock::rtp

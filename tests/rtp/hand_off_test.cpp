@@ -36,11 +36,44 @@ TEST(HandOff, OnlyADeclaredSurroundMixHasAnEffectsChannel) {
   for (const auto& [order, layout] : {std::pair("51", "layout=5.1"), {"U06", "layout=6.0"}}) {
     const std::string medium =
         sound("L24/48000/6", "127.0.0.1", fmt::format("a=fmtp:97 channel-order=SMPTE2110.({})\r\n", order));
-    const auto command = hand_off_command(read_hand_off("v=0\r\n" + medium, {}).at(0), {}, "1M", "far.ts");
+    const auto command =
+        hand_off_command(read_hand_off("v=0\r\n" + medium, {}).at(0), {}, "1M", "far.ts", "preset").words;
     EXPECT_THAT(command, Contains(HasSubstr(layout)));
     EXPECT_THAT(command, Contains("mpegts"));
     EXPECT_THAT(command, Not(Contains("0:v:0")));
   }
+}
+
+HandOffLeg picture(std::string_view parameters) {
+  return read_hand_off(fmt::format("v=0\r\nm=video 6104 RTP/AVP 96\r\nc=IN IP4 127.0.0.1\r\n"
+                                   "a=rtpmap:96 raw/90000\r\na=fmtp:96 {}\r\n",
+                                   parameters),
+                       {})
+      .at(0);
+}
+
+TEST(HandOff, APassphraseIsNoWordOfTheCommand) {
+  for (const auto& [url, left] : {std::pair("srt://far:1?passphrase=open:se+same", "srt://far:1"),
+                                  {"srt://far:1?passphrase=open:se+same&a=b", "srt://far:1?a=b"},
+                                  {"srt://far:1?a=b&passphrase=open:se+same", "srt://far:1?a=b"}}) {
+    const auto command = hand_off_command(picture("sampling=RGB; depth=8"), {}, "1M", url, "preset");
+    EXPECT_THAT(command.words, Not(Contains(HasSubstr("same"))));
+    EXPECT_EQ(command.words.back(), left);
+    EXPECT_EQ(command.preset, "format_opts=passphrase=open\\:se\\ same\n");
+  }
+}
+
+TEST(HandOff, ANewFormatNeedsANewFfmpegAndANewDelayDoesNot) {
+  const HandOffLeg leg = picture("sampling=YCbCr-4:2:2; depth=8; TROFF=100; TSDELAY=200000");
+  EXPECT_TRUE(reads_alike(leg, picture("sampling=YCbCr-4:2:2; depth=8; TROFF=300; TSDELAY=400000")));
+  EXPECT_FALSE(reads_alike(leg, picture("sampling=YCbCr-4:2:2; depth=10; TROFF=100; TSDELAY=200000")));
+}
+
+TEST(HandOff, TheScanAndTheColourAreStated) {
+  const HandOffLeg leg = picture("sampling=YCbCr-4:2:2; depth=10; colorimetry=BT2100; TCS=HLG; interlace");
+  const auto words = hand_off_command(leg, {}, "1M", "far.ts", "preset").words;
+  for (const char* said : {"setfield=tff", "+ildct", "color_primaries=bt2020:color_trc=arib-std-b67"})
+    EXPECT_THAT(words, Contains(HasSubstr(said)));
 }
 
 TEST(HandOff, WhatItCannotSendIsRefusedByName) {
@@ -48,6 +81,10 @@ TEST(HandOff, WhatItCannotSendIsRefusedByName) {
               ThrowsMessage<InputError>(HasSubstr("cannot decode AM824")));
   EXPECT_THAT([] { read_hand_off("v=0\r\n" + sound("opus/48000/2", "127.0.0.1"), {}); },
               ThrowsMessage<InputError>(HasSubstr("sound \"opus/48000/2\"")));
+  EXPECT_THAT([] { picture("sampling=RGB; depth=10"); },
+              ThrowsMessage<InputError>(HasSubstr("raw RGB of 10 bits")));
+  EXPECT_THAT([] { read_hand_off("m=video 6104 RTP/AVP 26\r\na=x-dimensions:2560,144\r\n", {}); },
+              ThrowsMessage<InputError>(HasSubstr("over 2040 pixels")));
   EXPECT_THAT([] { read_hand_off("", {}); }, ThrowsMessage<InputError>(HasSubstr("no picture and no sound")));
 }
 
