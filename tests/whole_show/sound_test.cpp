@@ -135,9 +135,9 @@ class SoundLevels : public testing::Test, public Rig {
     }
     return levels;
   }
-  std::string alarm(std::string_view kind) {
-    Machine& receiver = machine("london/receiver");
-    const Status status = receiver.node()->status(receiver.now());
+  std::string alarm(std::string_view kind, const std::string& node = "london/receiver") {
+    Machine& witness = machine(node);
+    const Status status = witness.node()->status(witness.now());
     const auto found = std::ranges::find(status.alarms, kind, &Alarm::kind);
     return found != status.alarms.end() ? found->subject + ": " + found->text : "";
   }
@@ -183,11 +183,15 @@ TEST_F(SoundLevels, AreBrokenAwayUntilTheyAreToldToFollow) {
               ElementsAre("v1/cam2/sound after a fade", "v1/mix", "v1/voice after a fade"));
 }
 
-TEST_F(SoundLevels, AreSilentWithNoAlarmOnACameraWithoutSound) {
+TEST_F(SoundLevels, AreSilentUnderTheRoutersAlarmOnACameraWithoutSound) {
   const FrameNumber cut = take({id_of("v1/cam3")});
   EXPECT_THAT(heard(cut), ElementsAre("silence after a fade", "v1/mix", "v1/voice"));
   EXPECT_THAT(heard(cut + 1), ElementsAre("silence", "v1/mix", "v1/voice"));
   EXPECT_EQ(alarm("sound_missing") + alarm("sound_format"), "");
+  EXPECT_THAT(alarm("sound_missing", "london/r1"),
+              HasSubstr("sound1: Silence is on air: it follows v1/cam3"));
+  take({id_of("v1/cam2")});
+  EXPECT_EQ(alarm("sound_missing", "london/r1"), "");
 }
 
 TEST_F(SoundLevels, OfTheWrongFormatCostNoPicture) {

@@ -1,6 +1,7 @@
 #include "router/production/camera_use.h"
 
 #include "router/production/cold_frames.h"
+#include "schedule/sound_levels.h"
 #include "show/reload.h"
 
 namespace framelock {
@@ -11,6 +12,17 @@ std::vector<Id> on_levels_in_show(const Show& show, Id id, Sources sources) {
   if (const Output* output = lookup(show.outputs, id))
     sources.resize(output->initial.size() + output->sound.size());
   return named_sources(std::move(sources));
+}
+
+void add_soundless_cameras(const Show& show, const Output& output, const Sources& on_air, Status& status) {
+  for (std::size_t level = 0; level < output.sound.size(); ++level) {
+    const SoundLevel& config = output.sound[level];
+    const Camera* camera =
+        config.layer < on_air.size() ? lookup(show.cameras, on_air[config.layer]) : nullptr;
+    if (camera == nullptr || sound_on(show, output, on_air, level) != Id{}) continue;
+    status.alarm("sound_missing", show.name_of(config.flow),
+                 "Silence is on air: it follows " + camera->name + ", which has no sound for it.");
+  }
 }
 
 }  // namespace
@@ -32,13 +44,14 @@ std::string find_camera_use(const Show& show, Id production, const View& view, F
   return {};
 }
 
-void add_removed_cameras(const Show& show, const Production& production, const ScheduleState& state,
-                         FrameNumber leaving, Status& status) {
+void add_camera_alarms(const Show& show, const Production& production, const ScheduleState& state,
+                       FrameNumber leaving, Status& status) {
   const auto is_usable = [&](Id camera) {
     return usable_source(show, production, camera) != nullptr || show.stills.contains(camera);
   };
   for (const auto& [id, output] : state.outputs) {
     const Sources& on_air = cut_in_force(output.cuts, leaving)->second.cameras;
+    if (const Output* config = lookup(show.outputs, id)) add_soundless_cameras(show, *config, on_air, status);
     if (std::ranges::all_of(on_levels_in_show(show, id, on_air), is_usable)) continue;
     status.alarm("camera_removed", show.name_of(id),
                  "It is on a camera that this router's show file does not give it. Cut it to another.");

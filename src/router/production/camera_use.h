@@ -11,8 +11,9 @@ namespace framelock {
 std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query);
 
-/// Raises an alarm for each output that is on a camera which its production lacks.
-void add_removed_cameras(const Show& show, const Production& production, const ScheduleState& state,
-                         FrameNumber leaving, Status& status);
+/// Raises an alarm for each output that is on a camera which its production lacks, or which has no sound for
+/// a level that follows it.
+void add_camera_alarms(const Show& show, const Production& production, const ScheduleState& state,
+                       FrameNumber leaving, Status& status);
 
 }  // namespace framelock

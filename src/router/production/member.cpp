@@ -266,7 +266,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   commands_.add_status(status, labels);
   leasing_.add_status(now, status, labels);
   if (on_time(now)) fallbacks_.add_status(now, *production_, status);
-  if (on_time(now)) add_removed_cameras(node_.show(), *production_, member_.state(), leaving(now), status);
+  if (on_time(now)) add_camera_alarms(node_.show(), *production_, member_.state(), leaving(now), status);
   for (const int peer : schedule::peers_of(place_)) {
     if (!links_.at(peer).up || !member_.hops().is_beyond_limit(schedule::third_of(place_, peer))) continue;
     status.alarm("router_slow", node_.show().name_of(production_->routers.at(peer)),
