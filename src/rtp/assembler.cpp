@@ -43,7 +43,7 @@ bool Assembler::add(MonoTime now, const Packet& packet) {
   if (packet.sequence == slot->sequence_at(slot->lowest)) end_frame_before(*slot);
   if (slot->is_followed && slot->opened == opened_) follow(*slot);
   if (slot->highest_ends && has_no_hole(*slot) && believes_marker(*slot)) {
-    last_was_unmarked_ = false;
+    last_was_unmarked_.at(slot->is_second_field ? 1 : 0) = false;
     finish(*slot);
   }
   return true;
@@ -119,6 +119,7 @@ void Assembler::put(Slot& slot, const Packet& packet) const {
   if (place <= slot.lowest) {
     slot.lowest = place;
     slot.lowest_starts = format_.starts_frame(packet.payload);
+    slot.is_second_field = format_.is_second_field != nullptr && format_.is_second_field(packet.payload);
   }
   if (place >= slot.highest) {
     slot.highest = place;
@@ -166,7 +167,8 @@ void Assembler::end_frame_before(const Slot& next) {
     const bool is_complete =
         slot.highest_ends || slot.sequence_at(slot.highest + 1) == next.sequence_at(next.lowest);
     // One unmarked frame alone may have been cut short by its encoder.
-    const bool is_habit = std::exchange(last_was_unmarked_, !slot.frame.marker);
+    const bool is_habit =
+        std::exchange(last_was_unmarked_.at(slot.is_second_field ? 1 : 0), !slot.frame.marker);
     if (!slot.frame.marker && is_habit) slot.frame.marking = Frame::Marking::kMissing;
     is_complete && (slot.frame.marker || is_habit) ? finish(slot) : give_up(slot);
   }

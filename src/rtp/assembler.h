@@ -2,6 +2,7 @@
 // picture.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <boost/circular_buffer.hpp>
 #include <functional>
@@ -73,6 +74,7 @@ class Assembler {
     int lowest = 0;
     int highest = 0;
     bool lowest_starts = false;
+    bool is_second_field = false;
     bool highest_ends = false;
     bool highest_shows_end = false;
     std::size_t highest_bytes = 0;
@@ -119,7 +121,7 @@ class Assembler {
   /// Some senders number their other packets apart from the picture's, and those must not hide a loss.
   bool numbers_others_apart_ = false;
   bool has_marked_rightly_ = false;
-  bool last_was_unmarked_ = false;
+  std::array<bool, 2> last_was_unmarked_{};  ///< By field, since some senders mark only the second.
   int frames_to_trust_markers_ = 0;
 };
 

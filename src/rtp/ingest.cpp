@@ -4,6 +4,7 @@
 
 #include "media/essence.h"
 #include "rtp/data_feed.h"
+#include "rtp/holders.h"
 #include "rtp/sockets.h"
 
 namespace framelock::rtp {
@@ -19,8 +20,12 @@ constexpr int kThreadsPerWorker = 2;
 class Reader final : public ServiceLoop {
  public:
   Reader(const Setup& setup, Service& gateway, Intake& intake, const Latest<Timebase>& timebase,
-         Ingest::ProxyTap tap)
-      : ServiceLoop(setup, gateway), intake_(intake), timebase_(timebase), tap_(std::move(tap)) {}
+         Ingest::ProxyTap tap, std::shared_ptr<Holders> holders)
+      : ServiceLoop(setup, gateway),
+        intake_(intake),
+        timebase_(timebase),
+        tap_(std::move(tap)),
+        holders_(std::move(holders)) {}
 
  private:
   using Use = Input::Use;
@@ -90,6 +95,8 @@ class Reader final : public ServiceLoop {
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing,
             [this, key = key](const Sighting& picture) { return agree(key, picture); });
+        // Data may come too seldom to wait for.
+        if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key)));
         if (key.second == Use::kPicture)
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
       }
@@ -200,6 +207,7 @@ class Reader final : public ServiceLoop {
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, stream] : streams_) {
       const std::string camera = name_of(key);
+      if (const auto& holder = stream.input->holder()) holders_->note(flow_of(key), holder->address);
       std::uint32_t drops = 0;
       const UdpSocket* working = nullptr;
       for (std::size_t index = 0; index < stream.input->setting().legs(); ++index) {
@@ -235,6 +243,7 @@ class Reader final : public ServiceLoop {
   Intake& intake_;
   const Latest<Timebase>& timebase_;
   Ingest::ProxyTap tap_;
+  std::shared_ptr<Holders> holders_;
 
   std::map<Key, Stream> streams_;
   ReceiveSpace space_;
@@ -262,10 +271,15 @@ std::vector<Load> sources_read(const Show& show, Id gateway) {
 
 }  // namespace
 
-Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap)
+Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap,
+               const std::filesystem::path& notes)
     : Service(setup, sources_read) {
+  const std::string name =
+      fmt::format("holders-{:08x}-{:08x}", static_cast<std::uint32_t>(id_of(setup.show->name)),
+                  static_cast<std::uint32_t>(setup.self));
+  const auto holders = std::make_shared<Holders>(notes.empty() ? notes : notes / name);
   start<Reader>("rtp in", Priority::kMedia, kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
-                setup, intake, timebase, tap);
+                setup, intake, timebase, tap, holders);
 }
 
 }  // namespace framelock::rtp

@@ -12,7 +12,9 @@ class Ingest : public Service {
   /// Is given the pictures that a camera's proxy is made from: its second stream's, or else its own.
   using ProxyTap = std::function<void(const Camera&, const Picture&)>;
 
-  Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap);
+  /// It notes in the folder `notes`, if there is one, who holds its inputs.
+  Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap,
+         const std::filesystem::path& notes = {});
 };
 
 }  // namespace framelock::rtp

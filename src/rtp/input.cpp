@@ -34,6 +34,7 @@ void Input::change(std::string camera, RtpInput setting) {
   // The holder may go by its address on the second leg.
   const bool has_new_legs = old.listen != setting_.listen || old.second_leg != setting_.second_leg;
   if (old.listen != setting_.listen || (has_new_legs && old.second_leg)) lock_ = SenderLock(rate_.period());
+  if (has_new_legs) expected_.reset();
   if (has_new_legs || old.sender != setting_.sender) {
     lock_.name(setting_.sender);
     merger_.reset();
@@ -52,7 +53,8 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
   now_ = now;
   if (timebase.lock != timebase_.lock) {
     feeds_.clear();  // All that they have learnt is dated in the old time.
-    last_frame_ = 0;
+    last_frame_ = used_until_ = 0;
+    used_.clear();
   }
   timebase_ = timebase;
   if (!is_named(leg == 0 ? setting_.sender : setting_.second_leg.value().sender, from)) {
@@ -130,15 +132,15 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
 }
 
 void Input::take(const Sender& sender, const Packet& packet) {
-  bool is_used = false;
+  bool is_of_use = false;
   if (lock_.hear(now_, sender, packet.sequence) != Standing::kBarred) {
     Feed& feed = feed_of(sender);
     feed.heard_at = now_;
-    is_used = feed.add(packet);
+    is_of_use = feed.add(packet);
   }
   if (sender != lock_.holder().value_or(first_heard_)) {
     ++counters_.dropped_packets["other_sender"];
-  } else if (!is_used) {
+  } else if (!is_of_use) {
     ++counters_.dropped_packets["spare"];
   }
 }
@@ -176,6 +178,18 @@ bool Input::is_h264() const {
   return video != nullptr && video->encoding == Encoding::kH264;
 }
 
+bool Input::claim(const Sender& sender) {
+  constexpr Duration kWaitForMachine = 1s;
+  if (expected_ && sender.address != *expected_ && lock_.listens_to(*expected_)) {
+    first_claimed_at_ = first_claimed_at_.value_or(now_);
+    // Another port on its machine may well be the same encoder, which has restarted too.
+    const Duration wait = sender.address.ip == expected_->ip ? SenderLock::kStopped : kWaitForMachine;
+    if (now_ < *first_claimed_at_ + wait) return false;
+  }
+  expected_.reset();
+  return lock_.deliver(now_, sender);
+}
+
 void Input::drop(const Sender& sender, std::string_view cause, int frames) {
   if (is_held_by(sender) || feeds_.at(sender).get() == feed_to_judge(now_))
     counters_.dropped_frames[cause] += frames;
@@ -188,11 +202,14 @@ void Input::air(const Picture& picture, bool slipped) {
     return;
   }
   // A decoder needs every frame of H.264, and puts them in order itself.
-  if (picture.frame <= last_frame_ && !is_h264()) {
+  if (is_used(picture.frame) && !is_h264()) {
     ++counters_.dropped_frames["number_used"];
     return;
   }
   ++counters_.frames;
+  used_until_ = std::min(picture.frame, last_frame_);
+  used_.insert(picture.frame);
+  used_.erase(used_.begin(), used_.upper_bound(used_until_));
   last_frame_ = picture.frame;
   last_timestamp_ = picture.timestamp;
   last_bytes_ = picture.bytes.size();
@@ -210,6 +227,7 @@ SliceSink Input::begin_slices(const Sender& sender, std::uint32_t timestamp) {
       std::llround(to_seconds(span_of(ticks_between(last_timestamp_, timestamp))) * rate_.per_second());
   if (frames_on < 1 || frames_on > kMostFramesOn) return {};
   const FrameNumber frame = last_frame_ + frames_on;
+  if (is_used(frame)) return {};
   // The last frame may have been held up, and a camera may need less than a period.
   const Duration scanned = FrameTimeline::real_intake(rate_, timebase_.show(now_) - rate_.capture(frame));
   return slicer_(frame, std::min(latency_, scanned), last_bytes_);

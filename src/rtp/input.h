@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "node/status.h"
 #include "rtp/feed.h"
@@ -38,6 +39,9 @@ class Input final : Feed::Owner {
   /// The camera keeps its sender, unless the setting names another or has a new address.
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
+  /// That sender held it before the gateway's restart, so any other waits a while for it.
+  void expect(const std::optional<Address>& holder) { expected_ = holder; }
+  const std::optional<Sender>& holder() const { return lock_.holder(); }
   const RtpInput& setting() const { return setting_; }
   /// The shortest delay of the productions that may use it. Frames that are older when they come cannot air.
   void set_delay(Duration delay) { delay_ = delay; }
@@ -62,7 +66,7 @@ class Input final : Feed::Owner {
   const Timebase& timebase() const override { return timebase_; }
   std::uint32_t frame_timestamp() const override;
   bool is_held_by(const Sender& sender) const override { return sender == lock_.holder(); }
-  bool claim(const Sender& sender) override { return lock_.deliver(now_, sender); }
+  bool claim(const Sender& sender) override;
   std::optional<FrameNumber> agree(const Sighting& sighting) override {
     return agree_ ? agree_(sighting) : pairing_->number(sighting);
   }
@@ -77,6 +81,7 @@ class Input final : Feed::Owner {
   Feed& feed_of(const Sender& sender);
   std::unique_ptr<Feed> new_feed(Feed::Setup setup) const;
   Numberer new_numberer() const;
+  bool is_used(FrameNumber frame) const { return frame <= used_until_ || used_.contains(frame); }
   bool is_video() const;
   bool is_h264() const;
   const Feed* feed_to_judge(MonoTime now) const;
@@ -93,6 +98,8 @@ class Input final : Feed::Owner {
   Agree agree_;
   Slicer slicer_;
   SenderLock lock_;
+  std::optional<Address> expected_;
+  std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;
   std::optional<LegAligner> aligner_;  ///< Of the packets of `aligned_`, which is or was the holder.
   Sender aligned_;
@@ -106,6 +113,9 @@ class Input final : Feed::Owner {
   MonoTime stranger_at_ = MonoTime::min();
   Address stranger_;
   FrameNumber last_frame_ = 0;
+  /// The numbers that a frame skips stay free until the next bears it out, since its timestamp may be wrong.
+  FrameNumber used_until_ = 0;
+  std::set<FrameNumber> used_;  ///< Above that.
   std::uint32_t last_timestamp_ = 0;
   std::optional<std::uint32_t> picture_timestamp_;
   std::size_t last_bytes_ = 0;

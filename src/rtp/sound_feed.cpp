@@ -169,10 +169,18 @@ void SoundFeed::make_frames(ShowTime now, std::uint32_t timestamp) {
   if (newest - next_frame_ > rate_.frames_in(kLongestGap) || next_frame_ > rate_.frame_at(now) + 2) {
     next_frame_ = newest;
     is_running_ = false;
+    waits_.clear();
   }
-  for (; first_sample(rate_, next_frame_ + 1) <= reached; ++next_frame_) {
+  make_frames_until(reached);
+}
+
+void SoundFeed::make_frames_until(std::int64_t reached) {
+  const std::int64_t passed = reached - (is_locked_ ? 0 : 2 * Resampler::kMargin);
+  for (FrameNumber frame = next_frame_; first_sample(rate_, frame + 1) <= passed; ++frame)
+    waits_.try_emplace(frame, owner_.now() + kPatience);
+  for (; !waits_.empty() || first_sample(rate_, next_frame_ + 1) <= reached; waits_.erase(next_frame_++)) {
     if (make_frame(next_frame_)) continue;
-    if (reached < first_sample(rate_, next_frame_ + 1) + kPatience) return;
+    if (owner_.now() < due()) return;
     lose_frame();
   }
 }

@@ -1,6 +1,8 @@
 // One sender's sound (ST 2110-30 and -31), cut into the show's frames.
 #pragma once
 
+#include <map>
+
 #include "rtp/coded_sound.h"
 #include "rtp/feed.h"
 #include "rtp/resampler.h"
@@ -16,12 +18,14 @@ namespace framelock::rtp {
 /// it, or a receiver fade round it.
 class SoundFeed final : public Feed {
  public:
-  /// How long a missing packet is waited for, in samples that have come after its frame: 10 ms.
-  static constexpr int kPatience = 480;
+  /// How long a missing packet is waited for, once the rest of its frame is due.
+  static constexpr Duration kPatience = 10ms;
 
   SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_extension);
 
   bool add(const Packet& packet) override;
+  MonoTime due() const override { return waits_.empty() ? kNever : waits_.begin()->second; }
+  void give_up() override { make_frames_until(0); }
 
  private:
   struct Previous {
@@ -44,6 +48,7 @@ class SoundFeed final : public Feed {
   void read_clock(ShowTime now, const Block& block);
   std::optional<SamplePosition> lead_at(std::int64_t sample) const;
   void make_frames(ShowTime now, std::uint32_t timestamp);
+  void make_frames_until(std::int64_t reached);
   bool make_frame(FrameNumber frame);
   void lose_frame();
 
@@ -67,6 +72,8 @@ class SoundFeed final : public Feed {
 
   SampleRing ring_;
   FrameNumber next_frame_ = 0;
+  std::map<FrameNumber, MonoTime>
+      waits_;                ///< The frames that the stream has passed, and when each is given up.
   bool is_running_ = false;  ///< The frames before the next one were not the start of the stream.
   std::pair<FrameNumber, SamplePosition> last_end_;  ///< Of the last that was resampled.
   Buffer window_;

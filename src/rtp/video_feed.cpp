@@ -20,7 +20,13 @@ VideoFeed::VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, 
 bool VideoFeed::add(const Packet& packet) {
   // Some senders give both fields one timestamp, which is all that tells the assembler's frames apart.
   Packet apart = packet;
-  apart.timestamp += is_second_field(packet.payload) ? 1 : 0;
+  const bool names_second = is_second_field(packet.payload);
+  if (names_second) in_second_field_ = {.sequence = packet.sequence, .timestamp = packet.timestamp};
+  // A packet with no samples names no field.
+  const bool ends_second = in_second_field_ && in_second_field_->timestamp == packet.timestamp &&
+                           static_cast<std::int16_t>(packet.sequence - in_second_field_->sequence) > 0 &&
+                           payload_format(format_.encoding).is_blank(packet.payload);
+  apart.timestamp += names_second || ends_second ? 1 : 0;
   return assembler_.add(owner_.now(), apart);
 }
 

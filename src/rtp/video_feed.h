@@ -31,7 +31,8 @@ class VideoFeed final : public Feed {
   Buffer picture_;
   std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
   Buffer second_field_;
-  Buffer so_far_;  ///< Of the frame that is leaving in slices.
+  std::optional<Header> in_second_field_;  ///< The latest packet that said it was of one.
+  Buffer so_far_;                          ///< Of the frame that is leaving in slices.
   std::uint32_t sliced_timestamp_ = 0;
   SliceSink slices_;
 };

@@ -284,14 +284,16 @@ MonoTime VenueWorker::release_sounds(MonoTime now) {
 void VenueWorker::keep(MonoTime now, Captured captured) {
   auto& frames = history_[captured.flow];
   const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
-  if (!captured.grain || far_ahead || (!frames.empty() && captured.frame <= frames.back().frame)) {
+  // One with a wrong timestamp may have come ahead of its turn.
+  const auto place = std::ranges::lower_bound(frames, captured.frame, {}, &Captured::frame);
+  if (!captured.grain || far_ahead || (place != frames.end() && place->frame == captured.frame)) {
     kit_.counters.add(Count::kFramesRefused);
     return;
   }
   signals_.post(
       {captured.flow, captured.frame, kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame)});
   captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
-  fill_orders(now, frames.emplace_back(std::move(captured)));
+  fill_orders(now, *frames.insert(place, std::move(captured)));
 }
 
 MonoTime VenueWorker::due(const SendOrder& order, FrameNumber frame) const {

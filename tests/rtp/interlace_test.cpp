@@ -121,6 +121,42 @@ TEST(Interlace, ACleanSourceRaisesNoAlarmAndALostFieldCountsOnce) {
   EXPECT_THAT(venue.alarms(), ElementsAre(HasSubstr("rtp_loss")));
 }
 
+TEST(Interlace, ACameraThatMarksOnlyEachFramesEndAirsUnderAnAlarm) {
+  for (const VideoFormat& format : {kXs1080i, kRawI}) {
+    Venue venue(format, Timing::kSt2110, k25);
+    Recorder camera(format, k25);
+    for (FrameNumber frame = today(k25); frame < today(k25) + 20; ++frame) {
+      Datagrams datagrams = camera.play(frame, {two_fields(format, frame)});
+      (*std::ranges::find_if(datagrams, [](const Buffer& one) { return one[1] >= 0x80; }))[1] &= 0x7f;
+      venue.receive(frame, datagrams);
+    }
+    EXPECT_GE(venue.pictures.size(), 18U);
+    for (const auto& [frame, picture] : venue.pictures) EXPECT_TRUE(picture == two_fields(format, frame));
+    EXPECT_THAT(venue.alarms(), ElementsAre(HasSubstr("marker bit")));
+  }
+}
+
+TEST(Interlace, AFieldMayEndWithAnEmptyPacket) {
+  for (const std::uint32_t ticks_apart : {1800, 0}) {
+    Venue venue(kRawI, Timing::kSt2110, k25);
+    Recorder camera(kRawI, k25);
+    Packer packer;
+    for (FrameNumber frame = today(k25); frame < today(k25) + 20; ++frame) {
+      const Datagrams payloads = payloads_of(camera.play(frame, {two_fields(kRawI, frame)}));
+      const auto second = payloads.begin() + std::ssize(payloads) / 2;
+      std::uint32_t timestamp = timestamp_of(k25, frame);
+      for (Datagrams field : {Datagrams(payloads.begin(), second), Datagrams(second, payloads.end())}) {
+        field.emplace_back(8);
+        venue.receive(frame, packer.frame(field, timestamp));
+        timestamp += ticks_apart;
+      }
+    }
+    EXPECT_EQ(venue.pictures.size(), 20U);
+    for (const auto& [frame, picture] : venue.pictures) EXPECT_TRUE(picture == two_fields(kRawI, frame));
+    EXPECT_THAT(venue.alarms(), IsEmpty());
+  }
+}
+
 TEST(Interlace, AProgressiveSourceIsNamed) {
   for (const auto& [format, alarm] :
        {std::pair(kXs1080i, "sends progressive video, but is set to interlaced"),

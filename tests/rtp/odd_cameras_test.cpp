@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "rtp/holders.h"
 #include "rtp/media_clock.h"
 #include "rtp/venue.h"
 
@@ -83,6 +84,32 @@ TEST(Senders, AStrayStaysOffAirUntilTheEngineerAsksAsTheAlarmSays) {
   EXPECT_THAT(venue.alarms(), ElementsAre(HasSubstr("only 10.0.0.1:4000 does, which is not its `sender`")));
 }
 
+TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
+  const std::filesystem::path file = testing::TempDir() + "holders-" + std::to_string(getpid());
+  Holders(file).note(id_of("v1/cam1"), kEncoder);
+  const auto holder = Holders(file).of(id_of("v1/cam1"));
+  std::filesystem::remove(file);
+  for (const Address& stray : {kOtherPort, kOtherMachine}) {
+    Venue venue(kRaw);
+    venue.input.expect(holder);
+    for (FrameNumber frame = kToday; frame < kToday + 100; ++frame) {
+      venue.receive(frame, frame_of(kRaw, frame, 1), stray);
+      if (frame >= kToday + 5) venue.receive(frame, frame_of(kRaw, frame));
+    }
+    EXPECT_EQ(missing(venue, kToday, kToday + 100), 5);
+  }
+}
+
+TEST(Senders, AnotherTakesOverAfterTheGatewaysRestartIfTheHolderHasGone) {
+  for (const auto& [sender, frames] : {std::pair(kOtherPort, 13), {kOtherMachine, 50}}) {
+    Venue venue(kRaw);
+    venue.input.expect(kEncoder);
+    for (FrameNumber frame = kToday; frame < kToday + 100; ++frame)
+      venue.receive(frame, frame_of(kRaw, frame), sender);
+    EXPECT_EQ(missing(venue, kToday, kToday + 100), frames);
+  }
+}
+
 TEST(Senders, OnlyOneOfWholeFittingFramesHoldsTheCamera) {
   Packer microphone;
   const std::vector<std::function<Datagrams(FrameNumber)>> strays{
@@ -130,6 +157,15 @@ TEST(Stamps, AWildOneCostsAtMostItsFrameAndTheNext) {
       EXPECT_EQ(missing(venue, kToday + 2, kToday + 100), 0) << ticks;
     }
   }
+}
+
+TEST(Stamps, OneThatIsAheadByLessThanTheLatencyCostsTwoFrames) {
+  Venue venue(kRaw);
+  venue.may_go_back = true;
+  Packer packer;
+  for (FrameNumber frame = kToday - 20; frame < kToday + 20; ++frame)
+    venue.receive(frame + 8, packer.frame(raw_payloads(frame), stamp(frame == kToday ? frame + 7 : frame)));
+  EXPECT_EQ(missing(venue, kToday + 1, kToday + 7) + missing(venue, kToday + 8, kToday + 20), 0);
 }
 
 TEST(Stamps, AFreeRunningSourceAirsAtItsArrivalsWhateverPaceItsStampsClaim) {

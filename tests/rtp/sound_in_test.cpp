@@ -121,6 +121,36 @@ TEST(LockedSound, ReorderingAndCopiesCostNothing) {
   EXPECT_THAT(gateway.alarms(), IsEmpty());
 }
 
+TEST(LockedSound, LongPacketsThatSwapPlacesCostNothing) {
+  const SoundFormat format = SoundFormat::parse("L16/48000/2");
+  Microphone microphone{.format = format, .packet_samples = 360};
+  SoundGateway gateway(format, Timing::kSt2110);
+  gateway.listen(microphone, 100ms);
+  for (int pair = 0; pair < 200; ++pair) {
+    const Datagram first = microphone.next();
+    const Datagram second = microphone.next();
+    gateway.receive(second.sent, second.bytes);
+    gateway.receive(second.sent + 10us, first.bytes);
+  }
+  EXPECT_GE(gateway.frames.size(), 150U);
+  EXPECT_EQ(gateway.missing(), 0);
+  expect_exact(gateway, format);
+}
+
+TEST(LockedSound, TheRestOfABurstWaitsTenMillisecondsForALostPacket) {
+  Microphone microphone{.burst = 4800};
+  SoundGateway gateway(kStereo, Timing::kSt2110);
+  for (int packet = 0; packet < 500; ++packet) {
+    const Datagram datagram = microphone.next();
+    if (packet != 410 && packet != 450) gateway.receive(datagram.sent, datagram.bytes);
+  }
+  EXPECT_EQ(gateway.input.due(), gateway.now + 10ms);
+  const std::size_t before = gateway.frames.size();
+  EXPECT_EQ(gateway.input.poll(gateway.now + 10ms), kNever);
+  EXPECT_EQ(gateway.missing(), 2);
+  EXPECT_GE(gateway.frames.size(), before + 2);
+}
+
 TEST(LockedSound, ALostPacketOrAWildTimestampCostsItsFrameAlone) {
   Microphone microphone;
   SoundGateway gateway(kStereo, Timing::kSt2110);

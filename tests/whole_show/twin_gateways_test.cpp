@@ -1,5 +1,6 @@
 // Twin gateways with a real camera's RTP, through the whole show in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "drill/file/dice.h"
@@ -364,6 +365,20 @@ TEST(FreeCameras, AirOffTheirInstantIfTheirOnlyGatewayHearsLate) {
   EXPECT_THAT(outcome.to_string(), testing::HasSubstr("ms from that instant"));
 }
 
+TEST(FreeCameras, APictureThatComesAheadOfItsTurnShutsNoOtherOut) {
+  FreeCameraShow show;
+  const FrameNumber present = show.drill.rate.frame_at(show.world.now());
+  for (const CameraPort& port : show.ports)
+    dynamic_cast<Venue&>(*port.machine.node()).deliver(kCamera, present + 7, Buffer(1000));
+  show.world.run_for(1s);
+  const auto& rows = show.record.streams.at({id_of("home/out1"), id_of("a/receiver")}).rows;
+  EXPECT_EQ(std::ranges::count_if(rows,
+                                  [&](const drill::Row& row) {
+                                    return row.picture && row.frame > present && row.frame < present + 7;
+                                  }),
+            6);
+}
+
 TEST(TwinGateways, TheFirstSendsALoneCueThoughItsTwinStillReportsTheLast) {
   const Rate rate;
   TwinStream stream(rate, Essence::kData);
@@ -399,6 +414,67 @@ TEST(TwinGateways, TheSecondSendsEveryCueOfAnInserterThatRestartsWhileTheFirstHa
 
 TEST(TwinGateways, TheSecondTakesOverRareCuesFromAnInserterOfItsOwn) {
   EXPECT_THAT(cues_sent_alone(8, 8), testing::ElementsAre(false, false, true, true, true));
+}
+
+/// An inserter that is not on its picture's clock. The twins' own numbers for each cue are a frame apart.
+struct RareCues {
+  /// The numbers under which the next is sent, by the twins that hear it.
+  std::set<FrameNumber> send(Duration pause, std::array<bool, 2> hears) {
+    for (const FrameNumber next = frame + rate.frames_in(pause); frame < next; frame += 10) {
+      const ShowTime now = rate.capture(frame) + 100ms;
+      const std::array reports{twins[0]->report(now), twins[1]->report(now)};
+      for (const int twin : {0, 1}) {
+        const auto& others = reports.at(1 - twin);
+        twins.at(twin)->hear(
+            {.is_alone = false, .is_first = twin == 0, .routers_said = now, .twin_said = now},
+            others ? &*others : nullptr);
+      }
+    }
+    std::set<FrameNumber> sent;
+    for (const int twin : {0, 1}) {
+      if (!hears.at(twin)) continue;
+      const ShowTime now = rate.capture(frame) + (twin == 0 ? 8ms : 12ms);
+      const auto number = twins.at(twin)->number({.arrival = now,
+                                                  .ssrc = 7,
+                                                  .timestamp = static_cast<std::uint32_t>(frame * 1800),
+                                                  .frame = frame + (is_free ? twin : 0),
+                                                  .captured = is_free ? now : rate.capture(frame),
+                                                  .is_free = is_free});
+      if (number && twins.at(twin)->admit(now, 7, *number, {})) sent.insert(*number);
+    }
+    return sent;
+  }
+  std::unique_ptr<TwinStream> start() const { return std::make_unique<TwinStream>(rate, Essence::kData); }
+
+  bool is_free = true;
+  Rate rate;
+  FrameNumber frame = rtp::kToday;
+  std::array<std::unique_ptr<TwinStream>, 2> twins{start(), start()};
+};
+
+TEST(TwinGateways, EachRareCueAirsOnceWhicheverMissesItOrRestarts) {
+  for (const Duration pause : {1s, 20s}) {
+    RareCues cues;
+    int count = 0;
+    for (const char step : std::string_view("bbb2bbb22222bbb1bbRb222Rb22rbbb")) {
+      if (step == 'R' || step == 'r') cues.twins.at(step == 'R' ? 0 : 1) = cues.start();
+      EXPECT_EQ(cues.send(pause, {step != '2', step != '1'}).size(), 1U) << "cue " << count++;
+    }
+  }
+}
+
+TEST(TwinGateways, ACueThatTellsItsOwnTimeAirsFromEitherHoweverRare) {
+  RareCues cues{.is_free = false};
+  for (const auto hears : {std::array{true, true}, {false, true}, {true, true}, {true, false}}) {
+    const auto sent = cues.send(100s, hears);
+    EXPECT_THAT(sent, testing::ElementsAre(cues.frame));
+  }
+}
+
+TEST(TwinGateways, KnownBugAFreeCueAfterMinutesOfSilenceAirsThoughTheFirstMissesIt) {
+  RareCues cues;
+  ASSERT_EQ(cues.send(1s, {true, true}).size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cues.send(100s, {false, true}).size(), 1U), "");
 }
 
 TEST(TwinGateways, OneThatGainsItsTwinOnAirLosesNoPicture) {

@@ -1,0 +1,34 @@
+// Who held each of a gateway's inputs, kept on disk so that a stray encoder gains nothing by a restart.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "io/service_thread.h"
+#include "wire/address.h"
+#include "wire/id.h"
+
+namespace framelock::rtp {
+
+/// Any thread may call it, and none waits for the disk. A file that is lost or damaged names nobody.
+class Holders {
+ public:
+  /// With no `file`, it keeps nothing.
+  explicit Holders(std::filesystem::path file);
+  ~Holders();
+
+  std::optional<Address> of(Id flow) const;
+  void note(Id flow, const Address& holder);
+
+ private:
+  void save();
+
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  std::map<Id, Address> holders_;
+  bool is_saved_ = true;
+  ServiceThread thread_;
+};
+
+}  // namespace framelock::rtp
