@@ -234,7 +234,7 @@ void run_venue(NodeProcess& process) {
   venue.add_reporter([&](Status& status) { tally.report(status); });
   proxy::Proxies proxies(process.service_setup(), venue, venue.shared_timebase());
   rtp::Ingest ingest(process.service_setup(), venue, venue.shared_timebase(),
-                     std::bind_front(&proxy::Proxies::offer, &proxies));
+                     std::bind_front(&proxy::Proxies::offer, &proxies), process.notes_folder());
   Historian historian(venue, process.follows_crash(), process.notes_folder());
   process.run(venue, historian, {&ingest, &proxies});
   venue.darken_tally();
