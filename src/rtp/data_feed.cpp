@@ -10,6 +10,9 @@
 namespace framelock::rtp {
 namespace {
 
+/// In periods.
+constexpr double kOnTheGrid = 0.01;
+
 double frames_between(Rate rate, std::uint32_t from, std::uint32_t to) {
   return to_seconds(span_of(ticks_between(from, to))) * rate.per_second();
 }
@@ -42,28 +45,32 @@ bool DataFeed::add(const Packet& packet) {
     last_ = packet.sequence;
   }
   if (const auto ntp = packet.ntp(ntp_extension_)) frame_.ntp = ntp;
-  // Nothing says where a sender's very first frame begins, so that one waits.
-  if (frame_.marker && !marks_early_ && first_ && has_no_hole()) close();
   return true;
 }
 
 /// A packet need not name its field (RFC 8331). Then one that is stamped between two frames is of the second.
 std::optional<int> DataFeed::field_of(const Packet& packet) const {
-  constexpr double kNearHalf = 0.01;
   if (!is_interlaced_) return std::nullopt;
   if (const auto named = ancillary::field_of(packet.payload)) return named;
   const double frames = frames_between(rate_, owner_.frame_timestamp(), packet.timestamp);
-  return std::abs(frames - std::floor(frames) - 0.5) < kNearHalf ? std::optional(1) : std::nullopt;
+  return std::abs(frames - std::floor(frames) - 0.5) < kOnTheGrid ? std::optional(1) : std::nullopt;
 }
 
 /// Its first field's timestamp. Senders round the half period either way, or leave it out.
 std::uint32_t DataFeed::frame_of_second_field(std::uint32_t timestamp) const {
   const std::uint32_t half = field_ticks(rate_);
-  return timestamp - frame_.timestamp <= half + 1 ? frame_.timestamp : timestamp - half;
+  if (timestamp - frame_.timestamp <= half + 1) return frame_.timestamp;
+  const double frames = frames_between(rate_, owner_.frame_timestamp(), timestamp);
+  return std::abs(frames - std::round(frames)) < kOnTheGrid ? timestamp : timestamp - half;
 }
 
 /// It is counted from the latest packet, since a frame's may be spread over its period.
-MonoTime DataFeed::due() const { return payloads_.empty() ? kNever : heard_at + rate_.period(); }
+MonoTime DataFeed::due() const {
+  if (payloads_.empty()) return kNever;
+  // Nothing says where a sender's very first frame begins, so that one waits.
+  const bool seems_whole = frame_.marker && !marks_early_ && first_ && has_no_hole();
+  return heard_at + (seems_whole ? kAfterMarker : rate_.period());
+}
 
 bool DataFeed::has_no_hole() const {
   const int lowest = payloads_.begin()->first;

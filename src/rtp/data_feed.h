@@ -19,6 +19,8 @@ class DataFeed final : public Feed {
   void give_up() override { close(); }
 
  private:
+  /// A sender that marks every packet shows it only with its first cue, which comes right behind a marker.
+  static constexpr Duration kAfterMarker = 2ms;
   static constexpr std::size_t kMaxPackets = 256;
   static constexpr std::size_t kRememberedFrames = 16;
 

@@ -1,5 +1,6 @@
 // Sound out, and ancillary data in and out.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/essence.h"
 #include "rtp/ancillary.h"
@@ -188,6 +189,7 @@ struct DataIn : testing::Test {
   void send(FrameNumber frame, const Datagrams& datagrams) {
     now = Timebase{}.mono(kNtsc.capture(frame) + 1ms);
     for (const Buffer& datagram : datagrams) input.receive(now, {.locked = true}, kEncoder, datagram);
+    input.poll(now + 2ms);
   }
   Datagrams packets(FrameNumber frame, const Datagrams& payloads) {
     return packer.frame(payloads, timestamp_of(kNtsc, frame));
@@ -250,6 +252,7 @@ TEST_F(DataIn, EachCueOfAFreeInserterAirsHoweverLongItWasSilent) {
     sent[frame] = unnumbered(data_of(1, 30, static_cast<int>(sent.size())));
     input.receive(Timebase{}.mono(kNtsc.capture(frame) + late), {.locked = true}, kEncoder,
                   packer.packet(sent[frame], timestamp_of(kNtsc, frame) + 123'456'789, true));
+    input.poll(input.due());
   }
   EXPECT_EQ(grains, sent);
 }
@@ -275,6 +278,32 @@ TEST_F(DataIn, AnInserterMayMarkEveryPacket) {
     EXPECT_EQ(grains[frame], unnumbered(data_of(3, 73, 5)));
 }
 
+TEST_F(DataIn, TheFirstCueRightBehindAMarkerAirsWithItsFrame) {
+  for (FrameNumber frame = first; frame < first + 5; ++frame)
+    send(frame, packets(frame, {data_of(1, 73, 5)}));
+  send(first + 5, {packets(first + 5, {data_of(1, 73, 5)})[0], packets(first + 5, {data_of(2, 73, 5)})[0]});
+  input.poll(now + 1s);
+  EXPECT_EQ(grains[first + 5], unnumbered(data_of(3, 73, 5)));
+}
+
+TEST_F(DataIn, KnownBugTheFirstCueLongAfterAMarkerAirs) {
+  send(first, packets(first, {data_of(1, 73, 5)}));
+  for (const int count : {1, 2}) send(first + 1, packets(first + 1, {data_of(count, 73, 5)}));
+  input.poll(now + 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
+}
+
+TEST_F(DataIn, ASecondFieldWithItsFramesTimestampNeedsNoFirst) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{2}});
+  const Buffer cue = of_field(1, unnumbered(data_of(2, 20)));
+  send(first, packets(first, {of_field(0, data_of(1, 10))}));
+  for (const FrameNumber frame : {first + 1, first + 10, first + 21}) {
+    send(frame, packets(frame, {cue}));
+    input.poll(now + kNtsc.period());
+    EXPECT_EQ(grains[frame], cue) << frame - first;
+  }
+}
+
 TEST_F(DataIn, FiveHalfFullPacketsAreJoinedIntoThoseThatAFrameMayHave) {
   send(first, packets(first, Datagrams(5, data_of(31, 10))));
   input.poll(now + 1s);
@@ -297,6 +326,7 @@ TEST_F(DataIn, ALegThatIsOverAPeriodBehindMendsALostCue) {
   const Datagrams two = packets(first, {data_of(1, 73, 5), data_of(2, 73, 5)});
   bring(0, 1ms, {two[0]});
   bring(1, 46ms, two);
+  input.poll(now + 2ms);
   EXPECT_EQ(grains[first], unnumbered(data_of(3, 73, 5)));
 }
 
