@@ -206,9 +206,11 @@ struct DataIn : testing::Test {
   MonoTime now;
   Packer packer;
   std::map<FrameNumber, Buffer> grains;
+  std::uint32_t last_timestamp = 0;
   Input input{
       "v1/cam1/data", Input::Use::kData, {.format = AncillaryFormat{}}, kNtsc, [this](const Picture& data) {
         grains[data.frame].assign(data.bytes.begin(), data.bytes.end());
+        last_timestamp = data.timestamp;
       }};
 };
 
@@ -301,6 +303,7 @@ TEST_F(DataIn, ASecondFieldWithItsFramesTimestampNeedsNoFirst) {
     send(frame, packets(frame, {cue}));
     input.poll(now + kNtsc.period());
     EXPECT_EQ(grains[frame], cue) << frame - first;
+    EXPECT_EQ(last_timestamp, timestamp_of(kNtsc, frame)) << "half a period less could round either way";
   }
 }
 
