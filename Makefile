@@ -29,12 +29,12 @@ test-programs: node_modules
 	$(BUILD)
 
 test: test-programs
-	$(CTEST) --test-dir build -E '^Live(Drill|KnownBug)'
-	$(CTEST) --test-dir build -R ^LiveDrill
+	tests/awake.py $(CTEST) --test-dir build -E '^Live(Drill|KnownBug)'
+	tests/awake.py $(CTEST) --test-dir build -R ^LiveDrill
 
 # Each of these is expected to fail on the real program, and passes if it does.
 known-bugs: test-programs
-	$(CTEST) --test-dir build -R ^LiveKnownBug
+	tests/awake.py $(CTEST) --test-dir build -R ^LiveKnownBug
 
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all node_modules

@@ -126,13 +126,31 @@ TEST_F(LiveDrill, NewDelay) {
   EXPECT_NEAR(playout["world/out1"].get<double>() - playout["news/out1"].get<double>(), 100, 10);
 }
 
+const std::string kDarkForASecond =
+    kTinyDrill + R"(event = [{ at_s = 1, for_s = 1, do = "cut", site = "v1" }])";
+
 TEST_F(LiveDrill, FailsWhenAFaultHasNoExcuse) {
-  const auto file =
-      scratch.write("a.toml", kTinyDrill + R"(event = [{ at_s = 1, for_s = 1, do = "cut", site = "v1" }])");
-  const Outcome outcome = run_framelock({"drill", file, "--out", out});
+  const Outcome outcome =
+      run_framelock({"drill", scratch.write("a.toml", kDarkForASecond), "--out", out, "--no-stall-watch"});
   EXPECT_EQ(outcome.status, 1);
   EXPECT_THAT(outcome.output, HasSubstr("repeats have no excuse"));
   EXPECT_EQ(report()["passed"], false);
+}
+
+// A host that stalls often enough excuses the whole second, so the verdict is held to the stalls that it had.
+TEST_F(LiveDrill, ExcusesNoMoreOfAFaultThanItsStallsAllow) {
+  const Outcome outcome = run_framelock({"drill", scratch.write("a.toml", kDarkForASecond), "--out", out});
+  const Json found = report();
+  std::int64_t allowed = 0;
+  for (const Json& stall : found["stalls"])
+    allowed += Duration(stall[1].get<std::int64_t>() - stall[0].get<std::int64_t>()) / 20ms + 1;
+  const auto repeats = found["repeats"].get<std::int64_t>();
+  EXPECT_EQ(found["excused_repeats"], 0);
+  EXPECT_GE(repeats + std::min(found["stalled_frames"].get<std::int64_t>(), allowed), 40) << outcome.output;
+  if (repeats == 0) return;
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.output, HasSubstr("repeats have no excuse"));
+  EXPECT_EQ(found["passed"], false);
 }
 
 TEST_F(LiveDrill, FailsWhenANodeDiesByItself) {
