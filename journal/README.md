@@ -139,6 +139,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
@@ -146,63 +147,96 @@ The last column names what a later entry has replaced.
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
+| [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
+| [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
 | [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
+| [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
 | [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
+| [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
+| [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
+| [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
+| [cues-off-the-pictures-clock](bug-cues-off-the-pictures-clock.md) | Twin gateways lost or doubled a cue that was not on its picture's clock. |
+| [cure-for-schedule-ahead](bug-cure-for-schedule-ahead.md) | The cure for `schedule_ahead` lost bookings and the log. |
 | [data-and-field-bits](bug-data-and-field-bits.md) | Data went by its field bits, whatever the picture was. |
 | [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
 | [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
+| [dead-hub-runs-a-second-schedule](bug-dead-hub-runs-a-second-schedule.md) | A hub that came back from a power cut ran a production that had moved. |
+| [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
+| [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
+| [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
 | [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
-| [fallbacks-that-chose-wrongly](bug-fallbacks-that-chose-wrongly.md) | Four fallbacks that chose wrongly. |
+| [fallbacks-that-chose-wrongly](bug-fallbacks-that-chose-wrongly.md) | Fallbacks that chose wrongly. |
 | [fast-router-stops-twins](bug-fast-router-stops-twins.md) | One router's fast clock stopped both twin gateways. |
 | [first-clock-to-boot-sets-the-time](bug-first-clock-to-boot-sets-the-time.md) | The first router to boot gave the show its wrong time. |
+| [first-router-to-drop-a-production](bug-first-router-to-drop-a-production.md) | The first router to drop a production vouched for all time. |
+| [flood-closes-an-operators-connection](bug-flood-closes-an-operators-connection.md) | A flood of connections pushed out an operator's. |
 | [floods-of-commands](bug-floods-of-commands.md) | One operator, within every limit, took every production off air. |
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
+| [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
 | [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
 | [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |
+| [held-up-by-the-wrong-press](bug-held-up-by-the-wrong-press.md) | A held-up command was compared with the wrong press. |
 | [held-up-commands](bug-held-up-commands.md) | Commands that were held up undid newer ones. |
 | [hidden-operator](bug-hidden-operator.md) | A search told that a hidden operator exists. |
+| [history-of-a-hidden-receiver](bug-history-of-a-hidden-receiver.md) | `/v1/history` showed a receiver that the token may not see. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
 | [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md) | The last cuts before a stop were only in memory. |
 | [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
+| [last-row-after-a-move](bug-last-row-after-a-move.md) | After a move, the log's last row named a camera that was not on air. |
 | [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
+| [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
+| [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
+| [new-routers-vouch-for-a-log](bug-new-routers-vouch-for-a-log.md) | New routers vouched for a log that they never had. |
 | [night-told-as-a-power-cut](bug-night-told-as-a-power-cut.md) | A night with the show off was told as a power cut. |
+| [nmos-accepted-and-dark](bug-nmos-accepted-and-dark.md) | NMOS accepted connections that could not work. |
+| [nmos-connections-lost-at-a-reload](bug-nmos-connections-lost-at-a-reload.md) | A reload lost NMOS connections that it should have kept. |
+| [nmos-record](bug-nmos-record.md) | Scheduled activations were not saved, and one bad byte lost every connection. |
+| [nmos-registry-restart](bug-nmos-registry-restart.md) | A connection just after a registry's restart kept a node's devices out of it. |
+| [nmos-two-receivers-one-address](bug-nmos-two-receivers-one-address.md) | NMOS could give two receivers one address. |
 | [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
+| [numbers-from-a-fast-host](bug-numbers-from-a-fast-host.md) | A fast host clock made a desk's later commands look old. |
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
+| [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
+| [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
+| [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
+| [rename-drops-locks](bug-rename-drops-locks.md) | A renamed production lost its locks with no order. |
 | [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
 | [renamed-venues-receiver](bug-renamed-venues-receiver.md) | A renamed venue's receiver could not come back. |
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
+| [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
 | [saved-pages-lost](bug-saved-pages-lost.md) | Saved pages were lost. |
 | [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
@@ -210,19 +244,28 @@ The last column names what a later entry has replaced.
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
-| [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender is switched off shows as on air (open). |
+| [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
+| [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
+| [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
+| [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
+| [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
+| [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
+| [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
 | [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
+| [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
+| [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
 | [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
+| [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |

@@ -1,4 +1,4 @@
-# An output whose sender is switched off shows as on air (open)
+# An output whose sender was switched off showed as on air
 
 **Found by** a reading of the manual, which lists it as a limit.
 
@@ -7,4 +7,6 @@
 **Tried.** Judging by `switched_off` in the output's destinations changed nothing on a running show. Only the outlet is given the show
 with its connections. So the outlet has to report it.
 
-**Test.** "an output whose sender a control system has switched off" in `tests/node/console-truth.test.js`, which is expected to fail.
+**Fix.** [It does](bug-destinations-that-differ.md).
+
+**Test.** "an output whose sender a control system has switched off" in `tests/node/console-truth.test.js`.

@@ -1,0 +1,3 @@
+# Open bugs, and their tests
+
+## What the tests cannot see
