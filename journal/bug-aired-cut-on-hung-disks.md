@@ -20,4 +20,4 @@ The routers cannot mend this. After the power cut they have only what their disk
 the picture waits for a disk, which stops the show when disks hang, or other machines keep a second log, which the same power cut may take too.
 
 The window is now one sync from the commit of the cut's frame, where it was up to 2 s.
-`AsRunLog.ExpectedToFail_ACutThatAirsWhileAllDisksHangOutlastsAPowerCut` shows what is left.
+`AsRunLog.KnownBugACutThatAirsWhileAllDisksHangOutlastsAPowerCut` shows what is left.

@@ -1,3 +1,105 @@
 # Open bugs, and their tests
 
+Each [known issue](../README.md#known-issues), in the README's order, with the tests that show it. All are [expected to fail](../docs/testing.md#known-bugs).
+A name in lower case is a case on real processes, in `tests/known_bugs/cases`. The others are patterns for `--gtest_filter`, or for `ctest -R` with `.*` in place of `*`.
+
+| schedules and logs | test |
+| --- | --- |
+| A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
+| Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
+| A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
+| A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
+| A rename with no lock or booking | `Custody.KnownBugANewName*` |
+| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugWakeNoOld*` |
+| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatLackTheNewFile*` |
+| A router whose state differs | `Divergence.KnownBug*` |
+| A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
+| A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |
+| 503 after a power cut | `SealedLog.KnownBug*` |
+| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBug*`, `MovedProduction.KnownBug*` |
+
+| commands and reloads | test |
+| --- | --- |
+| Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
+| A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
+| A retry gets 400 | `retry_is_a_mistake_after_a_desk_restart` |
+| Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
+| Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
+| A breakaway moves to another level | `Breakaway.KnownBug*`, `Verdict.KnownBug*` |
+| A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
+| A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
+| A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
+
+| wrong or missing pictures and sound | test |
+| --- | --- |
+| Unlike legs | `unlike_twin_legs`, with and without `--settings` |
+| A level flips during a reload | `sound_flaps_in_a_reload` |
+| A stray encoder | `stray_airs_in_a_pause` |
+| Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
+| The wrong pitch | `FreeSound.KnownBug*` |
+| A cascade's fade | `Cascade.KnownBug*` |
+| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
+| Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
+| Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
+| The hand-off's twin, and its formats | `hand_off_dark_when_its_twin_dies`, `HandOff.KnownBug*` |
+
+| lost and late frames | test |
+| --- | --- |
+| A small port, or jitter at every router | `KnownBug.ALossyRouter*`, `KnownBug.ASlowRouter*` |
+| Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
+| One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
+| Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
+| A NAT that moves every port | `BackToTheVenue.KnownBug*` |
+| A receiver that is held up | `Output.KnownBug*` |
+| No core to spare | `KnownBug.ARoutersDeath*`. Late answers need a real machine that is full, and have no test |
+| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
+| A take as late as the delay | `ColdCuts.KnownBug*` |
+
+| clocks | test |
+| --- | --- |
+| A show that began on a wrong time | `KnownBug.AShowThatBegan*` |
+| A start behind a queue, and its mirror | `KnownBug.ANodeWith*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| A lead of over 500 ms | `Budget.KnownBug*` |
+
+| NMOS, panels and tally | test |
+| --- | --- |
+| Two receivers on one address | `two_receivers_one_address` |
+| A damaged entry | `NmosSender.KnownBug*` |
+| A go across two productions | `go_cuts_one_production_of_two` |
+| Panels behind one address | `panel_cuts_anothers_protected_output` |
+| Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
+
+| status and security | test |
+| --- | --- |
+| One silent level, and one destination that is off | `AirOfSound.KnownBug*`, `AirOfAReceiver.KnownBug*` |
+| An incident's start, and a second fault | None |
+| A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
+| Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
+| Copies draw a path away | `Refusals.KnownBug*` |
+
+Where a line of the README names several triggers of one cause, the test has one of them.
+
+## Seen before, and not shown by a test
+
+None of these has been mended, so none is taken to be gone. [A seed plays another run in each build](failing-seeds.md), so a test that was pinned to one would soon fail for no reason.
+
+| what was seen | tried since, in the simulator unless it says otherwise |
+| --- | --- |
+| [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
+| A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat |
+| [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
+| Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
+| Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
+| A fallback two frames late | One seed of 200 still has it, on the drill of `dead-sources` 2004625 |
+| Cold cuts that take over 220 ms | One seed of 60 still has one, of 464 ms: `cold-cuts` 18 at 0.5 Mbit/s |
+| `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
+| Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
+
 ## What the tests cannot see
+
+- No test tears a save. The [independent check](independent-check.md) has no wrong clock, slow or full disk, data flow or free-running sound.
+- That check gained excuses after it had failed: stops of 5 to 10 ms, sound that is 17 ms late, three for cold cuts, and no answer to a token that ends.
+- The drills' judge excuses a hub's only sick router, a gap from both twins, and fallbacks.
+- The advice for cameras that scan is tested only with frames of one size.
+- `DISABLED_LiveFull` is off, `LiveIndependent` can end as skipped, and some tests of congestion [fail on other seeds](failing-seeds.md).
+- `768-flows` at 25 Mbit/s, `every-camera` and `ten-times` [fail on 32 cores](../docs/performance.md).

@@ -1,6 +1,7 @@
 // A desk's edits of operators' pages, against the folders of routers that come and go.
 #include "desk/pages.h"
 
+#include <gtest/gtest-spi.h>
 #include <fstream>
 
 #include "access/page_sync.h"
@@ -146,6 +147,23 @@ TEST_F(PagesOfAnOperator, KeepTheEditsOfTwoDesksInOneMoment) {
   begin("madrid/desk", kBenches);
   EXPECT_EQ(finish().first, kNone);
   EXPECT_EQ(edit(), std::pair(kNone, kBoth));
+}
+
+TEST_F(PagesOfAnOperator, KnownBugRefuseTheSecondOfTwoEditsOfOnePageInOneMoment) {
+  const Pages other{{"Goals", {Id{3}}}};
+  begin("london/desk", kGoals);
+  begin("madrid/desk", other);
+  const DeskPages::Failure of_the_second = finish().first;
+  ASSERT_THAT(edit().second, testing::AnyOf(kGoals, other));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_the_second, kNone), "of_the_second");
+}
+
+TEST_F(PagesOfAnOperator, KnownBugAreNotToldAsTheyWereByAHubThatMissedAnEdit) {
+  ASSERT_EQ(edit({kGoals}), std::pair(kNone, kGoals));
+  up_ = kMadrid;
+  run(3s);
+  const Outcome read = edit();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, std::pair(kNone, Pages{})), "read");
 }
 
 TEST_F(PagesOfAnOperator, AreKeptForAnyNumberOfOperatorsAndNotToldFromHalfACopy) {

@@ -1,4 +1,5 @@
 // Tokens spreading among real desks and routers, in the simulated world.
+#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 #include <spdlog/spdlog.h>
 
@@ -241,6 +242,17 @@ TEST(TokenTable, MergesInAnyOrderToTheSameAndNeverUndoesAWithdrawal) {
     RC_ASSERT(all == merged(all, tables[0]));
     for (const std::string& hash : tables[0].withdrawn) RC_ASSERT(!all.grants.contains(hash));
   }));
+}
+
+TEST_F(SpreadingToTwoProductions, KnownBugAWithdrawnTokenStopsWorkingBeyondABreak) {
+  start_router(id_of("oslo/r2"), kAnna);
+  world.run_for(3s);
+  world.impair({.lasts = 1min, .site = id_of("oslo")});
+  edit_file("london/desk", kAnnaWithdrawn);
+  world.run_for(10s);
+  const auto works_at = [&](std::string_view name) { return admits(name) && is_confirmed(name); };
+  ASSERT_FALSE(works_at("madrid/desk"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(works_at("oslo/desk")), "oslo");
 }
 
 }  // namespace

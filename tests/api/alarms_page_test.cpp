@@ -15,12 +15,14 @@ void collect(const std::filesystem::path& file, const std::regex& form, std::set
 
 TEST(AlarmsPage, SaysWhatToDoAtEachAlarmAndHasNoOther) {
   const std::regex raising(R"re(alarm\(\s*"(\w+)")re");
+  const std::regex choosing(R"re(alarm\([^";]*"\w+"\s*:\s*"(\w+)")re");
   // A camera's input names its alarms before they are raised.
   const std::regex naming(R"re((?:alarms\.emplace_back\(|return |[?:] )"(rtp_\w+)")re");
   std::set<std::string> raised;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(SOURCE_DIR "/src")) {
     if (!entry.is_regular_file()) continue;
     collect(entry, raising, raised);
+    collect(entry, choosing, raised);
     collect(entry, naming, raised);
   }
   std::set<std::string> listed;

@@ -1,5 +1,7 @@
 // A venue's link is squeezed. Each of its twelve cameras takes about 14 Mbit/s of each path, and two are on
 // air.
+#include <gtest/gtest-spi.h>
+
 #include "fabric/fabric.h"
 #include "sim/show/play.h"
 
@@ -151,6 +153,19 @@ TEST(Congestion, OneFullPathIsRestedAndNothingIsShed) {
   }
   fabric.finish();
   expect_all_restored(fabric);
+}
+
+TEST(Congestion, KnownBugCarriedCamerasAreBackSoonAfterALongQueue) {
+  Scene scene = carried(10, R"({ at_s = 0.5, for_s = 5, do = "limit", site = "v1", mbps = 40 })");
+  scene.cameras = 5;
+  Fabric fabric(scene);
+  fabric.run_to(5400ms);
+  ASSERT_GT(fabric.sum("v1", "streams_shed"), 0);
+  fabric.run_to(7s);
+  const double shed_late = fabric.sum("v1", "streams_shed");
+  fabric.run_to(10s);
+  ASSERT_EQ(fabric.sum("v1", "streams_shed"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_late, 0), "shed_late");
 }
 
 TEST(Congestion, CarriedCamerasAreBackSoonAfterALongLoss) {

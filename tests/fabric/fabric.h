@@ -28,6 +28,7 @@ struct Scene {
   std::string fps = "50";
   int gateways = 1;   ///< Of v1.
   std::string video;  ///< More of that table, after a comma.
+  int seed = std::max(1, GTEST_FLAG_GET(random_seed));
 
   std::string text() const {
     return fmt::format(R"(
@@ -54,8 +55,7 @@ class Fabric {
 
   /// --gtest_random_seed plays it on another seed.
   explicit Fabric(const Scene& scene, ShowTime zero = World::kStart + kOpening)
-      : drill_(drill::parse_drill(scene.text(), "scene", {.seed = std::max(1, GTEST_FLAG_GET(random_seed))})),
-        zero_(zero) {
+      : drill_(drill::parse_drill(scene.text(), "scene", {.seed = scene.seed})), zero_(zero) {
     spdlog::set_level(spdlog::level::off);
     world.run_until(zero - kOpening);
     cluster_.emplace(drill_, staging_, world, record_);

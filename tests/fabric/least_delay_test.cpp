@@ -1,4 +1,6 @@
 // Shows whose delay leaves no time for their slower paths.
+#include <gtest/gtest-spi.h>
+
 #include "fabric/fabric.h"
 #include "plan/budget.h"
 #include "venue/venue.h"
@@ -188,12 +190,16 @@ void expect_advice_is_clean_and_nearly_the_least(const std::function<Scene(Scene
   }
 }
 
-/// Plays the scene, and then again at the delay that its routers advise, which it returns.
-double expect_clean_advice_ms(Scene scene) {
+double advice_ms(const Scene& scene) {
   Fabric tried(scene);
   tried.run_to(from_seconds(scene.seconds + 1));
-  scene.delay_ms =
-      std::ceil(1000 * std::ranges::max(tried.values("a/r", "clean_delay_seconds", {{"window", "minute"}})));
+  return std::ceil(1000 *
+                   std::ranges::max(tried.values("a/r", "clean_delay_seconds", {{"window", "minute"}})));
+}
+
+/// Plays the scene, and then again at the delay that its routers advise, which it returns.
+double expect_clean_advice_ms(Scene scene) {
+  scene.delay_ms = advice_ms(scene);
   SCOPED_TRACE(fmt::format("advised {} ms", scene.delay_ms));
   Fabric(scene).finish();
   return scene.delay_ms;
@@ -227,6 +233,19 @@ TEST(LeastDelay, TheAdviceAllowsForPathsThatFailTogether) {
     scene.events = fmt::format(R"({{ at_s = 1, for_s = 0.1, do = "cut", site = "a", paths = [{}] }})", paths);
     EXPECT_LT(expect_clean_advice_ms(scene), most_ms) << paths;
   }
+}
+
+/// It is not on about one seed in five.
+TEST(LeastDelay, KnownBugTheAdviceIsAlwaysCleanWhenThreePathsFailTogether) {
+  std::int64_t repeats = 0;
+  for (int seed = 1; seed <= 80 && repeats == 0; ++seed) {
+    Scene scene = scene_of(kDelaysMs, 200);
+    scene.seed = seed;
+    scene.events = R"({ at_s = 1, for_s = 0.1, do = "cut", site = "a", paths = [1, 2, 3] })";
+    scene.delay_ms = advice_ms(scene);
+    repeats = Fabric(scene).finish(drill::kExpected).repeats;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "repeats");
 }
 
 TEST(LeastDelay, TheAdviceAllowsForAnOutageOfEveryPath) {

@@ -1,4 +1,5 @@
 // What a node refuses: wrong secrets, wrong roles, replays and junk.
+#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include "link/packet.h"
@@ -132,6 +133,32 @@ TEST(Refusals, OnlyATimekeeperGivesTheTimeToAVenue) {
   rig.world.run_for(5s);
   ASSERT_TRUE(rig.node("london/r3").timebase().locked && rig.link("v1", "london/r3").up);
   EXPECT_FALSE(rig.node("v1").timebase().locked);
+}
+
+/// Each packet for the router arrives from elsewhere first. Returns whether a path to the venue then leads
+/// there.
+bool copies_draw_a_path_away(const std::string& text) {
+  Rig rig(text);
+  rig.world.tap = [&](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    if (batch.peer.ip_string() == "10.2.1.1") {
+      rig.world.inject({*Address::parse("203.0.113.66:666"),
+                        batch.peer,
+                        {batch.bytes.begin(), batch.bytes.end()},
+                        batch.packet_bytes});
+    }
+    return true;
+  };
+  rig.start(kRouter);
+  rig.start("v1").active = {id_of(kRouter)};
+  rig.world.run_for(1s);
+  return std::ranges::any_of(rig.link(kRouter, "v1").paths,
+                             [](const PathHealth& path) { return path.address.port == 666; });
+}
+
+TEST(Refusals, KnownBugCopiesDrawNoPathFromANodeThatGivesOnlyItsBind) {
+  ASSERT_FALSE(copies_draw_a_path_away(rig_show()));
+  const std::string behind_nat = replaced(rig_show(), "address = \"10.1.1.1", "bind = \"10.1.1.1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(copies_draw_a_path_away(behind_nat)), "behind_nat");
 }
 
 TEST(Refusals, CopiesThatWinEveryRaceFromTheStartDrawNoPathFromAListedAddress) {

@@ -1,4 +1,6 @@
 // IS-05, and the rules that a connection must keep.
+#include <gtest/gtest-spi.h>
+
 #include "nmos/plant.h"
 #include "show/shows.h"
 
@@ -241,6 +243,19 @@ TEST_F(NmosSender, TakesNothingFromARecordOfAnotherVersion) {
   EXPECT_THROW(restarted.bay.restore(replaced(node_.disk, R"("format": 1)", R"("format": 2)")), Refusal);
   EXPECT_EQ(restarted.bay.record(), PlantNode("h/receiver").bay.record());
   EXPECT_THAT(restarted.disk, IsEmpty());
+}
+
+TEST_F(NmosSender, KnownBugAConnectionOutlastsDamageToItsOwnEntry) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  const auto restored_from = [](const std::string& record) {
+    PlantNode restarted("h/receiver", parse_show(kPlant));
+    refusal_of([&] { restarted.bay.restore(record); });
+    return sent_to(restarted, "world/out1");
+  };
+  ASSERT_EQ(restored_from(node_.disk), "239.1.1.1:5004");
+  std::string damaged = node_.disk;
+  damaged.at(damaged.find("239.1.1.1")) ^= 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_from(damaged), "239.1.1.1:5004"), "damaged");
 }
 
 TEST_F(NmosSender, ADamagedByteCostsOneEntryAtMostAndNeverMovesAStreamElsewhere) {

@@ -1,4 +1,6 @@
 // What a receiver says that viewers get, and what a desk makes of several receivers.
+#include <gtest/gtest-spi.h>
+
 #include "desk/air_watch.h"
 #include "link/rig.h"
 #include "receiver/air_record.h"
@@ -60,6 +62,40 @@ TEST_F(AirOfAReceiver, IncludesWhatBecameOfTheFramesOnTheWayOut) {
   EXPECT_EQ(with("rtp_out_refused", "world/out2", 9), kOnAir);
   EXPECT_EQ(with("rtp_out_setup", kOutput, 0), kAbsent);
   EXPECT_EQ(with("rtp_out_setup", kOutput, 9), kOnAir);  // Only its SDP file is lacking.
+}
+
+TEST_F(AirOfAReceiver, KnownBugTellsOfOneDestinationThatIsSwitchedOff) {
+  hand_on(PlayoutResult::kPicture, 50);
+  const auto with_second = [&](double is_off) {
+    return air({}, {{{"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.1:5004"}}, 1},
+                     {"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.2:5004"}}, is_off}},
+                    {}});
+  };
+  ASSERT_NE(with_second(1), Air{});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(with_second(0), Air{}), "with_second");
+}
+
+TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
+  const ShowPtr show =
+      parse_show(small_show() + R"(sound = [{ format = "L24/48000/2" }, { format = "L24/48000/2" }])");
+  const Output& output = show->outputs.at(id_of(kOutput));
+  const auto with_silent = [&](std::size_t levels) {
+    AirRecord record;
+    MonoTime now;
+    for (FrameNumber frame = 1; frame <= 50; ++frame) {
+      record.note(now += 20ms, {.output = output.id, .how = PlayoutResult::kPicture, .frame = frame});
+      for (std::size_t level = 0; level < output.sound.size(); ++level) {
+        PlayoutOutcome sound{
+            .output = output.sound[level].flow, .how = PlayoutResult::kPicture, .frame = frame};
+        sound.is_silence = level < levels;
+        record.note(now, sound);
+      }
+    }
+    return record.judge(now, *show, output, {}).state;
+  };
+  ASSERT_EQ(with_silent(0), kOnAir);
+  ASSERT_EQ(with_silent(2), kSilent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(with_silent(1), kSilent), "with_silent");
 }
 
 TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {

@@ -1,5 +1,6 @@
 // Real nodes in the simulated world, and a device that merges the twins' RTP packet by packet.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -234,6 +235,23 @@ TEST_P(TwinLegs, OneThatStartsAloneGoesOnAirAndRepeatsWhatItLoses) {
   start_twin(0);
   world.run_for(2s);
   EXPECT_THAT(merge(), testing::AllOf(testing::Ge(4), testing::Le(6)));
+}
+
+/// Raw video is exempt only where the show file names it, and this one does not.
+TEST_P(TwinLegs, KnownBugASurvivorThatRestartsWithOneReplicaGoesOnAir) {
+  const auto is_on_air_after_a_restart = [&] {
+    twin(1).kill();
+    world.run_for(1s);
+    start_twin(1);
+    world.run_for(3s);
+    wires = {};
+    world.run_for(200ms);
+    return !wires[1].empty();
+  };
+  twin(0).kill();
+  ASSERT_TRUE(is_on_air_after_a_restart());
+  world.machine(show->outputs.at(id_of("world/out1")).replicas[0]).kill();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_air_after_a_restart()), "is_on_air");
 }
 
 TEST_P(TwinLegs, TwoThatStartPartedDoNotWaitForEachOther) {

@@ -1,5 +1,6 @@
 #include "router/fallback_watch.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "schedule/sound_levels.h"
@@ -222,6 +223,14 @@ TEST(FallbackWatch, TriesAHollowFallbackAgainOnceAnotherHasBeenOnAir) {
     replica.stand_on("v1/cam3", gives_pictures);
     EXPECT_EQ(replica.goes_on_to(), gives_pictures ? id_of("v1/cam2") : kNotNamed);
   }
+}
+
+TEST(FallbackWatch, KnownBugTriesAgainSoonWhenEveryFallbackWasHollow) {
+  RepeatingReplica replica(100ms);
+  replica.stand_on("v1/cam2", false);
+  ASSERT_EQ(replica.goes_on_to(), id_of("v1/cam3"));
+  replica.stand_on("v1/cam3", false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replica.goes_on_to(), id_of("v1/cam2")), "goes_on_to");
 }
 
 TEST(FallbackWatch, TakesADeadSoundToItsSpareUnderAPictureThatIsOverruled) {

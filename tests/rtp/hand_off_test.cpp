@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "show/input_error.h"
 
@@ -86,6 +87,11 @@ TEST(HandOff, WhatItCannotSendIsRefusedByName) {
   EXPECT_THAT([] { read_hand_off("m=video 6104 RTP/AVP 26\r\na=x-dimensions:2560,144\r\n", {}); },
               ThrowsMessage<InputError>(HasSubstr("over 2040 pixels")));
   EXPECT_THAT([] { read_hand_off("", {}); }, ThrowsMessage<InputError>(HasSubstr("no picture and no sound")));
+}
+
+TEST(HandOff, KnownBugTakesEveryFormatThatAnOutputSends) {
+  ASSERT_NO_THROW(picture("sampling=RGB; depth=8"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(picture("sampling=RGB; depth=10")), "raw RGB of 10 bits");
 }
 
 }  // namespace

@@ -110,6 +110,19 @@ TEST(SoundOut, SilentAm824KeepsItsFraming) {
   }
 }
 
+TEST(PlayoutStamps, KnownBugLeaveNoHoleInTheSoundWhileTheDelayGlides) {
+  const auto step_between_frames = [](Duration growth) {
+    Wire<SoundOutput> sound(Rate{}, kStereo, 48);
+    for (const FrameNumber frame : {1000, 1001}) {
+      sound.stamp_lead = 215ms + (frame - 1000) * growth;
+      sound.play(frame, sound_of(kStereo, {}, frame));
+    }
+    return load<4>(sound.sent.at(20).bytes, 4) - load<4>(sound.sent.at(19).bytes, 4);
+  };
+  ASSERT_EQ(step_between_frames(0ms), 48U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(step_between_frames(1ms), 48U), "step_between_frames");
+}
+
 TEST(PlayoutStamps, MovePictureSoundAndDataAlike) {
   constexpr Duration kLead = 215ms;
   Wire<SoundOutput> sound(Rate{}, kStereo, 48);

@@ -1,6 +1,7 @@
 #include "rtp/numberer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <rapidcheck/gtest.h>
 
 #include "rtp/media_clock.h"
@@ -120,6 +121,32 @@ TEST(Numberer, AShortPauseMisplacesThreeFramesAndAQueueOfTheSameLengthNone) {
     EXPECT_TRUE(count < 15 || frame == kToday + count) << count;
   }
   EXPECT_EQ(misplaced, 3);
+}
+
+TEST(Numberer, KnownBugAShortPauseMisplacesNoFrame) {
+  const auto misplaced_by = [](int pause) {
+    Numberer numberer(kRate, Timing::kArrival, 0s);
+    int misplaced = 0;
+    for (int count = 0; count < 200; ++count) {
+      const FrameNumber truth = kToday + count + (count < 100 ? 0 : pause);
+      misplaced +=
+          numberer.number(1800 * count, {}, kRate.capture(truth)).frame.value_or(truth) != truth ? 1 : 0;
+    }
+    return misplaced;
+  };
+  ASSERT_EQ(misplaced_by(0), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced_by(8), 0), "misplaced_by");
+}
+
+TEST(Numberer, KnownBugAStampThatIsASecondOutAirsAtNoOtherInstant) {
+  const auto frame_with = [](Duration error) {
+    const ShowTime now = kRate.capture(kToday);
+    return Numberer(kRate, Timing::kSt2110, 0s)
+        .number(timestamp_at(now + error), {}, now + 5ms)
+        .frame.value_or(kToday);
+  };
+  ASSERT_EQ(frame_with(-3s), kToday);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_with(-1s), kToday), "frame_with");
 }
 
 TEST(Numberer, ASenderThatIsStarvedOfCpuKeepsItsInstants) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <rapidcheck/gtest.h>
 
 #include "rtp/black.h"
@@ -141,6 +142,17 @@ TEST(Output, WhatAPauseMakesLateIsDroppedAndCounted) {
       EXPECT_EQ(status.alarms.size(), run.whole_frames < 10 ? 1U : 0U);
     }
   }
+}
+
+TEST(Output, KnownBugIsAWideSenderAfterAPauseOfFiveMilliseconds) {
+  ASSERT_LE(Analysed(kXs, paused(MonoTime(45ms), 2ms)).cinst, 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Analysed(kXs, paused(MonoTime(45ms), 5ms)).cinst, 16), "cinst");
+}
+
+TEST(Output, KnownBugSendsAPictureOrARepeatForEachFrameThroughAPause) {
+  ASSERT_EQ(Analysed(kXs, paused(MonoTime(40ms), 2ms)).whole_frames, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Analysed(kXs, paused(MonoTime(40ms), 12ms)).whole_frames, 10),
+                          "whole_frames");
 }
 
 Buffer picture_in(const VideoFormat& format, const Datagrams& datagrams) {

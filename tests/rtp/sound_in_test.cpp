@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <set>
@@ -510,6 +511,24 @@ TEST(FreeSound, AChangeOfRateIsSilencedAtOnceAndTheReturnIsHeard) {
       EXPECT_THAT(gateway.alarms(), IsEmpty());
     }
   }
+}
+
+TEST(FreeSound, KnownBugAChangeOfRateAirsNothingAtTheWrongPitch) {
+  SoundGateway gateway(kStereo, Timing::kArrival);
+  Microphone microphone{.first = 5, .signal = tone};
+  gateway.listen(microphone, 3s);
+  ASSERT_THAT(gateway.alarms(), IsEmpty());
+  const auto count = static_cast<double>(microphone.sample);
+  const Duration lag = from_seconds(count / microphone.rate - count / 44'100);
+  microphone.rate = 44'100;
+  gateway.frames.clear();
+  for (int packet = 0; packet < 1000; ++packet) {
+    const Datagram datagram = microphone.next();
+    gateway.receive(datagram.sent + lag, datagram.bytes);
+  }
+  ASSERT_THAT(gateway.alarms(), testing::Contains(HasSubstr("sends 44100 samples")));
+  // Two frames may still hold samples from before.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gateway.frames.size(), 2U), "frames");
 }
 
 TEST(FreeSound, CodedChannelsAreSilentUnderAnAlarmAndTheOthersGoOn) {

@@ -124,6 +124,15 @@ TEST_F(Divergence, TheOddOneOutGivesNoAnswerWhileTheThirdsWordIsOnItsWay) {
   EXPECT_FALSE(answered_wrong);
 }
 
+TEST_F(Divergence, KnownBugTheOddOneOutAirsNoWrongCutWhileTheThirdsWordIsOnItsWay) {
+  spoil = change_camera;
+  take();
+  is_third_late = true;
+  run(400ms);
+  ASSERT_EQ(camera(0), kChosen);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(aired_wrong), "aired_wrong");
+}
+
 TEST_F(Divergence, TwoThatDifferAirAndAnswerNothingUntilTheThirdSaysWhichIsRight) {
   cut_off[2] = true;
   run(500ms);

@@ -1,5 +1,6 @@
 #include "schedule/hop_budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace framelock::schedule {
@@ -43,6 +44,13 @@ TEST_F(Budget, ARouteThatHasGrownForGoodIsWaitedForAgain) {
   measure({25ms, 25ms, 25ms});
   measure(longer);
   EXPECT_TRUE(budget.is_beyond_limit(1)) << "the old route came back in between";
+}
+
+TEST_F(Budget, KnownBugAHubThatNeedsAVeryLongLeadIsWaitedForInTheEnd) {
+  for (int second = 0; second < 100; ++second) measure({25ms, 70ms, 70ms}, kLead, 1s);
+  ASSERT_FALSE(budget.is_beyond_limit(1));
+  for (int second = 0; second < 100; ++second) measure({25ms, 200ms, 200ms}, kLead, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(budget.is_beyond_limit(1)), "is_beyond_limit");
 }
 
 TEST(HopBudget, AHubThatIsFarTooSlowFromTheStartIsNotWaitedFor) {

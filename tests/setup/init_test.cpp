@@ -1,5 +1,7 @@
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
+#include "access/token_file.h"
 #include "show/setting.h"
 #include "show/shows.h"
 #include "support/command.h"
@@ -17,6 +19,15 @@ TEST(Init, WritesAShowThatPassesTheCheck) {
   EXPECT_THAT(check.output, HasSubstr("held by hub1/r1, hub2/r1 and hub3/r1"));
   EXPECT_THAT(check.output, HasSubstr("17 of the 17 nodes have their bundle"));
   EXPECT_THAT(check.output, testing::Not(HasSubstr("Warning")));
+}
+
+TEST(Init, KnownBugLeavesNoSupervisorsTokenThatNeverExpires) {
+  const Scratch scratch;
+  ASSERT_EQ(run_framelock({"init", scratch / "cup"}).status, 0);
+  const KnownTokens tokens = read_token_file(scratch / "cup/secrets");
+  const Grant& grant = tokens.shared.grants.begin()->second;
+  ASSERT_TRUE(grant.supervisor);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grant.expires), "expires");
 }
 
 TEST(Init, ChangesNothingWhenItRefuses) {

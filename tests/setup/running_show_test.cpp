@@ -1,5 +1,7 @@
 #include "show/running_show.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "show/secrets.h"
 #include "show/shows.h"
 #include "support/scratch.h"
@@ -165,6 +167,15 @@ TEST_F(LastGoodFile, StandsInAfterAnOrderlyStopWhileTheRoutersAreOnAirOnIt) {
   expect_running(first, "MTU cannot change on air");
 }
 
+TEST_F(LastGoodFile, KnownBugStandsInAfterAnOrderlyStopWhileTheRoutersCannotBeReached) {
+  const std::string narrower = first + "[network]\nmtu = 1400\n";
+  ASSERT_FALSE(reload(narrower));
+  running->note_stopped();
+  routers_say = {"they do not say"};
+  restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(running->refusal(), ""), "refusal");
+}
+
 TEST_F(LastGoodFile, GivesWayToAnyFileThatTheRoutersRun) {
   const std::string narrower = first + "[network]\nmtu = 1400\n";
   EXPECT_FALSE(reload(narrower));
@@ -286,6 +297,16 @@ TEST_F(LastGoodFile, ARenamedNodeStaysItselfWhenAnotherGetsItsOldName) {
   ASSERT_TRUE(reload(lyon + replaced(venue_text(3, 1), "name = \"v3\"", "id = \"v3\"\nname = \"v1\"")));
   restart();
   EXPECT_EQ(running->node_name(), "lyon");
+}
+
+TEST_F(LastGoodFile, KnownBugARenamedNodeStaysItselfBesideTheBundleOfTheOneWithItsOldName) {
+  write_missing_bundles(*running->show());
+  const std::string lyon = replaced(first, "name = \"v1\"", "id = \"v1\"\nname = \"lyon\"");
+  ASSERT_TRUE(reload(lyon));
+  ASSERT_TRUE(reload(lyon + replaced(venue_text(3, 1), "name = \"v3\"", "id = \"v3\"\nname = \"v1\"")));
+  write_missing_bundles(*running->show());
+  restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(running->node_name(), "lyon"), "lyon");
 }
 
 TEST_F(LastGoodFile, StandsInForAFileThatLacksTheNodeUntilAPersonStopsIt) {

@@ -1,4 +1,6 @@
 // Changes that would cost a picture, a booking or a breakaway, though they remove nothing by name.
+#include <gtest/gtest-spi.h>
+
 #include "show/reload.h"
 #include "show/shows.h"
 
@@ -65,17 +67,49 @@ TEST(Verdict, ASoundLevelWithNoAddressKeepsItsNumber) {
   EXPECT_EQ(verdict(with(stereo + mono), with(mono + mono)), kAccepted);
 }
 
-TEST(Verdict, APairDoesNotEndOnTheTwinWhoseSecretWouldChange) {
-  const auto with = [](const std::string& twin_of, const std::string& rtp) {
+TEST(Verdict, KnownBugSoundLevelsThatAreSwappedAndEditedAreRefused) {
+  const auto with = [](const std::string& first, const std::string& second) {
+    return small_show() + fmt::format(R"(sound = [{{ format = "{}" }}, {{ format = "{}" }}])", first, second);
+  };
+  const std::string before = with("L24/48000/2", "L24/48000/1");
+  ASSERT_NE(verdict(before, with("L24/48000/1", "L24/48000/2")), kAccepted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict(before, with("L16/48000/1", "L16/48000/2")), kAccepted),
+                          "kAccepted");
+}
+
+/// The hub has two receivers.
+class VerdictOnTwins : public testing::Test {
+ protected:
+  static std::string with(const std::string& twin_of, const std::string& rtp) {
     return replaced(with_output("format = \"jpeg 640x360\", rtp = { to = \"239.2.2.1:5004\", " + rtp + " }"),
                     R"({ address = "10.2.1.100:7000" })",
                     R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.99:7000")" + twin_of + "}]");
-  };
+  }
+
   const std::string pair = with(R"(, twin_of = "receiver")", R"(twin.to = "239.2.2.2:5004")");
   const std::string first_alone = with("", R"(receiver = "london/receiver")");
-  EXPECT_THAT(verdict(pair, with("", R"(receiver = "london/receiver2")")), HasSubstr("need another secret"));
+  const std::string second_alone = with("", R"(receiver = "london/receiver2")");
+};
+
+TEST_F(VerdictOnTwins, APairDoesNotEndOnTheTwinWhoseSecretWouldChange) {
+  EXPECT_THAT(verdict(pair, second_alone), HasSubstr("need another secret"));
   EXPECT_EQ(verdict(pair, first_alone), kAccepted);
   EXPECT_EQ(verdict(first_alone, pair), kAccepted);
+}
+
+TEST_F(VerdictOnTwins, KnownBugAPairCanEndOnItsSecondTwin) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(pair, second_alone), kAccepted), "another secret");
+}
+
+TEST_F(VerdictOnTwins, KnownBugEachHasAKeyOfItsOwnAndSoHasADesk) {
+  const auto share_a_key = [](const std::string& text, std::string_view one, std::string_view other) {
+    const ShowPtr show = parse_show(text);
+    return show->nodes.at(id_of(one)).key() == show->nodes.at(id_of(other)).key();
+  };
+  ASSERT_FALSE(share_a_key(first_alone, "london/receiver", "london/receiver2"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(share_a_key(pair, "london/receiver", "london/receiver2")),
+                          "receiver2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(share_a_key(pair, "london/desk", "london/r1")), "desk");
 }
 
 TEST(Verdict, TheDigestCoversWhatOnlyOneNodeActsOn) {

@@ -1,4 +1,6 @@
 // An answer from the as-run log has every cut, or says that it may not.
+#include <gtest/gtest-spi.h>
+
 #include "as_run_rig.h"
 #include "desk/lineups.h"
 #include "router/as_run_parking.h"
@@ -26,6 +28,13 @@ void expect_whole(Studio& studio, std::size_t cuts, const AsRunQuery& query = {}
 void expect_doubted(Studio& studio, const std::string& production = "home") {
   EXPECT_THAT(fetch(studio, {}).failure, HasSubstr(production));
   EXPECT_THAT(fetch(studio, {}, true).missing, ElementsAre(production));
+}
+
+void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, bool keeps_its_store) {
+  const Lineups seen = keeps_its_store ? *studio.desk(hub).lineups().seen().get() : Lineups{};
+  Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
+  desk.kill();
+  desk.start<Desk>(show).lineups().learn(seen);
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
@@ -96,6 +105,13 @@ TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
   start_two();
   expect_whole(studio, 3, {{.until = last, .operators = {"anna"}}});
   expect_doubted(studio);
+}
+
+TEST_F(SealedLog, KnownBugTwoRoutersVouchForAllOfItAfterAPowerCut) {
+  for (const std::string& router : kRouters) kill(studio, router);
+  start_two();
+  ASSERT_THAT(fetch(studio, annas, true).cuts, SizeIs(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch(studio, annas).failure, ""), "home");
 }
 
 TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
@@ -244,8 +260,8 @@ TEST(AsRunDoubts, ARouterThatWasPausedPastTheSchedulesHistoryMustCopyFirst) {
   expect_doubted(studio);
 }
 
-TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
-  Studio studio;
+/// No router can write its log, and each has as many cuts waiting as it may. Returns those.
+std::vector<AsRun> leave_no_room(Studio& studio) {
   std::vector<AsRun> waiting;
   waiting.reserve(50'000);
   for (int row = 0; row < 50'000; ++row) waiting.push_back(cut_at(studio.world.now() - 1h + row * 20ms));
@@ -259,9 +275,36 @@ TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
     start(studio, router, studio.show);
   }
   studio.world.run_for(5s);
+  return waiting;
+}
+
+TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
+  Studio studio;
+  const std::vector<AsRun> waiting = leave_no_room(studio);
   cut(studio, 1);
   expect_doubted(studio);
   expect_whole(studio, 1, {{.until = waiting[1].time}});
+}
+
+TEST(AsRunDoubts, KnownBugCutsThatAllThreeHadNoRoomForAreMissedAfterAPowerCutToo) {
+  Studio studio;
+  leave_no_room(studio);
+  const AsRunQuery since{{.from = studio.world.now() - 1s, .operators = {"anna"}}};
+  cut(studio, 1);
+  // Until the schedule has forgotten the first.
+  studio.world.run_for(15s);
+  cut(studio, 1);
+  ASSERT_THAT(fetch(studio, since).failure, HasSubstr("home"));
+  // A cold start replaces the stored ticks, from which it could still be logged.
+  for (const std::string& router : kRouters) kill(studio, router);
+  for (const std::string& router : kRouters) start(studio, router, studio.show);
+  studio.world.run_for(15s);
+  cut(studio, 1);
+  restart(studio, kRouters, studio.show);
+  studio.world.run_for(20s);
+  const AsRunResult log = fetch(studio, since);
+  const bool is_true = !log.failure.empty() || log.cuts.size() == 3;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
 }
 
 /// Six routers, of which the last three hold a production that is then removed.
@@ -421,6 +464,30 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   EXPECT_THAT(missing(), IsEmpty());
 }
 
+TEST_F(MovedProduction, KnownBugThatWentBackWhileItsNewRoutersWereOffIsMissed) {
+  const auto start_only = [&](const ShowPtr& show) {
+    for (const Id router : show->sites.at(id_of("a")).routers) kill(studio, show->name_of(router));
+    for (const Id router : show->productions.at(early.id).routers) {
+      studio.cluster.disk(router).contents.schedules.erase(early.id);
+      start(studio, show->name_of(router), show);
+    }
+    for (const std::string hub : {"a", "b"}) restart_desk(studio, hub, show, true);
+    studio.world.run_for(20s);
+  };
+  const AsRunQuery bens{{.productions = {"early"}, .operators = {"ben"}}};
+  start_only(studio.show);
+  studio.submit({.operator_name = "ben",
+                 .sender = "ben",
+                 .production = early.id,
+                 .action = Take{{{id_of("early/out1"), {id_of("v1/cam3")}}}}});
+  studio.world.run_for(3s);
+  ASSERT_THAT(fetch(studio, bens, true).cuts, SizeIs(1));
+  start_only(moved);
+  const AsRunResult log = fetch(studio, bens);
+  const bool is_true = !log.failure.empty() || log.cuts.size() == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
+}
+
 /// The production moves to a/r4 to a/r6, which have never run before.
 class MoveToNewMachines : public testing::Test {
  protected:
@@ -443,14 +510,9 @@ class MoveToNewMachines : public testing::Test {
     return std::make_shared<const Show>(std::move(show));
   }
   /// Only the desk in its own hub has seen it on air.
-  void start_on(const ShowPtr& show) {
+  void start_on(const ShowPtr& show, bool desks_keep_their_stores = true) {
     for (const std::string& router : new_routers) start(studio, router, show);
-    for (const std::string hub : {"a", "b"}) {
-      const Lineups seen = *studio.desk(hub).lineups().seen().get();
-      Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
-      desk.kill();
-      desk.start<Desk>(show).lineups().learn(seen);
-    }
+    for (const std::string hub : {"a", "b"}) restart_desk(studio, hub, show, desks_keep_their_stores);
     studio.world.run_for(20s);
   }
 
@@ -487,6 +549,12 @@ TEST_F(MoveToNewMachines, TheLogIsMissedIfTheOldRoutersHaveLeftTheShowFile) {
   expect_doubted(studio);
   EXPECT_EQ(metric(studio, "a/r4", "as_run_copying"), 0) << "there is nobody to wait for";
   expect_whole(studio, 0, {{.from = day_of(studio.world.now()) + kDay}});
+}
+
+TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewToo) {
+  start_on(moved(true), false);
+  ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
 }
 
 TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {

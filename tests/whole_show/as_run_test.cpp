@@ -224,7 +224,7 @@ TEST(AsRunLog, APowerCutThatUndoesACutIsLoggedWithWhatAirsAfterIt) {
 }
 
 /// A known fault, which journal/bug-aired-cut-on-hung-disks.md explains.
-TEST(AsRunLog, ExpectedToFail_ACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
+TEST(AsRunLog, KnownBugACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
   Studio studio;
   for (const std::string& router : kRouters)
     disk_of(studio, router).holds_up_schedules = disk_of(studio, router).holds_up_log = true;

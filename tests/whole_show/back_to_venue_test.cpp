@@ -1,4 +1,5 @@
 // Returns and tally, at a venue whose machines have no address of their own.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "desk/desk.h"
@@ -156,6 +157,14 @@ TEST_F(BackToTheVenue, AReturnIsSoonBackWhenANatMovesEveryPath) {
   EXPECT_THAT(monitors.at("london/receiver").repeats, IsEmpty());
 }
 
+TEST_F(BackToTheVenue, KnownBugAReturnRidesOutANatThatMovesEveryPath) {
+  ASSERT_THAT(at_venue().repeats, IsEmpty());
+  for (Path path = 1; path <= show->paths; ++path)
+    machine("v1/receiver").rebind(path, Address{{10, 9, 9, path}, 40'000});
+  world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(at_venue().repeats, IsEmpty()), "repeats");
+}
+
 /// The copy of a keepalive that was lost would be the first to arrive.
 class BackOverCleanPaths : public BackToTheVenue {
  protected:
@@ -309,6 +318,13 @@ TEST_F(TwinsOfTwoProductions, LightGreenLampsWhileOneIsDown) {
   EXPECT_EQ(lamps_after(1500ms), "R---");
   press(Preview{to("v1/cam3")});
   EXPECT_EQ(lamps_after(200ms), "R-G-");
+}
+
+TEST_F(TwinsOfTwoProductions, KnownBugLightGreenLampsWhileOneIsDownAndSoIsATwin) {
+  for (const char* node : {"madrid/r1", "madrid/r2", "madrid/r3", "v1/g2"}) machine(node).kill();
+  ASSERT_EQ(lamps_after(5s), "R---");
+  press(Preview{to("v1/cam3")});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lamps_after(2s), "R-G-"), "R---");
 }
 
 TEST_F(TwinsOfTwoProductions, LeaveTheLampsToTheOneThatHearsBoth) {

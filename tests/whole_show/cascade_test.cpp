@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include "media/essence.h"
+#include "receiver/receiver.h"
 #include "sim/show/play.h"
 #include "studio.h"
 
@@ -70,6 +74,39 @@ TEST(Cascade, HasNoClickWhenItsReceiversHeardDifferently) {
     event = [{ at_s = 0.5, for_s = 0.5, do = "cut", node = "a/receiver", inbound = true, excuses = ["a/receiver"] }])"));
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
   EXPECT_GT(outcome.verdict.excused_silences, 0);
+}
+
+/// Keeps each output's sound as it is handed on.
+struct SoundTape final : Outlet {
+  void hand_on(const Playout& playout) override {
+    if (playout.essence != Essence::kSound || playout.layers.empty()) return;
+    Buffer grain;
+    playout.layers.front()->copy_to(grain);
+    const Bytes sound = read_sound(grain).value().samples;
+    samples[{playout.output, playout.frame}].assign(sound.begin(), sound.end());
+  }
+  PerLayer count_packets(const Show& /*show*/, const Output& /*output*/,
+                         std::span<const GrainPtr> /*layers*/) const override {
+    return {1};
+  }
+
+  std::map<std::pair<Id, FrameNumber>, Buffer> samples;
+};
+
+TEST(Cascade, KnownBugFadesACutUpstreamAsItIsFadedThere) {
+  SoundTape tape;
+  Studio studio("", kNational, 0.1, 2);
+  Machine& receiver = studio.cluster.machine(id_of("a/receiver"));
+  receiver.kill();
+  receiver.start<Receiver>(studio.show).connect(tape);
+  studio.world.run_for(3s);
+  const FrameNumber cut = studio.press(Take{to(3)}).frame;
+  studio.world.run_for(1s);
+  const auto is_alike = [&](FrameNumber frame) {
+    return tape.samples.at({kOutput, frame}) == tape.samples.at({kNationalOutput, frame});
+  };
+  ASSERT_TRUE(is_alike(cut - 1) && is_alike(cut + 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_alike(cut)), "is_alike");
 }
 
 TEST(VenueInAHub, ReachesItThroughTheLossOfAnyRouter) {

@@ -1,4 +1,6 @@
 // Cuts to cameras that nobody has asked for, which land on a backlog.
+#include <gtest/gtest-spi.h>
+
 #include "show/setting.h"
 #include "sim/show/play.h"
 #include "studio.h"
@@ -14,6 +16,7 @@ struct ColdShow {
   std::string productions = R"({ name = "home", outputs = 4, delay_ms = 600 })";
   std::string events;
   int max_cut_ms = 200;
+  std::uint64_t seed = 1;
 
   Outcome played() const {
     spdlog::set_level(spdlog::level::off);
@@ -27,7 +30,8 @@ struct ColdShow {
         operators = {{ count = 4, per_minute = 360, remote_share = 0 }}
         event = [{}]
         expect = {{ max_cut_ms = {} }})",
-                                               video, venue, hubs, productions, events, max_cut_ms)));
+                                               video, venue, hubs, productions, events, max_cut_ms),
+                                   "drill", {.seed = seed}));
   }
 };
 
@@ -74,6 +78,20 @@ TEST(ColdCuts, MostlyGainWithRoutersInThreeHubs) {
           .played();
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
   EXPECT_LT(outcome.verdict.cut.p50, 450ms);
+}
+
+/// About every other seed has such a take.
+TEST(ColdCuts, KnownBugAllGainWithRoutersInThreeHubs) {
+  ColdShow show{.hubs = R"({ name = "a" }, { name = "b" }, { name = "c" })",
+                .productions = R"({ name = "home", outputs = 4, delay_ms = 900, survive = "hub" })",
+                .max_cut_ms = 1100};
+  Duration slowest{};
+  for (; show.seed <= 30 && slowest < 700ms; ++show.seed) {
+    const drill::Spread cuts = show.played().verdict.cut;
+    ASSERT_LT(cuts.p50, 450ms);
+    slowest = cuts.max;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 700ms), "slowest");
 }
 
 /// The request takes 30 ms to the other replica's hub, and 30 from there, even if its best path is lost.

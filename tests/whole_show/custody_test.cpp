@@ -1,4 +1,6 @@
 // What becomes of a production's schedule when the show file changes under it.
+#include <gtest/gtest-spi.h>
+
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
@@ -138,6 +140,18 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
   EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
 }
 
+TEST_F(Custody, KnownBugANewNameWithNoLockOrBookingKeepsItsCamera) {
+  studio.press(Lock{.output = kOutput, .locked = false});
+  const auto stored_camera = [&](const std::string& name) {
+    const auto ledger = schedule::Ledger::restore(studio.cluster.disk(kHomesRouters[0]).load(id_of(name)));
+    return ledger.value().state.outputs.at(id_of(name + "/out1")).cuts.rbegin()->second.cameras;
+  };
+  restart_routers(studio.show);
+  ASSERT_EQ(stored_camera("home"), to(2).at(kOutput));
+  restart_routers(renamed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_camera("final"), to(2).at(kOutput)), "stored_camera");
+}
+
 /// The output has two unlike sound levels, and the first is broken away.
 class Breakaway : public Custody {
  protected:
@@ -189,6 +203,14 @@ TEST_F(Breakaway, OutlastsALevelThatIsEditedOrAddedAndOneRoutersSlip) {
   restart_routers(with_levels({follows, follows, follows}));
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow, kFollow}));
+}
+
+TEST_F(Breakaway, KnownBugStaysOffTheOtherLevelWhenRoutersRestartInTurn) {
+  const Sources on_the_first_level{camera, sound, kFollow};
+  ASSERT_EQ(on_air(), on_the_first_level);
+  for (const Id router : kHomesRouters) restart_routers(with_levels({stands, follows}), std::array{router});
+  const bool is_noticed = !doubt().empty() || on_air() != on_the_first_level;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_noticed), "is_noticed");
 }
 
 /// The whole show is down twice, and every host's clock is ahead for the run in between.
@@ -310,6 +332,39 @@ TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   stop_all();
   start(home, 1, 6);
   EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, KnownBugAreMissedByThreeNewMachinesWhileTheyAreOff) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(4)), "knows_of_a_move");
+}
+
+TEST_F(EarlierRouters, KnownBugWakeNoOldScheduleWhileThoseThatCameAfterThemAreOff) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(1)), "knows_of_a_move");
+}
+
+TEST_F(EarlierRouters, KnownBugThatLackTheNewFileAcknowledgeNoTake) {
+  const auto take = [&] {
+    std::optional<Result> result;
+    Desk& desk = *cluster.desk(id_of("a/desk"));
+    desk.post([&](MonoTime now) {
+      desk.submit(now,
+                  {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(1)}},
+                  [&](const Answer& answer) { result = answer.result; });
+    });
+    world.run_until([&] { return result.has_value(); }, 1min);
+    return result.value();
+  };
+  move_as_if_new();
+  start(moved, 4, 6);
+  ASSERT_NE(take(), Result::kAck);
+  start(home, 1, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take(), Result::kAck), "take()");
 }
 
 TEST_F(EarlierRouters, HoldUpNoRestartOfTheRoutersThatCameAfterThem) {

@@ -1,4 +1,6 @@
 // Commands that are in flight together: their order, their names, and what a flood of them costs.
+#include <gtest/gtest-spi.h>
+
 #include "studio.h"
 
 namespace framelock::sim {
@@ -362,6 +364,12 @@ TEST_F(BehindAColdTake, ThatIsExactALiveTakeDoesNotWait) {
   send(Preview{to(2)});
   studio.world.run_for(1s);
   EXPECT_LT(time_for({exact(3, alone + 160ms), Take{to(2)}}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, KnownBugThatIsExactALockDoesNotWait) {
+  ASSERT_LT(time_for({exact(1, alone + 160ms), Lock{kOutput}}), alone + 30ms);
+  const Duration behind_a_cold_one = time_for({exact(3, alone + 160ms), Lock{kOutput, false}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(behind_a_cold_one, alone + 30ms), "behind_a_cold_one");
 }
 
 TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {

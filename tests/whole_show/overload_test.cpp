@@ -1,4 +1,6 @@
 // A port or a thread that gets nearly as much as it can take, or more.
+#include <gtest/gtest-spi.h>
+
 #include "show/setting.h"
 #include "sim/show/play.h"
 #include "studio.h"
@@ -96,7 +98,8 @@ std::string limit(std::string_view node, int mbps, std::string_view way = "inbou
   return fmt::format(R"(do = "limit", node = "{}", {} = true, mbps = {})", node, way, mbps);
 }
 
-void expect_to_cost_at_most(int repeats, const Overload& overload) {
+/// Returns what it did cost.
+std::int64_t expect_to_cost_at_most(int repeats, const Overload& overload) {
   spdlog::set_level(spdlog::level::off);
   std::string events;
   for (const std::string& event : overload.events) events += "{ at_s = 0.5, for_s = 2, " + event + " },";
@@ -114,6 +117,13 @@ void expect_to_cost_at_most(int repeats, const Overload& overload) {
                                      overload.fps, overload.hubs, repeats, overload.production, events)));
   EXPECT_TRUE(outcome.passed()) << outcome.to_string();
   EXPECT_LT(outcome.dark_after_events, 200ms);
+  return outcome.verdict.repeats;
+}
+
+TEST(KnownBug, ATenthTooMuchCostsOnlyATenthOfTheFrames) {
+  const auto repeats =
+      expect_to_cost_at_most(400, {.production = "slack_ms = 0", .events = {limit("a/receiver", 120)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(repeats, 40), "repeats");
 }
 
 class TenthTooMuchInAnyLayout : public testing::TestWithParam<Overload> {};

@@ -1,4 +1,6 @@
 // The two ways to have frames at the receiver early: deciding cuts sooner, and leases.
+#include <gtest/gtest-spi.h>
+
 #include "show/setting.h"
 #include "sim/show/play.h"
 #include "studio.h"
@@ -120,6 +122,31 @@ TEST(Leases, AReceiverThatCannotAnswerPlaysOutItsLeaseBeforeTheCut) {
   const auto is_slow = [](const Alarm& alarm) { return alarm.kind == "cuts_slow"; };
   Machine& router = studio.world.machine(id_of("a/r1"));
   EXPECT_TRUE(std::ranges::any_of(router.node()->status(router.now()).alarms, is_slow));
+}
+
+TEST(Leases, KnownBugRideOutAStopOfTheRoutersJustAfterACut) {
+  const auto repeats_after = [](Duration wait) {
+    WarmStudio studio;
+    const auto& routers = studio.show->productions.at(kHome).routers;
+    const FrameNumber first = studio.leaving_in(0ms);
+    studio.desk().post([&](MonoTime now) {
+      studio.desk().submit(
+          now, {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(2)}},
+          [](const Answer& /*answer*/) {});
+    });
+    studio.world.run_for(wait);
+    for (const Id router : routers) studio.world.machine(router).pause();
+    studio.world.run_for(60ms);
+    for (const Id router : routers) studio.world.machine(router).resume();
+    int repeats = 0;
+    for (FrameNumber frame = first; frame < first + 50; ++frame)
+      repeats += studio.shown(frame) == "nothing" ? 1 : 0;
+    return repeats;
+  };
+  ASSERT_EQ(repeats_after(500ms), 0);
+  int repeats = 0;
+  for (Duration wait = 5ms; wait <= 45ms; wait += 5ms) repeats += repeats_after(wait);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "repeats");
 }
 
 /// Its routers get their turns only now and then.

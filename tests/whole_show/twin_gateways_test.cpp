@@ -285,6 +285,19 @@ TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
   }
 }
 
+TEST(TwinGateways, KnownBugATakeoverCostsNoFrameThoughTheyGetDifferentStreams) {
+  const auto repeats_with = [](std::uint32_t ssrc_offset) {
+    FreeCameraShow show(fault("kill", "v1/g1", 6, 100));
+    show.ports[1].ssrc_offset = ssrc_offset;
+    show.world.run_for(5s);
+    show.judge_from_now();
+    show.world.run_for(3s);
+    return show.seen().repeats;
+  };
+  ASSERT_EQ(repeats_with(0), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats_with(1), 0), "repeats_with");
+}
+
 TEST(TwinGateways, OneThatHearsLateNeverMovesTheTiming) {
   for (const int twin : {0, 1}) {
     for (const Duration late : {15ms, 50ms, 150ms, 280ms, 700ms}) {

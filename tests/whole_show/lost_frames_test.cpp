@@ -1,0 +1,62 @@
+// Known bugs in which one fault costs frames. Each scene is clean with either half of its trouble alone.
+#include <gtest/gtest-spi.h>
+
+#include "sim/show/play.h"
+#include "studio.h"
+
+namespace framelock::sim {
+namespace {
+
+/// One venue and one hub, with an output for each camera.
+struct Troubled {
+  int outputs = 4;
+  int mbps = 10;
+  int takes_a_minute = 0;
+  std::string standing;  ///< The keys of an event that lasts throughout.
+  std::string fault;     ///< Those of one that befalls the first router for a second.
+
+  std::int64_t repeats(bool has_standing, bool has_fault) const {
+    spdlog::set_level(spdlog::level::off);
+    std::string events = has_standing ? "{ at_s = 0, " + standing + " }," : "";
+    if (has_fault) events += R"({ at_s = 1.5, for_s = 1, node = "a/r1", )" + fault + " }";
+    return play(drill::parse_drill(fmt::format(R"(
+        duration_s = 3
+        video = {{ mbps = {1} }}
+        venue = [{{ name = "v1", cameras = {0} }}]
+        hub = [{{ name = "a", workers = 1 }}]
+        network = {{ delay_ms = [25, 50] }}
+        operators = {{ count = 6, per_minute = {2} }}
+        production = [{{ name = "home", outputs = {0} }}]
+        event = [{3}])",
+                                               outputs, mbps, takes_a_minute, events)))
+        .verdict.repeats;
+  }
+};
+
+void expect_to_lose_frames_only_to_both(const Troubled& scene) {
+  ASSERT_EQ(scene.repeats(true, false), 0);
+  ASSERT_EQ(scene.repeats(false, true), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scene.repeats(true, true), 0), "repeats");
+}
+
+TEST(KnownBug, ALossyRouterCostsNoFrameAtAPortWithRoomForUnderTwoCopies) {
+  expect_to_lose_frames_only_to_both(
+      {.standing = R"(do = "limit", node = "a/receiver", inbound = true, mbps = 55, queue_ms = 20)",
+       .fault = R"(do = "loss", loss = 0.3)"});
+}
+
+TEST(KnownBug, ASlowRouterCostsNoFrameWhereEveryRoutersPortHasJitter) {
+  expect_to_lose_frames_only_to_both({.outputs = 8,
+                                      .mbps = 30,
+                                      .takes_a_minute = 2400,
+                                      .standing = R"(do = "jitter", node = "a", extra_ms = 1)",
+                                      .fault = R"(do = "delay", extra_ms = 40)"});
+}
+
+TEST(KnownBug, ARoutersDeathCostsNoFrameWhereNoCoreIsSpare) {
+  expect_to_lose_frames_only_to_both(
+      {.standing = R"(do = "slow_threads", node = "a", extra_us = 145)", .fault = R"(do = "kill")"});
+}
+
+}  // namespace
+}  // namespace framelock::sim
