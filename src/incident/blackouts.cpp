@@ -8,6 +8,8 @@ namespace framelock {
 namespace {
 
 constexpr Duration kHalfAPulse = 500ms;
+/// However quickly routers come back, those that died within one pulse of each other were out together.
+constexpr Duration kLeastOutage = 2 * kHalfAPulse;
 
 bool shares_a_production(const Fact& one, const Fact& other) {
   return one.subject != other.subject && std::ranges::any_of(one.context.teams, [&](const Team& team) {
@@ -21,6 +23,7 @@ Fact from_last_word(Fact outage, const Facts& facts) {
     if (fact->id.node == outage.id.node && fact->id.run != outage.id.run && fact->end < outage.end)
       outage.start = std::max(outage.start, fact->end);
   }
+  outage.end = std::max(outage.end, outage.start + kLeastOutage);
   return outage;
 }
 
@@ -60,6 +63,23 @@ Facts shared_outages(const Facts& facts) {
     shared.push_back(std::make_shared<const Fact>(std::move(part)));
   }
   return shared;
+}
+
+Facts with_those_still_down(Facts facts, const Facts& outages) {
+  for (FactPtr& fact : facts) {
+    if (fact->kind != "peer_down" || first_part(fact->subject) != first_part(fact->witness) ||
+        fact->context.role == Role::kRouter)
+      continue;
+    const auto outage = std::ranges::find_if(outages, [&](const FactPtr& each) {
+      return each->id.node == fact->id.node && each->id.run == fact->id.run && each->start < fact->start &&
+             fact->start <= each->end + kLeastOutage;
+    });
+    if (outage == outages.end()) continue;
+    Fact longer = *fact;
+    longer.start = (*outage)->start;
+    fact = std::make_shared<const Fact>(std::move(longer));
+  }
+  return facts;
 }
 
 }  // namespace framelock

@@ -126,7 +126,8 @@ Context context_of(const Show& show, const NodeConfig& witness, const Fact& fact
       context.productions.push_back(production.name);
   }
   if (trouble == Trouble::kNode && node != nullptr) describe_node(show, witness, *node, context);
-  if (fact.kind == "leg_silent") context.teams = {team_of(show, witness.with_twin())};
+  if (fact.kind == "leg_silent" || fact.kind == kOutputStarting)
+    context.teams = {team_of(show, witness.with_twin())};
   if (trouble == Trouble::kPath) context.fellows = fact.about == "0" ? 1 : show.paths;
   if (tier_of(trouble) > 0) add_suspects(show, fact, own, context.suspects);
   return context;

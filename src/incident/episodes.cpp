@@ -4,6 +4,7 @@
 #include <set>
 
 #include "incident/blackouts.h"
+#include "link/path_watch.h"
 
 namespace framelock {
 namespace {
@@ -16,10 +17,6 @@ constexpr Duration kLastWord = 2 * kFactRefresh;
 constexpr Duration kLook = 1s;
 /// Two shorter stalls between two looks may not have met.
 constexpr Duration kLeastSharedStall = kLook / 2;
-
-ShowTime end_of(const Fact& fact, ShowTime now) {
-  return stands_at(fact, now) ? std::max(now, fact.end) : fact.end;
-}
 
 /// How many nodes say that one does not answer.
 class Accusers {
@@ -204,6 +201,35 @@ Facts settle_twins(Facts facts) {
   return facts;
 }
 
+/// An idle link is probed so seldom that it finds a path's return late, and dates its next loss early. That
+/// must not join two cuts between which a busier link saw the path work.
+void trim_to_pauses(Facts& of_one_path) {
+  constexpr Duration kDoubt = kSlowestPace + kLook;
+  std::set<ShowTime> returns;
+  std::set<ShowTime> losses;
+  std::map<std::tuple<Id, std::uint64_t, std::string>, ShowTime> last_ends;
+  for (const FactPtr& fact : of_one_path) {
+    if (fact->kind != "path_down") continue;
+    const auto [last, is_first] = last_ends.try_emplace({fact->id.node, fact->id.run, fact->subject});
+    const ShowTime end = std::exchange(last->second, fact->end);
+    if (is_first || fact->start <= end + kLeastPause) continue;
+    returns.insert(end);
+    losses.insert(fact->start);
+  }
+  for (FactPtr& fact : of_one_path) {
+    if (fact->kind != "path_down") continue;
+    auto [start, end] = std::pair(fact->start, fact->end);
+    const auto back = returns.upper_bound(std::max(start, end - kDoubt));
+    if (!fact->stands && back != returns.end()) end = std::min(end, *back);
+    const auto lost = losses.lower_bound(std::min(end, start + kDoubt));
+    if (lost != losses.begin()) start = std::max(start, *std::prev(lost));
+    if (start == fact->start && end == fact->end) continue;
+    Fact trimmed = *fact;
+    std::tie(trimmed.start, trimmed.end) = std::pair(start, end);
+    fact = std::make_shared<const Fact>(std::move(trimmed));
+  }
+}
+
 /// A stall is dated as if it had ended at the look that found it, but may have begun just after the one
 /// before.
 ShowTime earliest_start(const Fact& stall) {
@@ -235,14 +261,19 @@ bool may_overcount(const Fact& fact) {
 }
 
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
-  const Facts facts = settle_twins(settle_restarts(reported));
+  const Facts outages = shared_outages(reported);
+  const Facts facts = with_those_still_down(settle_twins(settle_restarts(reported)), outages);
   const Jury jury(facts, now);
   std::map<std::tuple<Trouble, std::vector<std::string>, std::string, std::string>, Facts> alike;
   for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);
-  for (const FactPtr& fact : shared_outages(reported))
-    alike[Episode{Trouble::kNode, {fact->subject}}.key()].push_back(fact);
+  for (const FactPtr& fact : outages) alike[Episode{Trouble::kNode, {fact->subject}}.key()].push_back(fact);
   for (auto& [key, own] : alike) {
-    std::ranges::sort(own, {}, [](const FactPtr& fact) { return std::pair(fact->start, fact->id); });
+    const auto by_start = [](const FactPtr& fact) { return std::pair(fact->start, fact->id); };
+    std::ranges::sort(own, {}, by_start);
+    if (std::get<0>(key) == Trouble::kPath) {
+      trim_to_pauses(own);
+      std::ranges::sort(own, {}, by_start);
+    }
     for (const FactPtr& fact : own) {
       const Duration pause = fact->kind == kNodeWasDown ? kLastWord : kLeastPause;
       if (fact == own.front() || fact->start > all_.back().end + pause)

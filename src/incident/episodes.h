@@ -28,6 +28,7 @@ struct Episode {
   bool stands = false;
   Facts facts;
 
+  bool is_a_start() const { return detail == kOutputStarting; }
   auto key() const { return std::tie(trouble, things, detail, held_up); }
   /// Soon after its start, when all that began with it has been noticed.
   ShowTime under_way() const { return start + std::min(kAtOnce, (end - start) / 2); }

@@ -64,6 +64,9 @@ inline constexpr const char* kNodeStarted = "node_started";
 inline constexpr const char* kNodeCrashed = "node_crashed";
 /// What a router says of itself after a crash (incident/blackouts.h).
 inline constexpr const char* kNodeWasDown = "node_was_down";
+/// From a receiver's start until an output has a picture, or its repeats are counted. It is no trouble by
+/// itself, since every show starts so, but it adds to the cost of the outage before it.
+inline constexpr const char* kOutputStarting = "output_starting";
 
 inline constexpr std::chrono::days kFactLife{30};
 /// A witness repeats a standing fact this often. One that it has stopped repeating is over, or it is dead.
@@ -71,6 +74,10 @@ inline constexpr Duration kFactRefresh = 5s;
 
 inline bool stands_at(const Fact& fact, ShowTime now) {
   return fact.stands && now - fact.end < 3 * kFactRefresh;
+}
+
+inline ShowTime end_of(const Fact& fact, ShowTime now) {
+  return stands_at(fact, now) ? std::max(now, fact.end) : fact.end;
 }
 
 /// The site of a node or source, or the production of an output.

@@ -123,9 +123,39 @@ bool was_watched(const Incident& incident, const std::string& output, ShowTime t
   });
 }
 
-/// A dead receiver counts nothing, and nor does one that died with its routers.
-void estimate_costs(const Episodes& episodes, const Episode& outage, const IncidentQuery& query,
-                    Incident& incident) {
+struct Span {
+  ShowTime start;
+  ShowTime end;
+};
+
+/// When an output had nobody to make it or to send it.
+struct Stoppage {
+  std::vector<Span> spans;
+  double frames_per_second = 0;
+  bool was_watched = false;
+
+  std::int64_t frames_in(Duration time) const {
+    return static_cast<std::int64_t>(to_seconds(time) * frames_per_second);
+  }
+  /// How much of that time any span covers.
+  Duration within(Span time) const {
+    std::vector<Span> sorted = spans;
+    std::ranges::sort(sorted, {}, &Span::start);
+    Duration sum{};
+    for (const Span& span : sorted) {
+      const auto [start, end] = std::pair(std::max(span.start, time.start), std::min(span.end, time.end));
+      if (end <= start) continue;
+      sum += end - start;
+      time.start = end;
+    }
+    return sum;
+  }
+};
+
+using Stoppages = std::map<std::string, Stoppage>;  ///< By output.
+
+void add_stoppages(const Episodes& episodes, const Episode& outage, const Incident& incident,
+                   Stoppages& stoppages) {
   const ShowTime time = outage.under_way();
   for (const FactPtr& fact : outage.facts) {
     for (const Team& team : fact->context.teams) {
@@ -139,23 +169,103 @@ void estimate_costs(const Episodes& episodes, const Episode& outage, const Incid
       const ShowTime answered = std::min(lost[missing - 1]->end, outage.end);
       const auto back_at = [&](const Episode* each) { return episodes.back_at(team, *each); };
       std::ranges::sort(lost, {}, back_at);
-      const Duration stopped =
-          std::min(back_at(lost[missing - 1]), incident.end.value_or(episodes.now())) - stop;
-      const auto frames_in = [&](Duration span) {
-        return static_cast<std::int64_t>(to_seconds(span) * fact->context.frames_per_second);
-      };
+      const ShowTime back = std::min(back_at(lost[missing - 1]), incident.end.value_or(episodes.now()));
       for (const std::string& output : team.outputs) {
-        if (query.productions && !query.productions->contains(first_part(output))) continue;
-        Cost& cost = incident.costs[output];
-        if (cost.frames == 0 || cost.frames < frames_in(stopped - kEstimateError)) {
-          std::tie(cost.frames, cost.is_estimate) = std::pair(frames_in(stopped), true);
-          // Then it was perhaps only cut off, and the smaller count is right.
-          cost.may_be_less = was_watched(incident, output, answered - kEstimateError);
-        }
-        incident.severity = Severity::kOnAir;
+        Stoppage& stoppage = stoppages[output];
+        stoppage.spans.push_back({stop, back});
+        stoppage.frames_per_second = fact->context.frames_per_second;
+        stoppage.was_watched =
+            stoppage.was_watched || was_watched(incident, output, answered - kEstimateError);
       }
     }
   }
+}
+
+/// When an output's receivers had started and had no picture. A pair of twins has one once either has.
+std::vector<Span> starts_of(const std::string& output, const Facts& facts, ShowTime now) {
+  Facts starts;
+  std::map<std::string, ShowTime> ends;  // By receiver.
+  for (const FactPtr& fact : facts) {
+    if (fact->kind != kOutputStarting || fact->subject != output) continue;
+    starts.push_back(fact);
+    ends[fact->witness] = std::max(ends[fact->witness], end_of(*fact, now));
+  }
+  std::vector<Span> spans;
+  for (const FactPtr& fact : starts) {
+    Span& span = spans.emplace_back(Span{fact->start, end_of(*fact, now)});
+    for (const Team& team : fact->context.teams) {
+      for (const std::string& twin : team.members) {
+        if (const ShowTime* end = lookup(ends, twin)) span.end = std::min(span.end, *end);
+      }
+    }
+  }
+  return spans;
+}
+
+/// The most frames that one of an output's receivers counted outside its stoppage.
+std::int64_t counted_besides(const Stoppage& stoppage, const std::string& output, const Facts& facts) {
+  std::int64_t most = 0;
+  std::map<Id, std::int64_t> by_receiver;
+  for (const FactPtr& fact : facts) {
+    if (fact->subject != output || fact->frames == 0) continue;
+    const std::int64_t besides = fact->frames - stoppage.frames_in(stoppage.within({fact->start, fact->end}));
+    most = std::max(most, by_receiver[fact->id.node] += std::max<std::int64_t>(besides, 0));
+  }
+  return most;
+}
+
+/// A dead receiver counts nothing, and nor does one that died with its routers.
+void estimate_costs(const Episodes& episodes, const Story& story, const IncidentQuery& query,
+                    Incident& incident) {
+  Stoppages stoppages;
+  for (const Episode* cause : story.causes) {
+    if (cause->trouble == Trouble::kNode) add_stoppages(episodes, *cause, incident, stoppages);
+  }
+  for (auto& [output, stoppage] : stoppages) {
+    if (query.productions && !query.productions->contains(first_part(output))) continue;
+    // A receiver that has restarted was not merely cut off, and its count has a hole that ends only now.
+    const std::vector<Span> starts = starts_of(output, incident.facts, episodes.now());
+    const ShowTime back = std::ranges::max(stoppage.spans, {}, &Span::end).end;
+    for (const Span& span : starts) stoppage.spans.push_back({std::min(span.start, back), span.end});
+    const Duration stopped = stoppage.within({ShowTime::min(), ShowTime::max()});
+    Cost& cost = incident.costs[output];
+    if (!starts.empty()) {
+      cost.frames = std::max(cost.frames,
+                             stoppage.frames_in(stopped) + counted_besides(stoppage, output, incident.facts));
+      std::tie(cost.is_estimate, cost.may_be_less) = std::pair(true, false);
+    } else if (cost.frames == 0 || cost.frames < stoppage.frames_in(stopped - kEstimateError)) {
+      std::tie(cost.frames, cost.is_estimate) = std::pair(stoppage.frames_in(stopped), true);
+      // Then it was perhaps only cut off, and the smaller count is right.
+      cost.may_be_less = stoppage.was_watched;
+    }
+    incident.severity = Severity::kOnAir;
+  }
+}
+
+/// Nobody missed a receiver that crashed, so nobody knows for how long it was down, or whether it was on air.
+bool hides_an_outage(const Incident& incident) {
+  return std::ranges::any_of(incident.facts, [&](const FactPtr& start) {
+    return start->kind == kOutputStarting && !incident.costs.contains(start->subject) &&
+           std::ranges::all_of(start->context.teams, [&](const Team& twins) {
+             return std::ranges::all_of(twins.members, [&](const std::string& twin) {
+               return std::ranges::any_of(incident.facts, [&](const FactPtr& fact) {
+                 return fact->kind == kNodeCrashed && fact->subject == twin;
+               });
+             });
+           });
+  });
+}
+
+/// A receiver that is starting does not say whose picture it lacks.
+bool may_delay_a_start(const Episodes& episodes, const Episode& outage) {
+  const Context& context = outage.facts.front()->context;
+  if (outage.trouble != Trouble::kNode || context.role != Role::kVenue ||
+      !episodes.stops_a_team(outage, outage.under_way()))
+    return false;
+  return std::ranges::any_of(episodes.all(), [&](const Episode& each) {
+    return each.start < outage.end && outage.start < each.end && each.is_a_start() &&
+           std::ranges::count(context.productions, first_part(each.things.front())) > 0;
+  });
 }
 
 Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery& query) {
@@ -171,9 +281,11 @@ Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery&
   }
   count_costs(story, incident);
   count_possible_costs(episodes, story, incident);
-  for (const Episode* cause : story.causes) {
-    if (cause->trouble == Trouble::kNode) estimate_costs(episodes, *cause, query, incident);
-  }
+  estimate_costs(episodes, story, query, incident);
+  incident.has_unknown_cost = hides_an_outage(incident);
+  if (incident.has_unknown_cost) incident.severity = std::max(incident.severity, Severity::kAtRisk);
+  incident.may_share_a_cost = std::ranges::any_of(
+      story.causes, [&](const Episode* cause) { return may_delay_a_start(episodes, *cause); });
   put_into_words(episodes, story, incident);
   return incident;
 }
@@ -195,7 +307,8 @@ IncidentList Incidents::find(const IncidentQuery& query) const {
       continue;
     std::deque<Episode> copies;
     const Story story = query.productions ? cut_down(whole, *query.productions, copies) : whole;
-    if (!story.causes.empty()) list.incidents.push_back(tell(episodes_, story, query));
+    if (!story.causes.empty() && !story.causes.front()->is_a_start())
+      list.incidents.push_back(tell(episodes_, story, query));
   }
   std::ranges::stable_sort(list.incidents, std::greater(), [](const Incident& incident) {
     return std::tuple(!incident.end, incident.severity, incident.frames(), incident.start);

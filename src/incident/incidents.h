@@ -32,7 +32,9 @@ struct Incident {
   ShowTime start;
   std::optional<ShowTime> end;
   Costs costs;
-  Costs possible_costs;  ///< The facts do not say whether it cost these too.
+  Costs possible_costs;           ///< The facts do not say whether it cost these too.
+  bool has_unknown_cost = false;  ///< A receiver was down for a time that nobody saw.
+  bool may_share_a_cost = false;  ///< It may be why another incident's outputs were slow to come back.
   bool stops_a_production = false;
   std::set<std::string> productions;
   Facts facts;  ///< Those of its cause first.

@@ -145,6 +145,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Give the receiver real-time priority, and cores that nothing else uses.", "dropped frames"},
     {"repeats", kRepeats, kProduct, kOnAir, "Repeats on {}",
      "Check the load and the network where the cause says that frames were lost."},
+    {"output_starting", kRepeats, kProduct, kNotice, "No picture yet on {}",
+     "Check that its receiver has show time, and that its routers are running."},
     {"return_gaps", kRepeats, kProduct, kNotice, "Gaps in a return of {}",
      "Check the paths into that venue, and what else is using them."},
     {"leg_silent", kRepeats, kProduct, kAtRisk, "One twin's leg is silent on {}",

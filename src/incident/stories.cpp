@@ -15,6 +15,9 @@ constexpr Duration kAlarmsLinger = 8s;
 constexpr Duration kLongestAftermath = 15s;
 /// A node's paths come back one by one.
 constexpr Duration kPathsReturn = 3s;
+/// A router that has just started does not report a node that comes this soon after it
+/// (incident/witness.cpp).
+constexpr Duration kUnmissedStart = 8s;
 /// An effect may be noticed this long before its cause, or half that if the cause's alarms say when it began.
 constexpr Duration kEarliestEffect = 3s;
 
@@ -66,6 +69,15 @@ std::set<std::string> places_of(const Episode& episode) {
     default:
       return {site};
   }
+}
+
+/// Whether like troubles that began at once can have one cause. Paths that one cut takes return together.
+bool may_be_one(const Episode& first, const Episode& later) {
+  const auto is_cut = [](const Episode& episode) {
+    return std::ranges::all_of(episode.facts, [](const FactPtr& fact) { return fact->kind == "path_down"; });
+  };
+  return !is_cut(first) || !is_cut(later) ||
+         (later.start <= first.end && std::chrono::abs(first.end - later.end) <= kAlarmsLinger);
 }
 
 class Detective {
@@ -138,8 +150,9 @@ class Detective {
 
   /// A node that comes back from a crash together with the routers went down with them.
   const Episode* blackout_behind(const Episode& crash) const {
-    const auto found = std::ranges::find_if(
-        blackouts_, [&](const Episode* blackout) { return is_at_once(blackout->end, crash.start); });
+    const auto found = std::ranges::find_if(blackouts_, [&](const Episode* blackout) {
+      return crash.start >= blackout->end - kAtOnce && crash.start <= blackout->end + kUnmissedStart;
+    });
     return found == blackouts_.end() ? nullptr : *found;
   }
 
@@ -157,6 +170,8 @@ class Detective {
   }
 
   static bool can_explain(const Episode& cause, const Episode& effect) {
+    if (cause.is_a_start()) return false;
+    if (effect.is_a_start()) return cause.trouble == kNode || cause.trouble == kCrash;
     // No picture waits for a disk.
     if (cause.trouble == kDisk || cause.trouble == kShowFile || cause.trouble == kSetup) return false;
     if (cause.trouble == kHostClock) return effect.trouble == kClock || effect.trouble >= kSchedule;
@@ -242,19 +257,27 @@ std::vector<Story> find_stories(const Episodes& episodes) {
     if (const Episode* cause = detective.cause_of(all[at])) {
       is_effect[at] = true;
       together.union_set(at, static_cast<std::size_t>(cause - all.data()));
-    } else {
+    } else if (!all[at].is_a_start()) {
       for (const std::string& place : places_of(all[at]))
         starts[{all[at].trouble, place}].emplace(all[at].start, at);
     }
   }
   for (const auto& [place, alike] : starts) {
-    auto first = *alike.begin();
+    std::vector<std::size_t> firsts;  // Of each fault that began at this moment.
     ShowTime end;
-    for (const auto& each : alike) {
-      if (!is_at_once(first.first, each.first) && !(is_a_mistake(place.first) && each.first <= end))
-        first = each;
-      end = std::max(end, all[each.second].end);
-      together.union_set(first.second, each.second);
+    for (const auto& [start, at] : alike) {
+      if (!firsts.empty() && !is_at_once(all[firsts.front()].start, start) &&
+          !(is_a_mistake(place.first) && start <= end))
+        firsts.clear();
+      const Episode& episode = all[at];
+      end = std::max(end, episode.end);
+      const auto same =
+          std::ranges::find_if(firsts, [&](std::size_t first) { return may_be_one(all[first], episode); });
+      if (same == firsts.end()) {
+        firsts.push_back(at);
+      } else {
+        together.union_set(*same, at);
+      }
     }
   }
 

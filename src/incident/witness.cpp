@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kStartingTime = 2s;
 constexpr Duration kLongestStart = 5s;
 constexpr Duration kRepeatsHeld = 3s;
+/// The first status is taken this long after the start.
+constexpr Duration kFirstLook = 1s;
 /// It tells of the start itself.
 constexpr std::uint64_t kFirstFact = 1;
 constexpr std::size_t kMaxMisdated = 1000;
@@ -39,10 +41,15 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
     const std::string name = show.name_of(next_id_.node);
     see(show, follows_crash_ ? Alarm{kNodeCrashed, name, "It has started again, after no orderly stop."}
                              : Alarm{kNodeStarted, name});
+    for (const auto& [id, output] : show.outputs) {
+      if (output.delivery_to(next_id_.node) != nullptr && !show.is_at_venue(next_id_.node))
+        starting_.insert(id);
+    }
   }
   for (const Alarm& alarm : status.alarms) {
     if (alarm.kind != "repeats") see(show, alarm);
   }
+  time_first_pictures(show, status);
   count_repeats(show, status);
   notice_restarts(show, status);
   judge_paths(show, status);
@@ -68,6 +75,29 @@ Witness::Open& Witness::see(const Show& show, const Alarm& alarm, Duration held)
   open.end = now_;
   open.expires = now_ + held + 1ns;
   return open;
+}
+
+void Witness::time_first_pictures(const Show& show, const Status& status) {
+  const MonoTime start = *started_ - kFirstLook;
+  for (const Id id : std::exchange(starting_, {})) {
+    const Output* output = lookup(show.outputs, id);
+    if (output == nullptr) continue;
+    const double pictures =
+        value_of(status, "output_frames_total", {{"output", output->name}, {"kind", "picture"}});
+    const bool is_counted = std::ranges::any_of(status.alarms, [&](const Alarm& alarm) {
+      return alarm.kind == "repeats" && alarm.subject == output->name;
+    });
+    const MonoTime end = std::min(is_counted ? before_ : now_, now_ - scaled(show.rate.period(), pictures));
+    if (end <= start) continue;
+    Open& open =
+        see(show, {kOutputStarting, output->name, "The receiver had started, and had no picture to hand on.",
+                   kOutputStarting, now_ - start});
+    if (pictures > 0 || is_counted) {
+      open.end = open.expires = end;
+    } else {
+      starting_.insert(id);
+    }
+  }
 }
 
 void Witness::count_repeats(const Show& show, const Status& status) {
@@ -177,7 +207,8 @@ std::vector<Fact> Witness::take_changes(const Timebase& time) {
     Open& open = at->second;
     const bool stands = open.fact.stands = now_ < open.expires;
     const bool counts = open.start - *started_ >= kStartingTime || open.end - *started_ >= kLongestStart ||
-                        open.fact.frames > 0 || open.fact.id.number == kFirstFact;
+                        open.fact.frames > 0 || open.fact.id.number == kFirstFact ||
+                        open.fact.kind == kOutputStarting;
     if (counts && (open.has_changed || !stands || beat(open.fact.end) != beat(time.show(now_)))) report(open);
     if (counts && !stands && !time.locked && misdated_.size() < kMaxMisdated) misdated_.push_back(open);
     at = stands ? std::next(at) : open_.erase(at);

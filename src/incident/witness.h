@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <tuple>
 
 #include "incident/fact.h"
@@ -38,6 +39,7 @@ class Witness {
   };
 
   Open& see(const Show& show, const Alarm& alarm, Duration held = {});
+  void time_first_pictures(const Show& show, const Status& status);
   void count_repeats(const Show& show, const Status& status);
   void notice_restarts(const Show& show, const Status& status);
   void judge_paths(const Show& show, const Status& status);
@@ -52,6 +54,7 @@ class Witness {
   std::map<Key, Open> open_;
   std::vector<Open> misdated_;  ///< Ended before the clock locked.
   std::uint32_t lock_ = 0;
+  std::set<Id> starting_;  ///< The outputs whose frames this run has yet to count.
   std::map<Labels, double> frames_;
   std::map<Labels, PathTrend> paths_;
   double syncs_ = 0;

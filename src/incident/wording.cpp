@@ -373,7 +373,10 @@ std::string cost_in_words(const Incident& incident) {
   std::vector<std::string> parts;
   if (!incident.costs.empty()) parts.push_back(costs_in_words(incident.costs));
   if (!incident.possible_costs.empty()) parts.push_back("perhaps " + costs_in_words(incident.possible_costs));
+  if (incident.has_unknown_cost) parts.emplace_back("an unknown number of frames");
   if (parts.empty() && incident.stops_a_production) return "frames that are told under another incident";
+  if (parts.empty() && incident.may_share_a_cost)
+    return "perhaps frames that are told under another incident";
   return parts.empty() ? "nothing on air" : fmt::format("{}", fmt::join(parts, ", and "));
 }
 

@@ -575,6 +575,96 @@ TEST_F(OneFault, APowerCutCostsFramesUntilTheLastRouterIsBack) {
   EXPECT_EQ(cost_in_words(only(100)), "about 6000 frames on 3 outputs");
 }
 
+TEST_F(OneFault, APowerCutCostsFramesUntilTheFirstPicture) {
+  crash(all_but({}), 20, 23);
+  first_picture_after = 4s;
+  EXPECT_EQ(cost_in_words(only(100)), "about 900 frames on 3 outputs");
+  EXPECT_EQ(only(100).end, kDawn + 26s);
+}
+
+TEST_F(OneFault, APowerCutIsNotToldAsOnlyWhatWasCountedAfterIt) {
+  crash(all_but({}), 20, 22);
+  first_picture_after = 5s;
+  repeat("world/out1", "silent", 23, 26);
+  const Cost cost = only(100).costs.at("world/out1");
+  EXPECT_EQ(cost.frames, 300);
+  EXPECT_TRUE(cost.is_estimate);
+}
+
+TEST_F(OneFault, APowerCutCostsFramesUntilItsReceiverIsBack) {
+  crash(all_but({"london/receiver"}), 20, 40);
+  crash({"london/receiver"}, 20, 60);
+  miss({"london/r1", "london/r2", "london/r3"}, {"london/receiver"}, 40, 60);
+  EXPECT_EQ(cost_in_words(only(100)), "about 6000 frames on 3 outputs");
+}
+
+TEST_F(OneFault, APowerCutTakesInAReceiverThatIsBackBeforeRoutersReportIt) {
+  crash(all_but({"london/receiver"}), 20, 25);
+  crash({"london/receiver"}, 20, 32);
+  first_picture_after = 2s;
+  EXPECT_EQ(cost_in_words(only(100)), "about 1950 frames on 3 outputs");
+}
+
+TEST_F(TwoFaults, AVenueThatIsDownWhileAReceiverStartsIsNotSaidToCostNothing) {
+  crash({"london/receiver"}, 20, 23);
+  kill({"london/receiver"}, 20, 22);
+  miss({"london/r1", "london/r2", "london/desk"}, {"v1"}, 20, 26);
+  first_picture_after = 4s;
+  EXPECT_EQ(cost_in_words(at(100).at(1)), "perhaps frames that are told under another incident");
+}
+
+TEST_F(OneFault, APowerCutIsToldHoweverQuicklyItIsOver) {
+  crash(all_but({}), 20, 20);
+  first_picture_after = 3s;
+  EXPECT_EQ(only(100).severity, Severity::kOnAir);
+  EXPECT_EQ(cost_in_words(only(100)), "about 450 frames on 3 outputs");
+}
+
+TEST_F(OneFault, AReceiversOutageCostsFramesUntilItsFirstPicture) {
+  crash({"london/receiver"}, 20, 23);
+  kill({"london/receiver"}, 20, 22);
+  first_picture_after = 2s;
+  EXPECT_EQ(cost_in_words(only(100)), "about 600 frames on 3 outputs");
+}
+
+TEST_F(OneFault, AReceiversCrashThatNobodyTimedDidNotCostNothing) {
+  crash({"london/receiver"}, 20, 20);
+  first_picture_after = 2s;
+  EXPECT_EQ(cost_in_words(only(100)), "an unknown number of frames");
+}
+
+TEST_F(OneFault, ATwinsWaitForItsFirstPictureCostsNothing) {
+  use_twin_receivers();
+  crash({"london/receiver"}, 20, 23);
+  kill({"london/receiver"}, 20, 22);
+  first_picture_after = 2s;
+  EXPECT_EQ(cost_in_words(only(100)), "nothing on air");
+}
+
+TEST_F(TwoFaults, AnIdleLinksLateWordDoesNotJoinTwoCutsOfOnePath) {
+  lose_path("v1", "london/r1", "2", 10, 20);
+  lose_path("v1", "london/r1", "2", 28, 40);
+  lose_path("v1", "london/r3", "2", 10, 23);
+  raise("v1", 33, 40, {"path_down", "london/r3", "It is down.", "2", 9s});
+  const auto incidents = at(100);
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_EQ(incidents[0].start, kDawn + 28s);
+  EXPECT_EQ(incidents[1].end, kDawn + 20s);
+}
+
+TEST_F(TwoFaults, PathsThatFailAtOnceAndReturnApartAreTwoCuts) {
+  lose_path("v1", "london/r1", "2", 10, 20);
+  lose_path("v2", "london/r1", "2", 13, 60);
+  EXPECT_THAT(titles(100),
+              ElementsAre("Path 2 between london and v2 is down", "Path 2 between london and v1 is down"));
+}
+
+TEST_F(TwoFaults, PathsThatWereNeverDownTogetherAreTwoCuts) {
+  lose_path("v1", "london/r1", "1", 10, 13);
+  lose_path("v1", "london/r1", "2", 15, 19);
+  EXPECT_THAT(titles(100), testing::SizeIs(2));
+}
+
 TEST_F(TwoFaults, AnOutageDoesNotEndWithItsWitnesses) {
   crash(all_but({"london/r3"}), 44, 60);
   crash({"london/r3"}, 10, 60);

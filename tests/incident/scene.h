@@ -69,6 +69,9 @@ class Scene : public testing::Test {
     }
   }
 
+  /// From the start of a receiver that has crashed, which is a second before it first says anything.
+  Duration first_picture_after{};
+
   Facts facts_at(int last) const {
     FactLog log(1 << 30);
     for (const auto& [node, scripts] : scripts_) {
@@ -83,6 +86,12 @@ class Scene : public testing::Test {
         }
         Status status;
         for (const auto& each : scripts) each(second, status);
+        const Duration aired =
+            back >= 0 && second >= back ? (second - back + 1) * 1s - first_picture_after : 1h;
+        for (const auto& [id, output] : show->outputs) {
+          status.add("output_frames_total", {{"output", output.name}, {"kind", "picture"}},
+                     std::max(0.0, 50 * to_seconds(aired)));
+        }
         for (Fact& fact : witness.follow(MonoTime(second * 1s), {true, 1, {}, kDawn}, *show, status))
           EXPECT_TRUE(log.add(std::move(fact)));
       }
