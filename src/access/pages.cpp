@@ -1,7 +1,11 @@
 #include "access/pages.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
+
+#include "wire/codec.h"
 
 namespace framelock {
 
@@ -11,6 +15,11 @@ Pages PageBook::pages() const {
     if (!page.cameras.empty()) pages[name] = page.cameras;
   }
   return pages;
+}
+
+std::uint64_t PageBook::digest() const {
+  const Buffer bytes = encode(*this);
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 void PageBook::merge(const PageBook& other) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -36,11 +37,21 @@ struct PageBook {
 
   /// Those that are not deleted.
   Pages pages() const;
+  /// Changes with every edit.
+  std::uint64_t digest() const;
   /// Keeps the newer of each page.
   void merge(const PageBook& other);
   /// Each replaces the page of its name, or deletes it if it has no cameras. Their version is at least
   /// `time`.
   void edit(const Pages& edits, std::uint64_t time);
+};
+
+struct PageEdits {
+  Pages pages;  ///< Each replaces the page of its name, or deletes it if it has no cameras.
+  /// The digest of the book that they were made from. If the book has changed since, they are refused.
+  std::optional<std::uint64_t> made_from;
+
+  bool operator==(const PageEdits&) const = default;
 };
 
 /// A desk offers a book. The router merges it into its own, and answers with what is then on its disk.

@@ -14,7 +14,7 @@ constexpr Duration kGiveUp = 3s;
 
 }  // namespace
 
-void DeskPages::edit(MonoTime now, const std::string& operator_name, Pages edits, Done done) {
+void DeskPages::edit(MonoTime now, const std::string& operator_name, PageEdits edits, Done done) {
   Queue& queue = queues_[operator_name];
   // Sixty consoles may share a name, and all look at once. A round that has begun may miss a newer edit.
   if (queue.jobs.size() > 1 && queue.jobs.back().edits == edits)
@@ -64,23 +64,33 @@ void DeskPages::advance(MonoTime now, const std::string& operator_name, Queue& q
     for (const Id router : silent) node_.send(now, router, Topic::kPages, ask);
     return;
   }
-  if (round.is_writing) return finish(now, queue, Failure::kNone, round.offered.pages());
-
-  PageBook book;
+  const PageEdits& edits = queue.jobs.front().edits;
+  PageBook book = round.offered;
   for (const auto& [router, held] : round.answers) book.merge(held);
+  if (round.is_writing) {
+    // Another desk's edit may have overtaken this one on its way.
+    const bool is_lost = edits.made_from && std::ranges::any_of(edits.pages, [&](const auto& page) {
+                           const auto* held = lookup(book.entries, page.first);
+                           return held != nullptr && held->cameras != page.second;
+                         });
+    return finish(now, queue, is_lost ? Failure::kChanged : Failure::kNone, round.offered);
+  }
+
+  if (edits.made_from && *edits.made_from != book.digest()) return finish(now, queue, Failure::kChanged);
   // Edits at two desks at once may together have passed the limit. Those pages can still be changed.
   const std::size_t most = std::max(kMaxPages, book.pages().size());
-  // The time decides between edits of one page that were made on two sides of a broken network.
+  // The time decides between edits of one page that were made on two sides of a broken network. It is
+  // that of the reading, so that a desk which is held up after that undoes no newer edit.
   const Timebase& timebase = node_.timebase();
-  book.edit(queue.jobs.front().edits, timebase.locked ? timebase.show(now).time_since_epoch() / 1us : 0);
+  book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0);
   if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages);
   if (std::ranges::any_of(round.answers, [&](const auto& answer) { return answer.second != book; }))
     return begin_round(now, queue, std::move(book), true);
-  finish(now, queue, Failure::kNone, book.pages());
+  finish(now, queue, Failure::kNone, book);
 }
 
-void DeskPages::finish(MonoTime now, Queue& queue, Failure failure, const Pages& pages) {
-  for (const Done& done : queue.jobs.front().callers) done(failure, pages);
+void DeskPages::finish(MonoTime now, Queue& queue, Failure failure, const PageBook& book) {
+  for (const Done& done : queue.jobs.front().callers) done(failure, book);
   queue.jobs.pop_front();
   if (!queue.jobs.empty()) begin_round(now, queue, {}, false);
 }

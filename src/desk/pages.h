@@ -11,21 +11,21 @@ namespace framelock {
 /// to, and writes the result back unless they agree.
 class DeskPages {
  public:
-  enum class Failure : std::uint8_t { kNone, kTooManyPages, kBusy, kNoRouters };
-  /// The pages are those that two disks now hold, unless it failed.
-  using Done = std::function<void(Failure, const Pages&)>;
+  enum class Failure : std::uint8_t { kNone, kTooManyPages, kChanged, kBusy, kNoRouters };
+  /// The book is what two disks now hold, unless it failed.
+  using Done = std::function<void(Failure, const PageBook&)>;
 
   explicit DeskPages(Node& node) : node_(node) {}
 
-  /// Each of `edits` replaces the page of its name, or deletes it if it has no cameras. With none, it reads.
-  void edit(MonoTime now, const std::string& operator_name, Pages edits, Done done);
+  /// With no pages to edit, it reads.
+  void edit(MonoTime now, const std::string& operator_name, PageEdits edits, Done done);
   /// False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   MonoTime poll(MonoTime now);
 
  private:
   struct Job {
-    Pages edits;
+    PageEdits edits;
     std::vector<Done> callers;
   };
   /// One book, offered to every router.
@@ -45,7 +45,7 @@ class DeskPages {
 
   void begin_round(MonoTime now, Queue& queue, PageBook offered, bool is_writing);
   void advance(MonoTime now, const std::string& operator_name, Queue& queue);
-  void finish(MonoTime now, Queue& queue, Failure failure, const Pages& pages = {});
+  void finish(MonoTime now, Queue& queue, Failure failure, const PageBook& book = {});
 
   Node& node_;
   std::map<std::string, Queue> queues_;  ///< By operator.

@@ -51,12 +51,15 @@ class PagesOfAnOperator : public testing::Test {
     restart(router);
   }
 
-  void begin(const std::string& desk, const Pages& edits, const std::string& name = "anna") {
+  void begin(const std::string& desk, const Pages& edits, const std::string& name = "anna",
+             std::optional<std::uint64_t> made_from = {}) {
     ++unanswered_;
-    desks_.at(desk).edit(rig_.machine(desk).now(), name, edits, [this](auto failure, const Pages& pages) {
-      --unanswered_;
-      outcome_ = {failure, pages};
-    });
+    desks_.at(desk).edit(rig_.machine(desk).now(), name, {edits, made_from},
+                         [this](auto failure, const PageBook& book) {
+                           --unanswered_;
+                           outcome_ = {failure, book.pages()};
+                           digest_ = book.digest();
+                         });
   }
   /// Gives the outcome of the last.
   Outcome finish() {
@@ -71,7 +74,9 @@ class PagesOfAnOperator : public testing::Test {
 
   void run(Duration time) {
     for (; time > 0s; time -= kStep) {
-      for (auto& [desk, pages] : desks_) pages.poll(rig_.machine(desk).now());
+      for (auto& [desk, pages] : desks_) {
+        if (desk != held_up_) pages.poll(rig_.machine(desk).now());
+      }
       rig_.world.run_for(kStep);
       for (const std::string& router : all_routers()) serve(router);
       if (++steps_ % (PageSync::kPollPeriod / kStep) == 0)
@@ -80,6 +85,8 @@ class PagesOfAnOperator : public testing::Test {
   }
 
   std::set<std::string> up_ = kLondon;
+  std::string held_up_;       ///< A desk.
+  std::uint64_t digest_ = 0;  ///< Of the last outcome.
 
  private:
   static constexpr Duration kStep = 10ms;
@@ -146,6 +153,30 @@ TEST_F(PagesOfAnOperator, KeepTheEditsOfTwoDesksInOneMoment) {
   begin("madrid/desk", kBenches);
   EXPECT_EQ(finish().first, kNone);
   EXPECT_EQ(edit(), std::pair(kNone, kBoth));
+}
+
+TEST_F(PagesOfAnOperator, AreNotReplacedByAnEditThatWasMadeBeforeANewerOne) {
+  edit({kGoals});
+  const std::uint64_t read = digest_;
+  edit({kGoals});
+  begin("madrid/desk", {{"Goals", {Id{9}}}}, "anna", read);
+  EXPECT_EQ(finish().first, kChanged);
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+  begin("madrid/desk", kBenches, "anna", digest_);
+  EXPECT_EQ(finish(), std::pair(kNone, kBoth));
+}
+
+TEST_F(PagesOfAnOperator, AreNotReplacedByADeskThatWasHeldUpAfterItReadThem) {
+  edit({kGoals});
+  begin("madrid/desk", {{"Goals", {Id{9}}}}, "anna", digest_);
+  run(300ms);
+  held_up_ = "madrid/desk";
+  const Pages newer{{"Goals", {Id{3}}}};
+  begin("london/desk", newer);
+  run(1500ms);
+  held_up_.clear();
+  EXPECT_EQ(finish().first, kChanged);
+  EXPECT_EQ(edit(), std::pair(kNone, newer));
 }
 
 TEST_F(PagesOfAnOperator, AreKeptForAnyNumberOfOperatorsAndNotToldFromHalfACopy) {

@@ -158,8 +158,14 @@ describe("the desk's API", () => {
 
   test("an operator's pages are saved and read", async () => {
     const pages = { "Goals é": ["v1/cam2", "v1/cam1"] };
-    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body, { pages });
-    assert.deepEqual((await show.call("/v1/pages")).body, { pages });
+    const { body } = await show.call("/v1/page-edits", { pages });
+    assert.deepEqual(body.pages, pages);
+    assert.deepEqual((await show.call("/v1/pages")).body, body);
+
+    const byId = { pages: body.ids, version: body.version };
+    assert.deepEqual((await show.call("/v1/page-edits", byId)).body.pages, pages);
+    assert.equal((await show.call("/v1/page-edits", byId)).status, 409);
+    assert.equal((await show.call("/v1/page-edits", { pages, version: "x" })).status, 400);
   });
 
   test("a socket gets meters and sound, but not of a production that its token does not see", async () => {

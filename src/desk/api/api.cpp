@@ -104,18 +104,20 @@ void Api::post_start(const Call& call) {
 }
 
 void Api::serve_pages(const Call& call) {
-  Pages edits;
+  PageEdits edits;
   if (call.request.method == "POST")
     edits = read_pages(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
   context_.desk_handle.edit_pages(
       call.grant.name, std::move(edits),
-      [this, grant = call.grant, reply = call.reply](DeskPages::Failure failure, const Pages& pages) {
+      [this, grant = call.grant, reply = call.reply](DeskPages::Failure failure, const PageBook& book) {
         const Show& show = *context_.desk_handle.show();
         switch (failure) {
           case DeskPages::Failure::kNone:
-            return reply(http::json_response(200, report_pages(show, TokenScope(show, grant), pages)));
+            return reply(http::json_response(200, report_pages(show, TokenScope(show, grant), book)));
           case DeskPages::Failure::kTooManyPages:
             return reply(http::error_response(400, fmt::format("pages: an operator may have {}", kMaxPages)));
+          case DeskPages::Failure::kChanged:
+            return reply(http::error_response(409, "version: the pages have been changed since"));
           case DeskPages::Failure::kBusy:
             return reply(http::error_response(429, "pages: too many edits are waiting"));
           case DeskPages::Failure::kNoRouters:

@@ -72,11 +72,11 @@ void DeskHandle::order_start(Id production) {
   desk_.post([this, production](MonoTime now) { desk_.order_start(now, production); });
 }
 
-void DeskHandle::edit_pages(std::string operator_name, Pages edits, DeskPages::Done done) {
+void DeskHandle::edit_pages(std::string operator_name, PageEdits edits, DeskPages::Done done) {
   desk_.post([this, name = std::move(operator_name), edits = std::move(edits),
               done = std::move(done)](MonoTime now) {
-    desk_.pages().edit(now, name, edits, [this, done](DeskPages::Failure failure, const Pages& pages) {
-      thread_.post([done, failure, pages] { done(failure, pages); });
+    desk_.pages().edit(now, name, edits, [this, done](DeskPages::Failure failure, const PageBook& book) {
+      thread_.post([done, failure, book] { done(failure, book); });
     });
   });
 }

@@ -51,7 +51,7 @@ class DeskHandle {
 
   void submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done);
   void order_start(Id production);
-  void edit_pages(std::string operator_name, Pages edits, DeskPages::Done done);
+  void edit_pages(std::string operator_name, PageEdits edits, DeskPages::Done done);
   /// Keeps a production's view and its receivers' reports coming for as long as this is called now and then.
   void follow(Id production);
   /// A reload may have given a production other receivers.

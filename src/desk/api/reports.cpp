@@ -157,14 +157,19 @@ Json report_answer(const Show& show, bool is_take, const Answer& answer) {
   return report;
 }
 
-Json report_pages(const Show& show, const TokenScope& scope, const Pages& pages) {
-  Json report = Json::object();
-  for (const auto& [name, cameras] : pages) {
-    for (const Id id : cameras)
-      report[name].push_back(show.cameras.contains(id) && scope.sees_camera(id) ? Json(show.name_of(id))
-                                                                                : Json());
+Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book) {
+  Json names = Json::object();
+  Json ids = Json::object();
+  for (const auto& [name, cameras] : book.pages()) {
+    for (const Id id : cameras) {
+      const bool is_seen = show.cameras.contains(id) && scope.sees_camera(id);
+      names[name].push_back(is_seen ? Json(show.name_of(id)) : Json());
+      ids[name].push_back(is_seen ? Json(id_text(id)) : Json());
+    }
   }
-  return {{"pages", std::move(report)}};
+  return {{"pages", std::move(names)},
+          {"ids", std::move(ids)},
+          {"version", fmt::format("{:016x}", book.digest())}};
 }
 
 Json report_grant(const Grant& grant) {

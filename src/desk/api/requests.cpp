@@ -6,6 +6,7 @@
 #include <charconv>
 #include <set>
 
+#include "desk/api/json_text.h"
 #include "show/sources.h"
 #include "time/timecode.h"
 
@@ -114,6 +115,25 @@ std::vector<Id> read_names(const std::map<Id, Thing>& things, std::string_view k
   std::vector<Id> ids;
   for (const Json& name : names) ids.push_back(find_named(things, kind, name, place).id);
   return ids;
+}
+
+/// A camera may be given by its id, which still means it if a rename comes while the request is on its way.
+std::vector<Id> read_page(const Show& show, Json cameras, const std::string& place) {
+  if (cameras.is_array() && cameras.size() <= kMaxPageCameras) {
+    for (const auto& [id, camera] : show.cameras)
+      std::replace(cameras.begin(), cameras.end(), Json(id_text(id)), Json(camera.name));
+  }
+  return read_names(show.cameras, "camera", cameras, place);
+}
+
+std::optional<std::uint64_t> read_version(Fields& fields) {
+  if (fields.find("version") == nullptr) return std::nullopt;
+  const std::string text = fields.text("version");
+  std::uint64_t digest = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, digest, 16) != std::from_chars_result{end, std::errc()})
+    fields.fail("version", "that of an earlier answer is needed");
+  return digest;
 }
 
 void require_sight(const Show& show, const Grant& grant, std::string_view kind, const std::vector<Id>& ids) {
@@ -487,9 +507,10 @@ std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json&
   return Tap{sound.flow, static_cast<std::uint8_t>(channel - 1)};
 }
 
-Pages read_pages(const Show& show, const Grant& grant, const Json& body) {
+PageEdits read_pages(const Show& show, const Grant& grant, const Json& body) {
   Fields fields(body, "");
   const Json& given = fields.required("pages", Json::value_t::object);
+  const std::optional<std::uint64_t> made_from = read_version(fields);
   fields.reject_unknown_keys();
   Pages pages;
   std::vector<Id> all;
@@ -498,13 +519,13 @@ Pages read_pages(const Show& show, const Grant& grant, const Json& body) {
       fields.fail("pages",
                   fmt::format("a name needs 1 to {} bytes, with no control character", kMaxPageNameBytes));
     const std::string place = "pages." + page.key();
-    const auto& cameras = pages[page.key()] = read_names(show.cameras, "camera", page.value(), place);
+    const auto& cameras = pages[page.key()] = read_page(show, page.value(), place);
     if (cameras.size() > kMaxPageCameras || std::set(cameras.begin(), cameras.end()).size() < cameras.size())
       reject(place, fmt::format("a page has at most {} cameras, each once", kMaxPageCameras));
     all.insert(all.end(), cameras.begin(), cameras.end());
   }
   require_sight(show, grant, "camera", all);
-  return pages;
+  return {std::move(pages), made_from};
 }
 
 Id read_start(const Show& show, const Grant& grant, const Json& body) {

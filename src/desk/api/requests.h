@@ -38,7 +38,7 @@ std::vector<Id> read_meters(const Show& show, const Grant& grant, const Json& bo
 /// Nothing, for an end to listening.
 std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json& body);
 /// Pages to save. One with no cameras is to be deleted.
-Pages read_pages(const Show& show, const Grant& grant, const Json& body);
+PageEdits read_pages(const Show& show, const Grant& grant, const Json& body);
 /// The production that a supervisor orders to start.
 Id read_start(const Show& show, const Grant& grant, const Json& body);
 
