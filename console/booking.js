@@ -51,9 +51,11 @@ export class BookingDialog {
       event.preventDefault();
       confirm.disabled = true;
       const moment = { timecode: withColons(timecode.value.trim()), date: date.value || undefined };
-      const answer = await this.#switcher.book(this.#desk.identities.toNames(identified), moment, isLinedUp);
+      const isAwaited = () => this.#dialog.open && this.#dialog.onsubmit === book;
+      const named = this.#desk.identities.toNames(identified);
+      const answer = await this.#switcher.book(named, moment, isLinedUp, isAwaited);
       const { result, reason } = answer;
-      const isAway = !this.#dialog.open || this.#dialog.onsubmit !== book;
+      const isAway = !isAwaited();
       if (result === "unknown" || (result === "refused" && isAway))
         this.#switcher.onAnswer(`book ${describeEach(cuts).join(", ")}`, answer);
       if (isAway) return;

@@ -2,9 +2,10 @@
 
 import { byId, make, setText } from "./dom.js";
 
-/** The keys that work a link or a button, and those that work a menu. */
+/** The keys that work a link or a button, or open a menu. */
 const BUTTON_KEYS = /^( |Enter)$/;
-const MENU_KEYS = /^( |Enter|Arrow.*|Page.*)$/;
+/** Those that would change a menu that is shut. */
+const MENU_KEYS = /^(.|Arrow.*|Page.*|Home|End)$/u;
 
 /** The usual time of a double click. */
 export const DOUBLE_CLICK_MS = 500;
@@ -132,9 +133,9 @@ export function onSwitcherKey(actionFor) {
         tellDropped("take", "the keys were with a dialog or button; press Take, or a camera first");
       return;
     }
-    const isForOthers =
-      control instanceof HTMLInputElement || (control instanceof HTMLSelectElement && MENU_KEYS.test(key));
-    const action = isForOthers ? undefined : actionFor(event);
+    // A menu keeps the focus once it has been used. While it is open, its keys do not come here.
+    if (control instanceof HTMLSelectElement && MENU_KEYS.test(key)) event.preventDefault();
+    const action = control instanceof HTMLInputElement ? undefined : actionFor(event);
     if (!action) return;
     event.preventDefault();
     leaveControl();

@@ -132,7 +132,7 @@ export class Desk {
       this.#socket.close();
       this.onDenied(error);
     }
-    throw new Error(error);
+    throw new Error(error, { cause: response.status });
   }
 
   /**

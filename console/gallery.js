@@ -7,6 +7,7 @@ import { BookingDialog } from "./booking.js";
 import { ask, button, onDroppedPress, onPress, onSwitcherKey } from "./controls.js";
 import { CutList } from "./cuts.js";
 import { byId, make, oncePerRefresh, refill, setOptions, setText, styled } from "./dom.js";
+import { Layout } from "./layout.js";
 import { Levels } from "./levels.js";
 import { Multiviewer } from "./multiviewer.js";
 import { describeShot, splitName } from "./names.js";
@@ -25,6 +26,9 @@ export class Gallery {
   #levels;
   #booking;
   #salvos;
+  #layout;
+  /** What the page was last laid out for. @type {{show?: unknown, rows?: string, hasBeenLive?: boolean}} */
+  #laidOut = {};
   #multiviewer = new Multiviewer((camera, direct, pressedAt) => this.#press(camera, direct, pressedAt));
   /** The frame that is on screen. @type {number | undefined} */
   #seen;
@@ -42,6 +46,11 @@ export class Gallery {
     this.#levels = new Levels(desk, this.switcher, sound);
     this.#booking = new BookingDialog(desk, this.switcher);
     this.#salvos = new Salvos(this.switcher, this.#booking);
+    this.#layout = new Layout(desk, ({ label, isTile }) =>
+      isTile
+        ? this.switcher.refuseCamera(label, "the tiles have just moved")
+        : this.switcher.refuseChoice(label, "what you pressed has just moved"),
+    );
 
     const select = byId("production", HTMLSelectElement);
     select.onchange = () => this.switcher.chooseProduction(select.value);
@@ -51,6 +60,16 @@ export class Gallery {
   }
 
   update() {
+    const { show, shownOutputs } = this.#desk;
+    // The rows and sound levels that a new show file adds come a moment after it.
+    const rows = shownOutputs.map(({ heard }) => heard?.length ?? 0).join();
+    const last = this.#laidOut;
+    const hasNews = show !== last.show || rows !== last.rows || this.#pages.hasNews;
+    this.#layout.follow(Boolean(last.hasBeenLive) && hasNews, () => this.#refresh());
+    this.#laidOut = { show, rows, hasBeenLive: last.hasBeenLive || this.switcher.output?.live };
+  }
+
+  #refresh() {
     this.#cuts.update();
     this.switcher.followShow();
     this.#pages.update();
@@ -84,10 +103,9 @@ export class Gallery {
   /** @param {string} camera @param {boolean} direct @param {number} pressedAt */
   #press(camera, direct, pressedAt) {
     if (!this.switcher.cameras.includes(camera))
-      this.switcher.refuse("that tile", "its camera is not in this production");
-    else if (!this.#pages.hasShifted) this.switcher.press(camera, this.#seen, direct, pressedAt);
-    else if (direct) this.switcher.refuse(camera, "the tiles have just moved");
-    else this.switcher.refusePreview(camera, "the tiles have just moved");
+      this.switcher.refuseCamera("that tile", "its camera is not in this production", direct);
+    else if (this.#pages.hasShifted) this.switcher.refuseCamera(camera, "the tiles have just moved", direct);
+    else this.switcher.press(camera, this.#seen, direct, pressedAt);
   }
 
   #draw() {
@@ -152,22 +170,27 @@ export class Gallery {
     const press = (place, direct) =>
       cameras[place]
         ? this.#press(cameras[place], direct, timeStamp)
-        : direct && switcher.refuse(`camera ${place + 1}`, "this page has no such tile");
+        : switcher.refuseCamera(`camera ${place + 1}`, "this page has no such tile", direct);
     const digit = /^(?:Digit|Numpad)(\d)$/.exec(code);
     // Where the slash is a shifted digit, as on a Spanish keyboard, it must not cut.
     if (digit && key !== "/") return () => press((Number(digit[1]) + 9) % 10, shiftKey);
 
     const previewed = output ? cameras.indexOf(switcher.previewOf(output)[switcher.layer]) : -1;
     /** @param {number} step */
-    const stepOutput = (step) => {
-      const next = outputs[output ? outputs.indexOf(output) + step : 0];
-      if (next) pickOutput(switcher, next.name);
+    const stepOutput = (step) =>
+      pickOutput(switcher, outputs[output ? outputs.indexOf(output) + step : 0]?.name);
+    /** Arrows pass over the tiles that have no camera, and stop at the last. @param {number} step */
+    const stepCamera = (step) => {
+      const offered = cameras.filter((camera) => switcher.cameras.includes(camera));
+      const next = offered[Math.max(offered.indexOf(cameras[previewed]) + step, 0)];
+      if (next) press(cameras.indexOf(next), false);
+      else if (this.#pages.hasShifted) switcher.refuseCamera("the next camera", "the tiles have just moved");
     };
     return {
       " ": () => switcher.take(this.#seen, timeStamp),
       enter: () => switcher.take(this.#seen, timeStamp),
-      arrowleft: () => press(Math.max(previewed - 1, 0), false),
-      arrowright: () => press(previewed + 1, false),
+      arrowleft: () => stepCamera(-1),
+      arrowright: () => stepCamera(1),
       arrowup: () => stepOutput(-1),
       arrowdown: () => stepOutput(1),
       pageup: () => this.#pages.turn(-1),

@@ -10,10 +10,10 @@ import { isBrokenAway, nameLayers, oneLine, splitName } from "./names.js";
 /** The operator's own change of production moves no row unawares. */
 let listed = { production: "", order: new RowOrder() };
 
-/** For a press or key that picks an output by its place in the list. @param {Switcher} switcher @param {string} name */
+/** For a press or key that picks an output by its place in the list. @param {Switcher} switcher @param {string} [name] None is at that place. */
 export function pickOutput(switcher, name) {
-  if (listed.order.hasShifted) switcher.refuseOutput(name, "the outputs have just moved");
-  else switcher.chooseOutput(name);
+  if (listed.order.hasShifted) switcher.refuseChoice(name ?? "another output", "the outputs have just moved");
+  else if (name) switcher.chooseOutput(name);
 }
 
 /** @param {Switcher} switcher */

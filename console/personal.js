@@ -7,15 +7,17 @@ const RETRY_MS = 3000;
 const REREAD_MS = 60_000;
 /** Stands for a camera that has left the show, so that the others keep their keys. No camera's name has a star. */
 const GONE = "*";
+const CONFLICT = 409;
 
 /** @typedef {Record<string, (string | null)[]>} Cameras By the page's name. */
 
 /** An operator's own pages of cameras. The routers keep them, so they are the same at every desk and browser. */
 export class PersonalPages {
-  /** @type {{name: string, cameras: string[]}[]} */
+  /** The cameras are given by id. @type {{name: string, cameras: string[]}[]} */
   all = [];
   /** Whether they could not be read, and never have been. */
   areMissing = false;
+  areRead = false;
   #readAt = 0;
   #requests = 0;
   /** @type {Show | null} */
@@ -28,13 +30,13 @@ export class PersonalPages {
     addEventListener("focus", () => (this.#readAt = 0));
   }
 
-  /** A new show may have renamed a camera. */
+  /** A new show may have brought a camera back. */
   update() {
     const { show, connected } = this.#desk;
     if (!show || !connected || (show === this.#readFor && performance.now() < this.#readAt)) return;
     [this.#readFor, this.#readAt] = [show, performance.now() + REREAD_MS];
     this.reread()
-      .then(() => this.#moveOldPages(show))
+      .then(({ version }) => this.#moveOldPages(show, version))
       .catch(() => {
         this.areMissing = this.all.length === 0;
         this.#readAt = performance.now() + RETRY_MS;
@@ -46,30 +48,44 @@ export class PersonalPages {
     return this.#adopt(this.#desk.get("/v1/pages"));
   }
 
-  /** A page with no cameras is deleted. It throws the cause if they are not saved. @param {Cameras} pages */
-  save(pages) {
-    return this.#adopt(this.#desk.post("/v1/page-edits", { pages }));
+  /**
+   * Says whether they are saved, which they are not if any page has changed since `version` was read. It
+   * throws the cause if that is unknown.
+   * @param {Cameras} pages One with no cameras is deleted.
+   * @param {string} version
+   */
+  async save(pages, version) {
+    try {
+      await this.#adopt(this.#desk.post("/v1/page-edits", { pages, version }));
+      return true;
+    } catch (error) {
+      if (/** @type {Error} */ (error).cause === CONFLICT) return false;
+      throw error;
+    }
   }
 
   /** @param {Promise<Response>} request */
   async #adopt(request) {
     const number = ++this.#requests;
-    /** @type {{pages: Cameras}} */
-    const { pages } = await (await request).json();
-    const all = Object.entries(pages).map(([name, cameras]) => ({
+    /** @type {{ids: Cameras, version: string}} */
+    const { ids, version } = await (await request).json();
+    const all = Object.entries(ids).map(([name, cameras]) => ({
       name,
-      cameras: cameras.map((camera, place) => camera ?? `${GONE}${place}/`),
+      cameras: cameras.map((camera, place) => camera ?? goneAt(place)),
     }));
-    if (number === this.#requests) [this.all, this.areMissing] = [all, false];
-    return all;
+    if (number === this.#requests) [this.all, this.areMissing, this.areRead] = [all, false, true];
+    // The request that overtook it may have been answered first.
+    else if (JSON.stringify(all) !== JSON.stringify(this.all)) this.#readAt = 0;
+    return { all, version };
   }
 
   /**
    * Earlier releases kept pages in the browser's storage and in the address. A bookmark keeps its pages for
    * ever, so it counts only for an operator who has none, or it would bring deleted ones back.
    * @param {Show} show
+   * @param {string} version
    */
-  async #moveOldPages(show) {
+  async #moveOldPages(show, version) {
     const key = `pages/${this.#desk.grant?.operator}`;
     const known = new Set(show.cameras.map(({ name }) => name));
     const old = [localStorage.getItem(key), this.all.length === 0 ? fromAddress("pages") : null]
@@ -77,12 +93,14 @@ export class PersonalPages {
       .filter(([name]) => !this.all.some((page) => page.name === name))
       .sort((one, other) => one[1] - other[1])
       .map(([name, , ...cameras]) => [name, cameras.filter((camera) => known.has(camera))]);
-    if (old.length > 0) await this.save(Object.fromEntries(old));
+    if (old.length > 0 && !(await this.save(Object.fromEntries(old), version))) throw new Error("overtaken");
     localStorage.removeItem(key);
     putInAddress("pages", null);
   }
 }
 
+/** @param {number} place */
+export const goneAt = (place) => `${GONE}${place}/`;
 /** @param {string} camera */
 export const isGone = (camera) => camera.startsWith(GONE);
 

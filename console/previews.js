@@ -74,10 +74,17 @@ export class Previews {
     return String(shot) === String(now.shot) ? undefined : this.choose(output, shot);
   }
 
-  /** @param {(output: string, preview: Preview) => boolean} isVoid */
+  /** Returns those that it has dropped. @param {(output: string, preview: Preview) => boolean} isVoid */
   drop(isVoid) {
-    this.#byOutput = new Map([...this.#byOutput].filter(([output, preview]) => !isVoid(output, preview)));
+    const dropped = [...this.#byOutput].filter(([output, preview]) => isVoid(output, preview));
+    for (const [output] of dropped) this.#byOutput.delete(output);
     this.#store();
+    return dropped;
+  }
+
+  /** @param {string} output @param {Preview} dropped */
+  putBack(output, dropped) {
+    this.#set(output, { ...dropped, readyAt: 0 });
   }
 
   /** @param {string} output @param {Preview} preview */

@@ -26,8 +26,8 @@ export class Switcher {
   #offered = { cameras: [] };
   /** The last cut that skipped the preview. */
   #direct = { what: "", pressedAt: -Infinity };
-  /** When the operator last asked for another output, and did not get it. */
-  #missedAt = -Infinity;
+  /** When the operator last asked for another output, layer or page, and why it was refused. */
+  #missed = { at: -Infinity, reason: "" };
   /** How many bookings of the armed salvo await their answer. */
   #salvoBookings = 0;
   /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
@@ -162,18 +162,18 @@ export class Switcher {
   chooseOutput(name) {
     const [id, { place }] = [this.#ids.toIds(name), this.#choices];
     this.#choices.moveTo({ id, name, layer: id === place?.id ? place.layer : 0 });
-    this.#missedAt = -Infinity;
+    this.#missed.at = -Infinity;
   }
 
-  /** The presses that follow hard on it are meant for the output that was asked for. @param {string} what @param {string} reason */
-  refuseOutput(what, reason) {
-    this.#missedAt = performance.now();
+  /** The presses that follow hard on it are meant for what was asked for. @param {string} what @param {string} reason */
+  refuseChoice(what, reason) {
+    this.#missed = { at: performance.now(), reason };
     this.refuse(what, reason);
   }
 
   /** The take that follows is not meant for the preview that the camera was to replace. @param {string} camera @param {string} reason */
-  refusePreview(camera, reason) {
-    const hadPreview = this.#dropPreview(() => true);
+  refuseCamera(camera, reason, direct = false) {
+    const hadPreview = !direct && this.#dropPreview(() => true);
     this.refuse(camera, hadPreview ? `${reason}, so your preview is empty now` : reason);
   }
 
@@ -199,8 +199,8 @@ export class Switcher {
   press(camera, seen, direct, pressedAt) {
     const { output, layers, layer } = this;
     if (!output) return this.refuse(camera, "no output is chosen");
-    const objection = this.#doubtOfOutput || (layer < layers ? "" : "no layer is chosen");
-    if (objection) return direct ? this.refuse(camera, objection) : this.refusePreview(camera, objection);
+    const objection = this.#doubtOfChoice || (layer < layers ? "" : "no layer is chosen");
+    if (objection) return this.refuseCamera(camera, objection, direct);
     const shot = Array.from({ length: layers }, (_, at) => (at === layer ? camera : null));
     if (!direct) return this.lineUp(output.name, shot);
     const changes = { [output.name]: shot };
@@ -216,7 +216,7 @@ export class Switcher {
     const { salvo } = this;
     const chosen = this.output?.name;
     if (!chosen) return this.refuse(deed, "no output is chosen");
-    if (this.#doubtOfOutput) return this.refuse(deed, this.#doubtOfOutput);
+    if (this.#doubtOfChoice) return this.refuse(deed, this.#doubtOfChoice);
     if (salvo.size > 0 && this.#salvoBookings > 0)
       return this.refuse(deed, "your booking of the salvo is still on its way");
     const names = salvo.size > 0 ? [...salvo] : [chosen];
@@ -280,14 +280,27 @@ export class Switcher {
    * The answer is for the caller to tell, since nothing has aired.
    * @param {Cuts} cuts
    * @param {{timecode: string, date?: string}} moment
-   * @param {boolean} isLinedUp They are what a take would cut, so the booking spends the salvo as that would.
+   * @param {boolean} isLinedUp They are what a take would cut, so the booking spends the salvo and its previews.
+   * @param {() => boolean} isAwaited Whether the operator is still there to see a refusal, and have the previews back.
    */
-  async book(cuts, moment, isLinedUp) {
-    const spent = isLinedUp && this.salvo.size > 0 ? this.#ids.toIds(Object.keys(cuts.changes)) : [];
+  async book(cuts, moment, isLinedUp, isAwaited) {
+    const outputs = isLinedUp ? this.#ids.toIds(Object.keys(cuts.changes)) : [];
+    const spent = this.salvo.size > 0 ? outputs : [];
+    // From now on they are meant for later, so no take may air them, even before the answer.
+    const previews = this.#previews.drop((id) => outputs.includes(id));
     if (spent.length > 0) ++this.#salvoBookings;
     const answer = await this.#desk.command("take", { ...cuts, ...moment });
     if (spent.length > 0) --this.#salvoBookings;
     if (answer.result === "ack") this.#choices.arm(spent, false);
+    for (const [id, preview] of previews) {
+      const since = this.#previews.shotOf(id);
+      if (answer.result === "refused" && isAwaited() && !since) {
+        this.#previews.putBack(id, preview);
+        continue;
+      }
+      this.#withdraw(this.#ids.toNames(id), this.#ids.toNames(preview.shot));
+      if (since) this.#preview({ [id]: since });
+    }
     return this.#withHolders(answer, cuts.changes);
   }
 
@@ -335,9 +348,11 @@ export class Switcher {
     return this.production?.outputs.find(({ id }) => id === this.#choices.place?.id);
   }
 
-  get #doubtOfOutput() {
-    const isInDoubt = performance.now() - this.#missedAt < REACTION_MS;
-    return isInDoubt ? "the outputs have just moved, and the one that you asked for is not chosen" : "";
+  get #doubtOfChoice() {
+    const { at, reason } = this.#missed;
+    return performance.now() - at < REACTION_MS
+      ? `${reason}, and the one that you asked for is not chosen`
+      : "";
   }
 
   /** @param {string} output */

@@ -10,4 +10,4 @@ Merging without a word would be quicker, but the order of a page is the order of
 
 **Test.** "two tabs that edit one page" in `tests/node/console-director.test.js`.
 
-**Cost.** One more request for each save. Two saves of one page that both fall between the other's read and its write still end with the later.
+**Cost.** One more request for each save. A save that is [held up after that reading](bug-late-save-of-a-page.md) is refused too.

@@ -13,6 +13,10 @@ const PLAIN = {
   outputs: ["out1", "out2", "out3", "out4"],
   /** @type {Record<string, string>} */
   venues: {},
+  /** Outputs after the split screen. @type {string[]} */
+  last: [],
+  /** Each cuts the first output to the camera of its name. @type {string[]} */
+  salvos: [],
 };
 /** The console holds back a second take for this long. */
 const DOUBLE_CLICK_MS = 500;
@@ -36,11 +40,12 @@ const list = (entries, more = "") =>
 
 /** @param {Partial<typeof PLAIN>} change */
 function write(change) {
-  const { cameras, outputs, venues } = { ...PLAIN, ...change };
+  const { cameras, outputs, venues, last, salvos } = { ...PLAIN, ...change };
   return show.write({
     venues: { v1: `camera = [${list(cameras)}]`, v2: "cameras = 2", ...venues },
     productions: `[[production]]\nname = "world"
-      output = [${list(outputs, ', initial = "v2/cam1"')}, { name = "split", layers = 2, initial = ["v2/cam1", "v2/cam2"] }]
+      output = [${list(outputs, ', initial = "v2/cam1"')}, { name = "split", layers = 2, initial = ["v2/cam1", "v2/cam2"] }, ${list(last, ', initial = "v2/cam1"')}]
+      ${salvos.map((name) => `[[production.salvo]]\nname = "${name}"\ncuts = [{ output = "out1", camera = "v1/${name}" }]`).join("\n")}
       [[production]]\nname = "news"\noutput = [{ name = "main", initial = "v2/cam1" }]`,
   });
 }
@@ -80,6 +85,47 @@ const pressOnChange = (id, ...keys) =>
       }).observe(/** @type {Node} */ (document.getElementById(id)), { childList: true }),
     { id, keys },
   );
+
+/**
+ * Clicks where an element is now, if one is given, and presses keys, in the instant that another's children change.
+ * @param {string} id @param {string} selector @param {string[]} keys
+ */
+const actOnChange = (id, selector, ...keys) =>
+  anna.page.evaluate(
+    ({ id, selector, keys }) => {
+      const box = selector ? document.querySelector(selector)?.getBoundingClientRect() : undefined;
+      const [clientX, clientY] = box ? [box.right - 6, box.top + box.height / 2] : [0, 0];
+      const pointer = { clientX, clientY, pointerType: "mouse", detail: 1, bubbles: true };
+      const clicks = box ? ["pointerdown", "click"].map((type) => new PointerEvent(type, pointer)) : [];
+      const then = performance.now();
+      new MutationObserver((_, observer) => {
+        observer.disconnect();
+        const { now } = performance;
+        performance.now = () => then;
+        for (const click of clicks) document.elementFromPoint(clientX, clientY)?.dispatchEvent(click);
+        for (const key of keys) dispatchEvent(new KeyboardEvent("keydown", { key, code: `Digit${key}` }));
+        performance.now = now;
+      }).observe(/** @type {Node} */ (document.getElementById(id)), { childList: true });
+    },
+    { id, selector, keys },
+  );
+
+/** Opens the dialog, and types a time that no test reaches. @param {string} minutes */
+async function typeBooking(minutes) {
+  const hour = new Date(Date.now() + 7_200_000).toISOString().slice(11, 13);
+  await anna.press("b");
+  await anna.page.fill("#booking-timecode", `${hour}${minutes}0000`);
+}
+/** @param {Record<string, string[]>} pages */
+const savePages = (pages) => show.call("/v1/page-edits", { pages }, tokens.ben);
+const savedPages = async () => (await show.call("/v1/pages", undefined, tokens.ben)).body.pages;
+/** Makes the tab one of an operator who has a page, and shows that. @param {string[]} cameras */
+async function openOwnPage(cameras) {
+  await savePages({ Own: cameras });
+  anna = await openTab("ben");
+  await anna.page.click("text=★ Own");
+  await anna.says("#pages [aria-pressed=true]", "Own");
+}
 
 describe("a press acts on what the operator chose", () => {
   before(async () => {
@@ -153,6 +199,163 @@ describe("a press acts on what the operator chose", () => {
     await anna.page.click(".tile[aria-label='v1/cam4']", { position: { x: 5, y: 5 } });
     await anna.press(" ");
     assert.deepEqual((await anna.takes()).slice(1), [{ "world/out2": ["v1/cam4"] }]);
+  });
+
+  test("a layer that is booked does not air with the next take of another", async () => {
+    await choose("world/split");
+    await anna.press("3");
+    await typeBooking("10");
+    await anna.press("Enter");
+    await anna.page.waitForSelector("#booking", { state: "hidden" });
+    await anna.press("y", "4", " ");
+    assert.deepEqual((await anna.takes()).slice(1), [{ "world/split": [null, "v1/cam4"] }]);
+    await eventually(async () => !(await show.output("world/split")).preview[0]);
+  });
+
+  test("what is booked cannot be taken, even before the booking's answer", async () => {
+    await anna.press("3");
+    await isPreviewed("world/out1", "v1/cam3");
+    await typeBooking("20");
+    await anna.page.evaluate(() => {
+      for (const id of ["confirm-booking", "leave-booking"]) document.getElementById(id)?.click();
+      document.getElementById("take")?.dispatchEvent(new MouseEvent("click", { clientX: 500 }));
+    });
+    assert.equal((await anna.takes()).length, 1);
+    await anna.says("#log", "you have nothing on its preview");
+  });
+
+  test("a booking that is refused in its dialog leaves its preview", async () => {
+    await anna.press("3");
+    await typeBooking("99");
+    await anna.press("Enter");
+    await anna.says("#booking-refusal", "Refused");
+    await anna.page.click("#leave-booking");
+    await anna.page.evaluate(() => document.getElementById("take")?.click());
+    assert.deepEqual((await anna.takes()).slice(1), [{ "world/out1": ["v1/cam3"] }]);
+  });
+
+  test("a click for a tile that more cameras have pushed aside cuts nothing", async () => {
+    await anna.press("1");
+    await actOnChange("tiles", ".tile:nth-child(2)", " ");
+    await reloadShow({ venues: { v3: "cameras = 9" } });
+    await anna.page.waitForSelector(".tile[aria-label='v3/cam9']");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log", "the tiles have just moved, so your preview is empty now");
+  });
+
+  test("a click for a tile that is still under the pointer previews it", async () => {
+    await actOnChange("tiles", ".tile:nth-child(3)", " ");
+    await reloadShow({ cameras: ["cam1", "cam2", "goal=cam3", "cam4"] });
+    await anna.page.waitForSelector(".tile[aria-label='v1/goal']");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/goal"] }]);
+  });
+
+  test("a click for a salvo that more salvos have lifted fires no other", async () => {
+    await reloadShow({ salvos: ["cam1", "cam2"] });
+    await anna.page.waitForSelector("#open-salvos");
+    await anna.press("n");
+    await anna.says("#salvo-list", "cam2");
+    await actOnChange("salvo-list", ".fire");
+    await reloadShow({ salvos: PLAIN.cameras });
+    await anna.says("#salvo-list", "cam4");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#refusal", "what you pressed has just moved");
+  });
+
+  for (const [how, selector, keys] of /** @type {const} */ ([
+    ["a click", "#pages button:nth-child(2)", []],
+    ["Page Down", "", ["PageDown"]],
+  ])) {
+    test(`${how} for a page that has just moved shows no other, and what follows cuts nothing`, async () => {
+      await reloadShow({ venues: { v3: "cameras = 24" } });
+      await anna.says("#pages", "v3");
+      await actOnChange("pages", selector, ...keys, "2", " ");
+      await reloadShow({ venues: { v4: "cameras = 24", v3: "cameras = 24" } });
+      await anna.says("#pages", "v4");
+      assert.deepEqual(await anna.takes(), []);
+      await anna.says("#pages [aria-pressed=true]", "v1 · v2");
+    });
+  }
+
+  test("the key of the last tile, once that is removed, leaves no other camera for Space", async () => {
+    await reloadShow({ venues: { v3: "cameras = 1" } });
+    await anna.says("#pages", "v3");
+    await anna.press("1");
+    await reloadShow({});
+    await anna.page.waitForSelector(".tile[aria-label='v3/cam1']", { state: "detached" });
+    await anna.press("7", " ");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log", "this page has no such tile, so your preview is empty now");
+  });
+
+  test("the key of a removed camera on one's own page cuts no other, though that has its name", async () => {
+    await reloadShow({ venues: { v3: `camera = [${list(["a", "b"])}]` } });
+    await openOwnPage(["v1/cam1", "v3/a"]);
+    await anna.press("1");
+    await anna.page.route("**/v1/pages", (route) => route.abort());
+    await reloadShow({ venues: { v3: `camera = [${list(["a=b"])}]` } });
+    await anna.page.waitForSelector(".tile.gone");
+    await anna.press("2", " ");
+    assert.deepEqual(await anna.takes(), []);
+    await savePages({ Own: [] });
+  });
+
+  test("an arrow for an output that has just been removed leaves no other to be cut", async () => {
+    await reloadShow({ last: ["extra"] });
+    await anna.row("world/extra").waitFor();
+    await choose("world/split");
+    await actOnChange("outputs", "", "ArrowDown", "2", " ");
+    await reloadShow({});
+    await anna.row("world/extra").waitFor({ state: "detached" });
+    assert.deepEqual(await anna.takes(), []);
+  });
+
+  test("keys do not change the production while its menu is shut", async () => {
+    for (const key of ["End", "PageDown", "ArrowDown"]) {
+      await anna.page.focus("#production");
+      await anna.press(key);
+    }
+    await anna.press("2", " ");
+    assert.deepEqual(await anna.takes(), [{ "world/out2": ["v1/cam2"] }]);
+  });
+
+  test("the production's menu is still worked by keys once it is open", async () => {
+    await anna.page.focus("#production");
+    await anna.press(" ");
+    await anna.page.waitForSelector("#production:open");
+    await anna.press("ArrowDown", "Enter");
+    await anna.says("#output-name", "news/main");
+  });
+
+  test("a page that is being edited keeps its cameras through a swap of names", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.getByRole("checkbox", { name: "v1/cam3" }).check();
+    await reloadShow({ cameras: ["cam1", "cam2", "cam4=cam3", "cam3=cam4"] });
+    await anna.page.waitForFunction(
+      () => document.querySelectorAll("#page-cameras :checked")[1]?.ariaLabel === "v1/cam4",
+    );
+    await anna.page.evaluate(() => document.getElementById("save-page")?.click());
+    await anna.page.waitForSelector("#page-editor", { state: "hidden" });
+    assert.deepEqual(await savedPages(), { Own: ["v1/cam1", "v1/cam4"] });
+    await savePages({ Own: [] });
+  });
+
+  test("a save that is held up on its way does not replace a newer one", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.getByRole("checkbox", { name: "v1/cam3" }).check();
+    await anna.page.route("**/v1/page-edits", async (route) => {
+      await savePages({ Own: ["v1/cam1", "v1/cam2"] });
+      await route.continue();
+    });
+    await anna.page.click("#save-page");
+    await anna.page.waitForSelector("#page-editor:not([open]), #page-refusal:not(:empty):has-text('saved')", {
+      state: "attached",
+    });
+    assert.deepEqual(await savedPages(), { Own: ["v1/cam1", "v1/cam2"] });
+    await anna.says("#page-refusal", "changed elsewhere");
+    await savePages({ Own: [] });
   });
 
   test("a salvo outlasts a reload of the page, and a look at another production", async () => {

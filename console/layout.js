@@ -1,0 +1,99 @@
+// A change of the show can move any button: one more camera deals all the tiles out anew, and one more salvo
+// lifts its whole dialog. So the page is measured, and no list need know what it pushes aside.
+
+/** @import {Desk} from "./desk.js" */
+/** @import {Identities} from "./identities.js" */
+import { REACTION_MS } from "./controls.js";
+
+const CONTROLS = "#gallery button, #outputs li, dialog[open] button";
+
+/** `key` says what the control does, whatever that is called. @typedef {{key: string, label: string, isTile: boolean, dialog: Element | null, box: DOMRect}} Place */
+
+/** Stops a click or tap on the spot from which a control has just been moved. */
+export class Layout {
+  /** Where the controls were before each move. @type {{at: number, places: (Place & {hasMoved: boolean})[]}[]} */
+  #moves = [];
+  /** Those of the names on the page. */
+  #identities;
+  #desk;
+
+  /** @param {Desk} desk @param {(meant: Place) => void} onMiss */
+  constructor(desk, onMiss) {
+    this.#desk = desk;
+    this.#identities = desk.identities;
+    let [isMouse, isStopped] = [false, false];
+    /** A mouse is judged as its button goes down, and a finger as it taps. @param {MouseEvent} event @param {boolean} isJudged */
+    const guard = (event, isJudged) => {
+      const meant = isJudged ? this.#missedBy(event) : undefined;
+      if (isJudged) isStopped = Boolean(meant);
+      if (meant) onMiss(meant);
+      if (!isStopped) return;
+      event.stopImmediatePropagation();
+      event.preventDefault();
+    };
+    addEventListener(
+      "pointerdown",
+      (event) => (isMouse = event.pointerType === "mouse") && guard(event, true),
+      true,
+    );
+    addEventListener("click", (event) => event.detail > 0 && guard(event, !isMouse), true);
+  }
+
+  /** @param {boolean} isUnasked Whether `update` may move something that the operator has not. @param {() => void} update */
+  follow(isUnasked, update) {
+    const places = isUnasked ? this.#measure() : [];
+    update();
+    this.#identities = this.#desk.identities;
+    const now = performance.now();
+    this.#moves = this.#moves.filter(({ at }) => now - at < REACTION_MS);
+    if (!isUnasked) return;
+    const after = new Set(this.#measure().map(whereIs));
+    if (places.some((place) => !after.has(whereIs(place))))
+      this.#moves.push({
+        at: now,
+        places: places.map((place) => ({ ...place, hasMoved: !after.has(whereIs(place)) })),
+      });
+  }
+
+  /** @returns {Place[]} */
+  #measure() {
+    return [...document.querySelectorAll(CONTROLS)].map((control) => ({
+      key: keyOf(control, this.#identities),
+      label: labelOf(control),
+      isTile: control.matches(".tile"),
+      dialog: control.closest("dialog"),
+      box: control.getBoundingClientRect(),
+    }));
+  }
+
+  /** What a press was aimed at, if that is no longer there. @param {MouseEvent} event */
+  #missedBy({ target, clientX: x, clientY: y, timeStamp }) {
+    const control = target instanceof Element ? target.closest(CONTROLS) : null;
+    const key = control && keyOf(control, this.#identities);
+    const open = document.querySelector("dialog[open]");
+    for (const { at, places } of this.#moves) {
+      const under = places.filter(
+        ({ dialog, box }) =>
+          dialog === open && x >= box.left && x < box.right && y >= box.top && y < box.bottom,
+      );
+      const meant = under.findLast(({ hasMoved }) => hasMoved);
+      if (meant && timeStamp - at < REACTION_MS && !under.some((place) => place.key === key)) return meant;
+    }
+    return undefined;
+  }
+}
+
+/** @param {Element} control */
+const labelOf = (control) => control.ariaLabel ?? control.textContent ?? "";
+
+/** @param {Element} control @param {Identities} identities */
+function keyOf(control, identities) {
+  const row = control.closest("li");
+  return (
+    control.id ||
+    identities.toIds([control.closest("[id]")?.id, row && labelOf(row), labelOf(control)]).join("\n")
+  );
+}
+
+/** @param {Place} place */
+const whereIs = ({ key, box }) => [key, box.left, box.top, box.right, box.bottom].join();

@@ -1,0 +1,158 @@
+// The dialog that makes, changes or deletes one of the operator's own pages. It keeps cameras by id.
+
+/** @import {Desk} from "./desk.js" */
+/** @import {PersonalPages} from "./personal.js" */
+/** @import {Switcher} from "./switcher.js" */
+import { byId, make, refill, setText, styled } from "./dom.js";
+import { search, splitName } from "./names.js";
+import { isGone } from "./personal.js";
+
+export const TILES_PER_PAGE = 24;
+const TAKEN = "You have a page of that name already.";
+const CHANGED = "this page has been changed elsewhere";
+
+/**
+ * `oldName` is empty for a new page, and `saved` are its cameras as they were last read.
+ * @typedef {{oldName: string, saved: string[], picked: Set<string>}} Draft
+ */
+
+export class PageEditor {
+  /** The name is empty if the page is deleted. @type {(name: string) => void} */
+  onSaved = () => {};
+
+  #dialog = byId("page-editor", HTMLDialogElement);
+  #name = byId("page-name", HTMLInputElement);
+  #filter = byId("page-filter", HTMLInputElement);
+  /** @type {Draft} */
+  #draft = { oldName: "", saved: [], picked: new Set() };
+  /** `name` is the last that the camera had. @type {{id: string, name: string, box: HTMLInputElement, text: HTMLElement[], row: HTMLElement}[]} */
+  #rows = [];
+  /** The press of Save or Delete whose answer the dialog is waiting for. @type {Event | undefined} */
+  #press;
+  #identities;
+  #desk;
+  #switcher;
+  #personal;
+
+  /** @param {Desk} desk @param {Switcher} switcher @param {PersonalPages} personal */
+  constructor(desk, switcher, personal) {
+    this.#desk = desk;
+    this.#switcher = switcher;
+    this.#personal = personal;
+    this.#identities = desk.identities;
+    byId("leave-page").onclick = () => this.#dialog.close();
+    // Enter would save a page that is only half made.
+    this.#filter.onkeydown = ({ key }) => key !== "Enter";
+    this.#dialog.oninput = () => this.#describe();
+    this.#dialog.onsubmit = (event) => this.#submit(event);
+  }
+
+  update() {
+    if (this.#dialog.open && this.#identities !== this.#desk.identities) this.#describe();
+  }
+
+  /** @param {string} name Empty for a new page. @param {string[]} cameras @param {string} filter */
+  open(name, cameras, filter) {
+    [this.#name.value, this.#filter.value, this.#press] = [name, filter, undefined];
+    byId("delete-page").hidden = !name;
+    const saved = this.#present(cameras);
+    this.#fill({ oldName: name, saved, picked: new Set(saved) });
+    this.#dialog.showModal();
+  }
+
+  /** @param {Draft} draft */
+  #fill(draft) {
+    const { saved, picked } = (this.#draft = draft);
+    const offered = new Set([...picked, ...saved, ...this.#desk.identities.toIds(this.#switcher.cameras)]);
+    this.#rows = [...offered].map((id) => {
+      const box = Object.assign(document.createElement("input"), { type: "checkbox" });
+      box.oninput = () => void (picked.delete(id) || picked.add(id));
+      const text = [styled("place", ""), make("span"), make("small")];
+      const row = make("label");
+      row.append(box, ...text);
+      return { id, name: "", box, text, row };
+    });
+    byId("page-cameras").replaceChildren(...this.#rows.map(({ row }) => row));
+    setText("page-refusal", "");
+    this.#describe();
+  }
+
+  /** Rows keep their places through a change of the show. */
+  #describe() {
+    const ids = (this.#identities = this.#desk.identities);
+    const { picked } = this.#draft;
+    for (const row of this.#rows) {
+      if (!ids.hasLeft(row.id)) row.name = ids.toNames(row.id);
+      else if (picked.delete(row.id)) setText("page-refusal", `${row.name} has left the show.`);
+    }
+    const order = [...picked];
+    for (const { id, name, box, text, row } of this.#rows) {
+      const [own, venue] = ids.hasLeft(id) ? [name, "has left the show"] : splitName(name).reverse();
+      [String(order.indexOf(id) + 1 || ""), own, venue].forEach((words, at) =>
+        refill(text[at], words, () => [words]),
+      );
+      row.hidden = search([name], this.#filter.value).length === 0;
+      box.ariaLabel = ids.hasLeft(id) ? venue : name;
+      box.checked = picked.has(id);
+      box.disabled = ids.hasLeft(id) || (!picked.has(id) && picked.size >= TILES_PER_PAGE);
+    }
+    this.#name.setCustomValidity(
+      isTaken(this.#personal.all, this.#name.value.trim(), this.#draft) ? TAKEN : "",
+    );
+    setText("page-count", `${picked.size} of at most ${TILES_PER_PAGE}, in the order that you tick them`);
+    byId("save-page", HTMLButtonElement).disabled = picked.size === 0 || picked.size > TILES_PER_PAGE;
+  }
+
+  /** @param {SubmitEvent} event */
+  async #submit(event) {
+    // It stays open until the page is safe, so that a failure loses none of the work.
+    event.preventDefault();
+    this.#press = event;
+    const draft = this.#draft;
+    const { oldName, saved } = draft;
+    const kept = event.submitter?.id === "save-page" ? this.#name.value.trim() : "";
+    const edits = { ...(oldName && { [oldName]: [] }), ...(kept && { [kept]: [...draft.picked] }) };
+    const isWaiting = () => this.#dialog.open && this.#press === event;
+    /** @param {"refused" | "unknown"} result @param {string} reason */
+    const fail = (result, reason) =>
+      isWaiting()
+        ? setText("page-refusal", `${result === "refused" ? "Not saved" : "It may not be saved"}: ${reason}`)
+        : this.#switcher.onAnswer(`save the page ${kept || oldName}`, { result, reason });
+    try {
+      // A save replaces the whole page, and another tab may have changed it since this editor opened.
+      for (;;) {
+        const { all, version } = await this.#personal.reread();
+        if (isTaken(all, kept, draft)) return fail("refused", TAKEN);
+        const now = this.#present(all.find(({ name }) => name === oldName)?.cameras ?? saved);
+        if (String(now) !== String(this.#present(saved))) {
+          if (!isWaiting()) return fail("refused", CHANGED);
+          this.#fill({ oldName, saved: now, picked: new Set(withBothEdits(saved, now, [...draft.picked])) });
+          return fail("refused", `${CHANGED}. Both edits are ticked now. Check them, and press again.`);
+        }
+        if (await this.#personal.save(edits, version)) break;
+        if (!isWaiting()) return fail("refused", "your pages have been changed since");
+      }
+    } catch (error) {
+      return fail("unknown", /** @type {Error} */ (error).message);
+    }
+    // An operator who has left the dialog may be cutting by now, or editing another page.
+    if (!isWaiting()) return;
+    this.onSaved(kept);
+    this.#dialog.close();
+  }
+
+  /** @param {string[]} cameras */
+  #present(cameras) {
+    return cameras.filter((camera) => !isGone(camera) && !this.#desk.identities.hasLeft(camera));
+  }
+}
+
+/** @param {PersonalPages["all"]} pages @param {string} wanted @param {Draft} draft */
+const isTaken = (pages, wanted, { oldName }) =>
+  wanted !== oldName && pages.some(({ name }) => name === wanted);
+
+/** Their cameras, less those that I took off, and then those that I added. @param {string[]} before @param {string[]} theirs @param {string[]} mine */
+const withBothEdits = (before, theirs, mine) => [
+  ...theirs.filter((camera) => mine.includes(camera) || !before.includes(camera)),
+  ...mine.filter((camera) => !theirs.includes(camera) && !before.includes(camera)),
+];
