@@ -111,9 +111,9 @@ void DeskCommands::number(MonoTime now, Press& press) {
   // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
   const bool is_locked = node_.timebase().locked;
   const ShowTime time = is_locked ? node_.timebase().show(now) : node_.host().wall(now);
-  std::uint64_t& last = is_locked ? last_sequence_ : last_unsent_sequence_;
+  std::uint64_t& last = is_locked ? last_sequence_ : last_unlocked_sequence_;
   press.sequence = last = std::max<std::uint64_t>(last + 1, time.time_since_epoch() / 1us);
-  press.sender += "@" + node_.self().name;
+  press.sender += (is_locked ? "@" : "#") + node_.self().name;
 }
 
 ShowTime DeskCommands::time_of(MonoTime now, const Press& press) const {

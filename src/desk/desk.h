@@ -25,6 +25,7 @@ struct Press {
   std::string operator_name;  ///< Locks belong to it.
   std::string sender;
   /// Without one the desk numbers the command, under the sender's name plus '@' and its own.
+  /// Until its clock has locked, that is '#'.
   std::optional<std::uint64_t> sequence;
   std::optional<FrameNumber>
       pressed_frame;  ///< The frame being captured at the press. By default, at `arrived`.

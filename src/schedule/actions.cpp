@@ -24,9 +24,9 @@ void carry_forward(OutputState& output, FrameNumber from) {
   }
 }
 
-std::uint64_t hash_of(const Action& cancel) {
+std::uint64_t hash_of(const Action& cancel, const std::string& operator_name = "") {
   const Buffer bytes = encode(cancel);
-  return XXH64(bytes.data(), bytes.size(), 0);
+  return XXH64(bytes.data(), bytes.size(), hash_of_sender(operator_name));
 }
 
 /// Each action gives the reason to refuse it, or kNone once it is done.
@@ -76,6 +76,7 @@ struct Step {
       bool has_own = false;
     };
     std::vector<Change> changes;
+    std::set<Id> cleared_of_own;
     bool gives_way = false;
     for (const auto& [id, sources] : preview.changes) {
       if (const Reason reason = sources.empty() ? check(id) : check(id, sources); reason != Reason::kNone) {
@@ -94,17 +95,20 @@ struct Step {
         // Clearing one's own preview leaves another sender's.
         if (sources.empty() ? !own.empty() && !own.contains(level) : !is_named(sources, level)) continue;
         const LastPress* last = lookup(output.pressed.previews, level);
-        if (last != nullptr && is_older_than(*last)) {
+        if ((last != nullptr && is_older_than(*last)) ||
+            (!sources.empty() && is_older_than(output.pressed.clear))) {
           gives_way = true;
         } else {
           changes.push_back({id, level, sources.empty() ? kNotNamed : sources[level], own.contains(level)});
         }
       }
+      if (sources.empty() && !own.empty()) cleared_of_own.insert(id);
     }
     if (gives_way && changes.empty()) return Reason::kHeldUp;
 
     // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
     const std::map<Id, FrameNumber> warm = first_warm_frames(state, judged, preview.changes);
+    for (const Id id : cleared_of_own) note_press(state.outputs.at(id).pressed.clear);
     for (const Change& change : changes) {
       OutputState& output = state.outputs.at(change.output);
       note_press(output.pressed.previews[change.level]);
@@ -164,17 +168,24 @@ struct Step {
       carry_forward(state.outputs.at(id), at);
       note_press(state.outputs.at(id).pressed.cancel);
     }
-    if (!booked.empty()) return Reason::kNone;
-    note_press(state.missed_cancels[hash_of(command.action)]);
-    return Reason::kNoSuchBooking;
+    note_press(state.cancels[hash_of(command.action)]);
+    note_press(state.cancels[hash_of(command.action, command.operator_name)]);
+    return booked.empty() ? Reason::kNoSuchBooking : Reason::kNone;
   }
 
   bool was_cancelled_on_its_way(FrameNumber landing) const {
-    if (state.missed_cancels.empty()) return false;
+    if (state.cancels.empty()) return false;
     std::vector<Action> cancels{Cancel{command.id}, CancelAt{landing}};
-    for (const auto& change : changes_of(command)) cancels.emplace_back(CancelAt{landing, change.first});
+    FrameNumber locked_since = kForever;  // Others' cancels would have been refused from then on.
+    for (const auto& change : changes_of(command)) {
+      cancels.emplace_back(CancelAt{landing, change.first});
+      const OutputState& output = state.outputs.at(change.first);
+      if (!output.locked_by.empty()) locked_since = std::min(locked_since, output.pressed.lock.frame);
+    }
     return std::ranges::any_of(cancels, [&](const Action& cancel) {
-      const LastPress* last = lookup(state.missed_cancels, hash_of(cancel));
+      const LastPress* last = lookup(state.cancels, hash_of(cancel));
+      if (last != nullptr && last->frame > locked_since)
+        last = lookup(state.cancels, hash_of(cancel, command.operator_name));
       return last != nullptr && is_older_than(*last);
     });
   }
@@ -203,16 +214,35 @@ struct Step {
     return false;
   }
   bool is_older_than(const LastPress& last) const {
-    const bool follows_it = last.connection != 0 && last.connection == command.order.connection;
+    // A retry comes later on its connection too, but keeps its number.
+    const bool follows_it =
+        last.client != 0 && last.client == client() && command.id.sequence > last.sequence;
     return is_older_than(follows_it ? last.otherwise : last.frame);
+  }
+  bool is_older_than(const LastClear& last) const {
+    return is_older_than(last.otherwise) ||
+           (last.sender == hash_of_sender(command.id.sender) && is_older_than(last.press));
+  }
+  std::uint64_t client() const {
+    return command.order.connection == 0 ? 0 : command.order.connection ^ hash_of_sender(command.id.sender);
+  }
+  void note_press(LastClear& last) const {
+    if (const std::uint64_t sender = hash_of_sender(command.id.sender); sender != last.sender)
+      last = {.sender = sender, .otherwise = std::max(last.otherwise, last.press.frame)};
+    note_press(last.press);
   }
   void note_press(LastPress& last) const {
     const FrameNumber press = std::min(command.pressed, tick);
-    const std::uint64_t connection = command.dated == 0 ? command.order.connection : 0;
-    if (connection != last.connection) last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
-    if (press < last.frame) return;
-    last.frame = press;
-    last.connection = connection;
+    const std::uint64_t from = command.dated == 0 ? client() : 0;
+    if (from == last.client) {
+      last.sequence = std::max(last.sequence, command.id.sequence);
+    } else {
+      last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
+      if (press < last.frame) return;
+      last.client = from;
+      last.sequence = command.id.sequence;
+    }
+    last.frame = std::max(last.frame, press);
   }
 
   Reason check(Id id) const {

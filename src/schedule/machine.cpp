@@ -17,7 +17,7 @@ void forget_before(ScheduleState& state, FrameNumber pressed) {
   state.remembers = std::max(state.remembers, pressed);
   std::erase_if(state.answers, [&](const auto& answer) { return answer.second.pressed < pressed; });
   std::erase_if(state.turns, [&](const auto& turn) { return turn.second < pressed; });
-  std::erase_if(state.missed_cancels, [&](const auto& cancel) { return cancel.second.frame < pressed; });
+  std::erase_if(state.cancels, [&](const auto& cancel) { return cancel.second.frame < pressed; });
 }
 
 void forget_oldest_answers(ScheduleState& state) {
@@ -208,6 +208,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
+  state.cancels.clear();  // They name frames, and the start may have changed the rate or the time.
   doubt_holders(state.leases, first_tick);
 }
 

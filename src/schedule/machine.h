@@ -68,11 +68,19 @@ struct LastTake {
 };
 
 /// A desk dates a command that has no date by its arrival, which may be long after the press of a dated one
-/// behind it. So such a date says nothing to later commands of the same connection.
+/// behind it. So such a date says nothing to its sender's higher numbers on the same connection.
 struct LastPress {
   FrameNumber frame = 0;
-  std::uint64_t connection = 0;  ///< Zero if the client dated it.
-  FrameNumber otherwise = 0;     ///< The latest, leaving out that connection's undated ones.
+  std::uint64_t client = 0;    ///< A hash of its sender and connection. Zero if the client dated it.
+  FrameNumber otherwise = 0;   ///< The latest, leaving out that client's undated ones.
+  std::uint64_t sequence = 0;  ///< The highest of those.
+};
+
+/// A sender's clear of its own previews also stands against its older ones of any other level.
+struct LastClear {
+  LastPress press;
+  std::uint64_t sender = 0;   ///< As `hash_of_sender` gives it.
+  FrameNumber otherwise = 0;  ///< The latest of those before that sender's, whoever they were from.
 };
 
 /// The latest press of each kind that has changed an output.
@@ -81,6 +89,7 @@ struct LastPresses {
   LastPress lock;
   LastPress booking;
   LastPress cancel;
+  LastClear clear;
 };
 
 struct OutputState {
@@ -128,8 +137,9 @@ struct ScheduleState {
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
   /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
   std::set<std::pair<std::uint8_t, Id>> outlived;
-  /// Cancels that found no booking, by a hash of what they named. It may have been held up on its way.
-  std::map<std::uint64_t, LastPress> missed_cancels;
+  /// Each cancel, by a hash of what it named, and again by a hash of that and its operator. A booking that it
+  /// would have found may have been held up on its way.
+  std::map<std::uint64_t, LastPress> cancels;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -26,8 +26,10 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     for (auto& [sender, last] : output.last_takes) renumber(last.frame);
     renumber(output.warm_from, output.first_frame);
     for (auto& [level, last] : output.pressed.previews) renumber(last.frame, last.otherwise);
-    for (LastPress* last : {&output.pressed.lock, &output.pressed.booking, &output.pressed.cancel})
+    LastPresses& pressed = output.pressed;
+    for (LastPress* last : {&pressed.lock, &pressed.booking, &pressed.cancel, &pressed.clear.press})
       renumber(last->frame, last->otherwise);
+    renumber(pressed.clear.otherwise);
   }
   for (const auto& [take, cuts] : takes) {
     FrameNumber frame = take.first;
@@ -39,7 +41,6 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     }
     for (const auto& [id, cut] : cuts) state.outputs.at(id).cuts[frame] = cut;
   }
-  state.missed_cancels.clear();  // They name frames, and no command outlasts a start.
   for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
   for (auto& [turn, pressed] : state.turns) renumber(pressed);
   if (state.leases.unlisted_at) renumber(*state.leases.unlisted_at);

@@ -189,7 +189,75 @@ TEST(HeldUp, ABookingGivesWayToTheCancelThatMissedIt) {
 
   machine.tick += 2 * kAnswerLifeFrames;
   machine.press("ben", preview(kOut1, 7));
-  EXPECT_TRUE(machine.state.missed_cancels.empty());
+  EXPECT_TRUE(machine.state.cancels.empty());
+}
+
+TEST(HeldUp, ARetryUndoesNoNewerUndatedCommandOfItsConnection) {
+  for (const char* sender : {"anna", "anna@desk"}) {
+    Machine machine;
+    JudgedCommand booking = machine.judged("anna", exact(kOut1, 7, kStart + 9000));
+    JudgedCommand unlock = machine.judged("anna", Lock{kOut2, false});
+    machine.tick += 500;
+    for (const Action& action : std::vector<Action>{Cancel{booking.command.id}, Lock{kOut2}}) {
+      JudgedCommand undated = machine.judged("anna", action);
+      undated.command.id.sender = sender;
+      undated.command.order.connection = 1;
+      machine.apply(undated);
+    }
+    for (JudgedCommand* retry : {&booking, &unlock}) {
+      retry->command.dated = retry->command.pressed;
+      retry->command.order.connection = 1;
+      EXPECT_EQ(machine.apply(*retry).reason, Reason::kHeldUp) << sender;
+    }
+  }
+}
+
+TEST(HeldUp, ABookingGivesWayToACancelOfItsFrameThatFoundAnother) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  machine.press("anna", exact(kOut2, 7, frame));
+  const JudgedCommand stuck = machine.judged("anna", exact(kOut1, 7, frame));
+  machine.tick += 100;
+  ASSERT_EQ(machine.press("anna", CancelAt{frame}).result, Result::kAck);
+  EXPECT_EQ(machine.apply(stuck).reason, Reason::kHeldUp);
+}
+
+TEST(HeldUp, ABookingGivesWayToNoCancelThatALockKeptOut) {
+  const auto refusal = [](const std::string& canceller, bool is_locked_first) {
+    Machine machine;
+    const FrameNumber frame = kStart + 9000;
+    if (is_locked_first) machine.press("anna", Lock{kOut1});
+    const JudgedCommand stuck = machine.judged("anna", exact(kOut1, 7, frame));
+    machine.tick += 100;
+    machine.press(canceller, CancelAt{frame});
+    machine.tick += 10;
+    if (!is_locked_first) machine.press("anna", Lock{kOut1});
+    return machine.apply(stuck).reason;
+  };
+  EXPECT_EQ(refusal("ben", true), Reason::kNone);
+  EXPECT_EQ(refusal("anna", true), Reason::kHeldUp);
+  EXPECT_EQ(refusal("ben", false), Reason::kHeldUp);
+}
+
+TEST(HeldUp, NoCancelOutlastsAColdStart) {
+  Machine machine;
+  machine.press("anna", CancelAt{kStart + 9000});
+  apply_cold_start(machine.state, kStart - 5000);
+  EXPECT_TRUE(machine.state.cancels.empty());
+}
+
+TEST_F(HeldUpPreview, UndoesNoNewerClearOfItsSender) {
+  for (const bool is_last_clear : {true, false}) {
+    machine.tick += 500;
+    const JudgedCommand stuck = machine.judged("anna", Preview{{{kOut1, {camera(3), camera(4)}}}});
+    machine.tick += 100;
+    for (const char* sender : {"anna", is_last_clear ? "anna" : "ben"}) {
+      preview(sender, {camera(7), kNotNamed});
+      preview(sender, {});
+    }
+    EXPECT_EQ(machine.apply(stuck).reason, Reason::kHeldUp);
+    EXPECT_EQ(output.preview(), Sources());
+  }
 }
 
 TEST(Retiming, MovesASalvoAsAWhole) {
@@ -235,8 +303,8 @@ TEST(State, AtEveryLimitFitsAMessage) {
     OutputState& output = state.outputs[Id{number}];
     output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
     output.locked_by = id.sender;
-    const LastPress last{kForever, kLongest, kForever};
-    output.pressed = {{}, last, last, last};
+    const LastPress last{kForever, kLongest, kForever, kLongest};
+    output.pressed = {{}, last, last, last, {last, kLongest, kForever}};
     for (std::size_t level = 0; level < kMaxLevels; ++level)
       output.pressed.previews[static_cast<Level>(level)] = last;
   }
@@ -251,7 +319,8 @@ TEST(State, AtEveryLimitFitsAMessage) {
     state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {
         kForever, kForever, {}, {}, kForever};
     state.turns[kLongest - each] = kForever;
-    state.missed_cancels[kLongest - each] = {kForever, kLongest, kForever};
+    for (const std::size_t key : {each, each + kMaxAnswers})
+      state.cancels[kLongest - key] = {kForever, kLongest, kForever, kLongest};
   }
   EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);
 }

@@ -2,12 +2,15 @@
 import assert from "node:assert/strict";
 import dgram from "node:dgram";
 import { once } from "node:events";
+import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { eventually, ROUTERS, Show } from "./show.js";
 import { framed, Panel } from "./swp08.js";
 
 const show = new Show();
 const NEWS_ROUTERS = ["london/r4", "london/r5", "london/r6"];
+/** Where a `--faults` file has the step of the host's clock, in ns. */
+const CLOCK_STEP_AT = 16;
 const SECOND_IP = "127.0.0.2";
 const [NEWS, WORLD, SLATED, SPARE] = [0, 1, 2, 3];
 const [OFF, RED, GREEN] = [0, 1, 2];
@@ -19,12 +22,15 @@ const lamps = [];
 const crosspoint = (command, output, source) => framed(command, 0, source >> 7, output, source & 127);
 
 /** Source 4 has no signal, and `names` are those of sources 0 and 1. */
-function writeShow({ hasSpare = true, names = ["a", "b"] } = {}) {
+function writeShow({ hasSpare = true, names = ["a", "b"], hasSecondDesk = false } = {}) {
   const cameras = `camera = [{ name = "${names[0]}", id = "a" }, { name = "${names[1]}", id = "b" },
                              { name = "c" }, { name = "d" },
                              { name = "dead", rtp = "${show.ip}:5004", format = "jpeg 320x180" }]`;
   const desk = `swp08 = { listen = "${show.ip}:2008", accept = ["${show.ip}", "${SECOND_IP}"] }
                 tally = { to = "${show.ip}:8900" }`;
+  const secondDesk = `[[hub]]
+    name = "paris"
+    desk = { address = "${show.ip}:9900", listen = "${show.ip}:9910", tally = { to = "${show.ip}:8900" } }`;
   const productions = `[[production]]
     name = "news"
     routers = ${JSON.stringify(NEWS_ROUTERS)}
@@ -36,7 +42,8 @@ function writeShow({ hasSpare = true, names = ["a", "b"] } = {}) {
     carry = ["v1/c"]
     output = [{ name = "out", initial = "v1/c", on_air = true },
               { name = "slated", initial = "v1/c", fallback = "bars" },
-              ${hasSpare ? `{ name = "spare", initial = "v1/c" }` : ""}]`;
+              ${hasSpare ? `{ name = "spare", initial = "v1/c" }` : ""}]
+    ${hasSecondDesk ? secondDesk : ""}`;
   return show.write({ venues: { v1: cameras }, routers: [...ROUTERS, ...NEWS_ROUTERS], desk, productions });
 }
 
@@ -175,5 +182,31 @@ describe("panels and lamps are told the truth", () => {
     await eventually(() => show.run("preview", "world/out", "v1/b").status === 0);
     await lampIsSent(0, GREEN);
     assert.equal(lamps.findLast(({ index }) => index === 3)?.colour, RED);
+  });
+
+  test("a desk that shares its lamps sends only red for cameras that the other may know to be on air", async () => {
+    reload({ names: ["b", "a"], hasSecondDesk: true });
+    await eventually(async () => (await lampIsSent(2, RED, 2)).every(({ colour }) => colour === RED));
+  });
+
+  test("a desk on a fast host that reloads before it locks reads later commands by the new file", async () => {
+    await show.stop("london/desk");
+    for (const name of ROUTERS) show.signal(name, "SIGSTOP");
+    const faults = Buffer.alloc(4096);
+    faults.writeBigInt64LE(3600_000_000_000n, CLOCK_STEP_AT);
+    fs.writeFileSync(`${show.folder}/faults`, faults);
+    show.start("london/desk", ["--faults", `${show.folder}/faults`]);
+    const firstCamera = async () => (await show.call("/v1/show").catch(() => {}))?.body.cameras[0].name;
+    await eventually(async () => (await firstCamera()) === "v1/b");
+    reload({});
+    await eventually(async () => (await firstCamera()) === "v1/a");
+    for (const name of ROUTERS) show.signal(name, "SIGCONT");
+    await eventually(async () => (await show.take("world/spare", ["v1/c"])).result === "ack");
+    await airs("world/spare", "v1/c");
+    await eventually(async () => {
+      const pressed_frame = (await show.call("/v1/clock")).body.frame;
+      return (await show.take("world/spare", ["v1/a"], { pressed_frame })).result === "ack";
+    });
+    await airs("world/spare", "v1/a");
   });
 });

@@ -86,11 +86,12 @@ export class Show {
     });
   }
 
-  /** @param {string} name */
-  start(name) {
+  /** @param {string} name @param {string[]} options */
+  start(name, options = []) {
     const log = fs.openSync(path.join(this.folder, "log"), "a");
     // setpriv ends the node with the test, however the test ends.
     const words = ["--pdeathsig", "KILL", PROGRAM, String(this.roles.get(name)), this.file, name];
+    words.push(...options);
     this.processes.set(name, spawn("setpriv", words, { stdio: ["ignore", log, log] }));
     fs.closeSync(log);
   }

@@ -226,6 +226,22 @@ TEST(Names, OweNothingToTheHostClockOfADeskThatHadNotLocked) {
   EXPECT_LT(locked.key.id.sequence, unlocked.key.id.sequence);
 }
 
+TEST(Names, ARetryOfWhatAFastDeskNumberedHoldsUpNothing) {
+  Studio studio(R"({ at_s = 0, do = "clock_step", ms = 3600000, node = "b/desk" },
+                   { at_s = 0.1, for_s = 1, do = "kill", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  studio.world.run_until([&] { return studio.cluster.desk(id_of("b/desk")) != nullptr; }, 2s);
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
+  const Answer unlocked = studio.submit(press, "b");
+  ASSERT_EQ(unlocked.reason, Reason::kNoClock);
+  studio.world.run_for(5s);
+  Press retry = press;
+  retry.sender = unlocked.key.id.sender;
+  retry.sequence = unlocked.key.id.sequence;
+  ASSERT_EQ(studio.submit(retry, "b").result, Result::kAck);
+  EXPECT_EQ(studio.submit(press, "b").result, Result::kAck);
+}
+
 TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
   Studio studio;
   const auto submit = [&](Duration ahead) {
@@ -362,6 +378,14 @@ TEST_F(BehindAColdTake, ThatIsExactALiveTakeDoesNotWait) {
   send(Preview{to(2)});
   studio.world.run_for(1s);
   EXPECT_LT(time_for({exact(3, alone + 160ms), Take{to(2)}}), alone + 30ms);
+}
+
+TEST_F(BehindAColdTake, ThatIsExactALiveTakeLeavesItsFrame) {
+  send(Preview{to(2)});
+  studio.world.run_for(1s);
+  const Take first = exact(3, alone + 160ms);
+  time_for({first, Take{to(2), first.not_before}});
+  EXPECT_EQ(answers.back().frame, first.not_before + 1);
 }
 
 TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {

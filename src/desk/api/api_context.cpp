@@ -14,11 +14,12 @@ Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::strin
   std::optional<Press> retry;
   for (auto at = desk.former_shows().size(); at-- > 0;) {
     const DeskHandle::FormerShow& former = desk.former_shows()[at];
+    const FrameNumber last_frame = former.show->rate.frame_at(desk.best_time() - (desk.now() - former.ended));
     try {
       Press press = read_press(*former.show, grant, type, body, now);
       if (!press.pressed_frame) break;
-      if (*press.pressed_frame < former.last_frame) return press;
-      if (press.sequence && *press.pressed_frame == former.last_frame) retry = std::move(press);
+      if (*press.pressed_frame < last_frame) return press;
+      if (press.sequence && *press.pressed_frame == last_frame) retry = std::move(press);
     } catch (const ApiError&) {
       continue;
     }

@@ -40,13 +40,14 @@ DeskHandle::DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread)
       if (desk_.shared_show() != held)
         thread_.post([this, show = desk_.shared_show()] { follow_show(show); });
     });
-    std::erase_if(former_shows_, [&](const FormerShow& former) { return now() >= former.forgotten; });
+    std::erase_if(former_shows_,
+                  [&](const FormerShow& former) { return now() >= former.ended + kAnswerLife; });
   });
 }
 
 void DeskHandle::follow_show(ShowPtr show) {
   if (show == show_) return;
-  former_shows_.push_front({show_, show_->rate.frame_at(best_time()), now() + kAnswerLife});
+  former_shows_.push_front({show_, now()});
   show_ = std::move(show);
 }
 

@@ -35,8 +35,7 @@ class DeskHandle {
   /// One that a reload replaced so lately that routers may still remember its commands.
   struct FormerShow {
     ShowPtr show;
-    FrameNumber last_frame = 0;
-    MonoTime forgotten;
+    MonoTime ended;  ///< Not in show time, which the desk may have lacked.
   };
 
   DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread);

@@ -1,6 +1,7 @@
 #include "router/production/commands.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "router/production/cold_frames.h"
 #include "schedule/warmth.h"
@@ -105,10 +106,24 @@ bool stand_apart(const Command& one, const Command& other) {
          one.is_booking() != other.is_booking();
 }
 
-/// Whether one of `others`, which are by turn, must be decided first.
-bool waits_for_any(const Command& command, const std::map<std::uint64_t, const Command*>& others) {
+/// The latest frame that a live take should get, if `undecided` others may each have one before it.
+FrameNumber latest_landing(const ScheduleState& state, FrameNumber tick, const JudgedCommand& judged,
+                           FrameNumber undecided) {
+  const auto& take = std::get<Take>(judged.command.action);
+  const FrameNumber from = std::max({first_unleased_frame(state.leases, state.rate, tick), take.not_before,
+                                     judged.command.pressed, first_warm_frame(state, judged)});
+  return first_free_frame(state, judged.command, from, take.not_after) + undecided;
+}
+
+/// Whether one of `others`, which are by turn, must be decided first. A live take passes only a booking whose
+/// frame it will not get.
+bool waits_for_any(const Command& command, const std::map<std::uint64_t, const Command*>& others,
+                   const std::function<FrameNumber()>& landing) {
   return std::ranges::any_of(command.order.after, [&](std::uint64_t turn) {
-    return others.contains(turn) && !stand_apart(command, *others.at(turn));
+    if (!others.contains(turn)) return false;
+    const Command& other = *others.at(turn);
+    return !stand_apart(command, other) ||
+           (other.is_booking() && landing() >= std::get<Take>(other.action).not_before);
   });
 }
 
@@ -269,7 +284,12 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
     if (order.expires <= leaves) continue;
     // Its camera may have left the air since it came.
     consider_backlog(now, production, *pending);
-    if (waits_for_any(pending->command, held_back) ||
+    const auto landing = [&] {
+      const auto is_on_offer = [&](const auto& each) { return each.second.offered > member_.committed(); };
+      return latest_landing(member_.state(), tick, judge(now, production, tick, *pending),
+                            std::ranges::count_if(pending_, is_on_offer));
+    };
+    if (waits_for_any(pending->command, held_back, landing) ||
         (waits_for_frames(now, production, tick, *pending) &&
          !(urgent.contains(order.turn) &&
            lands_without_backlog(member_.state(), tick, judge(now, production, tick, *pending)))) ||

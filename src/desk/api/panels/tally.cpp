@@ -8,6 +8,22 @@ constexpr Duration kRefreshPeriod = 1s;
 /// A desk that starts hears of its productions one by one. One that it has not heard by then is down.
 constexpr Duration kAllHeardWithin = 2s;
 
+bool has_second_desk(const Show& show, const Address& lamps) {
+  const auto works_them = [&](const auto& node) {
+    return node.second.role == Role::kDesk &&
+           std::ranges::count(node.second.api.tally, lamps, &TallyConfig::to) > 0;
+  };
+  return std::ranges::count_if(show.nodes, works_them) > 1;
+}
+
+/// The cameras that this production could put on air, at first hand or through a cascade.
+void add_cameras_of(const Show& show, Id production, std::set<Id>& cameras) {
+  for (const Id each : with_upstream(show, {production})) {
+    for (const Id venue : show.productions.at(each).venues)
+      cameras.insert(show.sites.at(venue).cameras.begin(), show.sites.at(venue).cameras.end());
+  }
+}
+
 }  // namespace
 
 Tally::Tally(ApiContext& context, Node& desk) : context_(context) {
@@ -48,11 +64,14 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   bool has_heard_all = true;
   std::size_t live = 0;
   Routing last_heard;
+  std::set<Id> contested;  // Another desk may know these to be on air.
   for (const Id production : listener.productions) {
     const Watched* watched = lookup(*snapshot.views, production);
     has_heard_all = has_heard_all && watched != nullptr && watched->view->changed != 0;
     if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, last_heard);
     live += snapshot.is_live(production) ? 1 : 0;
+    if (!snapshot.is_live(production) && has_second_desk(show, config.to))
+      add_cameras_of(show, production, contested);
   }
   if (live > 0 && !listener.first_heard) listener.first_heard = snapshot.taken;
   listener.is_starting =
@@ -67,6 +86,7 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
     confirmed = lit_sources(show, config.productions, last_heard, *snapshot.time);
   }
   const auto is_sure = [&](Id source, Lamp lamp) {
+    if (lamp != Lamp::kRed && contested.contains(source)) return false;
     // A desk that has just started must not put out lamps of which it knows nothing yet.
     if (lamp == Lamp::kOff) return has_heard_all && (live > 0 || listener.productions.empty());
     const Lamp* by_the_live = lookup(confirmed, source);

@@ -1,0 +1,20 @@
+# The mends for held-up commands had holes, and made new bugs
+
+**Found by** the check of clients' records, reading those mends. Each showed on real processes, and passed without its trigger.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A retry undid a newer undated command of its socket: a cancelled booking aired, and a lock was opened. | [Whatever came later on a connection](bug-held-up-by-the-wrong-press.md) counted as newer. A retry is not. | Only a higher number of the same sender counts. | `HeldUp.ARetryUndoesNoNewerUndatedCommandOfItsConnection` |
+| A held-up booking aired after an acknowledged cancel of its frame. | A cancel was [remembered](bug-booking-outlived-its-cancel.md) only if it found nothing. This one had found another output's booking. | Every cancel is remembered. | `HeldUp.ABookingGivesWayToACancelOfItsFrameThatFoundAnother` |
+| Half of a held-up preview undid its sender's newer clear. | A clear was dated only on the levels where its sender had a preview. | Each output keeps the last such clear, with its sender. | `HeldUpPreview.UndoesNoNewerClearOfItsSender` |
+| A live take got the frame of the exact take before it. | It [passed that booking](bug-exact-take-behind-a-cold-one.md), which was waiting for its backlog. | It passes only if it will land sooner. | `BehindAColdTake.ThatIsExactALiveTakeLeavesItsFrame` |
+| A desk on a fast host read fresh commands by the old show file. | It dated [the reload](bug-names-swapped-under-a-command.md) by the host's clock, before the lock. | It keeps the reload's age, and turns that into a frame for each command. | `panel-truth.test.js` |
+| A retry under a number that such a desk had given got later commands refused. | "[Such a command goes nowhere](bug-numbers-from-a-fast-host.md)" was false: its answer hands the number out. | Those numbers have a sender of their own, with `#` for `@`. | `Names.ARetryOfWhatAFastDeskNumberedHoldsUpNothing` |
+| A locked-out operator's cancel stopped the holder's booking. | Nothing said whose cancel it was. | Under a lock, only the holder's cancels count, and those from before the lock. | `HeldUp.ABookingGivesWayToNoCancelThatALockKeptOut` |
+| After the schedule was wound back, an old cancel refused fresh bookings for an hour. | Only a new rate cleared the cancels. | Every cold start does. | `HeldUp.NoCancelOutlastsAColdStart` |
+
+Two ways to keep clears were set aside. One for each sender could make a state too large to send. Dating every level would refuse another's preview of an empty layer.
+So a clear that is not the last sender's stands against everybody's older previews, which errs toward a refusal.
+
+**Cost.** Two entries in the store for each cancel, for 30 s, and seven more numbers for each output. A dated command behind an undated one from another sender on its
+socket is refused if both were held up for over a second, since nothing shows that it is no retry.
