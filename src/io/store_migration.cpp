@@ -49,6 +49,7 @@ std::vector<AsRun> read_log(Database& database, const Show& show, Id key,
 struct Converted {
   schedule::Stored stored;
   std::optional<schedule::Ledger> ledger;  ///< If there is one, it replaces the snapshot and the ticks.
+  bool is_claimed = false;                 ///< It is known to be of one of the show's productions.
 
   ShowTime last_ran() const { return ledger ? ledger->state.rate.capture(ledger->next) : ShowTime{}; }
 };
@@ -117,20 +118,35 @@ Conversions from_format3(const std::map<Id, schedule::Stored>& records) {
   return converted;
 }
 
-/// Gives a production's key to the schedule that it had at the show's rate, or else to the one that ran last.
-/// Any other keeps its old key, under which no router looks.
+/// Gives a production's key to the schedule that it ran last, at whatever rate. Any other has ended, and
+/// keeps its old key, under which no router looks.
 void adopt(Conversions& converted, Id id, const std::string& name, Rate rate) {
   auto chosen = converted.find(old_store_key(name, rate));
-  if (chosen != converted.end() && chosen->second.ledger) {
+  if (chosen != converted.end() && chosen->second.ledger)
     chosen->second.ledger->state.rate = rate;  // A state knew its rate only once it had outputs.
-  } else {
-    for (auto run = converted.begin(); run != converted.end(); ++run) {
-      if (run->second.ledger && run->first == old_store_key(name, run->second.ledger->state.rate) &&
-          (chosen == converted.end() || run->second.last_ran() > chosen->second.last_ran()))
-        chosen = run;
-    }
+  for (auto run = converted.begin(); run != converted.end(); ++run) {
+    if (!run->second.ledger || run->first != old_store_key(name, run->second.ledger->state.rate)) continue;
+    run->second.is_claimed = true;
+    if (chosen == converted.end() || run->second.last_ran() > chosen->second.last_ran()) chosen = run;
   }
-  if (chosen != converted.end()) converted[id] = std::move(converted.extract(chosen).mapped());
+  if (chosen == converted.end()) return;
+  chosen->second.is_claimed = true;
+  converted[id] = std::move(converted.extract(chosen).mapped());
+}
+
+/// An older store does not say which productions its last show file had. So any that it has a schedule for
+/// may have been there, and the router then judges the file as it would any other change.
+void list_productions(Conversions& converted, const Show& show) {
+  std::set<Id> last;
+  std::vector<Id> unclaimed;
+  for (const auto& [key, run] : converted) {
+    const bool is_unclaimed = run.ledger && !run.is_claimed;
+    if (is_unclaimed) unclaimed.push_back(key);
+    if (is_unclaimed || show.productions.contains(key)) last.insert(key);
+  }
+  std::ranges::sort(unclaimed, std::greater(), [&](Id key) { return converted.at(key).last_ran(); });
+  converted[last_productions_key()].stored.snapshot = encode(last);
+  converted[unclaimed_schedules_key()].stored.snapshot = encode(unclaimed);
 }
 
 }  // namespace
@@ -142,6 +158,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   if (is_new() || was == kStoreVersion) return;
   Conversions converted = was == 1 ? from_format1(database_, read(), show, folder) : from_format3(read());
   for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
+  list_productions(converted, show);
 
   begin();
   database_.execute(fmt::format("DROP TABLE IF EXISTS as_run; DELETE FROM records; PRAGMA user_version = {}",

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/store_file.h"
+#include "io/store_keys.h"
 #include "schedule/ledger.h"
 #include "show/private_file.h"
 #include "show/running_show.h"
@@ -24,12 +25,17 @@ std::string digest_of(const fs::path& path) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-/// Notes the stores that the show no longer names as left. Returns those that have a file of schedules.
-std::vector<fs::path> leave_stores(const fs::path& notes, const Show& show) {
+std::set<std::string> digests_of_stores(const Show& show) {
   std::set<std::string> named;
   for (const auto& [id, node] : show.nodes) {
     if (node.role == Role::kRouter) named.insert(digest_of(node.store));
   }
+  return named;
+}
+
+/// Notes the stores that the show no longer names as left. Returns those that have a file of schedules.
+std::vector<fs::path> leave_stores(const fs::path& notes, const Show& show) {
+  const std::set<std::string> named = digests_of_stores(show);
   std::vector<fs::path> stores;
   std::error_code raced;  // The machine's other routers do the same.
   for (const fs::path& note : std::set<fs::path>(fs::directory_iterator(notes), {})) {
@@ -59,6 +65,32 @@ std::optional<std::map<Id, schedule::Stored>> contents_of(const fs::path& store,
   }
   fs::remove_all(scratch, ignored);
   return contents;
+}
+
+/// The releases of format 3 and older made no notes. Their stores are looked for where a hub of any name has
+/// them: under the router's `stores`, and under the default.
+std::vector<fs::path> unnoted_stores(const fs::path& show_file, const Show& show, const NodeConfig& router,
+                                     const fs::path& scratch) {
+  std::set<fs::path> roots{full_path(RunningShow::notes_folder(show_file).parent_path())};
+  if (router.store.string().ends_with('/' + router.name))
+    roots.insert(full_path(router.store.parent_path().parent_path()));
+  const auto entries_of = [](const fs::path& folder) {
+    std::error_code unreadable;
+    return std::set<fs::path>(fs::directory_iterator(folder, unreadable), {});
+  };
+  const std::set<std::string> named = digests_of_stores(show);
+  std::vector<fs::path> stores;
+  for (const fs::path& root : roots) {
+    for (const fs::path& hub : entries_of(root)) {
+      for (const fs::path& store : entries_of(hub)) {
+        std::error_code unreadable;
+        if (!fs::exists(store / "schedule.db", unreadable) || named.contains(digest_of(store))) continue;
+        const auto contents = contents_of(store, scratch);
+        if (contents && !contents->contains(last_productions_key())) stores.push_back(store);
+      }
+    }
+  }
+  return stores;
 }
 
 /// How far a schedule has come. Routers save at different ticks, so only starts and commands count.
@@ -96,9 +128,13 @@ void note_store_moves(const fs::path& show_file, const Show& show, const NodeCon
   fs::create_directories(notes);
   const fs::path in_use = notes / digest_of(router.store).append(kInUse);
   const fs::path left = fs::path(in_use).replace_extension(kLeft);
-  const std::vector<fs::path> others = leave_stores(notes, show);
+  std::vector<fs::path> others = leave_stores(notes, show);
   if (fs::exists(in_use)) return;
-  for (const auto& [id, furthest] : productions_known(others, show, router.store / "left-store.tmp")) {
+  const fs::path scratch = router.store / "left-store.tmp";
+  // A store that has just been migrated is where the release left it.
+  if (store.load(last_productions_key()).snapshot.empty())
+    std::ranges::copy(unnoted_stores(show_file, show, router, scratch), std::back_inserter(others));
+  for (const auto& [id, furthest] : productions_known(others, show, scratch)) {
     // A copy in a new place is as good as the store, unless that has run on since.
     const schedule::Stored stored = store.load(id);
     if (fs::exists(left) || stored.snapshot.empty() || progress_of(stored) < furthest)

@@ -12,17 +12,41 @@ namespace {
 
 using schedule::Custody;
 
-/// Stands where a production's id would. Its snapshot is a list of them.
-Id list_key() { return id_of("productions of the last show file"); }
+std::vector<Id> unclaimed_in(schedule::Store& store) {
+  return decode<std::vector<Id>>(store.load(unclaimed_schedules_key()).snapshot).value_or(std::vector<Id>());
+}
 
 /// A migration can give its production's key only to a schedule that the show file names. One that it passed
 /// over counts as removed, so that a mistake in that file loses no booking.
 void find_in_older_format(schedule::Store& store, const Production& production, Rate rate) {
   const Id id = id_of(production.name);
-  schedule::Stored old = store.load(old_store_key(production.name, rate));
-  if (old.snapshot.empty() || store.load(id) != schedule::Stored{}) return;
-  old.custody = Custody::kRemoved;
-  store.save(id, old.whole(), [] {});
+  if (!store.load(id).snapshot.empty()) return;
+  for (const Id key : unclaimed_in(store)) {
+    const schedule::Stored old = store.load(key);
+    auto ledger = schedule::Ledger::restore(old);
+    if (!ledger) continue;
+    // Format 1 has its rate only in its key.
+    if (key == old_store_key(production.name, rate)) ledger->state.rate = rate;
+    if (key != old_store_key(production.name, ledger->state.rate)) continue;
+    return store.save(id, {.roster = old.roster, .snapshot = encode(*ledger), .custody = Custody::kRemoved},
+                      [] {});
+  }
+}
+
+/// Whether a production that has just left the show takes bookings or locks with it.
+bool has_work(schedule::Store& store, Id id, ShowTime now) {
+  const schedule::Stored stored = store.load(id);
+  const auto ledger = schedule::Ledger::restore(stored);
+  if (!ledger || (stored.custody != Custody::kKept && stored.custody != Custody::kLevelsMoved)) return false;
+  // The rate of an unclaimed schedule may be a guess, and so may the times of its frames.
+  if (std::ranges::count(unclaimed_in(store), id) > 0) now = ledger->state.rate.capture(ledger->next);
+  return schedule::has_bookings_or_locks(ledger->state, now);
+}
+
+/// Any snapshot makes this router tell the production's own that theirs is no first start.
+void leave_word(schedule::Store& store, Id id) {
+  if (store.load(id).snapshot.empty())
+    store.save(id, {.snapshot = encode(schedule::Ledger{}), .custody = Custody::kElsewhere}, [] {});
 }
 
 }  // namespace
@@ -30,36 +54,40 @@ void find_in_older_format(schedule::Store& store, const Production& production, 
 Custodian::Custodian(schedule::Store& store, Id self)
     : store_(store),
       self_(self),
-      productions_(decode<std::set<Id>>(store.load(list_key()).snapshot).value_or(std::set<Id>())) {}
+      productions_(
+          decode<std::set<Id>>(store.load(last_productions_key()).snapshot).value_or(std::set<Id>())) {}
 
 /// Saves reach the disk in order, so after a power cut midway the next start finishes the work.
 void Custodian::on_show(const Show& show, ShowTime now) {
   std::vector<Id> removed;
   bool drops_work = false;
+  bool is_order_owed = false;  // For work that an earlier file dropped.
   for (const Id id : productions_) {
     if (show.productions.contains(id)) continue;
     removed.push_back(id);
-    const schedule::Stored stored = store_.load(id);
-    const auto ledger = schedule::Ledger::restore(stored);
-    drops_work |=
-        stored.custody == Custody::kKept && ledger && schedule::has_bookings_or_locks(ledger->state, now);
+    drops_work |= has_work(store_, id, now);
+    is_order_owed |= store_.load(id).custody == Custody::kSuccessor;
   }
   if (drops_work) spdlog::warn("a production has left the show with bookings or locks, which end with it");
 
   std::set<Id> productions;
   for (const auto& [id, production] : show.productions) {
     productions.insert(id);
-    if (!productions_.contains(id)) find_in_older_format(store_, production, show.rate);
+    const bool is_new = !productions_.contains(id);
+    if (is_new) find_in_older_format(store_, production, show.rate);
+    // One that has a schedule may be the old name, put back.
+    const bool is_successor = is_new && (drops_work || (is_order_owed && store_.load(id).snapshot.empty()));
     if (std::ranges::count(production.routers, self_) == 0) {
+      if (is_successor) leave_word(store_, id);
       store_.set_custody(id, Custody::kElsewhere);
-    } else if (drops_work && !productions_.contains(id)) {
+    } else if (is_successor) {
       store_.set_custody(id, Custody::kSuccessor);
     }
   }
   for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
   note_level_moves(store_, show, std::exchange(is_start_, false));
   if (std::exchange(productions_, productions) != productions)
-    store_.save(list_key(), {.snapshot = encode(productions)}, [] {});
+    store_.save(last_productions_key(), {.snapshot = encode(productions)}, [] {});
 }
 
 }  // namespace framelock

@@ -130,6 +130,73 @@ TEST_F(Moves, AScheduleThatTheShowLackedAtTheUpgradeIsStillThere) {
   EXPECT_EQ(Ledger::restore(store->load(kProduction)).value().state.outputs.size(), 3);
 }
 
+/// A release has run `p` at 25 frames a second, and left bookings and a lock.
+class Upgrade : public Moves {
+ protected:
+  Upgrade() {
+    std::filesystem::create_directories(scratch / "stores/old");
+    std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-d6471da", scratch / "stores/old/r1");
+    show.rate = {25, 1};
+  }
+
+  /// With only these productions. It gives what the store then holds of the first.
+  Stored start_with(const std::vector<std::string>& names, const std::string& router = "old/r1") {
+    show.productions.clear();
+    for (const std::string& name : names)
+      show.productions[id_of(name)] = {.name = name, .routers = {kRouter}};
+    show.nodes[kRouter].name = router;
+    start("stores/" + router);
+    return store->load(id_of(names.front()));
+  }
+};
+
+TEST_F(Upgrade, NeedsNoOrderByItselfOrWithAProductionAdded) {
+  std::filesystem::create_directories(scratch / "stores/older");
+  std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-1.0.0", scratch / "stores/older/r1");
+  EXPECT_EQ(start_with({"p"}).custody, Custody::kKept);
+  EXPECT_EQ(start_with({"q", "p"}).custody, Custody::kKept);
+}
+
+TEST_F(Upgrade, AnEarlierScheduleAtAnotherRateHoldsUpNoNewProduction) {
+  EXPECT_EQ(start_with({"q", "p"}).custody, Custody::kKept);
+}
+
+TEST_F(Upgrade, WithANewNameWaitsForAnOrderAndTheOldOneGetsAllBackAtAnyRate) {
+  show.rate = {30, 1};
+  for (int starts = 0; starts < 2; ++starts) EXPECT_EQ(start_with({"final"}).custody, Custody::kSuccessor);
+  const Stored back = start_with({"p"});
+  EXPECT_EQ(back.custody, Custody::kRemoved);
+  EXPECT_EQ(Ledger::restore(back).value().state.rate, (Rate{25, 1}));
+}
+
+TEST_F(Upgrade, FromAnyReleaseWithANewNameWaitsForAnOrder) {
+  for (const std::string release : {"1.0.0", "5b4627a"}) {
+    std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-" + release, scratch / release);
+    show.productions = {{id_of("final"), {.name = "final", .routers = {kRouter}}}};
+    store.emplace(scratch / release, real_platform(), show);
+    Custodian(*store, kRouter).on_show(show, {});
+    EXPECT_EQ(store->load(id_of("final")).custody, Custody::kSuccessor) << release;
+  }
+}
+
+TEST_F(Upgrade, WithTheRateOfAnEarlierShowDoesNotWakeThat) {
+  show.rate = {50, 1};
+  EXPECT_EQ(Ledger::restore(start_with({"p"})).value().state.rate, (Rate{25, 1}));
+}
+
+TEST_F(Upgrade, WithANewHubNameWaitsForAnOrderAndTheOldOneNeedsNone) {
+  for (int starts = 0; starts < 2; ++starts)
+    EXPECT_EQ(start_with({"p"}, "new/r1").custody, Custody::kElsewhere);
+  const Stored back = start_with({"p"});
+  EXPECT_EQ(back.custody, Custody::kKept);
+  EXPECT_FALSE(back.snapshot.empty());
+}
+
+TEST_F(Upgrade, WithStoresInPlaceOfTheDefaultWaitsForAnOrder) {
+  show.productions[kProduction].name = "p";
+  EXPECT_EQ(start("larger"), Custody::kElsewhere);
+}
+
 TEST_F(Moves, OnlyARestartInPlaceHasTheSameLock) {
   start("store");
   const auto lock = store->lock();
