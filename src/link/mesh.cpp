@@ -17,7 +17,25 @@ Mesh::Mesh(Id self, Session session, const Keyring& keyring, Port& port, Owner& 
 void Mesh::set_show(ShowPtr show) {
   show_ = std::move(show);
   is_timekeeper_ = show_->nodes.at(self_).timekeeper;
-  for (auto& [id, peer] : peers_) describe(peer, lookup(show_->nodes, id));
+  for (auto& [id, peer] : peers_) describe(peer, config_of(id));
+}
+
+void Mesh::set_next_show(ShowPtr next) {
+  if (next == next_show_) return;
+  next_show_ = std::move(next);
+  for (auto& [id, peer] : peers_) {
+    if (!show_->nodes.contains(id)) describe(peer, next_router(id));
+  }
+}
+
+const NodeConfig* Mesh::next_router(Id id) const {
+  const NodeConfig* config = next_show_ ? lookup(next_show_->nodes, id) : nullptr;
+  return config != nullptr && config->role == Role::kRouter ? config : nullptr;
+}
+
+const NodeConfig* Mesh::config_of(Id id) const {
+  const NodeConfig* config = lookup(show_->nodes, id);
+  return config != nullptr ? config : next_router(id);
 }
 
 void Mesh::describe(Peer& peer, const NodeConfig* config) {
@@ -50,7 +68,7 @@ Peer* Mesh::find(Id id) {
   const auto known = index_.find(id);
   Peer* peer = known != index_.end() ? known->second : nullptr;
   if (peer == nullptr) {
-    const NodeConfig* config = lookup(show_->nodes, id);
+    const NodeConfig* config = config_of(id);
     if (config == nullptr || id == self_) return nullptr;
     peer = index_[id] = &peers_[id];
     peer->timer = timers_.size();

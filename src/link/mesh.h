@@ -26,6 +26,8 @@ class Mesh {
 
   /// Ends all idle keeping. Links that the peer keeps, or that are kept again at once, carry on unbroken.
   void set_show(ShowPtr show);
+  /// A show that the node may go on to, or null. Its routers can be reached too, at its addresses.
+  void set_next_show(ShowPtr next);
 
   /// `arrived` may be earlier than `now`, which never goes back.
   void receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet);
@@ -64,6 +66,8 @@ class Mesh {
 
   /// Null unless this node may talk to it.
   Peer* find(Id id);
+  const NodeConfig* next_router(Id id) const;
+  const NodeConfig* config_of(Id id) const;
   void describe(Peer& peer, const NodeConfig* config);
   template <class Change>
   void want(MonoTime now, Peer& peer, Change change);
@@ -103,6 +107,7 @@ class Mesh {
   Port& port_;
   Owner& owner_;
   ShowPtr show_;
+  ShowPtr next_show_;
   bool is_timekeeper_ = false;
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.

@@ -72,13 +72,8 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
   for (const auto& [id, production] : next.productions) {
     const Production* was = lookup(show.productions, id);
     if (was != nullptr && was->routers == production.routers) continue;
-    std::vector<Id> known;
-    std::ranges::copy_if(production.routers, std::back_inserter(known), [&](Id router) {
-      return show.nodes.contains(router) && show.nodes.at(router).role == Role::kRouter;
-    });
-    if (known.size() < 2) continue;
-    routers_.insert(known.begin(), known.end());
-    new_lineups_[id] = std::move(known);
+    routers_.insert(production.routers.begin(), production.routers.end());
+    new_lineups_[id].assign(production.routers.begin(), production.routers.end());
   }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};

@@ -59,7 +59,7 @@ class RoutersInquiry {
   std::string a_dropped_source_;
   std::set<Id> productions_;  ///< Whose routers it asks.
   bool needs_each_ = false;   ///< They all lose sources, so the word of one is not enough.
-  /// The routers of each production that the new file adds or moves, if this file has two of them.
+  /// The routers of each production that the new file adds or moves.
   std::map<Id, std::vector<Id>> new_lineups_;
   std::set<Id> routers_;
   std::map<Id, Reply> replies_;

@@ -130,7 +130,7 @@ void add_restart(MonoTime now, const Peer& peer, Status& status) {
 void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& status) {
   add_counters(mesh.counters(), status);
   for (const auto& [id, peer] : mesh.peers()) {
-    if (peer.config == nullptr) continue;
+    if (peer.config == nullptr || !show.nodes.contains(id)) continue;
     const std::string& name = peer.config->name;
     const LinkHealth link = peer.measure(now);
     add_faults_of_setup(now, show, peer, link.up, status);

@@ -29,8 +29,13 @@ struct Node::Parts final : Mesh::Owner {
     return *latest;
   }
 
+  /// A router of only the file that the inquiry is about. It has no say in anything else.
+  bool is_stranger(Id peer) const { return inquiry && !setup.show->nodes.contains(peer); }
+
   void deliver(MonoTime now, const Message& message) override {
-    if (message.topic == Topic::kStatusRequest) {
+    if (is_stranger(message.from)) {
+      if (message.topic == Topic::kCameraUse) take_camera_use(message);
+    } else if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {
       if (const auto request = decode<ReachRequest>(message.body))
@@ -66,19 +71,23 @@ struct Node::Parts final : Mesh::Owner {
 
   MonoTime poll_inquiry(MonoTime now) {
     const auto due = inquiry ? inquiry->poll(now) : std::nullopt;
-    if (!due) inquiry.reset();
+    if (!due) {
+      inquiry.reset();
+      mesh.set_next_show(nullptr);
+    }
     return due.value_or(kNever);
   }
 
   bool has_time() const override { return clock.timebase().locked; }
 
   std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) override {
+    if (is_stranger(peer.id)) return std::nullopt;
     return clock.report(now, setup.host.wall(now), peer);
   }
 
   void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                   const ClockReport& report) override {
-    clock.hear(peer, session, path, exchange, report);
+    if (!is_stranger(peer.id)) clock.hear(peer, session, path, exchange, report);
   }
 
   void update_clock(MonoTime now) {
@@ -141,6 +150,7 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 
 void Node::ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done) {
   post([this, next = std::move(next), patience, done = std::move(done)](MonoTime now) {
+    parts_->mesh.set_next_show(next);
     parts_->inquiry.emplace(*this, *next, patience, now, done);
   });
 }
