@@ -61,40 +61,34 @@ bool is_replica(const Scene& scene, Id id, const OutputState& output) {
   return config != nullptr && std::ranges::count(config->replicas, scene.self) > 0;
 }
 
-AsRunProgress progress_in(const schedule::Ledger& ledger, Rate rate) {
-  const FrameNumber committed = ledger.next - 1;
-  FrameNumber last_cut = 0;
-  FrameNumber remembers_from = 0;
-  for (const auto& [id, output] : ledger.state.outputs) {
-    last_cut = std::max(last_cut, cut_in_force(output.cuts, committed)->first);
-    remembers_from = std::max(remembers_from, output.cuts.begin()->first);
-  }
-  return {rate.capture(committed), rate.capture(last_cut), rate.capture(remembers_from)};
-}
-
 }  // namespace
 
 AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
   const schedule::Ledger& ledger = scene.ledger;
   Rows rows;
   if (scene.is_joined && generation_ != ledger.generation) add_restart(scene, rows);
+  if (!scene.is_joined && logged_ == 0) {
+    unsaved_ = scene.show->rate.frame_from(ledger.state.rate.capture(ledger.next));
+    for (const auto& [id, output] : ledger.state.outputs) {
+      if (config_of(scene, id, output) == nullptr) gone_.insert(id);
+    }
+  }
   generation_ = ledger.generation;
   next_ = ledger.next;
 
-  const FrameNumber committed = ledger.next - 1;
-  if (!scene.is_joined || committed <= logged_) return rows;
-  if (scene.leaving && committed >= ledger.first) {
-    const FrameNumber airing = std::clamp(*scene.leaving, ledger.first, committed);
+  if (!scene.is_joined || scene.confirmed <= logged_) return rows;
+  if (scene.leaving && scene.confirmed >= ledger.first) {
+    const FrameNumber airing = std::clamp(*scene.leaving, ledger.first, scene.confirmed);
     if (show_ && show_ != scene.show) add_reload(scene, airing, rows);
     show_ = scene.show;
     add_first_sights(scene, airing, rows);
   }
-  rows.progress = progress_in(ledger, scene.show->rate);
+  rows.progress = progress_in(scene);
   rows.has_gap = logged_ == 0 || std::ranges::any_of(ledger.state.outputs, [&](const auto& output) {
                    return output.second.cuts.begin()->first > logged_;
                  });
   add_cuts(scene, rows);
-  logged_ = committed;
+  logged_ = scene.confirmed;
   return rows;
 }
 
@@ -131,7 +125,7 @@ void AsRunFollower::add_reload(const Scene& scene, FrameNumber airing, Rows& row
 void AsRunFollower::add_first_sights(const Scene& scene, FrameNumber airing, Rows& rows) {
   for (const auto& [id, output] : scene.ledger.state.outputs) {
     const FrameNumber* seen = lookup(seen_, id);
-    if ((seen != nullptr && *seen == output.first_frame) || output.first_frame >= scene.ledger.next ||
+    if ((seen != nullptr && *seen == output.first_frame) || output.first_frame > scene.confirmed ||
         !is_replica(scene, id, output))
       continue;
     seen_[id] = output.first_frame;
@@ -143,8 +137,9 @@ void AsRunFollower::add_first_sights(const Scene& scene, FrameNumber airing, Row
 void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
   const FrameNumber recent = scene.leaving.value_or(scene.ledger.next) - scene.show->rate.frames_in(kHistory);
   for (const auto& [id, output] : scene.ledger.state.outputs) {
-    for (auto at = output.cuts.upper_bound(logged_); at != output.cuts.end() && at->first < scene.ledger.next;
+    for (auto at = output.cuts.upper_bound(logged_); at != output.cuts.end() && at->first <= scene.confirmed;
          ++at) {
+      if (!has_aired(scene, id, *at)) continue;
       const Switch& cut = at->second;
       AsRun& row = rows.certain.emplace_back(row_at(scene, id, at->first));
       row.cause = cut.fallback ? AsRun::Cause::kFallback
@@ -155,6 +150,28 @@ void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
       row.is_rebuilt = rows.has_gap || at->first < recent;
     }
   }
+}
+
+/// An output that leaves the show file off air stays in the state until the routers have started, and said
+/// so. A booking that fell due meanwhile never aired. One that had aired is in the log already.
+bool AsRunFollower::has_aired(const Scene& scene, Id id, const Cuts::value_type& cut) const {
+  if (!gone_.contains(id) || !cut.second.is_booking() || cut.first < unsaved_) return true;
+  // If only this router's file lacks it, the others go on airing it.
+  const auto& routers = scene.production.routers;
+  const auto place = static_cast<std::size_t>(std::ranges::find(routers, scene.self) - routers.begin());
+  return cut.first >= scene.ledger.first && !scene.ledger.state.outputs.at(id).listed.at(place);
+}
+
+AsRunProgress AsRunFollower::progress_in(const Scene& scene) const {
+  FrameNumber last_cut = 0;
+  FrameNumber remembers_from = 0;
+  for (const auto& [id, output] : scene.ledger.state.outputs) {
+    const auto& cut = *cut_in_force(output.cuts, scene.confirmed);
+    if (has_aired(scene, id, cut)) last_cut = std::max(last_cut, cut.first);
+    remembers_from = std::max(remembers_from, output.cuts.begin()->first);
+  }
+  const Rate rate = scene.show->rate;
+  return {rate.capture(scene.confirmed), rate.capture(last_cut), rate.capture(remembers_from)};
 }
 
 }  // namespace framelock

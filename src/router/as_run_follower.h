@@ -16,6 +16,8 @@ class AsRunFollower {
     const Production& production;
     const schedule::Ledger& ledger;
     bool is_joined = false;
+    /// It follows no further, since a row that is wrong would be copied to the other routers.
+    FrameNumber confirmed = schedule::kNoTick;
     std::optional<FrameNumber> leaving;  ///< The next frame to go to air, if the router has show time.
   };
   struct Rows {
@@ -35,10 +37,17 @@ class AsRunFollower {
   void add_reload(const Scene& scene, FrameNumber airing, Rows& rows) const;
   void add_first_sights(const Scene& scene, FrameNumber airing, Rows& rows);
   void add_cuts(const Scene& scene, Rows& rows) const;
+  bool has_aired(const Scene& scene, Id id, const Cuts::value_type& cut) const;
+  AsRunProgress progress_in(const Scene& scene) const;
 
   // Of the ledger at the last call, which at first is the one from the router's own disk.
   schedule::Generation generation_{};
   FrameNumber next_ = 0;
+
+  /// The outputs that had left the show file when this router started, and the first tick that its disk
+  /// lacked.
+  std::set<Id> gone_;
+  FrameNumber unsaved_ = 0;
 
   FrameNumber logged_ = 0;
   ShowPtr show_;  ///< The rows up to `logged_` were made with it.

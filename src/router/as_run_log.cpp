@@ -61,8 +61,9 @@ void AsRunLog::close() {
 }
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
-                      bool is_joined) {
-  AsRunFollower::Scene scene{node_.self().id, show_, former_show_.get(), production, ledger, is_joined};
+                      bool is_joined, FrameNumber confirmed) {
+  AsRunFollower::Scene scene{node_.self().id, show_,     former_show_.get(), production,
+                             ledger,          is_joined, confirmed};
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);

@@ -15,7 +15,8 @@ class AsRunLog {
 
   void on_show();
   /// Adds what has happened since the last call. A member that has yet to join calls it too.
-  void follow(MonoTime now, const Production& production, const schedule::Ledger& ledger, bool is_joined);
+  void follow(MonoTime now, const Production& production, const schedule::Ledger& ledger, bool is_joined,
+              FrameNumber confirmed);
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   /// Call it in each turn, after `follow`.

@@ -6,13 +6,26 @@ namespace framelock {
 namespace {
 
 constexpr Duration kAskEvery = 50ms;
-/// A router that waits longer than this for its peers leaves the asking to them.
+/// Long enough for one that was started with this router, and first spends 2 s on asking about its show file.
+constexpr Duration kWaitFor = 4s;
 constexpr Duration kAskFor = 10s;
 
 }  // namespace
 
-void EarlierRouters::ask(MonoTime now, Id production) {
-  asking_[production] = {now, store_.load(production).snapshot};
+void EarlierRouters::ask(Id production) {
+  const Show& show = node_.show();
+  Asking asking{store_.load(production).snapshot};
+  for (const auto& [id, node] : show.nodes) {
+    if (node.role == Role::kRouter) asking.silent.insert(id);
+  }
+  for (const Id member : show.productions.at(production).routers) asking.silent.erase(member);
+  asking_.erase(production);
+  if (is_unjoined(production, asking)) asking_[production] = std::move(asking);
+}
+
+bool EarlierRouters::are_awaited(MonoTime now, Id production) const {
+  const Asking* asking = lookup(asking_, production);
+  return asking != nullptr && !asking->silent.empty() && (!asking->since || now < *asking->since + kWaitFor);
 }
 
 bool EarlierRouters::is_unjoined(Id production, const Asking& asking) const {
@@ -21,8 +34,9 @@ bool EarlierRouters::is_unjoined(Id production, const Asking& asking) const {
 }
 
 FrameNumber EarlierRouters::last_start_of(Bytes snapshot) const {
+  if (snapshot.empty()) return schedule::kNoTick;
   const auto ledger = schedule::Ledger::read(snapshot);
-  return ledger ? node_.show().rate.frame_at(ledger->state.rate.capture(ledger->first)) : schedule::kNoTick;
+  return ledger ? node_.show().rate.frame_at(ledger->state.rate.capture(ledger->first)) : 0;
 }
 
 MonoTime EarlierRouters::poll(MonoTime now) {
@@ -30,16 +44,20 @@ MonoTime EarlierRouters::poll(MonoTime now) {
   if (now < next_round_) return next_round_;
   const Show& show = node_.show();
   std::erase_if(asking_, [&](const auto& asked) {
-    return now > asked.second.since + kAskFor || !show.productions.contains(asked.first) ||
-           !is_unjoined(asked.first, asked.second);
+    const auto& [production, asking] = asked;
+    return asking.silent.empty() || (asking.since && now > *asking.since + kAskFor) ||
+           !show.productions.contains(production) || !is_unjoined(production, asking);
   });
-  for (const auto& [production, asking] : asking_) {
-    const auto& members = show.productions.at(production).routers;
-    for (const auto& [id, node] : show.nodes) {
-      if (node.role != Role::kRouter || std::ranges::count(members, id) > 0) continue;
-      node_.keep(now, id, Attention::kSteady);
-      node_.send(now, id, Topic::kSchedule,
-                 schedule::Report{.production = production, .to = schedule::kMembers});
+  const auto is_reached = [&](Id router) { return router == node_.self().id || node_.link(now, router).up; };
+  for (auto& [production, asking] : asking_) {
+    if (!asking.since && std::ranges::all_of(show.productions.at(production).routers, is_reached))
+      asking.since = now;
+    for (const Id router : asking.silent) {
+      node_.keep(now, router, Attention::kSteady);
+      if (asking.since) {
+        node_.send(now, router, Topic::kSchedule,
+                   schedule::Report{.production = production, .to = schedule::kMembers});
+      }
     }
   }
   return next_round_ = now + kAskEvery;
@@ -47,18 +65,18 @@ MonoTime EarlierRouters::poll(MonoTime now) {
 
 bool EarlierRouters::on_report(MonoTime now, Id from, const schedule::Report& report) {
   if (report.to == schedule::kMembers) {
-    const schedule::Stored stored = store_.load(report.production);
-    if (stored.custody == schedule::Custody::kElsewhere && !stored.snapshot.empty())
-      node_.send(now, from, Topic::kSchedule,
-                 schedule::Report{.production = report.production,
-                                  .from = schedule::kMembers,
-                                  .standing = {.next = last_start_of(stored.snapshot)}});
+    const FrameNumber last_start = last_start_of(store_.load(report.production).snapshot);
+    node_.send(
+        now, from, Topic::kSchedule,
+        schedule::Report{
+            .production = report.production, .from = schedule::kMembers, .standing = {.next = last_start}});
     return false;
   }
-  const Asking* asking = lookup(asking_, report.production);
-  if (asking == nullptr || !is_unjoined(report.production, *asking)) return false;
-  // A time to come is only that of wrong clocks.
+  Asking* asking = lookup(asking_, report.production);
+  if (asking == nullptr || asking->silent.erase(from) == 0) return false;
   const FrameNumber theirs = report.standing.next;
+  if (theirs == schedule::kNoTick || !is_unjoined(report.production, *asking)) return false;
+  // A time to come is only that of wrong clocks.
   const bool ran_later = theirs > last_start_of(asking->snapshot) &&
                          theirs <= node_.show().rate.frame_at(node_.host().wall(now));
   if (!asking->snapshot.empty() && !ran_later) return false;

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <set>
+
 #include "node/node.h"
 #include "schedule/report.h"
-
 #include "schedule/store.h"
 
 namespace framelock {
 
 /// Three machines that were away cannot tell whether a production has run elsewhere meanwhile. So a router
-/// that starts asks the show's other routers, and one that has given up a schedule says when that last
-/// started. Nothing waits for an answer: it usually comes long before the clocks have locked.
+/// that starts asks the show's other routers, and each says when its own schedule of it last started, if it
+/// has one. A cold start waits a few seconds for those that are silent, and no longer, since they may be
+/// dead.
 ///
 /// Both messages are Reports, in which the router that is no member has the place kMembers.
 class EarlierRouters {
@@ -17,8 +19,9 @@ class EarlierRouters {
   EarlierRouters(Node& node, schedule::Store& store) : node_(node), store_(store) {}
 
   /// This router has begun as one of the production's three.
-  void ask(MonoTime now, Id production);
+  void ask(Id production);
   MonoTime poll(MonoTime now);
+  bool are_awaited(MonoTime now, Id production) const;
 
   static bool is_for_it(const schedule::Report& report) {
     return report.from == schedule::kMembers || report.to == schedule::kMembers;
@@ -28,12 +31,14 @@ class EarlierRouters {
 
  private:
   struct Asking {
-    MonoTime since;
-    Buffer snapshot;  ///< As it was on the disk. A router that joins saves another.
+    Buffer snapshot;      ///< As it was on the disk. A router that joins saves another.
+    std::set<Id> silent;  ///< The routers that have yet to answer.
+    /// When it first reached both its peers. Until then the production could still run elsewhere.
+    std::optional<MonoTime> since;
   };
 
   bool is_unjoined(Id production, const Asking& asking) const;
-  /// The first frame of that snapshot's generation, at the show's rate. kNoTick if there is none.
+  /// The first frame of that snapshot's generation, at the show's rate. kNoTick if there is no snapshot.
   FrameNumber last_start_of(Bytes snapshot) const;
 
   Node& node_;

@@ -51,7 +51,7 @@ void Productions::on_show(MonoTime now) {
     auto& member = members_[id];
     if (!member) {
       member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
-      earlier_routers_.ask(now, id);
+      earlier_routers_.ask(id);
     }
     member->on_show();
     cut_lists_[id] = member->cut_list();
@@ -151,7 +151,7 @@ MonoTime Productions::on_poll(MonoTime now) {
   const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
   MonoTime wake = earlier_routers_.poll(now);
   for (auto& [id, member] : members_) {
-    wake = std::min(wake, member->poll(now, slot_bytes));
+    wake = std::min(wake, member->poll(now, slot_bytes, !earlier_routers_.are_awaited(now, id)));
     if (member->replaced()) {
       throw Replaced(fmt::format("{}: another router with this name has taken its place in {}",
                                  node_.self().name, node_.show().name_of(id)));

@@ -14,15 +14,15 @@ struct Offer {
 /// Why a cold start could drop what was acknowledged, or bring back what has ended. It then needs an order.
 enum class Doubt : std::uint8_t {
   kNone,
-  kDisksLost,      ///< Two disks are empty, damaged, rolled back or from other shows.
-  kLaterShow,      ///< Two are from one show, and the third from another that ran after it.
-  kMoved,          ///< The production has been given to other routers or stores.
-  kRenamed,        ///< It may be one with bookings or locks, under a new name.
-  kRemoved,        ///< It had left the show, with locks, or bookings that are still to come.
-  kLayersChanged,  ///< An output that has been cut or locked would begin afresh.
-  kLayersDiffer,   ///< The same, if this router rejoined two that are on air.
-  kLevelsMoved,    ///< A breakaway would be heard on another sound level.
-  kAhead,          ///< The schedule has run on a later time than this, and would be wound back.
+  kDisksLost,    ///< Two disks are empty, damaged, rolled back or from other shows.
+  kLaterShow,    ///< Two are from one show, and the third from another that ran after it.
+  kMoved,        ///< The production has been given to other routers or stores.
+  kRenamed,      ///< It may be one with bookings or locks, under a new name.
+  kRemoved,      ///< It had left the show, with locks, or bookings that are still to come.
+  kFileLoses,    ///< The show file would end an output that has work on it, or spoil a booking.
+  kRejoinLoses,  ///< The same, if this router rejoined two that are on air.
+  kLevelsMoved,  ///< A breakaway would be heard on another sound level.
+  kAhead,        ///< The schedule has run on a later time than this, and would be wound back.
 };
 
 struct Opening {

@@ -8,16 +8,32 @@ namespace {
 /// A second of ticks that all change the state, at the highest rate.
 constexpr std::size_t kMostHeld = 240;
 
+bool has_booking_in(const ScheduleState& state, TickRange ticks) {
+  return !ticks.empty() && std::ranges::any_of(state.outputs, [&](const auto& output) {
+    const Cuts& cuts = output.second.cuts;
+    return std::any_of(cuts.lower_bound(ticks.first), cuts.upper_bound(ticks.last),
+                       [](const auto& cut) { return cut.second.is_booking(); });
+  });
+}
+
 }  // namespace
 
 void CrossCheck::follow(const Ledger& ledger) {
   const TickRange ticks{ledger.state.changed, ledger.next - 1};
-  if (history_.empty() || history_.back().ticks.first != ticks.first) {
+  if (history_.empty()) began_ = ticks.last;
+  const auto checksum_now = [&] {
     const Buffer bytes = encode(ledger.state);
-    history_.push_back({ticks, XXH32(bytes.data(), bytes.size(), 0)});
-    if (history_.size() > kMostHeld) history_.pop_front();
+    return XXH32(bytes.data(), bytes.size(), 0);
+  };
+  if (std::exchange(changed_, ticks.first) != ticks.first || history_.empty()) {
+    history_.push_back({ticks, checksum_now()});
+  } else if (const TickRange fresh{history_.back().ticks.last + 1, ticks.last};
+             has_booking_in(ledger.state, fresh)) {
+    // It may have lain in memory for hours since the state last changed.
+    if (const std::uint32_t sum = checksum_now(); sum != checksum()) history_.push_back({fresh, sum});
   }
-  history_.back().ticks = ticks;
+  if (history_.size() > kMostHeld) history_.pop_front();
+  history_.back().ticks.last = ticks.last;
   for (Comparison& peer : peers_) {
     if (!peer.waiting || peer.waiting->first > ticks.last) continue;
     compare(peer, peer.waiting->first, peer.waiting->second);
@@ -44,6 +60,13 @@ void CrossCheck::compare(Comparison& peer, FrameNumber tick, std::uint32_t check
   } else if (!peer.differs_since) {
     peer.differs_since = tick;
   }
+}
+
+FrameNumber CrossCheck::confirmed() const {
+  const FrameNumber shared = std::max(agreed_, began_);
+  const auto held =
+      std::ranges::lower_bound(history_, shared, {}, [](const Held& each) { return each.ticks.last; });
+  return held != history_.end() && held->ticks.contains(shared) ? held->ticks.last : shared;
 }
 
 bool CrossCheck::is_outvoted() const {

@@ -23,6 +23,8 @@ class CrossCheck {
 
   /// The last tick after which a peer has had the same state.
   FrameNumber agreed() const { return agreed_; }
+  /// The last tick through which this router has kept a state that a peer has had too.
+  FrameNumber confirmed() const;
   /// It differs from both peers.
   bool is_outvoted() const;
   /// It differs from `peer`, and the third router has not agreed with it since.
@@ -43,6 +45,9 @@ class CrossCheck {
   void compare(Comparison& peer, FrameNumber tick, std::uint32_t checksum);
 
   int self_;
+  FrameNumber began_ =
+      kNoTick;  ///< The last tick of the state that it began with, which it shares with a peer.
+  FrameNumber changed_ = kNoTick;  ///< Of the state as it was last followed.
   std::deque<Held> history_;
   PerMember<Comparison> peers_;
   FrameNumber agreed_ = kNoTick;

@@ -108,7 +108,7 @@ void Member::join_or_freeze(MonoTime now, const Conditions& conditions) {
   if (joined()) return;
   // Until the last router has locked, its host may yet help to overrule a time that is only a guess.
   const auto has_time = [&](int peer) { return conditions.links[peer].has_time; };
-  if (conditions.timebase.locked &&
+  if (conditions.timebase.locked && conditions.may_cold_start &&
       (conditions.is_time_confirmed || std::ranges::all_of(peers_of(self_), has_time)))
     membership_.offer_first(conditions.closed_by(now) + 1);
   auto entry = membership_.enter(standing(), ledger_);

@@ -81,6 +81,8 @@ class Member {
   FrameNumber committed() const { return ledger_.next - 1; }
   /// The frames that it may air. Empty unless `trusted()`.
   TickRange airable() const { return trusted() ? TickRange{ledger_.first, committed()} : TickRange{}; }
+  /// A peer has shown the same state up to this tick. It is kNoTick unless `trusted()`.
+  FrameNumber confirmed() const { return trusted() ? cross_check_.confirmed() : kNoTick; }
   /// An answer may be released if its tick is no later than this. It is kNoTick unless `trusted()`.
   FrameNumber durable() const;
 

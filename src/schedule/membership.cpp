@@ -55,7 +55,7 @@ bool Membership::admit(const Report& report, Origin origin) {
   const bool is_kin = report.standing.origin == origin;
   last_heard_[report.from] = report.standing;
   // While a start waits, only an order renews an incarnation. So an order to one router reaches the others.
-  ordered_ |= doubt_ == Doubt::kLayersChanged && std::ranges::any_of(peers_of(self_), [&](int peer) {
+  ordered_ |= doubt_ == Doubt::kFileLoses && std::ranges::any_of(peers_of(self_), [&](int peer) {
                 return theirs[peer].tag == roster_[peer].tag && theirs[peer].freezes > roster_[peer].freezes;
               });
   for (const int peer : peers_of(self_)) {
@@ -105,7 +105,7 @@ void Membership::describe(Standing& standing) const {
   const auto peers = peers_of(self_);
   const auto has_view = [&](int peer) { return views_[peer].has_value(); };
   const auto has_begun = [&](int peer) { return views_[peer] && views_[peer]->generation == roster_; };
-  const bool may_enter = doubt_ == Doubt::kNone || doubt_ == Doubt::kLayersDiffer || ordered_;
+  const bool may_enter = doubt_ == Doubt::kNone || doubt_ == Doubt::kRejoinLoses || ordered_;
   standing.wants_ledger =
       (std::ranges::all_of(peers, has_view) && may_enter) || std::ranges::any_of(peers, has_begun);
 }
@@ -122,7 +122,7 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
     entry = load(has_begun(one) ? *one : *other, kNoTick);
     // A peer that began alone judged by its own show file, which may be the old one.
     if (entry && !ordered_ && has_begun(one) != has_begun(other) && life_.would_lose(entry->ledger.state)) {
-      doubt_ = Doubt::kLayersChanged;
+      doubt_ = Doubt::kFileLoses;
       entry.reset();
     }
   } else if (one && other && count_voters({&one->standing, &other->standing}) == 2 &&
@@ -130,7 +130,7 @@ std::optional<Entry> Membership::enter(const Standing& mine, const Ledger& offer
     entry = load(one->standing.next < other->standing.next ? *other : *one,
                  std::max(one->standing.high, other->standing.high));
     if (entry && !ordered_ && life_.would_end(entry->ledger.state)) {
-      doubt_ = Doubt::kLayersDiffer;
+      doubt_ = Doubt::kRejoinLoses;
       entry.reset();
       replies_ = {};  // It judges the next that come, since the peers' files may change.
     }
@@ -171,10 +171,10 @@ std::optional<Entry> Membership::cold_start(const Standing& mine, const Ledger& 
   // The median, so that one wrong clock neither darkens the show nor airs a frame again.
   std::ranges::sort(firsts);
   Opening opening = open_generation(offers, roster_, life_.rate, firsts[1]);
-  if ((opening.doubt == Doubt::kNone || opening.doubt == Doubt::kLevelsMoved ||
-       opening.doubt == Doubt::kAhead) &&
-      life_.would_lose(opening.ledger.state))
-    opening.doubt = Doubt::kLayersChanged;
+  if (life_.would_lose(opening.ledger.state) &&
+      (opening.doubt == Doubt::kNone || opening.doubt == Doubt::kLevelsMoved ||
+       opening.doubt == Doubt::kAhead))
+    opening.doubt = Doubt::kFileLoses;
   if (opening.doubt == Doubt::kNone || ordered_) return Entry{std::move(opening.ledger)};
   doubt_ = opening.doubt;
   ahead_by_ = opening.wound_back;

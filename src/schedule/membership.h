@@ -14,7 +14,7 @@ struct Life {
   LockId lock = 0;
   std::uint64_t began = 0;  ///< In seconds, by its host's clock. No promise rests on it.
   Rate rate;                ///< The show file's. A cold start brings the schedule to it.
-  /// Whether the show file would make an output of this state begin afresh, and lose something by it.
+  /// Whether the show file would lose something of this state, as by making an output end or begin afresh.
   std::function<bool(const ScheduleState&)> would_lose = [](const ScheduleState& /*state*/) { return false; };
   /// The same, of an output that another member has dropped, so that this one's word would end it.
   std::function<bool(const ScheduleState&)> would_end = [](const ScheduleState& /*state*/) { return false; };

@@ -51,6 +51,7 @@ struct Conditions {
   PerMember<Hop> links{};  ///< To each other member.
   Hops usual{};
   bool is_time_confirmed = true;  ///< Otherwise the timekeepers' hosts may yet overrule it.
+  bool may_cold_start = true;     ///< Otherwise other routers may yet say that the production has been there.
 
   /// The last tick whose slots had closed by `time`. The clock must be locked.
   FrameNumber closed_by(MonoTime time) const;

@@ -232,7 +232,7 @@ TEST_F(NewLayers, OneRouterOnTheOldFileIsNoOrder) {
   start({true, true, false});
   for (const int self : {0, 1}) {
     EXPECT_TRUE(routers[self].starting());
-    EXPECT_EQ(routers[self].doubt(), Doubt::kLayersChanged);
+    EXPECT_EQ(routers[self].doubt(), Doubt::kFileLoses);
   }
   routers[0].give_order();
   talk();

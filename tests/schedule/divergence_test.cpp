@@ -124,6 +124,19 @@ TEST_F(Divergence, TheOddOneOutGivesNoAnswerWhileTheThirdsWordIsOnItsWay) {
   EXPECT_FALSE(answered_wrong);
 }
 
+TEST_F(Divergence, ABookingThatBadMemoryChangesIsFoundAsItFallsDueAndNeverConfirmed) {
+  const FrameNumber frame = due() + 50;
+  next_batch.commands = {{{{"anna", 1}, "anna", due(), Take{{{kOutput, {kChosen}}}, frame, frame, true}}}};
+  run(500ms);
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+  const_cast<ScheduleState&>(members[1]->state()).outputs.at(kOutput).cuts.at(frame).cameras = {kWrong};
+  for (int step = 0; step < 1000; ++step) {
+    run(2ms);
+    ASSERT_FALSE(camera(1) == kWrong && members[1]->confirmed() >= frame);
+  }
+  for (int member = 0; member < kMembers; ++member) EXPECT_TRUE(is_well(member));
+}
+
 TEST_F(Divergence, TwoThatDifferAirAndAnswerNothingUntilTheThirdSaysWhichIsRight) {
   cut_off[2] = true;
   run(500ms);

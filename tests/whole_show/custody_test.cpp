@@ -1,7 +1,11 @@
 // What becomes of a production's schedule when the show file changes under it.
+#include <gtest/gtest-spi.h>
+
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
+#include "show/shows.h"
+#include "venue/venue.h"
 #include "whole_show/studio.h"
 
 namespace framelock::sim {
@@ -138,6 +142,71 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
   EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
 }
 
+TEST_F(Custody, ASecondNewNameIsNoOrderForTheFirst) {
+  restart_routers(renamed);
+  restart_routers(changed("home", "replay"));
+  EXPECT_THAT(doubt(), HasSubstr("or locks"));
+}
+
+/// The show file gives the production's output another name, and no `id`.
+class RemovedOutput : public Custody {
+ protected:
+  void unlock() { studio.press(Lock{.output = kOutput, .locked = false}); }
+
+  ShowPtr without = changed("out1", "feed");
+};
+
+TEST_F(RemovedOutput, WaitsForAnOrderWhileItHasALockOrABooking) {
+  restart_routers(without);
+  EXPECT_THAT(doubt(), HasSubstr("the lock of anna"));
+  restart_routers(studio.show);
+  const FrameNumber booking = book(1h);
+  expect_all_kept(booking);
+  unlock();
+  restart_routers(without);
+  EXPECT_THAT(doubt(), HasSubstr(fmt::format("the booking of anna for frame {}", booking)));
+  order();
+  restart_routers(without);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_FALSE(studio.view().view->outputs.contains(kOutput));
+}
+
+TEST_F(RemovedOutput, NeedsNoOrderAndKeepsItsRowsOnceItsBookingsHaveAired) {
+  unlock();
+  const FrameNumber booking = book(2s);
+  studio.world.run_for(3s);
+  restart_routers(without);
+  EXPECT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(), testing::Contains(testing::Property(&AsRun::frame, booking)));
+}
+
+TEST_F(RemovedOutput, LogsNoBookingThatFellDueAfterItHadGone) {
+  const FrameNumber booking = book(1s);
+  restart_routers(without);
+  order();
+  ASSERT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(),
+              testing::Each(testing::Property(&AsRun::frame, testing::Ne(booking))));
+}
+
+TEST_F(Custody, ABookedCameraThatHasGoneWaitsForOneOrder) {
+  const FrameNumber booking = book(1h);
+  const auto without = [&](const char* camera) {
+    return parse_show(replaced(studio.staging.show_text(studio.staging.opening()), camera, "goal"));
+  };
+  restart_routers(without("cam4"));
+  EXPECT_THAT(doubt(), IsEmpty());
+  for (int times = 0; times < 2; ++times) {
+    restart_routers(without("cam3"));
+    EXPECT_THAT(doubt(), HasSubstr(fmt::format("frame {} on home/out1", booking)));
+    order();
+    restart_routers(without("cam3"));
+    EXPECT_THAT(doubt(), IsEmpty());
+    restart_routers(studio.show);
+    expect_all_kept(booking);
+  }
+}
+
 /// The output has two unlike sound levels, and the first is broken away.
 class Breakaway : public Custody {
  protected:
@@ -252,9 +321,9 @@ class EarlierRouters : public testing::Test {
   EarlierRouters() {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
-    std::string text = staging.show_text(staging.opening());
-    text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
-    moved = parse_show(text);
+    moved_text.insert(moved_text.find('\n', moved_text.find("[[production]]")),
+                      "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
+    moved = parse_show(moved_text);
   }
 
   static Id router(int number) { return id_of(fmt::format("a/r{}", number)); }
@@ -267,10 +336,24 @@ class EarlierRouters : public testing::Test {
     world.run_for(1s);
   }
 
-  void start(const ShowPtr& show, int first, int last) {
+  void start(const ShowPtr& show, int first, int last, Duration wait = 6s) {
     for (int number = first; number <= last; ++number)
       cluster.machine(router(number)).start<Router>(show, cluster.disk(router(number)));
-    world.run_for(5s);
+    world.run_for(wait);
+  }
+
+  /// Whether the gateway, started on `last`, comes to know that the routers run `next`.
+  bool follows(const Show& last, const ShowPtr& next, int first) {
+    Machine& machine = cluster.machine(id_of("v1"));
+    machine.kill();
+    const auto is_taken = std::make_shared<bool>(false);
+    machine.start<Venue>(std::make_shared<const Show>(last))
+        .ask_routers(next, Patience::kUntilTaken,
+                     [=](const RoutersWord& word) { *is_taken = word.is_taken; });
+    world.run_for(10s);
+    EXPECT_FALSE(*is_taken);
+    start(next, first, first + 2, 10s);
+    return *is_taken;
   }
 
   void move_as_if_new() {
@@ -295,6 +378,7 @@ class EarlierRouters : public testing::Test {
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
   ShowPtr home = staging.whole_show(staging.opening());
+  std::string moved_text = staging.show_text(staging.opening());
   ShowPtr moved;
 };
 
@@ -310,6 +394,79 @@ TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   stop_all();
   start(home, 1, 6);
   EXPECT_TRUE(knows_of_a_move(1));
+}
+
+/// As when they first ask their peers about a new show file, which takes 2 s.
+TEST_F(EarlierRouters, AreWaitedForIfTheyStartAMomentLater) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 3, 3s);
+  start(home, 4, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, TellTwoThatHaveLongWaitedForTheThird) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 2, 1min);
+  start(home, 3, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, AnswerThoughACrashHoldsThemOnTheirOwnFile) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(moved, 4, 6);
+  start(home, 1, 3);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, TellOfALockThatWasLeftUnderAnotherName) {
+  Desk& desk = *cluster.desk(id_of("a/desk"));
+  desk.post([&](MonoTime now) {
+    desk.submit(now,
+                {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}},
+                [](const Answer& /*answer*/) {});
+  });
+  world.run_for(1s);
+  stop_all();
+  start(parse_show(replaced(moved_text, "\"home\"", "\"final\"")), 1, 6);
+  EXPECT_TRUE(knows_of_a_move(4));
+}
+
+// Expected to fail: journal/bug-moving-back-wakes-a-schedule.md shows why.
+TEST_F(EarlierRouters, KnownBugThatStayOffKeepAnOldScheduleFromWaking) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(1)), "knows_of_a_move");
+}
+
+TEST_F(EarlierRouters, AreLeftByAGatewayWhoseFileLacksTheNewOnes) {
+  move_as_if_new();
+  Show last = *home;
+  for (const int number : {4, 5, 6}) {
+    last.nodes.erase(router(number));
+    std::erase(last.node_order, router(number));
+    std::erase(last.sites.at(id_of("a")).routers, router(number));
+  }
+  EXPECT_TRUE(follows(last, moved, 4));
+}
+
+TEST_F(EarlierRouters, AreFoundAtTheirNewAddressesByAGatewayThatDialsOut) {
+  stop_all();
+  Show next = *home;
+  for (Endpoint& path : next.nodes.at(id_of("v1")).paths) path.address = {};
+  Show last = *home;
+  ++last.digest;
+  for (auto& [id, node] : last.nodes) {
+    for (Endpoint& path : node.paths) path.address.port += node.role == Role::kVenue ? 0 : 50;
+  }
+  EXPECT_TRUE(follows(last, std::make_shared<const Show>(next), 1));
 }
 
 TEST_F(EarlierRouters, HoldUpNoRestartOfTheRoutersThatCameAfterThem) {

@@ -5,7 +5,7 @@
 namespace framelock::sim {
 namespace {
 
-/// A router without media, which cannot decode its peers' batches once it is told to misread them.
+/// A router without media, which misreads its peers' batches once it is told how.
 class Misreader final : public Node, CameraOutlook {
  public:
   Misreader(NodeSetup setup, schedule::Store& store)
@@ -14,7 +14,7 @@ class Misreader final : public Node, CameraOutlook {
   Actor& worker(int /*index*/) override { return idle_worker_; }
 
   Productions productions;
-  bool misreads = false;
+  std::function<void(Buffer&)> misreads;
 
  private:
   struct IdleWorker final : Actor {
@@ -27,7 +27,7 @@ class Misreader final : public Node, CameraOutlook {
     auto report = decode<schedule::Report>(message.body).value();
     for (auto& log : report.logs) {
       for (schedule::StanceRun& run : log) {
-        if (!run.batch.empty()) run.batch.push_back(0);
+        if (!run.batch.empty()) misreads(run.batch);
       }
     }
     productions.on_message(now, {message.from, message.topic, encode(report)});
@@ -56,12 +56,41 @@ TEST(UnreadableBatch, StopsThatRouterUnderAnAlarmWhileTheOthersCut) {
   studio.world.run_for(3s);
   ASSERT_THAT(alarms(), testing::Not(is_raised));
 
-  router.misreads = true;
+  router.misreads = [](Buffer& batch) { batch.push_back(0); };
   EXPECT_EQ(studio.shown(studio.press(Take{to(2)}).frame), "v1/cam2");
   EXPECT_THAT(alarms(), is_raised);
   const CutList& cut_list = router.productions.cut_lists().at(kHome);
   EXPECT_LT(cut_list.committed, cut_list.first);
   EXPECT_EQ(cut_list.leased, cut_list.committed);
+}
+
+TEST(MisreadBatch, LeavesNoWrongRowInAnyLog) {
+  for (const std::string name : {"a/r1", "a/r2", "a/r3"}) {
+    Studio studio;
+    const Id id = id_of(name);
+    Machine& machine = studio.cluster.machine(id);
+    auto& router = machine.start<Misreader>(studio.show, studio.cluster.disk(id));
+    studio.world.run_for(3s);
+    router.misreads = [](Buffer& bytes) {
+      auto batch = decode<CommandBatch>(bytes).value();
+      for (JudgedCommand& judged : batch.commands) {
+        // It lands at once, before any checksum can come.
+        judged.command.action = Take{to(1)};
+        judged.command.operator_name = "nobody";
+        judged.cold = 0;
+      }
+      bytes = encode(batch);
+    };
+    studio.press(Take{to(2)});
+    studio.world.run_for(5s);
+    const auto alarms = router.status(machine.now()).alarms;
+    EXPECT_THAT(alarms, testing::Contains(testing::Field(&Alarm::kind, "schedule_diverged"))) << name;
+    std::vector<std::string> operators;
+    for (const auto& [place, row] : studio.cluster.disk(id).contents.log) {
+      if (!row.operator_name.empty()) operators.push_back(row.operator_name);
+    }
+    EXPECT_THAT(operators, testing::ElementsAre("anna")) << name;
+  }
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ std::string explain(schedule::Doubt doubt) {
              "right disks, or order a start from the two, which drops the third's switches, bookings and "
              "locks.";
     case schedule::Doubt::kMoved:
-      return "The production has been on other routers or stores, so its switches, bookings and locks may be "
+      return "The production has been on other routers or stores, perhaps under another name, so its "
+             "switches, bookings and locks may be "
              "there. Give it those again, or order a start from whatever these three last held.";
     case schedule::Doubt::kRenamed:
       return "It came in the show file that removed a production with bookings or locks. Put that name back, "
@@ -43,10 +44,9 @@ std::string explain(schedule::Doubt doubt) {
       return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
              "start, "
              "which keeps its cameras, bookings and locks. The as-run log will then cover that time twice.";
-    case schedule::Doubt::kLayersChanged:
-    case schedule::Doubt::kLayersDiffer:
-      return "An output has a new number of layers. Put the number back, or order a start, which drops that "
-             "output's switches, bookings and lock.";
+    case schedule::Doubt::kFileLoses:
+    case schedule::Doubt::kRejoinLoses:
+      return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
   }
   return "Two routers have empty, damaged or old disks, so acknowledged switches may be missing. Restore a "
          "disk, or order a start from what is left.";
@@ -63,6 +63,7 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
               store.load(production)),
       saver_(store, node.host().port(kControlThread)),
+      losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
       commands_(node, outlook, member_, leasing_, cold_takes_),
       fallbacks_(node, outlook, member_, place),
@@ -76,17 +77,20 @@ schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime 
           .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
           .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
           .rate = node_.show().rate,
-          .would_lose = [this](const ScheduleState& state) { return would_lose(state, 0); },
-          .would_end = [this](const ScheduleState& state) { return would_lose(state, 1); }};
+          .would_lose =
+              [this](const ScheduleState& state) {
+                loss_ = losses_.at_cold_start(node_.show(), state, to_come(state));
+                return !loss_.empty();
+              },
+          .would_end =
+              [this](const ScheduleState& state) {
+                loss_ = losses_.at_rejoin(node_.show(), state, to_come(state));
+                return !loss_.empty();
+              }};
 }
 
-bool ProductionMember::would_lose(const ScheduleState& state, int others) const {
-  return std::ranges::any_of(production_->outputs, [&](Id id) {
-    const OutputState* held = lookup(state.outputs, id);
-    return held != nullptr && held->layers() != node_.show().outputs.at(id).initial.size() &&
-           std::ranges::count(held->dropped, true) - (held->dropped.at(place_) ? 1 : 0) >= others &&
-           (!held->locked_by.empty() || !held->cuts.rbegin()->second.id.sender.empty());
-  });
+FrameNumber ProductionMember::to_come(const ScheduleState& state) const {
+  return node_.timebase().locked ? leaving(now_) : state.changed;
 }
 
 void ProductionMember::on_show() {
@@ -96,6 +100,7 @@ void ProductionMember::on_show() {
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
   cut_list_expires_ = 0;
+  has_accepted_losses_ = false;
   outputs_.clear();
   for (const Id output : production_->outputs) outputs_[output] = initial_sources(show.outputs.at(output));
 }
@@ -131,15 +136,15 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   }
 }
 
-MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
+MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start) {
   now_ = now;
   slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
   const schedule::Conditions conditions{
-      node_.timebase(), node_.show().rate,        *production_, lead(), links_,
-      usual_hops_,      node_.is_time_confirmed()};
+      node_.timebase(), node_.show().rate,         *production_,  lead(), links_,
+      usual_hops_,      node_.is_time_confirmed(), may_cold_start};
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
     node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
@@ -147,12 +152,14 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (effects.save) saver_.start(id_, std::move(*effects.save));
+  if (!std::exchange(has_accepted_losses_, member_.joined()) && member_.joined())
+    losses_.accept(node_.show(), member_.state(), to_come(member_.state()));
 
   update_cut_list(commands_.settle(now));
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
-  log_.follow(now, *production_, member_.ledger(), member_.joined());
+  log_.follow(now, *production_, member_.ledger(), member_.joined(), member_.confirmed());
   if (on_time(now)) {
     node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
@@ -301,7 +308,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "router is back.");
   } else if (member_.needs_order()) {
     status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
-                 explain(member_.doubt()));
+                 explain(member_.doubt()) + (loss_.empty() ? "" : " ") + loss_);
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for both of the production's other routers.");

@@ -5,6 +5,7 @@
 #include "router/production/commands.h"
 #include "router/production/fallbacks.h"
 #include "router/production/leasing.h"
+#include "router/production/losses.h"
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
 #include "router/production/watchers.h"
@@ -37,7 +38,7 @@ class ProductionMember {
     fallbacks_.review(now, *production_, outcomes, commands_);
   }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
-  MonoTime poll(MonoTime now, std::size_t slot_bytes);
+  MonoTime poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start);
   /// Adds this production, if its schedule is running.
   void add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const;
   void add_status(MonoTime now, Status& status) const;
@@ -48,8 +49,8 @@ class ProductionMember {
 
  private:
   schedule::Life life_of(const schedule::Store& store, MonoTime now);
-  /// Of an output that this many of the other members have dropped, or more.
-  bool would_lose(const ScheduleState& state, int others) const;
+  /// The first frame that has yet to air.
+  FrameNumber to_come(const ScheduleState& state) const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -65,6 +66,9 @@ class ProductionMember {
   MonoTime began_;
   schedule::Member member_;
   Saver saver_;
+  Losses losses_;
+  std::string loss_;                  ///< What they said of the last state that it could have joined with.
+  bool has_accepted_losses_ = false;  ///< Of this file, in this stay.
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;
   PendingCommands commands_;
