@@ -9,7 +9,7 @@ At a reload, a gateway took a file that ended its production although the router
 
 **Test.** `CameraRemoval.RoutersAreAskedAboutAFileThatEndsEveryProduction`.
 
-**Cost.** Such a start may wait 2 s for the routers. If they are all replaced too, a crashed gateway still needs an orderly restart.
+**Cost.** Such a start may wait 2 s for the routers. For routers that are all replaced, see [bug-crashed-gateway-after-a-move.md](bug-crashed-gateway-after-a-move.md).
 
 A venue that was in no production had nobody to ask either, as the test of the stores found. It now asks the routers of those that the new file gives it:
 `CameraRemoval.AnIdleVenue*`.

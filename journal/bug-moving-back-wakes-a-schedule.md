@@ -9,6 +9,19 @@ The time of the last save would not do: routers save at different ticks, so one 
 
 **Tests.** `EarlierRouters.TellThreeThatWereOff*`, and `EarlierRouters.HoldUpNoRestart*` for what must not change.
 
-**Cost.** A router that restarts sends each other router of the show 20 small messages a second for each production, until it joins or for 10 s.
+**Cost.** A router that restarts sends each other router of the show 20 small messages a second for each production, until that one answers or for 10 s.
 
-**Left.** Nothing waits for the answer, so old routers that are off, cut off or still starting say nothing. On real processes the case came out right in two runs of three. The third shared three cores with several other shows, and was not traced.
+## The race
+
+On real processes that was right in only two runs of three, and then in none of four. The routers that had run the production last start on a file that has changed, so they first ask their
+peers about it. They came up 0.65 s after the three whose file had not changed, and nothing waited for their answer.
+
+Every router now answers, also with "never", and also if a crash holds it on a file that gives it the production. A cold start waits for all the answers, or for 4 s from when its three routers have met.
+Two that had long waited for the third used to have given up asking, and outvoted it. After this the case was right in three runs of three.
+
+**Tests.** `EarlierRouters.AreWaitedFor*`, `EarlierRouters.TellTwoThatHaveLongWaited*` and `EarlierRouters.AnswerThough*`.
+
+**Cost.** While another router of the show is down, a cold start or a first start takes up to 4 s longer. A rejoin does not wait.
+
+**Left.** Routers that stay off or cut off for longer say nothing. The three then have the same disks, file and silence as after a power cut with a dead spare, which must not keep a show dark.
+`EarlierRouters.KnownBug*` is expected to fail.

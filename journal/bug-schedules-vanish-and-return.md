@@ -23,5 +23,5 @@ An order for a new rate was the other choice. Carrying over needed no new code, 
 
 **Cost.** An order where there was none. A booking may move by a frame at each change of rate. Each router keeps a few bytes for each production of the show.
 
-**Left.** A rename with no booking to come starts on the initial cameras, like any new production. Three new machines take a move for a first start if no old router
+**Left.** Three new machines take a move for a first start if no old router
 is running then: waiting for every router of a show would let one dead machine keep a new production dark.

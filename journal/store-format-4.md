@@ -16,8 +16,8 @@ Neither was built.
 **Damage is not emptiness.** A record that made no sense was taken for a new disk, so three of them began a new show. It now counts as a lost disk: see
 [bug-two-bad-disks.md](bug-two-bad-disks.md). In an old format it sets the whole file aside, which keeps the bytes.
 
-**Keys.** A schedule was kept under its production's name and rate, and is now under the name alone. The migration takes the one at the show's rate, or else the
-one that ran last. Others stay in the file, where no router looks. A production that the show file lacks at the upgrade counts as removed, and its schedule is found when it is added.
+**Keys.** A schedule was kept under its production's name and rate, and is now under the name alone. The migration takes the one
+that ran last. Others stay in the file, where no router looks. A production that the show file lacks at the upgrade counts as removed, and its schedule is found when it is added.
 
 **Test.** `Formats/SoundShow` opens a store that the unchanged d6471da wrote, and compares it with all that its desk had said.
 

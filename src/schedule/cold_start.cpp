@@ -74,7 +74,9 @@ Doubt doubt_of(const PerMember<Offer>& offers, const Ledger& best, ShowTime now)
     return std::ranges::any_of(offers, ran_later) ? Doubt::kLaterShow : Doubt::kNone;
   }
   if (any_is(offers, Custody::kElsewhere)) return Doubt::kMoved;
-  if (any_is(offers, Custody::kSuccessor)) return Doubt::kRenamed;
+  if (any_is(offers, Custody::kSuccessor))
+    return has_bookings_or_locks(best.state, now) ? Doubt::kRemoved : Doubt::kRenamed;
+  if (any_is(offers, Custody::kPutBack)) return Doubt::kRemoved;
   if (has_ended(offers, best)) return has_bookings_or_locks(best.state, now) ? Doubt::kRemoved : Doubt::kNone;
   const bool is_first_start = !any_is(offers, Custody::kLost) && !has_history(best);
   return is_first_start ? Doubt::kNone : Doubt::kDisksLost;
@@ -125,11 +127,18 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   Opening opening{best, doubt_of(disks, best, now)};
   Ledger& ledger = opening.ledger;
   const bool is_whole = has_every_answer(disks, best);
+  const auto has_kept_it = [](const Offer& disk) {
+    return disk.custody == Custody::kKept && has_history(disk.ledger);
+  };
+  if (opening.doubt == Doubt::kRenamed && std::ranges::none_of(disks, has_kept_it)) ledger = {};
   if (!is_whole && opening.doubt == Doubt::kNone) ledger = {};
 
   // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
+  const auto sets_aside = [&](Custody custody) { return any_is(offers, custody); };
   const bool was_set_aside =
-      !is_whole && (any_is(offers, Custody::kElsewhere) || any_is(offers, Custody::kRemoved));
+      !is_whole && std::ranges::any_of(std::array{Custody::kElsewhere, Custody::kRemoved, Custody::kSuccessor,
+                                                  Custody::kPutBack},
+                                       sets_aside);
   // One router's file may be a slip.
   const bool have_levels_moved = std::ranges::count(offers, Custody::kLevelsMoved, &Offer::custody) >= 2;
   if (was_set_aside || ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);

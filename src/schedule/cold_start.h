@@ -17,8 +17,8 @@ enum class Doubt : std::uint8_t {
   kDisksLost,    ///< Two disks are empty, damaged, rolled back or from other shows.
   kLaterShow,    ///< Two are from one show, and the third from another that ran after it.
   kMoved,        ///< The production has been given to other routers or stores.
-  kRenamed,      ///< It may be one with bookings or locks, under a new name.
-  kRemoved,      ///< It had left the show, with locks, or bookings that are still to come.
+  kRenamed,      ///< It may be one with cuts, bookings or locks, under a new name.
+  kRemoved,      ///< It had left the show, with locks or bookings to come, or for a new name.
   kFileLoses,    ///< The show file would end an output that has work on it, or spoil a booking.
   kRejoinLoses,  ///< The same, if this router rejoined two that are on air.
   kLevelsMoved,  ///< A breakaway would be heard on another sound level.

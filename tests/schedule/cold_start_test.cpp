@@ -175,6 +175,17 @@ TEST(ColdStart, AScheduleThatIsFarAheadIsWoundBackOnlyByAnOrder) {
   EXPECT_EQ(open({{{ahead}, {}, {}}}).ledger.first, ahead.next) << "that order is for something else";
 }
 
+TEST(ColdStart, ASuccessorWakesItsOwnOldScheduleOnlyByAnOrderThatSaysSo) {
+  const Offer locked{kShow, Custody::kSuccessor};
+  EXPECT_EQ(open({locked, locked, locked}).doubt, Doubt::kRemoved);
+  Offer ended = locked;
+  ended.ledger.state.outputs.at(kOutput).locked_by.clear();
+  const Opening afresh = open({ended, ended, ended});
+  EXPECT_EQ(afresh.doubt, Doubt::kRenamed);
+  EXPECT_TRUE(afresh.ledger.state.outputs.empty());
+  EXPECT_EQ(on_air(open({Offer{ended.ledger}, ended, {}})), camera(2)) << "one disk has run it since";
+}
+
 // Expected to fail: journal/bug-upgraded-shows-share-an-origin.md shows why.
 TEST(KnownBug, ARehearsalThatBeganOnACopyOfTheStoresLosesToTwoOfTheShowsDisks) {
   const Ledger rehearsal = show_of(kShow.origin, 3, kNow - 1000, 4);

@@ -165,7 +165,7 @@ TEST_F(Upgrade, WithANewNameWaitsForAnOrderAndTheOldOneGetsAllBackAtAnyRate) {
   show.rate = {30, 1};
   for (int starts = 0; starts < 2; ++starts) EXPECT_EQ(start_with({"final"}).custody, Custody::kSuccessor);
   const Stored back = start_with({"p"});
-  EXPECT_EQ(back.custody, Custody::kRemoved);
+  EXPECT_EQ(back.custody, Custody::kPutBack);
   EXPECT_EQ(Ledger::restore(back).value().state.rate, (Rate{25, 1}));
 }
 

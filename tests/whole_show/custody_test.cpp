@@ -95,7 +95,12 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereAreBookingsAndTheOldOneGetsThem
 TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
   studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
-  restart_routers(renamed);
+  Show without = *studio.show;
+  without.productions.clear();
+  without.production_order.clear();
+  without.outputs.clear();
+  without.output_flows.clear();
+  restart_routers(std::make_shared<const Show>(std::move(without)));
   restart_routers(studio.show);
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
@@ -140,6 +145,26 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
   order();
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
   EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+}
+
+TEST_F(Custody, ANewNameWaitsForAnOrderWhileACutIsOnAirAndTheOldOneGetsItBack) {
+  studio.press(Lock{.output = kOutput, .locked = false});
+  studio.world.run_for(1s);
+  for (int times = 0; times < 2; ++times) {
+    restart_routers(renamed);
+    EXPECT_THAT(doubt(), HasSubstr("Put that name back"));
+    restart_routers(studio.show);
+    EXPECT_THAT(doubt(), HasSubstr("left the show"));
+  }
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+}
+
+TEST_F(Custody, AProductionThatCouldNotAirTheLastOnesCutNeedsNoOrder) {
+  studio.press(Lock{.output = kOutput, .locked = false});
+  const std::string text = replaced(studio.staging.show_text(studio.staging.opening()), "cam2", "goal");
+  restart_routers(parse_show(replaced(text, "\"home\"", "\"final\"")));
+  EXPECT_THAT(doubt(), IsEmpty());
 }
 
 TEST_F(Custody, ASecondNewNameIsNoOrderForTheFirst) {

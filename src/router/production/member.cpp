@@ -30,10 +30,12 @@ std::string explain(schedule::Doubt doubt) {
              "switches, bookings and locks may be "
              "there. Give it those again, or order a start from whatever these three last held.";
     case schedule::Doubt::kRenamed:
-      return "It came in the show file that removed a production with bookings or locks. Put that name back, "
+      return "It came in the show file that removed a production with bookings, cuts or locks. Put that name "
+             "back, "
              "or order a start on the initial cameras, without them.";
     case schedule::Doubt::kRemoved:
-      return "A production of this name left the show, and has bookings still to come, or locks. Use another "
+      return "A production of this name left the show, and has bookings still to come, cuts or locks. Use "
+             "another "
              "name, or "
              "order a start, which brings back its cameras, bookings and locks.";
     case schedule::Doubt::kLevelsMoved:
