@@ -6,8 +6,10 @@ namespace framelock {
 namespace {
 
 constexpr Duration kAskEvery = 50ms;
-/// Long enough for one that was started with this router, and first spends 2 s on asking about its show file.
-constexpr Duration kWaitFor = 4s;
+/// Enough to meet a router anywhere, and to be back on air within 4 s of a power cut if it is dead.
+constexpr Duration kWaitForUnmet = 1500ms;
+/// One that has a link is alive. If it has just started, it may spend 2 s on asking about its show file.
+constexpr Duration kWaitForMet = 6s;
 constexpr Duration kAskFor = 10s;
 
 }  // namespace
@@ -25,7 +27,10 @@ void EarlierRouters::ask(Id production) {
 
 bool EarlierRouters::are_awaited(MonoTime now, Id production) const {
   const Asking* asking = lookup(asking_, production);
-  return asking != nullptr && !asking->silent.empty() && (!asking->since || now < *asking->since + kWaitFor);
+  return asking != nullptr && std::ranges::any_of(asking->silent, [&](Id router) {
+           return !asking->since ||
+                  now < *asking->since + (asking->met.contains(router) ? kWaitForMet : kWaitForUnmet);
+         });
 }
 
 bool EarlierRouters::is_unjoined(Id production, const Asking& asking) const {
@@ -55,6 +60,7 @@ MonoTime EarlierRouters::poll(MonoTime now) {
     for (const Id router : asking.silent) {
       node_.keep(now, router, Attention::kSteady);
       if (asking.since) {
+        if (is_reached(router)) asking.met.insert(router);
         node_.send(now, router, Topic::kSchedule,
                    schedule::Report{.production = production, .to = schedule::kMembers});
       }

@@ -10,8 +10,7 @@ namespace framelock {
 
 /// Three machines that were away cannot tell whether a production has run elsewhere meanwhile. So a router
 /// that starts asks the show's other routers, and each says when its own schedule of it last started, if it
-/// has one. A cold start waits a few seconds for those that are silent, and no longer, since they may be
-/// dead.
+/// has one. A cold start waits a moment for those that are silent, and no longer, since they may be dead.
 ///
 /// Both messages are Reports, in which the router that is no member has the place kMembers.
 class EarlierRouters {
@@ -33,6 +32,7 @@ class EarlierRouters {
   struct Asking {
     Buffer snapshot;      ///< As it was on the disk. A router that joins saves another.
     std::set<Id> silent;  ///< The routers that have yet to answer.
+    std::set<Id> met;     ///< Those of them that it has had a link to.
     /// When it first reached both its peers. Until then the production could still run elsewhere.
     std::optional<MonoTime> since;
   };

@@ -340,6 +340,27 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
   studio.world.tap = {};
 }
 
+/// A Scout, but for the media threads that a simulated machine insists on.
+class Mute final : public Node {
+ public:
+  using Node::Node;
+
+  Actor& worker(int /*index*/) override { return idle_; }
+
+ private:
+  struct Idle final : Actor {
+    void receive(MonoTime /*now*/, const Batch& /*batch*/) override {}
+    MonoTime poll(MonoTime /*now*/) override { return kNever; }
+  };
+
+  void on_show(MonoTime /*now*/) override {}
+  void on_message(MonoTime /*now*/, const Message& /*message*/) override {}
+  MonoTime on_poll(MonoTime /*now*/) override { return kNever; }
+  void on_status(MonoTime /*now*/, Status& /*status*/) override {}
+
+  Idle idle_;
+};
+
 /// A production on the first three of six routers, and a file that moves it to the others.
 class EarlierRouters : public testing::Test {
  protected:
@@ -421,14 +442,33 @@ TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   EXPECT_TRUE(knows_of_a_move(1));
 }
 
-/// As when they first ask their peers about a new show file, which takes 2 s.
 TEST_F(EarlierRouters, AreWaitedForIfTheyStartAMomentLater) {
   move_as_if_new();
   start(moved, 4, 6);
   stop_all();
+  start(home, 1, 3, 1s);
+  start(home, 4, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, AreWaitedForWhileTheyAskAboutTheirShowFile) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  for (const int number : {4, 5, 6}) cluster.machine(router(number)).start<Mute>(moved);
   start(home, 1, 3, 3s);
   start(home, 4, 6);
   EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, ThatAreDeadLetPicturesComeBackWithinFourSeconds) {
+  stop_all();
+  start(home, 1, 3, 0s);
+  const FrameNumber frame = home->productions.at(kHome).first_due_from(home->rate, world.now() + 3500ms);
+  world.run_for(4s);
+  const auto& rows = record.streams.at({kOutput, id_of("a/receiver")}).rows;
+  const auto row = std::ranges::find(rows, frame, &drill::Row::frame);
+  EXPECT_TRUE(row != rows.end() && row->picture);
 }
 
 TEST_F(EarlierRouters, TellTwoThatHaveLongWaitedForTheThird) {
