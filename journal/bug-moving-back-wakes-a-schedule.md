@@ -18,7 +18,7 @@ peers about it. They came up 0.65 s after the three whose file had not changed, 
 
 Every router now answers, also with "never", and also if a crash holds it on a file that gives it the production. A cold start waits for all the answers, counting from when its three routers have met:
 1.5 s for a router that it has no link to, and 6 s for one that has a link, and is still asking about its file. A plain wait of 4 s came first, and broke the promise of pictures within 4 s of a power cut.
-Two that had long waited for the third used to have given up asking, and outvoted it. After this the case was right in three runs of three.
+Two that had long waited for the third used to have given up asking, and outvoted it. After this the case was right in four runs of four.
 
 **Tests.** `EarlierRouters.AreWaitedFor*`, `EarlierRouters.ThatAreDead*`, `EarlierRouters.TellTwoThatHaveLongWaited*` and `EarlierRouters.AnswerThough*`.
 
