@@ -4,6 +4,8 @@
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
+#include "show/shows.h"
+#include "venue/venue.h"
 #include "whole_show/studio.h"
 
 namespace framelock::sim {
@@ -93,7 +95,12 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereAreBookingsAndTheOldOneGetsThem
 TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
   studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
-  restart_routers(renamed);
+  Show without = *studio.show;
+  without.productions.clear();
+  without.production_order.clear();
+  without.outputs.clear();
+  without.output_flows.clear();
+  restart_routers(std::make_shared<const Show>(std::move(without)));
   restart_routers(studio.show);
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
@@ -140,16 +147,89 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileThereIsALock) {
   EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
 }
 
-TEST_F(Custody, KnownBugANewNameWithNoLockOrBookingKeepsItsCamera) {
+TEST_F(Custody, ANewNameWaitsForAnOrderWhileACutIsOnAirAndTheOldOneGetsItBack) {
   studio.press(Lock{.output = kOutput, .locked = false});
-  const auto stored_camera = [&](const std::string& name) {
-    const auto ledger = schedule::Ledger::restore(studio.cluster.disk(kHomesRouters[0]).load(id_of(name)));
-    return ledger.value().state.outputs.at(id_of(name + "/out1")).cuts.rbegin()->second.cameras;
-  };
-  restart_routers(studio.show);
-  ASSERT_EQ(stored_camera("home"), to(2).at(kOutput));
+  studio.world.run_for(1s);
+  for (int times = 0; times < 2; ++times) {
+    restart_routers(renamed);
+    EXPECT_THAT(doubt(), HasSubstr("Put that name back"));
+    restart_routers(studio.show);
+    EXPECT_THAT(doubt(), HasSubstr("left the show"));
+  }
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam2");
+}
+
+TEST_F(Custody, AProductionThatCouldNotAirTheLastOnesCutNeedsNoOrder) {
+  studio.press(Lock{.output = kOutput, .locked = false});
+  const std::string text = replaced(studio.staging.show_text(studio.staging.opening()), "cam2", "goal");
+  restart_routers(parse_show(replaced(text, "\"home\"", "\"final\"")));
+  EXPECT_THAT(doubt(), IsEmpty());
+}
+
+TEST_F(Custody, ASecondNewNameIsNoOrderForTheFirst) {
   restart_routers(renamed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_camera("final"), to(2).at(kOutput)), "stored_camera");
+  restart_routers(changed("home", "replay"));
+  EXPECT_THAT(doubt(), HasSubstr("or locks"));
+}
+
+/// The show file gives the production's output another name, and no `id`.
+class RemovedOutput : public Custody {
+ protected:
+  void unlock() { studio.press(Lock{.output = kOutput, .locked = false}); }
+
+  ShowPtr without = changed("out1", "feed");
+};
+
+TEST_F(RemovedOutput, WaitsForAnOrderWhileItHasALockOrABooking) {
+  restart_routers(without);
+  EXPECT_THAT(doubt(), HasSubstr("the lock of anna"));
+  restart_routers(studio.show);
+  const FrameNumber booking = book(1h);
+  expect_all_kept(booking);
+  unlock();
+  restart_routers(without);
+  EXPECT_THAT(doubt(), HasSubstr(fmt::format("the booking of anna for frame {}", booking)));
+  order();
+  restart_routers(without);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_FALSE(studio.view().view->outputs.contains(kOutput));
+}
+
+TEST_F(RemovedOutput, NeedsNoOrderAndKeepsItsRowsOnceItsBookingsHaveAired) {
+  unlock();
+  const FrameNumber booking = book(2s);
+  studio.world.run_for(3s);
+  restart_routers(without);
+  EXPECT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(), testing::Contains(testing::Property(&AsRun::frame, booking)));
+}
+
+TEST_F(RemovedOutput, LogsNoBookingThatFellDueAfterItHadGone) {
+  const FrameNumber booking = book(1s);
+  restart_routers(without);
+  order();
+  ASSERT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(),
+              testing::Each(testing::Property(&AsRun::frame, testing::Ne(booking))));
+}
+
+TEST_F(Custody, ABookedCameraThatHasGoneWaitsForOneOrder) {
+  const FrameNumber booking = book(1h);
+  const auto without = [&](const char* camera) {
+    return parse_show(replaced(studio.staging.show_text(studio.staging.opening()), camera, "goal"));
+  };
+  restart_routers(without("cam4"));
+  EXPECT_THAT(doubt(), IsEmpty());
+  for (int times = 0; times < 2; ++times) {
+    restart_routers(without("cam3"));
+    EXPECT_THAT(doubt(), HasSubstr(fmt::format("frame {} on home/out1", booking)));
+    order();
+    restart_routers(without("cam3"));
+    EXPECT_THAT(doubt(), IsEmpty());
+    restart_routers(studio.show);
+    expect_all_kept(booking);
+  }
 }
 
 /// The output has two unlike sound levels, and the first is broken away.
@@ -268,15 +348,36 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
   studio.world.tap = {};
 }
 
+/// A Scout, but for the media threads that a simulated machine insists on.
+class Mute final : public Node {
+ public:
+  using Node::Node;
+
+  Actor& worker(int /*index*/) override { return idle_; }
+
+ private:
+  struct Idle final : Actor {
+    void receive(MonoTime /*now*/, const Batch& /*batch*/) override {}
+    MonoTime poll(MonoTime /*now*/) override { return kNever; }
+  };
+
+  void on_show(MonoTime /*now*/) override {}
+  void on_message(MonoTime /*now*/, const Message& /*message*/) override {}
+  MonoTime on_poll(MonoTime /*now*/) override { return kNever; }
+  void on_status(MonoTime /*now*/, Status& /*status*/) override {}
+
+  Idle idle_;
+};
+
 /// A production on the first three of six routers, and a file that moves it to the others.
 class EarlierRouters : public testing::Test {
  protected:
   EarlierRouters() {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
-    std::string text = staging.show_text(staging.opening());
-    text.insert(text.find('\n', text.find("[[production]]")), "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
-    moved = parse_show(text);
+    moved_text.insert(moved_text.find('\n', moved_text.find("[[production]]")),
+                      "\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]");
+    moved = parse_show(moved_text);
   }
 
   static Id router(int number) { return id_of(fmt::format("a/r{}", number)); }
@@ -289,10 +390,24 @@ class EarlierRouters : public testing::Test {
     world.run_for(1s);
   }
 
-  void start(const ShowPtr& show, int first, int last) {
+  void start(const ShowPtr& show, int first, int last, Duration wait = 6s) {
     for (int number = first; number <= last; ++number)
       cluster.machine(router(number)).start<Router>(show, cluster.disk(router(number)));
-    world.run_for(5s);
+    world.run_for(wait);
+  }
+
+  /// Whether the gateway, started on `last`, comes to know that the routers run `next`.
+  bool follows(const Show& last, const ShowPtr& next, int first) {
+    Machine& machine = cluster.machine(id_of("v1"));
+    machine.kill();
+    const auto is_taken = std::make_shared<bool>(false);
+    machine.start<Venue>(std::make_shared<const Show>(last))
+        .ask_routers(next, Patience::kUntilTaken,
+                     [=](const RoutersWord& word) { *is_taken = word.is_taken; });
+    world.run_for(10s);
+    EXPECT_FALSE(*is_taken);
+    start(next, first, first + 2, 10s);
+    return *is_taken;
   }
 
   void move_as_if_new() {
@@ -317,6 +432,7 @@ class EarlierRouters : public testing::Test {
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
   ShowPtr home = staging.whole_show(staging.opening());
+  std::string moved_text = staging.show_text(staging.opening());
   ShowPtr moved;
 };
 
@@ -334,13 +450,68 @@ TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   EXPECT_TRUE(knows_of_a_move(1));
 }
 
-TEST_F(EarlierRouters, KnownBugAreMissedByThreeNewMachinesWhileTheyAreOff) {
+TEST_F(EarlierRouters, AreWaitedForIfTheyStartAMomentLater) {
   move_as_if_new();
   start(moved, 4, 6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(4)), "knows_of_a_move");
+  stop_all();
+  start(home, 1, 3, 1s);
+  start(home, 4, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
 }
 
-TEST_F(EarlierRouters, KnownBugWakeNoOldScheduleWhileThoseThatCameAfterThemAreOff) {
+TEST_F(EarlierRouters, AreWaitedForWhileTheyAskAboutTheirShowFile) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  for (const int number : {4, 5, 6}) cluster.machine(router(number)).start<Mute>(moved);
+  start(home, 1, 3, 3s);
+  start(home, 4, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, ThatAreDeadLetPicturesComeBackWithinFourSeconds) {
+  stop_all();
+  start(home, 1, 3, 0s);
+  const FrameNumber frame = home->productions.at(kHome).first_due_from(home->rate, world.now() + 3500ms);
+  world.run_for(4s);
+  const auto& rows = record.streams.at({kOutput, id_of("a/receiver")}).rows;
+  const auto row = std::ranges::find(rows, frame, &drill::Row::frame);
+  EXPECT_TRUE(row != rows.end() && row->picture);
+}
+
+TEST_F(EarlierRouters, TellTwoThatHaveLongWaitedForTheThird) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(home, 1, 2, 1min);
+  start(home, 3, 6);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, AnswerThoughACrashHoldsThemOnTheirOwnFile) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  start(moved, 4, 6);
+  start(home, 1, 3);
+  EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, TellOfALockThatWasLeftUnderAnotherName) {
+  Desk& desk = *cluster.desk(id_of("a/desk"));
+  desk.post([&](MonoTime now) {
+    desk.submit(now,
+                {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}},
+                [](const Answer& /*answer*/) {});
+  });
+  world.run_for(1s);
+  stop_all();
+  start(parse_show(replaced(moved_text, "\"home\"", "\"final\"")), 1, 6);
+  EXPECT_TRUE(knows_of_a_move(4));
+}
+
+// Expected to fail: journal/bug-moving-back-wakes-a-schedule.md shows why.
+TEST_F(EarlierRouters, KnownBugThatStayOffKeepAnOldScheduleFromWaking) {
   move_as_if_new();
   start(moved, 4, 6);
   stop_all();
@@ -348,23 +519,27 @@ TEST_F(EarlierRouters, KnownBugWakeNoOldScheduleWhileThoseThatCameAfterThemAreOf
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(1)), "knows_of_a_move");
 }
 
-TEST_F(EarlierRouters, KnownBugThatLackTheNewFileAcknowledgeNoTake) {
-  const auto take = [&] {
-    std::optional<Result> result;
-    Desk& desk = *cluster.desk(id_of("a/desk"));
-    desk.post([&](MonoTime now) {
-      desk.submit(now,
-                  {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(1)}},
-                  [&](const Answer& answer) { result = answer.result; });
-    });
-    world.run_until([&] { return result.has_value(); }, 1min);
-    return result.value();
-  };
+TEST_F(EarlierRouters, AreLeftByAGatewayWhoseFileLacksTheNewOnes) {
   move_as_if_new();
-  start(moved, 4, 6);
-  ASSERT_NE(take(), Result::kAck);
-  start(home, 1, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take(), Result::kAck), "take()");
+  Show last = *home;
+  for (const int number : {4, 5, 6}) {
+    last.nodes.erase(router(number));
+    std::erase(last.node_order, router(number));
+    std::erase(last.sites.at(id_of("a")).routers, router(number));
+  }
+  EXPECT_TRUE(follows(last, moved, 4));
+}
+
+TEST_F(EarlierRouters, AreFoundAtTheirNewAddressesByAGatewayThatDialsOut) {
+  stop_all();
+  Show next = *home;
+  for (Endpoint& path : next.nodes.at(id_of("v1")).paths) path.address = {};
+  Show last = *home;
+  ++last.digest;
+  for (auto& [id, node] : last.nodes) {
+    for (Endpoint& path : node.paths) path.address.port += node.role == Role::kVenue ? 0 : 50;
+  }
+  EXPECT_TRUE(follows(last, std::make_shared<const Show>(next), 1));
 }
 
 TEST_F(EarlierRouters, HoldUpNoRestartOfTheRoutersThatCameAfterThem) {
