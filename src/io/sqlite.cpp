@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "show/private_file.h"
+
 namespace framelock {
 namespace {
 
@@ -109,8 +111,10 @@ void Database::check_integrity() {
 
 void Database::begin() {
   if (sqlite3_get_autocommit(database_.get()) == 0) execute("ROLLBACK");
-  if (!has_journal_)
+  if (!has_journal_) {
+    if (number("PRAGMA page_count") == 0) sync_folders_above(sqlite3_db_filename(database_.get(), "main"));
     execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304");
+  }
   has_journal_ = true;
   kept("BEGIN").with().step();
 }

@@ -43,8 +43,15 @@ void sync_folder(const fs::path& folder) {
   close(descriptor);
 }
 
+dev_t disk_of(const fs::path& path) {
+  struct stat facts {};
+  return stat(path.c_str(), &facts) == 0 ? facts.st_dev : 0;
+}
+
 void write_for(uid_t owner, const fs::path& file, std::string_view text) {
   make_private_folder(file.parent_path(), owner);
+  std::error_code unknown;
+  const bool is_new = !fs::exists(file, unknown);
   std::string temporary = file.string() + ".XXXXXX";
   const int descriptor = mkstemp(temporary.data());
   if (descriptor < 0) fail_to_write(file, errno);
@@ -54,12 +61,19 @@ void write_for(uid_t owner, const fs::path& file, std::string_view text) {
                      fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
   const int error = errno;
   close(descriptor);
-  if (saved) return sync_folder(file.parent_path());
+  if (saved) return is_new ? sync_folders_above(file) : sync_folder(file.parent_path());
   unlink(temporary.c_str());
   fail_to_write(file, error);
 }
 
 }  // namespace
+
+void sync_folders_above(const fs::path& file) {
+  std::error_code unknown;
+  fs::path folder = fs::canonical(file, unknown);
+  const auto disk = disk_of(folder);
+  while (folder.has_relative_path() && disk_of(folder = folder.parent_path()) == disk) sync_folder(folder);
+}
 
 std::string read_private_file(const fs::path& file) {
   std::string text = read_text_file(file);

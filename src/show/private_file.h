@@ -10,6 +10,9 @@ namespace framelock {
 /// Throws an InputError if other users have access to it.
 std::string read_private_file(const std::filesystem::path& file);
 
+/// A new file outlasts a power cut only if the name of each folder above it does, whoever made that folder.
+void sync_folders_above(const std::filesystem::path& file);
+
 /// Replaces the file in one step, with mode 0600. Folders that it has to make get mode 0700.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 

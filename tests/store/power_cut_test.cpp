@@ -1,0 +1,95 @@
+// The real files, on a disk that drops or tears whatever was not synced.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "io/store.h"
+#include "show/private_file.h"
+#include "show/setting.h"
+#include "store/volatile_disk.h"
+#include "support/as_run.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+const fs::path kStore = "stores/london/r1";
+
+/// `history` has what was there before the first save, and after each. Whatever a power cut leaves must be
+/// the last that was confirmed, or the one that was under way.
+template <class Contents, class Read>
+void expect_no_cut_loses_a_save(VolatileDisk& disk, const std::vector<Contents>& history, Read read) {
+  const auto cuts = disk.power_cuts();
+  ASSERT_EQ(cuts.back().confirmed + 1, std::ssize(history));
+  for (const VolatileDisk::Remains& remains : cuts) {
+    const Scratch after;
+    remains.copy_to(after.path());
+    const Contents found = read(after / kStore);
+    const auto last = history.begin() + remains.confirmed;
+    ASSERT_TRUE(found == *last || (last + 1 != history.end() && found == last[1]))
+        << "cut " << &remains - cuts.data() << ", after " << remains.confirmed << " saves";
+  }
+}
+
+TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
+  constexpr Id kWorld{7};
+  VolatileDisk disk;
+  std::vector<schedule::Stored> history(1);
+  std::optional<SqliteStore> store;
+  for (std::uint8_t mark = 1; mark <= 14; ++mark) {
+    // The log starts again within the first ten, and closing the store empties it.
+    if (mark == 1 || mark == 11) store.emplace(disk.path() / kStore, real_platform(), Show());
+    schedule::Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(3000, mark), Buffer{mark}}};
+    if (mark % 2 == 1) save.snapshot = Buffer(300'000, mark);
+    history.push_back(history.back());
+    history.back().add(save);
+    std::promise<void> confirmed;
+    store->save(kWorld, save, [&] {
+      disk.confirm();
+      confirmed.set_value();
+    });
+    confirmed.get_future().get();
+  }
+  store.reset();
+  expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
+    schedule::Stored found = SqliteStore(folder, real_platform(), Show()).load(kWorld);
+    EXPECT_FALSE(fs::exists(folder / "schedule.db.corrupt"));
+    return found;
+  });
+}
+
+TEST(PowerCut, LeavesEveryConfirmedRowOfTheAsRunLog) {
+  constexpr ShowTime kNoon = ShowTime(std::chrono::days(22'000)) + 12h;
+  VolatileDisk disk;
+  std::vector<std::vector<AsRun>> history(1);
+  {
+    AsRunFolder log(disk.path() / kStore / "as-run");
+    for (int batch = 0; batch < 6; ++batch) {
+      const std::vector rows{cut_at(kNoon + batch * 8h), cut_at(kNoon + batch * 8h + 1s)};
+      history.push_back(history.back());
+      std::ranges::copy(rows, std::back_inserter(history.back()));
+      log.add(rows);
+      disk.confirm();
+    }
+  }
+  expect_no_cut_loses_a_save(disk, history, [](const fs::path& folder) {
+    return AsRunFolder(folder / "as-run").read({.newest_first = false}).entries;
+  });
+}
+
+/// Tokens, bundles, pages and connections are saved so.
+TEST(PowerCut, LeavesAPrivateFileWhole) {
+  VolatileDisk disk;
+  std::vector<std::string> history{"no file"};
+  for (const char letter : {'a', 'b', 'c'}) {
+    write_private_file(disk.path() / kStore / "file", history.emplace_back(5000 + letter, letter));
+    disk.confirm();
+  }
+  expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
+    return fs::exists(folder / "file") ? read_text_file(folder / "file") : history.front();
+  });
+}
+
+}  // namespace
+}  // namespace framelock
