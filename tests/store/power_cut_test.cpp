@@ -44,12 +44,13 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
     if (mark % 2 == 1) save.snapshot = Buffer(300'000, mark);
     history.push_back(history.back());
     history.back().add(save);
-    std::promise<void> confirmed;
-    store->save(kWorld, save, [&] {
+    const auto confirmed = std::make_shared<std::promise<void>>();
+    auto done = confirmed->get_future();
+    store->save(kWorld, save, [&disk, confirmed] {
       disk.confirm();
-      confirmed.set_value();
+      confirmed->set_value();
     });
-    confirmed.get_future().get();
+    done.get();
   }
   store.reset();
   expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
