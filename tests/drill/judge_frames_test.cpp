@@ -242,6 +242,15 @@ TEST_F(JudgeFrames, OwesCarriedCamerasToAHubWhileOneRouterThereHasAHealthyLink) 
   EXPECT_TRUE(passes());
 }
 
+TEST_F(JudgeFrames, ASickLinkExcusesNoCarriedFrameThatWasDueBeforeIt) {
+  for (FrameNumber frame = 100; frame < 120; ++frame) held("v2/cam4").erase(kZero + frame);
+  const auto routers = show.productions.begin()->second.routers;
+  happen(EventKind::kCut, 135, 200, {routers.begin(), routers.end()});
+  EXPECT_TRUE(fails(kCarried, "v2/cam4 lost 20 of 490"));
+  terms.incidents.back().kind = EventKind::kKill;
+  EXPECT_TRUE(passes());
+}
+
 TEST_F(JudgeFrames, OwesCarriedCamerasToRoutersWhoseLinksAreOnlyMildlyAtFault) {
   held("v2/cam4").clear();
   const auto is_owed = [&](Event event) {

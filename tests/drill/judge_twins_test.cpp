@@ -89,6 +89,13 @@ TEST_F(JudgeTwins, AGapCountsAsRepeatsOnlyWhileTwoFaultsAreInForce) {
   EXPECT_EQ(verdict().excused_repeats, 3);
 }
 
+TEST_F(JudgeTwins, ADarkCameraExcusesNoGapThoughOneTwinIsDead) {
+  for (const StreamKey& leg : {viewed(out1), second}) drop(leg, 100, 103);
+  happen(EventKind::kKill, 90, 120, {twin});
+  happen(EventKind::kCameraOff, 95, 120, {id_of("v1/cam1")}, {id_of("world")});
+  EXPECT_TRUE(fails(kPlayout, "never handed on (3 missing"));
+}
+
 TEST_F(JudgeTwins, AHubThatDiesIsOneFaultAndEachTwinIsOne) {
   for (const StreamKey& leg : {viewed(out1), second}) drop(leg, 100, 103);
   happen(EventKind::kPause, 90, 120, {r1, r2}, {id_of("world")});

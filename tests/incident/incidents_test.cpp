@@ -541,6 +541,7 @@ TEST_F(OneFault, ALostMarkerIsPartOfTheOutageThatItMarks) {
   starve("world/out1", "v1/cam1", 10, 40);
   repeat("world/out1", "silent", 25, 26);
   EXPECT_EQ(only(60).title, "Venue down: v1");
+  EXPECT_EQ(only(60).frames(), 1500 + 50);
 }
 
 TEST_F(TwoFaults, ALimitKeepsWhatHitTheAir) {

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from commands import Command, after, certain_takes, commands_of
-from record import PERIOD_S, RESTART_S, ROUNDING_S, AsRun, Exchange, Record, parent, timecode
+from record import PERIOD_S, RESTART_S, AsRun, Exchange, Record, parent, timecode
 from show import COLD_CAMERAS, ROUTERS
 
 ANSWER_S = 2  # a healthy show's answer takes well under this
@@ -72,7 +72,7 @@ def _owed_an_answer(record: Record, command: Command, exchange: Exchange) -> boo
     desk_out = any(exchange.desk in fault.stopped + fault.unreachable and fault.start <= end
                    and exchange.sent <= fault.end + RESTART_S for fault in record.faults)
     # A desk drops a command whose token ends while it is on its way.
-    shut_out = any(guest.name == exchange.operator and guest.ending - ROUNDING_S < end for guest in record.guests)
+    shut_out = any(guest.name == exchange.operator and guest.may_have_ended(end) for guest in record.guests)
     return (exchange.due_status == 200 and not desk_out and not shut_out and exchange.answered - pressed < REMEMBERED_S
             and not record.excused({command.production}, pressed, end))
 

@@ -265,6 +265,11 @@ def _in_secrets(record: Record) -> Iterator[tuple[str, Check, Record]]:
     yield "a withdrawn token obeyed", secret_checks.dead_tokens, guest(2.1, False)
     yield "an expired token obeyed", secret_checks.dead_tokens, guest(1.1, True)
     yield "a new token that did not spread", secret_checks.live_tokens, guest(-60, False, status=401)
+    soon = ack.sent + 0.1
+    yield "a token refused before its withdrawal", secret_checks.live_tokens, guest(
+        -0.5, False, status=401, answered=soon)
+    yield "no answer before a withdrawal", answer_checks.answered, guest(
+        -0.5, False, status=0, answer={}, answered=soon)
     first, second, _ = record.replacing_secret
     yield "nodes a step behind", secret_checks.replaced_secrets, replace(record, replacing_secret=[first, first])
     yield "an old secret kept", secret_checks.replaced_secrets, replace(

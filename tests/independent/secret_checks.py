@@ -30,7 +30,7 @@ def _got(guest: Guest, exchange: Exchange) -> str:
 def live_tokens(record: Record) -> Iterator[str]:
     """A new token works at every desk within 2 s, and until it ends."""
     for guest, exchange in _tries(record):
-        if exchange.status == 401 and exchange.answered < guest.ending - ROUNDING_S and exchange.sent > _spread_by(
+        if exchange.status == 401 and not guest.may_have_ended(exchange.answered) and exchange.sent > _spread_by(
                 record, exchange.desk, _spread_by(record, guest.desk, guest.added) - SPREAD_S):
             yield _got(guest, exchange)
 

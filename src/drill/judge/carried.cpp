@@ -65,8 +65,11 @@ bool is_excused(const Hearing& hearing, const Production& production, Id camera,
     if (incident.befalls(EventKind::kCameraOff, camera) && incident.span.overlaps(on_its_way)) {
       return true;
     }
+    // A router that stops may not have recorded its last frames. A sick link costs no record.
+    const bool stops = incident.kind == EventKind::kKill || incident.kind == EventKind::kPause ||
+                       incident.kind == EventKind::kIsolate;
     if (withholds_packets(incident.kind) && !incident.is_mild &&
-        on_its_way.overlaps({incident.span.begin - 1s, incident.span.end + kHubRecovery})) {
+        on_its_way.overlaps({incident.span.begin - (stops ? 1s : 0s), incident.span.end + kHubRecovery})) {
       for (const Id node : incident.subjects) standing.erase(node);
     }
   }

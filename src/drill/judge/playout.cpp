@@ -103,11 +103,13 @@ class Viewer {
     return row.print.age == 0 ? "black" : fmt::format("frame {}", row.frame - row.print.age);
   }
 
-  /// An event is one fault, except that each twin that it names is a fault of its own.
+  /// An event is one fault, except that each twin that it names is a fault of its own. A dark camera is
+  /// none here, since one twin owes its repeats whatever ails the other.
   std::int64_t faults_in_force(Span on_its_way) const {
     std::int64_t faults = 0;
     for (const Incident& incident : hearing_.terms.incidents) {
       if (!incident.is_fault() || !incident.span.overlaps(on_its_way)) continue;
+      if (incident.kind == EventKind::kCameraOff) continue;
       const auto twins = std::ranges::count_if(
           receivers_, [&](Id twin) { return std::ranges::count(incident.subjects, twin) > 0; });
       faults += twins + (twins == 0 || twins < std::ssize(incident.subjects) ? 1 : 0);
