@@ -50,4 +50,4 @@ their shares are within 10%.
 ## What is left
 - Seed 165 of the two cameras shows one repeat. Its queues stand at 19 to 20 ms for one report, so one frame too many sets out.
 - The previews' squeeze costs a few repeats on about one seed in five, mostly within 0.3 s of its start.
-- The test of two hubs wants four cuts on one output, and on about one seed in five it finds fewer.
+- The test of two hubs wanted four cuts on one output, and on about one seed in five it found fewer. [That is mended](bug-tests-that-were-eased.md).

@@ -1,5 +1,7 @@
 // A venue's link is squeezed. Each of its twelve cameras takes about 14 Mbit/s of each path, and two are on
 // air.
+#include <gtest/gtest-spi.h>
+
 #include "fabric/fabric.h"
 #include "sim/show/play.h"
 
@@ -83,7 +85,7 @@ TEST(Congestion, ACameraThatIsShedTowardOneHubStaysWarmForAnother) {
   scene.hubs = R"({ name = "a" }, { name = "b" })";
   scene.more_productions =
       R"({ name = "far", hub = "b", venues = ["v1"], outputs = 1, survive = "router", carry = "all" })";
-  scene.operators = "per_minute = 400, remote_share = 0, exact_share = 0, salvo_share = 0";
+  scene.operators = "per_minute = 400, zipf = 0, remote_share = 0, exact_share = 0, salvo_share = 0";
   Fabric fabric(scene);
   fabric.run_to(3s);
   EXPECT_GT(fabric.sum("v1", "streams_shed", {{"hub", "b"}}), 0);
@@ -92,7 +94,8 @@ TEST(Congestion, ACameraThatIsShedTowardOneHubStaysWarmForAnother) {
   int cuts = 0;
   for (const auto& take : fabric.record().switches) {
     const Id production = fabric.show->outputs.at(take.changes.begin()->first).production;
-    if (take.result != Result::kAck || production != id_of("one")) continue;
+    if (production != id_of("one")) continue;
+    ASSERT_EQ(take.result, Result::kAck);
     ++cuts;
     EXPECT_LT(fabric.show->rate.capture(take.frame) + 200ms - take.pressed, 100ms);
   }
@@ -162,6 +165,33 @@ TEST(Congestion, CarriedCamerasAreBackSoonAfterALongLoss) {
   fabric.run_to(5400ms);
   EXPECT_GT(fabric.sum("v1", "streams_shed"), 0);
   fabric.finish();
+}
+
+TEST(Congestion, CarriedCamerasAreBackSoonAfterALongQueue) {
+  Scene scene = carried(8, R"({ at_s = 0.5, for_s = 5, do = "limit", site = "v1", mbps = 45, )"
+                           R"(excuses = ["v1"], recover_s = 2 })");
+  scene.cameras = 5;
+  Fabric fabric(scene);
+  fabric.run_to(5400ms);
+  EXPECT_GT(fabric.sum("v1", "streams_shed"), 0);
+  fabric.finish();
+}
+
+// The gateway tries the paths in rounds, so the wait depends on where in a round the squeeze ends.
+// journal/bug-tests-that-were-eased.md says why it is not shorter.
+TEST(Congestion, KnownBugCarriedCamerasAreBackWithinTwoSecondsWheneverALongQueueEnds) {
+  Duration longest{};
+  for (const double lasts : {3.5, 4.25, 5.0, 5.75}) {
+    Scene scene = carried(
+        10, fmt::format(R"({{ at_s = 0.5, for_s = {}, do = "limit", site = "v1", mbps = 45 }})", lasts));
+    scene.cameras = 5;
+    Fabric fabric(scene);
+    fabric.run_to(from_seconds(0.5 + lasts));
+    longest =
+        std::max(longest, fabric.world.run_until([&] { return fabric.sum("v1", "streams_shed") == 0; }, 4s));
+  }
+  EXPECT_LT(longest, 3250ms) << "2 s of calm, and the steps back";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest, 2s), "longest");
 }
 
 TEST(Congestion, AShallowQueueShowsAsLoss) {

@@ -277,6 +277,8 @@ TEST(LeastDelay, CheckAndTheAdviserNameADelayThatIsCleanAndNearlyTheLeast) {
   expect_advice_is_clean_and_nearly_the_least(std::identity());
 }
 
+TEST(LeastDelay, TheyDoSoForCamerasThatScanToo) { expect_advice_is_clean_and_nearly_the_least(scanned); }
+
 TEST(LeastDelay, TheyDoSoForCamerasThatScanAtFullRate) {
   expect_advice_is_clean_and_nearly_the_least([](Scene scene) {
     scene.mbps = 300;
