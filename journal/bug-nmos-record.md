@@ -13,7 +13,7 @@ cancel gives its own order to what is active. So a twin that makes an activation
 cancel goes back. Ordering by the time of activation, as before, would have let either of those win at both twins.
 
 **Test.** `NmosSender.ADamagedByte*`, which damages each byte in turn, `NmosSender.*Schedule*`, `NmosTwinSchedule.*` and `NmosFixture.*`.
-`TakesNothingFromADamagedRecord` asked for the old behaviour, and now covers only a record of another version. No test times the legs, since that depends on the host.
+`TakesNothingFromADamagedRecord` asked for the old behaviour. `TakesNothingFromARecordOfAnotherVersion` and `ARecordThatIsCutShort*` have its other cases. No test times the legs, since that depends on the host.
 
 **Cost.** Scheduling and cancelling wait for the disk, and are answered 500 if it fails. The damaged entry itself is still lost, unless a twin has it.
 A twin that missed a cancel moves its leg until it hears from the other.

@@ -11,6 +11,6 @@ it would refuse an address that another had just left, and miss one that it had 
 to a spare. Two that are asked at one moment may both agree. Other hubs are not asked, since their control networks are mostly apart.
 The case `two_receivers_one_address` now shows the first of these.
 
-**Test.** `NmosSender.CannotTakeAnAddressThatAnotherReceiverHas*`.
+**Test.** `NmosSender.CannotTakeAnAddressThatAnotherReceiverHas*`, and `LiveNmosNeighbours.*` on real processes.
 
 **Cost.** A request to each other receiver for each change. One that is silent holds up a change by half a second, once in five seconds.

@@ -264,6 +264,19 @@ TEST_F(NmosSender, ADamagedByteCostsOneEntryAtMostAndNeverMovesAStreamElsewhere)
   }
 }
 
+TEST_F(NmosSender, ARecordThatIsCutShortIsToldOfAndNeverMovesAStreamElsewhere) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node_.connect("world/out1/data", one_leg(sending_to("239.1.1.2")));
+  const ShowPtr show = parse_show(kPlant);
+  for (std::size_t length = 1; length <= node_.disk.rfind('}'); ++length) {
+    PlantNode restarted("h/receiver", show);
+    ASSERT_THROW(restarted.bay.restore(node_.disk.substr(0, length)), Refusal) << length;
+    ASSERT_THAT(sent_to(restarted, "world/out1"), testing::AnyOf("239.20.1.1:5004", "239.1.1.1:5004"));
+    ASSERT_THAT(sent_to(restarted, "world/out1/data"), testing::AnyOf("239.20.3.1:5004", "239.1.1.2:5004"));
+    ASSERT_THAT(restarted.disk, IsEmpty());
+  }
+}
+
 TEST_F(NmosSender, AScheduledActivationOutlastsARestartAndSoDoesItsCancel) {
   node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
   PlantNode restarted("h/receiver");

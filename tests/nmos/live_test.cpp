@@ -43,6 +43,17 @@ class Registry final : http::Handler {
   Latest<std::map<std::string, Json>> held_;
 };
 
+/// Changes the first of that node's "senders" or "receivers".
+http::Response connect_first(const Address& api, const std::string& kind, Json body,
+                             const std::string& delay = "") {
+  const http::Remote node{api.ip_string(), api.port};
+  const std::string path = "/x-nmos/connection/v1.1/single/" + kind + "/";
+  const std::string id = Json::parse(http::fetch(node, {"GET", path}).body).at(0);
+  body["activation"]["mode"] = delay.empty() ? "activate_immediate" : "activate_scheduled_relative";
+  if (!delay.empty()) body["activation"]["requested_time"] = delay;
+  return http::fetch(node, {"PATCH", path + id + "staged", {}, body.dump()});
+}
+
 class LiveNmos : public testing::Test {
  protected:
   void SetUp() override {
@@ -99,12 +110,7 @@ class LiveNmos : public testing::Test {
   }
 
   unsigned connect(std::size_t api, const std::string& kind, Json body, const std::string& delay = "") {
-    const http::Remote node{apis_.at(api).ip_string(), apis_.at(api).port};
-    const std::string path = "/x-nmos/connection/v1.1/single/" + kind + "/";
-    const std::string id = Json::parse(http::fetch(node, {"GET", path}).body).at(0);
-    body["activation"]["mode"] = delay.empty() ? "activate_immediate" : "activate_scheduled_relative";
-    if (!delay.empty()) body["activation"]["requested_time"] = delay;
-    return http::fetch(node, {"PATCH", path + id + "staged", {}, body.dump()}).status;
+    return connect_first(apis_.at(api), kind, std::move(body), delay).status;
   }
 
   /// The devices that get the camera's picture while it sends half a second of it.
@@ -174,6 +180,59 @@ TEST_F(LiveNmos, AStreamMovesAtBothEndsAndStaysThereAfterAReloadAndACrash) {
   EXPECT_TRUE(eventually([&] { return registry_.find("receiver v1/a")["subscription"]["active"] == false; }));
   ++seed_;
   for (int round = 0; round < 4; ++round) EXPECT_THAT(film(moved), testing::IsEmpty());
+}
+
+TEST(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
+  interop::Patch patch;
+  const std::array apis{patch.port(), patch.port()};
+  Address last = patch.port();
+  const auto next = [&] { return (last = last.plus(100)).to_string(); };
+  std::string text = fmt::format(R"(name = "s"
+      network.paths = 1
+      [[venue]]
+      name = "v1"
+      address = "{}"
+      cameras = 0
+      camera = {{ name = "a", rtp = "{}", format = "raw 64x36 4:2:2 8-bit" }}
+      [[hub]]
+      name = "h"
+      router = [{{ address = "{}" }}, {{ address = "{}" }}, {{ address = "{}" }}]
+      receiver = [{{ name = "a", address = "{}", nmos.listen = "{}" }},
+                  {{ name = "b", address = "{}", nmos.listen = "{}" }}]
+      [[production]]
+      name = "world")",
+                                 next(), next(), next(), next(), next(), next(), apis[0].to_string(), next(),
+                                 apis[1].to_string());
+  for (const char* name : {"a", "b"}) {
+    text += fmt::format(R"(
+      [[production.output]]
+      name = "{0}"
+      deliver = ["h/{0}"]
+      format = "raw 64x36 4:2:2 8-bit"
+      rtp.to = "{1}")",
+                        name, next());
+  }
+  const std::filesystem::path file = patch.folder.write("show.toml", text);
+  const Outcome secrets = run_framelock({"secrets", file});
+  ASSERT_EQ(secrets.status, 0) << secrets.output;
+  const Child first({FRAMELOCK_PROGRAM, "receiver", file, "h/a"}, patch.folder / "log");
+  const Child second({FRAMELOCK_PROGRAM, "receiver", file, "h/b"}, patch.folder / "log");
+
+  const auto move = [](const Address& api, const Address& to) {
+    try {
+      return connect_first(api, "senders", with_legs({sending_to(to.ip_string(), to.port)}));
+    } catch (const std::exception& not_listening_yet) {
+      return http::Response{503, {}, not_listening_yet.what()};
+    }
+  };
+  // A neighbour that stalls for half a second counts as sending nothing, so each try has a new address.
+  EXPECT_TRUE(eventually([&] {
+    const Address device = patch.port();
+    if (move(apis[0], device).status != 200) return false;
+    const http::Response refused = move(apis[1], device);
+    return refused.status == 400 && refused.body.find("h/a already sends") != std::string::npos;
+  })) << read_text_file(patch.folder / "log");
+  EXPECT_EQ(move(apis[1], patch.port()).status, 200);
 }
 
 }  // namespace

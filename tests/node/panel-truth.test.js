@@ -77,6 +77,18 @@ async function lampIsSent(index, colour, times = 1) {
   return lamps.slice(from);
 }
 
+/** Fires a salvo of both productions, which must be refused whole. */
+async function goCutsNothing() {
+  const panel = new Panel(show.ip);
+  panel.send([NEWS, WORLD].map((output) => framed(0x78, 0, 0, output, 0, 7)).join("") + framed(0x79, 0, 7));
+  await eventually(() => panel.heard.includes(framed(0x7b, 2, 7)));
+  // Its routers have decided whatever the go sent by the time that a later take airs.
+  await connect(panel, SPARE, 3);
+  await airs("world/spare", "v1/d");
+  assert.ok(!panel.heard.includes(crosspoint(0x04, WORLD, 0)));
+  for (const { cameras } of (await show.output("world/out")).cuts) assert.deepEqual(cameras, ["v1/c"]);
+}
+
 describe("panels and lamps are told the truth", () => {
   before(async () => {
     lampSocket.on("message", (bytes) => lamps.push({ index: bytes[6], colour: bytes[8] & 3 }));
@@ -118,12 +130,9 @@ describe("panels and lamps are told the truth", () => {
   });
 
   test("a go cuts no production if another has a lock in the way", async () => {
-    const panel = new Panel(show.ip);
     show.succeed("lock", "news/out");
     await eventually(async () => (await show.output("news/out")).locked_by);
-    panel.send([NEWS, WORLD].map((output) => framed(0x78, 0, 0, output, 0, 7)).join("") + framed(0x79, 0, 7));
-    await eventually(() => panel.heard.includes(framed(0x7b, 2, 7)));
-    assert.ok(!panel.heard.includes(crosspoint(0x04, WORLD, 0)));
+    await goCutsNothing();
     show.succeed("unlock", "news/out");
   });
 
@@ -167,6 +176,8 @@ describe("panels and lamps are told the truth", () => {
     assert.equal(lamps.findLast(({ index }) => index === 3)?.colour, RED);
     await lampIsSent(0, OFF);
   });
+
+  test("a go cuts no production while another is down", goCutsNothing);
 
   test("a desk that starts meanwhile lights the other production's green lamps", async () => {
     await show.stop("london/desk");

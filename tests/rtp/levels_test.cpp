@@ -252,11 +252,13 @@ TEST_F(DataIn, EachCueOfAFreeInserterAirsHoweverLongItWasSilent) {
        {std::pair(0, 8ms), {1, 0ms}, {1, 9ms}, {20, 8ms}, {20, 0ms}, {70, 1ms}, {9000, 3ms}, {1, 3ms}}) {
     frame += pause;
     sent[frame] = unnumbered(data_of(1, 30, static_cast<int>(sent.size())));
-    input.receive(Timebase{}.mono(kNtsc.capture(frame) + late), {.locked = true}, kEncoder,
+    now = Timebase{}.mono(kNtsc.capture(frame) + late);
+    input.receive(now, {.locked = true}, kEncoder,
                   packer.packet(sent[frame], timestamp_of(kNtsc, frame) + 123'456'789, true));
-    input.poll(input.due());
+    // Only a sender's very first frame waits a period.
+    input.poll(now + (frame == first ? kNtsc.period() : 2ms));
+    ASSERT_EQ(grains, sent) << frame - first;
   }
-  EXPECT_EQ(grains, sent);
 }
 
 Buffer of_field(int field, Buffer payload) {
