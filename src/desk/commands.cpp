@@ -97,9 +97,13 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
       std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
     last_takes_.push_back({key, now});
   const std::uint64_t turn = command.order.turn;
+  const bool is_known_retry = may_be_retry && is_retry(key);
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
   command.order.after = order_.waited_for_by(turn);
+  // It is no newer than what its connection has sent since. A live take has its patience for that.
+  if (is_known_retry && (command.is_booking() || !std::holds_alternative<Take>(command.action)))
+    command.order.connection = 0;
   InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
                                          kFirstRetry, std::move(done),    std::move(token_hash)};
   send(now, flight);
@@ -229,7 +233,16 @@ MonoTime DeskCommands::poll(MonoTime now) {
 
 void DeskCommands::finish(const Answer& answer, const Done& done) {
   ++answers_[answer.result];
+  if (answer.result == Result::kUnknown) unknown_.push_back(answer.key);
   done(answer);
+}
+
+bool DeskCommands::is_retry(const CommandKey& key) const {
+  const auto in_hand = turns_.lower_bound({key, 0});
+  const auto is_same = [&](const CommandKey& other) {
+    return other.id.sequence == key.id.sequence && other == key;
+  };
+  return (in_hand != turns_.end() && in_hand->first == key) || std::ranges::any_of(unknown_, is_same);
 }
 
 void DeskCommands::add_status(Status& status) const {

@@ -50,12 +50,16 @@ class DeskCommands {
   /// Takes it out of flight.
   Done land(std::uint64_t turn);
   void finish(const Answer& answer, const Done& done);
+  /// Whether this desk has an earlier try in hand, or has called one `unknown`.
+  bool is_retry(const CommandKey& key) const;
 
   Node& node_;
   const TokenSync& tokens_;
   Flights in_flight_;
   std::set<std::pair<CommandKey, std::uint64_t>>
       turns_;  ///< A client's retry may find its first try still here.
+  /// The last that it has called `unknown`.
+  boost::circular_buffer<CommandKey> unknown_{kMaxAnswers};
   CommandOrder order_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.

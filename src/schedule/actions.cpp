@@ -168,8 +168,9 @@ struct Step {
       carry_forward(state.outputs.at(id), at);
       note_press(state.outputs.at(id).pressed.cancel);
     }
-    note_press(state.cancels[hash_of(command.action)]);
-    note_press(state.cancels[hash_of(command.action, command.operator_name)]);
+    for (const std::string& name : {std::string(), command.operator_name})
+      note_press(state.cancels[hash_of(command.action, name)],
+                 std::holds_alternative<Cancel>(command.action));
     return booked.empty() ? Reason::kNoSuchBooking : Reason::kNone;
   }
 
@@ -215,34 +216,28 @@ struct Step {
   }
   bool is_older_than(const LastPress& last) const {
     // A retry comes later on its connection too, but keeps its number.
-    const bool follows_it =
-        last.client != 0 && last.client == client() && command.id.sequence > last.sequence;
+    const bool is_retry =
+        last.sender == hash_of_sender(command.id.sender) && command.id.sequence < last.sequence;
+    const bool follows_it = last.connection != 0 && last.connection == command.order.connection && !is_retry;
     return is_older_than(follows_it ? last.otherwise : last.frame);
   }
   bool is_older_than(const LastClear& last) const {
     return is_older_than(last.otherwise) ||
            (last.sender == hash_of_sender(command.id.sender) && is_older_than(last.press));
   }
-  std::uint64_t client() const {
-    return command.order.connection == 0 ? 0 : command.order.connection ^ hash_of_sender(command.id.sender);
-  }
   void note_press(LastClear& last) const {
     if (const std::uint64_t sender = hash_of_sender(command.id.sender); sender != last.sender)
       last = {.sender = sender, .otherwise = std::max(last.otherwise, last.press.frame)};
     note_press(last.press);
   }
-  void note_press(LastPress& last) const {
+  void note_press(LastPress& last, bool names_a_booking = false) const {
     const FrameNumber press = std::min(command.pressed, tick);
-    const std::uint64_t from = command.dated == 0 ? client() : 0;
-    if (from == last.client) {
-      last.sequence = std::max(last.sequence, command.id.sequence);
-    } else {
-      last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
-      if (press < last.frame) return;
-      last.client = from;
-      last.sequence = command.id.sequence;
-    }
-    last.frame = std::max(last.frame, press);
+    // A cancel that names a booking was pressed after it, however they came.
+    const bool is_in_doubt = command.dated == 0 && !names_a_booking;
+    const std::uint64_t connection = is_in_doubt ? command.order.connection : 0;
+    if (connection != last.connection) last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
+    if (press >= last.frame)
+      last = {press, connection, last.otherwise, hash_of_sender(command.id.sender), command.id.sequence};
   }
 
   Reason check(Id id) const {

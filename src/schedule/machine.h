@@ -68,12 +68,13 @@ struct LastTake {
 };
 
 /// A desk dates a command that has no date by its arrival, which may be long after the press of a dated one
-/// behind it. So such a date says nothing to its sender's higher numbers on the same connection.
+/// behind it. So such a date says nothing to later commands of the same connection, retries apart.
 struct LastPress {
   FrameNumber frame = 0;
-  std::uint64_t client = 0;    ///< A hash of its sender and connection. Zero if the client dated it.
-  FrameNumber otherwise = 0;   ///< The latest, leaving out that client's undated ones.
-  std::uint64_t sequence = 0;  ///< The highest of those.
+  std::uint64_t connection = 0;  ///< Zero if the client dated it.
+  FrameNumber otherwise = 0;     ///< The latest, leaving out that connection's undated ones.
+  std::uint64_t sender = 0;      ///< As `hash_of_sender` gives it.
+  std::uint64_t sequence = 0;
 };
 
 /// A sender's clear of its own previews also stands against its older ones of any other level.

@@ -193,23 +193,41 @@ TEST(HeldUp, ABookingGivesWayToTheCancelThatMissedIt) {
 }
 
 TEST(HeldUp, ARetryUndoesNoNewerUndatedCommandOfItsConnection) {
-  for (const char* sender : {"anna", "anna@desk"}) {
-    Machine machine;
-    JudgedCommand booking = machine.judged("anna", exact(kOut1, 7, kStart + 9000));
-    JudgedCommand unlock = machine.judged("anna", Lock{kOut2, false});
-    machine.tick += 500;
-    for (const Action& action : std::vector<Action>{Cancel{booking.command.id}, Lock{kOut2}}) {
-      JudgedCommand undated = machine.judged("anna", action);
-      undated.command.id.sender = sender;
-      undated.command.order.connection = 1;
-      machine.apply(undated);
-    }
-    for (JudgedCommand* retry : {&booking, &unlock}) {
-      retry->command.dated = retry->command.pressed;
-      retry->command.order.connection = 1;
-      EXPECT_EQ(machine.apply(*retry).reason, Reason::kHeldUp) << sender;
-    }
+  Machine machine;
+  JudgedCommand booking = machine.judged("anna", exact(kOut1, 7, kStart + 9000));
+  JudgedCommand unlock = machine.judged("anna", Lock{kOut2, false});
+  machine.tick += 500;
+  for (const Action& action : std::vector<Action>{Cancel{booking.command.id}, Lock{kOut2}}) {
+    JudgedCommand undated = machine.judged("anna", action);
+    undated.command.order.connection = 1;
+    machine.apply(undated);
   }
+  for (JudgedCommand* retry : {&booking, &unlock}) {
+    retry->command.dated = retry->command.pressed;
+    retry->command.order.connection = 1;
+    EXPECT_EQ(machine.apply(*retry).reason, Reason::kHeldUp);
+  }
+}
+
+TEST(HeldUp, ACommandDoesNotGiveWayToAnEarlierOneOfItsConnectionThatTheDeskNumbered) {
+  Machine machine;
+  JudgedCommand dated = machine.judged("anna", preview(kOut1, 4));
+  machine.tick += 100;
+  JudgedCommand undated = machine.judged("anna@desk", preview(kOut1, 3));
+  undated.command.order.connection = dated.command.order.connection = 1;
+  dated.command.dated = dated.command.pressed;
+  ASSERT_EQ(machine.apply(undated).result, Result::kAck);
+  EXPECT_EQ(machine.apply(dated).result, Result::kAck);
+}
+
+TEST(HeldUp, ABookingGivesWayToTheCancelThatNamesItOnAnyConnection) {
+  Machine machine;
+  JudgedCommand retry = machine.judged("anna", exact(kOut1, 7, kStart + 9000));
+  machine.tick += 100;
+  JudgedCommand cancel = machine.judged("anna@desk", Cancel{retry.command.id});
+  cancel.command.order.connection = retry.command.order.connection = 1;
+  machine.apply(cancel);
+  EXPECT_EQ(machine.apply(retry).reason, Reason::kHeldUp);
 }
 
 TEST(HeldUp, ABookingGivesWayToACancelOfItsFrameThatFoundAnother) {
@@ -303,7 +321,7 @@ TEST(State, AtEveryLimitFitsAMessage) {
     OutputState& output = state.outputs[Id{number}];
     output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
     output.locked_by = id.sender;
-    const LastPress last{kForever, kLongest, kForever, kLongest};
+    const LastPress last{kForever, kLongest, kForever, kLongest, kLongest};
     output.pressed = {{}, last, last, last, {last, kLongest, kForever}};
     for (std::size_t level = 0; level < kMaxLevels; ++level)
       output.pressed.previews[static_cast<Level>(level)] = last;
@@ -320,7 +338,7 @@ TEST(State, AtEveryLimitFitsAMessage) {
         kForever, kForever, {}, {}, kForever};
     state.turns[kLongest - each] = kForever;
     for (const std::size_t key : {each, each + kMaxAnswers})
-      state.cancels[kLongest - key] = {kForever, kLongest, kForever, kLongest};
+      state.cancels[kLongest - key] = {kForever, kLongest, kForever, kLongest, kLongest};
   }
   EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);
 }

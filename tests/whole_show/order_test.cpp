@@ -244,6 +244,21 @@ TEST(Names, ARetryOfWhatAFastDeskNumberedHoldsUpNothing) {
   EXPECT_EQ(studio.submit(press, "b").result, Result::kAck);
 }
 
+TEST(Dates, ARetryAfterUnknownUndoesNoUndatedCommandOfItsConnection) {
+  Studio studio(R"({ at_s = 0, for_s = 10, do = "isolate", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  Press lock{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}};
+  lock.connection = 1;
+  Press unlock = lock;
+  unlock.action = Lock{kOutput, false};
+  unlock.sequence = 1;
+  unlock.pressed_frame = studio.show->rate.frame_at(studio.world.now());
+  ASSERT_EQ(studio.submit(unlock, "b").result, Result::kUnknown);
+  studio.world.run_for(5s);
+  ASSERT_EQ(studio.submit(lock, "b").result, Result::kAck);
+  EXPECT_EQ(studio.submit(unlock, "b").reason, Reason::kHeldUp);
+}
+
 TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
   Studio studio;
   const auto submit = [&](Duration ahead) {
@@ -386,6 +401,14 @@ TEST_F(BehindAColdTake, KnownBugThatIsExactALockDoesNotWait) {
   ASSERT_LT(time_for({exact(1, alone + 160ms), Lock{kOutput}}), alone + 30ms);
   const Duration behind_a_cold_one = time_for({exact(3, alone + 160ms), Lock{kOutput, false}});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(behind_a_cold_one, alone + 30ms), "behind_a_cold_one");
+}
+
+TEST_F(BehindAColdTake, ThatIsExactALiveTakeLeavesItsFrameBehindAnotherBookingToo) {
+  send(Preview{to(2)});
+  studio.world.run_for(1s);
+  const Take first = exact(3, alone + 160ms);
+  time_for({first, exact(1, 1min), Take{to(2), first.not_before}});
+  EXPECT_EQ(answers.back().frame, first.not_before + 1);
 }
 
 TEST_F(BehindAColdTake, ThatIsExactALiveTakeLeavesItsFrame) {

@@ -115,17 +115,43 @@ FrameNumber latest_landing(const ScheduleState& state, FrameNumber tick, const J
   return first_free_frame(state, judged.command, from, take.not_after) + undecided;
 }
 
-/// Whether one of `others`, which are by turn, must be decided first. A live take passes only a booking whose
-/// frame it will not get.
-bool waits_for_any(const Command& command, const std::map<std::uint64_t, const Command*>& others,
-                   const std::function<FrameNumber()>& landing) {
-  return std::ranges::any_of(command.order.after, [&](std::uint64_t turn) {
-    if (!others.contains(turn)) return false;
-    const Command& other = *others.at(turn);
-    return !stand_apart(command, other) ||
-           (other.is_booking() && landing() >= std::get<Take>(other.action).not_before);
-  });
-}
+/// The commands that a slot leaves for a later one.
+class HeldBack {
+ public:
+  bool contains(std::uint64_t turn) const { return by_turn_.contains(turn); }
+
+  void add(const Command& command) {
+    const FrameNumber own = command.is_booking() ? std::get<Take>(command.action).not_before : kForever;
+    by_turn_[command.order.turn] = {&command, std::min(own, first_booked_before(command))};
+  }
+
+  /// Whether one of them must be decided first. A live take passes only bookings whose frames it will not
+  /// get.
+  bool holds_up(const Command& command, const std::function<FrameNumber()>& landing) const {
+    const auto is_in_its_line = [&](std::uint64_t turn) {
+      return contains(turn) && !stand_apart(command, *by_turn_.at(turn).command);
+    };
+    if (std::ranges::any_of(command.order.after, is_in_its_line)) return true;
+    const FrameNumber booked = first_booked_before(command);
+    return !command.is_booking() && booked != kForever && landing() >= booked;
+  }
+
+ private:
+  struct Entry {
+    const Command* command = nullptr;
+    FrameNumber first_booked = kForever;  ///< By it, or by any that it waits for.
+  };
+
+  FrameNumber first_booked_before(const Command& command) const {
+    FrameNumber first = kForever;
+    for (const std::uint64_t turn : command.order.after) {
+      if (const Entry* entry = lookup(by_turn_, turn)) first = std::min(first, entry->first_booked);
+    }
+    return first;
+  }
+
+  std::map<std::uint64_t, Entry> by_turn_;
+};
 
 /// The turns that hold up a command which cannot wait: a cancel, which must be decided well before its
 /// booking, or a booking whose last frame is `soon`. Each of `line` comes after those that it waits for.
@@ -262,7 +288,7 @@ void PendingCommands::read_uncommitted_batches(MonoTime now) {
 void PendingCommands::offer(MonoTime now, const Production& production, FrameNumber tick,
                             std::size_t most_bytes, CommandBatch& batch) {
   std::size_t bytes = 0;
-  std::map<std::uint64_t, const Command*> held_back;  // By turn.
+  HeldBack held_back;
   // No router offers a try in a tick that leaves after its expiry, so from then on nothing need wait for it.
   // If they waited for the desk's word, each would hold up the next until that had expired too.
   const ShowTime leaves = production.due(node_.show().rate, tick);
@@ -289,12 +315,12 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
       return latest_landing(member_.state(), tick, judge(now, production, tick, *pending),
                             std::ranges::count_if(pending_, is_on_offer));
     };
-    if (waits_for_any(pending->command, held_back, landing) ||
+    if (held_back.holds_up(pending->command, landing) ||
         (waits_for_frames(now, production, tick, *pending) &&
          !(urgent.contains(order.turn) &&
            lands_without_backlog(member_.state(), tick, judge(now, production, tick, *pending)))) ||
         waits_for_hold(now, production, tick, *pending)) {
-      held_back[order.turn] = &pending->command;
+      held_back.add(pending->command);
       continue;
     }
     pending->offered = tick;
