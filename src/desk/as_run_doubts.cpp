@@ -82,7 +82,7 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
     const bool has_moved = lookup_named(show.productions, name) != nullptr;
     const bool is_copied =
         lineup_end.is_handed_on && (has_moved || do_heirs_answer(show, name, past, answers));
-    if (!is_sought(name) || lineup_end.last_day + 24h <= first || is_copied ||
+    if (!is_sought(name) || lineup_end.day_after() <= first || is_copied ||
         std::ranges::count(doubted, name) > 0)
       continue;
     // Each cut was on two of its routers, so one may stay off for good.

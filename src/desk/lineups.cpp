@@ -20,16 +20,17 @@ void DeskLineups::poll(MonoTime now, const Latest<Views>& views) {
   if (now >= next_telling_) tell(now);
 }
 
+/// Each time on air is noted, so that it outranks an earlier handing on of that line-up's log.
 void DeskLineups::note(ShowTime now, const Views& views) {
+  const Lineups before = std::exchange(on_air_, {});
   for (const auto& [id, watched] : views) {
     const Production* production = lookup(node_.show().productions, id);
     if (production == nullptr || !watched.live) continue;
     const Lineup lineup{production->name, production->routers};
-    const auto known = seen_.get();
-    if (const LineupEnd* end = lookup(*known, lineup); end != nullptr && end->last_day >= day_of(now))
-      continue;
-    Lineups seen = *known;
-    seen[lineup] = {day_of(now)};
+    on_air_[lineup] = {now};
+    if (const LineupEnd* end = lookup(before, lineup); end != nullptr && now < end->day_after()) continue;
+    Lineups seen = *seen_.get();
+    seen[lineup] = std::max(seen[lineup], LineupEnd{now});
     std::erase_if(seen,
                   [&](const auto& each) { return each.second.has_expired(now, node_.show().as_run_life); });
     seen_.publish(std::move(seen));

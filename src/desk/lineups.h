@@ -25,6 +25,7 @@ class DeskLineups {
   Node& node_;
   Latest<Lineups> seen_;
   std::shared_ptr<const Views> noted_;
+  Lineups on_air_;  ///< In `noted_`.
   MonoTime next_telling_ = MonoTime::min();
 };
 

@@ -60,16 +60,18 @@ void AsRunBackfill::visit(MonoTime now, Peer& peer) {
     return end_visit(now, peer);
   }
   if (!peer.pass) {
-    const ShowTime end = std::max(node_.timebase().show(now) - kSettledAfter,
-                                  coverage_.wanted_from(*visiting_).value_or(ShowTime()) + 1ns);
-    peer.pass = {end, end};
+    const std::optional<ShowTime> wanted = coverage_.wanted_from(*visiting_);
+    const ShowTime end =
+        std::max(node_.timebase().show(now) - kSettledAfter, wanted.value_or(ShowTime()) + 1ns);
+    // Clocks that were ahead have dated cuts in the future. Only a routine pass may leave out the newest.
+    peer.pass = {end, wanted || !peer.is_compared ? kEndOfTime : end};
   }
   Pass& pass = *peer.pass;
   if (!pass.lacking.empty() || pass.until > (node_.show().is_as_run_life_set ? life_start_ : ShowTime()))
     return ask(now, pass);
-  if (pass.theirs) coverage_.copied(*visiting_, pass.end, *pass.theirs);
+  if (pass.theirs) coverage_.copied(node_.timebase().show(now), *visiting_, pass.end, *pass.theirs);
   peer.pass.reset();
-  peer.is_settled = true;
+  peer.is_compared = peer.is_settled = true;
   end_visit(now, peer);
 }
 

@@ -29,7 +29,7 @@ class AsRunBackfill {
   };
   /// One comparison of the whole log. If the peer falls silent, it later goes on from where it was.
   struct Pass {
-    ShowTime end;                       ///< It compares the rows before this.
+    ShowTime end;                       ///< It compares at least the rows before this.
     ShowTime until;                     ///< It has yet to compare what is before this.
     std::optional<AsRunClaims> theirs;  ///< As of the first reply.
     std::deque<Hour> lacking;           ///< Of one day.
@@ -39,6 +39,7 @@ class AsRunBackfill {
     HourSummaries copied;  ///< Its hours that still differ from this router's, as they were when copied.
     MonoTime visited = MonoTime::min();  ///< When the last visit ended.
     Duration rest{};                     ///< From then to the next.
+    bool is_compared = false;            ///< A pass has ended.
     bool is_settled = false;             ///< It has been compared once, or could not be reached.
     bool has_stalled = false;            ///< It can be reached, but has let a visit go unanswered.
   };

@@ -31,12 +31,14 @@ int AsRunCoverage::count_in_show(const Lineup& lineup) const {
       std::ranges::count_if(lineup.second, [&](Id router) { return node_.show().nodes.contains(router); }));
 }
 
-/// A store that has come from another name, or from an earlier release, is all that is left of routers that
-/// have gone. So renaming a hub raises no doubt.
+/// A store that has come from another name stands for the line-ups of that name, once their routers have
+/// gone. So renaming a hub raises no doubt, and ends none. An earlier release did not save the name.
 void AsRunCoverage::inherit(const Lineup& lineup) {
   const LineupEnd* end = lookup(lineups_, lineup);
-  if (end != nullptr && !seals_.was_own_disk() && count_in_show(lineup) < 2)
-    note(lineup, {end->last_day, true});
+  const std::optional<Id> former = seals_.former_owner();
+  const bool was_in_it = !former || std::ranges::count(lineup.second, *former) > 0;
+  if (end != nullptr && former != node_.self().id && was_in_it && count_in_show(lineup) < 2)
+    inherited_.try_emplace(lineup, *end);
 }
 
 bool AsRunCoverage::is_in(const std::array<Id, 3>& routers) const {
@@ -52,14 +54,19 @@ void AsRunCoverage::poll(MonoTime now) {
     for (auto& [production, kept] : kept_) follow(production, kept.cover.until, true);
     seals_.clear();
   }
-  seals_.poll(now);
   if (!node_.timebase().locked) return;
   const ShowTime time = node_.timebase().show(now);
-  if (std::exchange(noted_day_, day_of(time)) != noted_day_ || has_new_lineups_) review(time);
+  if (std::exchange(noted_day_, day_of(time)) != noted_day_ || has_new_lineups_ || !inherited_.empty())
+    review(time);
+  // After the line-ups, since it makes the disk this router's own.
+  seals_.poll(now);
 }
 
 void AsRunCoverage::review(ShowTime now) {
   const Show& show = node_.show();
+  // The disk may be an old copy, so it stands for no later day than its own last.
+  for (const auto& [lineup, end] : std::exchange(inherited_, {}))
+    note(lineup, {std::clamp(now, end.as_of, end.day_after() - 1ns), true});
   for (const auto& [id, production] : show.productions) {
     const Lineup lineup{production.name, production.routers};
     const auto known = lineups_.lower_bound({production.name, {}});
@@ -68,7 +75,7 @@ void AsRunCoverage::review(ShowTime now) {
     note(lineup, {day_of(now)});
     // One that is back has more to hand on. Only a later end outranks the old one at the other routers.
     const LineupEnd* end = lookup(lineups_, lineup);
-    if (end != nullptr && end->is_handed_on) note(lineup, {end->last_day + 1ns});
+    if (end != nullptr && end->is_handed_on) note(lineup, {end->as_of + 1ns});
     taken_over_from_.erase(lineup);
   }
   has_run_a_show_ = true;
@@ -96,7 +103,7 @@ void AsRunCoverage::review(ShowTime now) {
 
 void AsRunCoverage::note(const Lineup& lineup, const LineupEnd& end) {
   const LineupEnd* known = lookup(lineups_, lineup);
-  const bool has_expired = noted_day_ && end.last_day + node_.show().as_run_life <= *noted_day_;
+  const bool has_expired = noted_day_ && day_of(end.as_of) + node_.show().as_run_life <= *noted_day_;
   if ((known != nullptr && *known >= end) || has_expired) return;
   lineups_[lineup] = end;
   has_new_lineups_ = true;
@@ -112,7 +119,6 @@ void AsRunCoverage::note(const HourSummaries& hours) {
 
 void AsRunCoverage::find(const HourSummaries& hours) {
   note(hours);
-  seals_.find(hours);
   for (const auto& [key, hour] : hours) inherit({key.second, hour.routers});
 }
 
@@ -150,8 +156,8 @@ std::set<Id> AsRunCoverage::keepers_of(const std::string& production) const {
   return keepers;
 }
 
-void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
-  take_over_from(peer);
+void AsRunCoverage::copied(ShowTime now, Id peer, ShowTime end, const AsRunClaims& theirs) {
+  take_over_from(now, peer);
   const auto seals = claims().seals;
   for (auto& [production, kept] : kept_) {
     const AsRunCover* their = lookup(theirs.covers, production);
@@ -172,7 +178,7 @@ void AsRunCoverage::copied(Id peer, ShowTime end, const AsRunClaims& theirs) {
 }
 
 /// Each cut was on two of a line-up's three routers, so any two have them all.
-void AsRunCoverage::take_over_from(Id peer) {
+void AsRunCoverage::take_over_from(ShowTime now, Id peer) {
   for (const auto& [lineup, end] : lineups_) {
     const Production* present = in_show(lineup.first);
     if (present == nullptr || !is_in(present->routers) || present->routers == lineup.second ||
@@ -180,7 +186,7 @@ void AsRunCoverage::take_over_from(Id peer) {
       continue;
     std::set<Id>& routers = taken_over_from_[lineup];
     has_taken_over_ |= routers.insert(peer).second;
-    if (routers.size() > 1) note(lineup, {end.last_day, true});
+    if (routers.size() > 1 && !end.is_handed_on) note(lineup, {std::max(end.as_of, now), true});
   }
 }
 

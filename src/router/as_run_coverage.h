@@ -22,7 +22,7 @@ class AsRunCoverage {
   void seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked);
   AsRunSeals& seals() { return seals_; }
   /// It has all that the peer had before `end`, when the peer claimed `theirs`.
-  void copied(Id peer, ShowTime end, const AsRunClaims& theirs);
+  void copied(ShowTime now, Id peer, ShowTime end, const AsRunClaims& theirs);
   /// Whether it has copied from another of a moved production's old routers since the last call.
   bool take_has_taken_over() { return std::exchange(has_taken_over_, false); }
   /// It learns of line-ups from desks, from other routers' claims, and from any log.
@@ -65,7 +65,7 @@ class AsRunCoverage {
   void inherit(const Lineup& lineup);
   int count_in_show(const Lineup& lineup) const;
   void review(ShowTime now);
-  void take_over_from(Id peer);
+  void take_over_from(ShowTime now, Id peer);
 
   Node& node_;
   schedule::Store& store_;
@@ -75,6 +75,7 @@ class AsRunCoverage {
   /// Of every production that the log may have, whichever routers held it. A desk needs them to tell what is
   /// missing while all three of a past one's are off, so they are saved, and passed from router to router.
   Lineups lineups_;
+  Lineups inherited_;  ///< As its disk had them. They wait for show time.
   bool has_new_lineups_ = false;
   bool has_taken_over_ = false;
   bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.

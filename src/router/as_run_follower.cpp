@@ -66,6 +66,12 @@ bool is_replica(const Scene& scene, Id id, const OutputState& output) {
 AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
   const schedule::Ledger& ledger = scene.ledger;
   Rows rows;
+  if (generation_ != ledger.generation && logged_ != 0 && ledger.first <= logged_) {
+    // The schedule has been wound back, so it is followed afresh.
+    logged_ = 0;
+    seen_.clear();
+    rows = {.progress = AsRunProgress(), .has_gap = true};
+  }
   if (scene.is_joined && generation_ != ledger.generation) add_restart(scene, rows);
   if (!scene.is_joined && logged_ == 0) {
     unsaved_ = scene.show->rate.frame_from(ledger.state.rate.capture(ledger.next));

@@ -25,7 +25,7 @@ class AsRunFollower {
     /// A notice for each output that this process sees for the first time. It belongs in the log only if the
     /// output's last row there says otherwise.
     std::vector<AsRun> first_sights;
-    std::optional<AsRunProgress> progress;  ///< If it has followed further than before.
+    std::optional<AsRunProgress> progress;  ///< If it has changed.
     bool has_gap = false;                   ///< The schedule may have forgotten cuts that it never saw.
   };
 

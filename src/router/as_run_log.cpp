@@ -91,6 +91,7 @@ MonoTime AsRunLog::poll(MonoTime now) {
 void AsRunLog::survey(MonoTime now) {
   if (now < next_survey_) return;
   next_survey_ = now + kSurveyAgainAfter;
+  if (unsurveyed_ == kEndOfTime) find_sealed_cuts();
   summarize(unsurveyed_, [this, until = unsurveyed_](HourSummaries hours) {
     node_.post([this, until, hours = std::move(hours)](MonoTime /*now*/) {
       if (until != unsurveyed_) return;
@@ -99,6 +100,14 @@ void AsRunLog::survey(MonoTime now) {
       if (!hours.empty()) unsurveyed_ = day_of(hours.begin()->first.first);
     });
   });
+}
+
+void AsRunLog::find_sealed_cuts() {
+  for (const AsRunQuery& search : coverage_.seals().searches()) {
+    read(search, [this](AsRunPage page) {
+      node_.post([this, rows = std::move(page.entries)](MonoTime /*now*/) { coverage_.seals().find(rows); });
+    });
+  }
 }
 
 void AsRunLog::read(const AsRunQuery& query, std::function<void(AsRunPage)> done) {

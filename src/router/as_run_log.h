@@ -32,6 +32,7 @@ class AsRunLog {
   void summarize(ShowTime until, std::function<void(HourSummaries)> done);
   /// Goes through the log on disk once, a day at a time, to learn which routers held each production in it.
   void survey(MonoTime now);
+  void find_sealed_cuts();
   void expire(MonoTime now);
   /// Any thread may call it.
   void reply(Id asker, const AsRunMessage& message);

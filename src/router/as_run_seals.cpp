@@ -23,8 +23,8 @@ struct Record {
 
 AsRunSeals::AsRunSeals(Id self, schedule::Store& store) : self_(self), store_(store) {
   const Record record = decode<Record>(store.load(seals_key()).snapshot).value_or(Record());
-  was_own_disk_ = record.router == self;
-  has_news_ = !was_own_disk_;
+  if (record.router != Id{}) former_owner_ = record.router;
+  has_news_ = record.router != self;
   for (const auto& [production, seal] : record.seals) held_[production] = {seal, seal.last_cut == ShowTime()};
 }
 
@@ -56,6 +56,9 @@ void AsRunSeals::follow(const std::string& production, const AsRunProgress& prog
     has_news_ |= held == nullptr || !held->is_current || held->seal.last_cut != progress.last_cut;
     held_[production] = {{progress.until, progress.last_cut}, true, true};
   } else if (held != nullptr) {
+    // Time that has been wound back will have new cuts.
+    has_news_ |= progress.until < held->seal.until;
+    held->seal.until = std::min(held->seal.until, progress.until);
     held->is_current = false;
   }
 }
@@ -67,9 +70,19 @@ void AsRunSeals::close(const std::string& production) {
   save();
 }
 
-void AsRunSeals::find(const HourSummaries& hours) {
-  for (auto& [production, held] : held_)
-    held.is_found |= hours.contains({hour_of(held.seal.last_cut), production});
+std::vector<AsRunQuery> AsRunSeals::searches() const {
+  std::vector<AsRunQuery> searches;
+  for (const auto& [production, held] : held_) {
+    const ShowTime cut = held.seal.last_cut;
+    if (!held.is_found) searches.push_back({.search = {cut, cut + 1ns, {production}}, .most = 1});
+  }
+  return searches;
+}
+
+void AsRunSeals::find(const std::vector<AsRun>& rows) {
+  for (const AsRun& row : rows) {
+    if (Held* held = lookup(held_, row.production.name)) held->is_found |= held->seal.last_cut == row.time;
+  }
 }
 
 void AsRunSeals::clear() {

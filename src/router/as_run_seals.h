@@ -10,8 +10,8 @@ class AsRunSeals {
  public:
   AsRunSeals(Id self, schedule::Store& store);
 
-  /// Whether the disk was last used under this router's name, by a release that has seals.
-  bool was_own_disk() const { return was_own_disk_; }
+  /// The router that last used the disk, if its release has seals.
+  std::optional<Id> former_owner() const { return former_owner_; }
   /// By production.
   std::map<std::string, AsRunSeal> claims() const;
 
@@ -24,8 +24,10 @@ class AsRunSeals {
   void follow(const std::string& production, const AsRunProgress& progress, bool is_kept, bool is_whole);
   /// The router leaves its schedule in good order.
   void close(const std::string& production);
-  /// These are in its own log. A seal from the disk counts only once its last cut has been found there.
-  void find(const HourSummaries& hours);
+  /// A seal from the disk counts only once its last cut has been found in the log. These look for them.
+  std::vector<AsRunQuery> searches() const;
+  /// These are in its own log.
+  void find(const std::vector<AsRun>& rows);
   /// The log has lost rows.
   void clear();
   /// Drops those of all other productions.
@@ -45,7 +47,7 @@ class AsRunSeals {
   Id self_;
   schedule::Store& store_;
   std::map<std::string, Held> held_;
-  bool was_own_disk_ = false;
+  std::optional<Id> former_owner_;
   bool has_news_ = false;
   MonoTime next_save_ = MonoTime::min();
 };

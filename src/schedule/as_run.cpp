@@ -112,7 +112,7 @@ bool vouch_together(const AsRunSeal* one, const AsRunSeal* other, ShowTime end) 
 }
 
 bool is_well_formed(const Lineups& lineups) {
-  return std::ranges::all_of(lineups, [](const auto& lineup) { return is_in_log(lineup.second.last_day); });
+  return std::ranges::all_of(lineups, [](const auto& lineup) { return is_in_log(lineup.second.as_of); });
 }
 
 bool is_well_formed(const AsRunMessage& message) {

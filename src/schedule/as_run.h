@@ -190,11 +190,13 @@ bool vouch_together(const AsRunSeal* one, const AsRunSeal* other, ShowTime end);
 using Lineup = std::pair<std::string, std::array<Id, 3>>;
 
 struct LineupEnd {
-  ShowTime last_day;
-  bool is_handed_on =
-      false;  ///< The production has moved, and one of its present routers has copied this log.
+  /// When it was last known to be in use, or was handed on. It may have run for the rest of that day.
+  ShowTime as_of;
+  /// The production has moved, and one of its present routers has copied this log.
+  bool is_handed_on = false;
 
-  bool has_expired(ShowTime now, Duration life) const { return last_day + 24h + life <= now; }
+  ShowTime day_after() const { return day_of(as_of) + 24h; }
+  bool has_expired(ShowTime now, Duration life) const { return day_after() + life <= now; }
   auto operator<=>(const LineupEnd&) const = default;
 };
 

@@ -1,4 +1,6 @@
 // An answer from the as-run log has every cut, or says that it may not.
+#include <gtest/gtest-spi.h>
+
 #include "as_run_rig.h"
 #include "desk/lineups.h"
 #include "router/as_run_parking.h"
@@ -127,6 +129,17 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   disk_of(studio, "a/r3").holds_up_reads = true;
   start(studio, "a/r3", studio.show);
   studio.world.run_for(20s);
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
+  const auto copy = log_of(studio, "a/r1");
+  cut(studio, 1);
+  studio.world.run_for(7s);
+  ASSERT_EQ(hour_of(copy.rbegin()->first.first), hour_of(studio.world.now()));
+  stop_in_order(studio, kRouters);
+  for (const std::string& router : two) log_of(studio, router) = copy;
+  start_two();
   expect_doubted(studio);
 }
 
@@ -445,6 +458,9 @@ class MoveToNewMachines : public testing::Test {
   /// Only the desk in its own hub has seen it on air.
   void start_on(const ShowPtr& show) {
     for (const std::string& router : new_routers) start(studio, router, show);
+    start_desks(show);
+  }
+  void start_desks(const ShowPtr& show) {
     for (const std::string hub : {"a", "b"}) {
       const Lineups seen = *studio.desk(hub).lineups().seen().get();
       Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
@@ -494,6 +510,54 @@ TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {
     disk_of(studio, new_routers.at(place)).contents = disk_of(studio, kRouters.at(place)).contents;
   start_on(moved(false));
   expect_whole(studio, 1, annas);
+}
+
+TEST_F(MoveToNewMachines, AStayAfterTheLogWasHandedOnIsMissedToo) {
+  const auto stay = [&](const ShowPtr& show, std::span<const std::string> routers) {
+    for (const Id router : studio.show->sites.at(id_of("a")).routers)
+      kill(studio, studio.show->name_of(router));
+    for (const std::string& router : routers) start(studio, router, show);
+    start_desks(show);
+    studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
+    studio.world.run_for(70s);
+  };
+  const std::array<std::string, 6> all{"a/r1", "a/r2", "a/r3", "a/r4", "a/r5", "a/r6"};
+  stay(moved(true), all);
+  stay(studio.show, kRouters);
+  studio.shown(studio.press(Take{to(4)}).frame);
+  stay(moved(true), new_routers);
+  expect_doubted(studio);
+  stay(moved(true), all);
+  stay(moved(false), new_routers);
+  expect_whole(studio, 2, annas);
+}
+
+TEST_F(MoveToNewMachines, StoresUnderNewNamesDoNotStandForALogThatTheyNeverHad) {
+  start_on(moved(false));
+  for (const std::string& router : new_routers) kill(studio, router);
+  std::swap(disk_of(studio, "a/r4").contents, disk_of(studio, "a/r5").contents);
+  start_on(moved(false));
+  expect_doubted(studio);
+}
+
+TEST_F(MoveToNewMachines, TheDoubtEndsIfTheOldRoutersArePutBackOnEmptyStores) {
+  start_on(moved(false));
+  for (const std::string& router : new_routers) kill(studio, router);
+  for (const std::string& router : kRouters) {
+    disk_of(studio, router).contents = {};
+    start(studio, router, moved(true));
+  }
+  start_on(moved(true));
+  for (const Id router : studio.show->sites.at(id_of("a")).routers)
+    kill(studio, studio.show->name_of(router));
+  start_on(moved(false));
+  expect_whole(studio, 0, annas);
+}
+
+/// To the new routers, a trial under other names looks just like a move.
+TEST_F(MoveToNewMachines, KnownBugADeskFromATrialPutsANewShowsLogInDoubt) {
+  start_on(moved(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch(studio, {}, true).missing, IsEmpty()), "home");
 }
 
 TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {

@@ -1,0 +1,61 @@
+// The as-run log of a schedule that ran on clocks which were ahead, and has been wound back.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
+#include "as_run_rig.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::SizeIs;
+
+/// The show starts again on clocks that are an hour ahead, and has one cut. It then starts on right ones, by
+/// an order. a/r3 lives through that, paused.
+class WoundBackLog : public testing::Test {
+ protected:
+  WoundBackLog() {
+    studio.world.run_for(8s);
+    ahead = studio.press(Take{to(2)}).frame;
+    studio.world.run_for(30s);
+    EXPECT_FALSE(studio.view().live);
+    studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
+    studio.world.run_for(10s);
+    EXPECT_GT(ahead, studio.leaving_in(50min));
+  }
+
+  Studio studio{fmt::format(R"({{ at_s = 2, for_s = 1, do = "kill", node = ["a", {0}] }},
+                               {{ at_s = 2.5, for_s = 18, do = "clock_step", ms = 3600000, node = ["a", {0}] }},
+                               {{ at_s = 19.9, for_s = 6, do = "pause", node = "a/r3" }},
+                               {{ at_s = 20, for_s = 1, do = "kill", node = ["a/r1", "a/r2", {0}] }})",
+                            R"("v1", "a/desk", "b/desk", "a/receiver")")};
+  FrameNumber ahead = 0;
+  const AsRunQuery annas{{.operators = {"anna"}}};
+};
+
+TEST_F(WoundBackLog, ARouterThatLivedThroughItLogsTheNextCut) {
+  kill(studio, "a/r2");
+  studio.shown(studio.press(Take{to(3)}).frame);
+  kill(studio, "a/r1");
+  EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2));
+}
+
+TEST_F(WoundBackLog, ARouterThatLivedThroughItDoesNotVouchForTimeToCome) {
+  kill(studio, "a/r1");
+  kill(studio, "a/r2");
+  studio.world.run_for(5s);
+  EXPECT_THAT(fetch(studio, annas, true).missing, testing::ElementsAre("home"));
+}
+
+TEST_F(WoundBackLog, CutsThatAreDatedAheadAreCopiedToNewDisks) {
+  for (const std::string& router : kRouters) replace_disk(studio, router, studio.show);
+  EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(1));
+}
+
+TEST_F(WoundBackLog, KnownBugTheLastRowIsOneThatIsDatedAhead) {
+  const FrameNumber last = studio.press(Take{to(3)}).frame;
+  studio.shown(last);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch(studio, {}).cuts.back().frame(), last), "last");
+}
+
+}  // namespace
+}  // namespace framelock::sim
