@@ -59,7 +59,8 @@ void AsRunBackfill::visit(MonoTime now, Peer& peer) {
     peer.has_stalled = true;
     return end_visit(now, peer);
   }
-  if (!peer.pass) {
+  // One that was never answered may be from before a gap.
+  if (!peer.pass || (!peer.pass->theirs && !asking_)) {
     const std::optional<ShowTime> wanted = coverage_.wanted_from(*visiting_);
     const ShowTime end =
         std::max(node_.timebase().show(now) - kSettledAfter, wanted.value_or(ShowTime()) + 1ns);

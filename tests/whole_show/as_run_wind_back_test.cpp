@@ -9,7 +9,9 @@ namespace {
 
 using testing::SizeIs;
 
-/// The show starts again on clocks that are an hour ahead, and has one cut. It then starts on right ones, by
+constexpr Duration kAhead = 5min;
+
+/// The show starts again on clocks that are ahead, and has one cut. It then starts on right ones, by
 /// an order. a/r3 lives through that, paused.
 class WoundBackLog : public testing::Test {
  protected:
@@ -20,14 +22,14 @@ class WoundBackLog : public testing::Test {
     EXPECT_FALSE(studio.view().live);
     studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
     studio.world.run_for(10s);
-    EXPECT_GT(ahead, studio.leaving_in(50min));
+    EXPECT_GT(ahead, studio.leaving_in(kAhead - 1min));
   }
 
   Studio studio{fmt::format(R"({{ at_s = 2, for_s = 1, do = "kill", node = ["a", {0}] }},
-                               {{ at_s = 2.5, for_s = 18, do = "clock_step", ms = 3600000, node = ["a", {0}] }},
+                               {{ at_s = 2.5, for_s = 18, do = "clock_step", ms = {1}, node = ["a", {0}] }},
                                {{ at_s = 19.9, for_s = 6, do = "pause", node = "a/r3" }},
                                {{ at_s = 20, for_s = 1, do = "kill", node = ["a/r1", "a/r2", {0}] }})",
-                            R"("v1", "a/desk", "b/desk", "a/receiver")")};
+                            R"("v1", "a/desk", "b/desk", "a/receiver")", kAhead / 1ms)};
   FrameNumber ahead = 0;
   const AsRunQuery annas{{.operators = {"anna"}}};
 };
@@ -49,6 +51,12 @@ TEST_F(WoundBackLog, ARouterThatLivedThroughItDoesNotVouchForTimeToCome) {
 TEST_F(WoundBackLog, CutsThatAreDatedAheadAreCopiedToNewDisks) {
   for (const std::string& router : kRouters) replace_disk(studio, router, studio.show);
   EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(1));
+}
+
+TEST_F(WoundBackLog, KnownBugACutOnTheFrameOfOneThatIsDatedAheadIsNotLogged) {
+  ASSERT_EQ(studio.press(Take{to(3), ahead, ahead, true}).result, Result::kAck);
+  studio.world.run_for(kAhead);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2)), "whose size 1");
 }
 
 TEST_F(WoundBackLog, KnownBugTheLastRowIsOneThatIsDatedAhead) {

@@ -162,6 +162,7 @@ TEST_F(Custody, ANewNameWaitsForAnOrderWhileACutIsOnAirAndTheOldOneGetsItBack) {
 
 TEST_F(Custody, AProductionThatCouldNotAirTheLastOnesCutNeedsNoOrder) {
   studio.press(Lock{.output = kOutput, .locked = false});
+  studio.world.run_for(1s);  // Its answer waits for only two disks, and the third would ask about the lock.
   const std::string text = replaced(studio.staging.show_text(studio.staging.opening()), "cam2", "goal");
   restart_routers(parse_show(replaced(text, "\"home\"", "\"final\"")));
   EXPECT_THAT(doubt(), IsEmpty());

@@ -1,0 +1,16 @@
+# Two old day files passed for a whole log
+
+**Found by** the storage test.
+
+**How it showed.** After an orderly stop, today's file was put back to an earlier copy at two routers, and the third stayed off. The export lacked three cuts, and passed for whole.
+
+**Cause.** A [seal](bug-two-sound-logs-were-refused.md) counted if the hour of its last cut had any row.
+
+**Fix.** The router looks for that very cut.
+
+**Test.** `SealedLog.DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch`.
+
+**Cost.** One read for each production at a start.
+
+**Left as it was.** A seal still proves no more than its last cut. Two routers that have both lost an earlier day's file vouch together while the third is off. So do two whose
+last cut was still waiting in the file of the schedules.
