@@ -16,4 +16,20 @@ marks the production. Two marks make a cold start wait for an order, which ends 
 
 **Cost.** One small record in each store, and a new value of the custody. The order ends breakaways on the production's other outputs too.
 
-**Left.** The first start after the upgrade has no record to compare with. Routers that take such a file one at a time, while the others stay on air, are not stopped.
+**Left.** Routers that take such a file one at a time, while the others stay on air, are not stopped.
+
+## An ended breakaway, and the upgrade
+
+**Found by** the storage test. A breakaway was ended first, as the manual says, and the start still waited for an order. That order then ended another output's breakaway.
+And a level that was removed in the upgrade's own stop moved its breakaway with no order.
+
+**Cause.** The check read every stored cut, and only a later command clears away those that have aired. No release kept the levels, so the first start had nothing to compare with.
+
+**Fix.** Only the cut in force and later ones count. That goes by the host's clock, since a quiet schedule's last saved tick is before its last cut.
+A disk with no record takes the levels from the router's last good show file.
+
+The schedule's own count of levels would not do. It never falls, so a plain upgrade could have needed an order.
+
+**Tests.** `Breakaway.ThatHasEnded*`, `Breakaway.ThatIsBookedToEnd*`, `Breakaway.OnADiskThatKeptNoLevels*` and `LastGoodFile.IsKnownToTheNextStart*`.
+
+**Cost.** None measured. A router that has no last good file at the upgrade still has nothing to compare with.

@@ -4,7 +4,7 @@
 
 **Cause.** Only a router with a blank disk asked the show's other routers about a move.
 
-**Fix.** Every router asks until it has joined. The answer says when that schedule last started. If that is after its own, the production counts as moved, and the start waits for an order.
+**Fix.** Every router asks until it has joined. The answer says when that schedule last started. If [two](bug-a-spares-disk-holds-up-a-start.md) say that it was after its own, the production counts as moved, and the start waits for an order.
 The time of the last save would not do: routers save at different ticks, so one that had left alone could seem later than the two that stayed.
 
 **Tests.** `EarlierRouters.TellThreeThatWereOff*`, and `EarlierRouters.HoldUpNoRestart*` for what must not change.

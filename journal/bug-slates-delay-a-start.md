@@ -9,3 +9,15 @@
 **Test.** `LiveUp.TakesWhileTheRoutersAreStillReadingASlate`.
 
 **Cost.** A router that has just started can vote before it can send a still. An output that is on one after a power cut waits as long as it did.
+
+## Restarts in turn
+
+**Found by** the storage test. With a slate on air and 12 other 8K slates, restarting the routers in turn by `schedule_votes` cost 129 repeats. The second replica was stopped before the first had its slate.
+
+**Fix.** Until a router has its stills, `schedule_votes` is 0 and `schedule_not_joined` stands. It does vote meanwhile, so a cold start is as quick as before. The same case then cost no repeat.
+
+**Test.** `Custody.ARouterThatHasYetToMakeItsStills*`.
+
+**Cost.** In that case each restart was over after 2.6 to 3.7 s, and not 0.8 s.
+
+**Left.** After a power cut, the slate that is on air still waits for all the others.

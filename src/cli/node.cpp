@@ -20,6 +20,7 @@
 #include "node/scout.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
+#include "router/level_moves.h"
 #include "router/router.h"
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
@@ -93,6 +94,7 @@ class NodeProcess {
   /// Whether `run` has ended so that the node can start on the file that its routers run.
   bool must_start_again() const { return must_start_again_; }
   bool follows_crash() const { return running_.follows_crash(); }
+  const ShowPtr& last_show() const { return running_.last_show(); }
   std::filesystem::path notes_folder() const { return RunningShow::notes_folder(options_.show_file); }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 
@@ -249,6 +251,7 @@ void run_router(NodeProcess& process) {
   std::optional<Router> router;
   SqliteStore store(process.config().store, process.platform(), *process.setup().show);
   note_store_moves(process.show_file(), *process.setup().show, process.config(), store);
+  if (process.last_show()) recall_levels(store, *process.last_show());
   router.emplace(process.setup(), store);
   router->set_stills({.are_to_come = true});
   process.prepare = [&](const Show& show) { router->set_stills(rtp::make_stills(show, *router->stills())); };

@@ -38,14 +38,27 @@ ShowPtr show_to_resume(const std::filesystem::path& file) {
   return last && holds_for_most_routers(*last, resumes) ? last : nullptr;
 }
 
+/// The last good show, if its routers have crashed. Else null.
+ShowPtr crashed_show(const std::filesystem::path& file) {
+  const ShowPtr last = RunningShow::last_good(file);
+  const auto has_crashed = [&](const std::string& name) { return RunningShow::has_crashed(file, name); };
+  return last && holds_for_most_routers(*last, has_crashed) ? last : nullptr;
+}
+
 /// Every node of a show, as children of this process.
 class LocalShow {
  public:
   explicit LocalShow(std::filesystem::path file) : file_(std::move(file)), show_(show_to_resume(file_)) {
-    if (!show_) {
+    if (show_) {
+      if (exists(file_)) refused_text_ = read_text_file(file_);
+      return;
+    }
+    try {
       show_ = load();
-    } else if (exists(file_)) {
-      refused_text_ = read_text_file(file_);
+    } catch (const InputError& error) {
+      show_ = crashed_show(file_);
+      if (!show_) throw;
+      refused_for_ = error.what();
     }
   }
 
@@ -76,9 +89,12 @@ class LocalShow {
         children_.erase(id);
         restarted_.insert(id);
         if (const auto cause = refusal()) command.push_back("--refused=" + *cause);
+      } else if (!refused_for_.empty()) {
+        command.push_back("--refused=" + refused_for_);
       }
       children_.try_emplace(id, command);
     }
+    refused_for_.clear();
   }
 
   /// Reloads the nodes that can take the new file. `tend` sees to the others once the routers have agreed.
@@ -181,7 +197,8 @@ class LocalShow {
   ShowPtr next_;  ///< The nodes have been told to reload it.
   std::string next_text_;
   std::string
-      refused_text_;  ///< The file at the start, while the nodes run their last good one in its place.
+      refused_text_;         ///< The file at the start, while the nodes run their last good one in its place.
+  std::string refused_for_;  ///< Why `up` alone refuses the file, until it has started the nodes.
   std::map<Id, Child> children_;
   std::set<Id> restarted_;
   std::set<Id> stranded_;

@@ -50,6 +50,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
       next_digest_(next.digest),
       follows_(node.self().key() != kRootKey),
       query_{sources_dropped(node.show(), next)},
+      old_on_air_at_(now),
       next_try_(now),
       expires_(patience == Patience::kBrief ? now + kTimeout : kNever) {
   const Show& show = node.show();
@@ -61,6 +62,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
   for (const auto& [id, production] : show.productions) {
     if (next.productions.contains(id) && has_part_in(show, node.self(), production)) productions_.insert(id);
   }
+  has_lasting_part_ = !productions_.empty();
   if (productions_.empty()) productions_ = outlived_by_their_routers(show, node.self(), next);
   if (productions_.empty()) productions_ = about_to_use(show, node.self(), next);
   needs_each_ = std::ranges::any_of(losing, [&](Id id) { return productions_.contains(id); });
@@ -79,9 +81,11 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
   if (patience == Patience::kUntilTaken) query_ = {};
 }
 
-void RoutersInquiry::on_reply(Id router, const CameraUseMessage& reply) {
-  if (reply.number == number_ && routers_.contains(router))
-    replies_[router] = {std::get<CameraUses>(reply.what), reply.show_digest};
+void RoutersInquiry::on_reply(MonoTime now, Id router, const CameraUseMessage& reply) {
+  if (reply.number != number_ || !routers_.contains(router)) return;
+  const auto& uses = std::get<CameraUses>(reply.what);
+  replies_[router] = {uses, reply.show_digest};
+  if (reply.show_digest == node_.show().digest && !uses.empty()) old_on_air_at_ = now;
 }
 
 /// One router that is on air will do if no other is heard, since the others may have moved.
@@ -106,13 +110,11 @@ bool RoutersInquiry::is_on_air_elsewhere(Id production) const {
   return lineup != nullptr && std::ranges::count_if(*lineup, airs_it) >= 2;
 }
 
-RoutersWord RoutersInquiry::word(bool is_last_look) const {
+RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   const auto runs = [&](Id production) {
     return runs_next(production, is_last_look) || is_on_air_elsewhere(production);
   };
-  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(lineup.first); };
-  if (needs_each_ ? std::ranges::all_of(productions_, runs)
-                  : std::ranges::any_of(productions_, runs) || std::ranges::any_of(new_lineups_, has_begun))
+  if (needs_each_ ? std::ranges::all_of(productions_, runs) : std::ranges::any_of(productions_, runs))
     return {.is_taken = true};
   RoutersWord word;
   for (const auto& [router, reply] : replies_) {
@@ -122,6 +124,11 @@ RoutersWord RoutersInquiry::word(bool is_last_look) const {
       word.is_old_on_air |= reply.show_digest == node_.show().digest;
     }
   }
+  // Spares can begin a production on a file that is refused. So that counts only once its own are over.
+  const bool is_old_over = is_last_look ? !word.is_old_on_air : now >= old_on_air_at_ + kTimeout;
+  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(lineup.first); };
+  if (!has_lasting_part_ && is_old_over && std::ranges::any_of(new_lineups_, has_begun))
+    return {.is_taken = true};
   if (is_last_look) word.refusal = why_not_yet();
   return word;
 }
@@ -143,7 +150,8 @@ std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
   const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
-  if (const RoutersWord said = word(is_last_look); is_last_look || said.is_taken || !said.refusal.empty()) {
+  if (const RoutersWord said = word(now, is_last_look);
+      is_last_look || said.is_taken || !said.refusal.empty()) {
     done_(said);
     return std::nullopt;
   }

@@ -34,7 +34,7 @@ class RoutersInquiry {
 
   RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done);
 
-  void on_reply(Id router, const CameraUseMessage& reply);
+  void on_reply(MonoTime now, Id router, const CameraUseMessage& reply);
   /// Returns when to be polled next, or nothing once it has called back.
   std::optional<MonoTime> poll(MonoTime now);
 
@@ -46,7 +46,7 @@ class RoutersInquiry {
 
   bool runs_next(Id production, bool is_last_look) const;
   bool is_on_air_elsewhere(Id production) const;
-  RoutersWord word(bool is_last_look) const;
+  RoutersWord word(MonoTime now, bool is_last_look) const;
   std::string why_not_yet() const;
 
   Node& node_;
@@ -57,12 +57,14 @@ class RoutersInquiry {
   bool follows_;  ///< It is told only of its own sources, so it cannot judge the file.
   CameraUseQuery query_;
   std::string a_dropped_source_;
-  std::set<Id> productions_;  ///< Whose routers it asks.
-  bool needs_each_ = false;   ///< They all lose sources, so the word of one is not enough.
+  std::set<Id> productions_;       ///< Whose routers it asks.
+  bool needs_each_ = false;        ///< They all lose sources, so the word of one is not enough.
+  bool has_lasting_part_ = false;  ///< One of its productions is in both files.
   /// The routers of each production that the new file adds or moves.
   std::map<Id, std::vector<Id>> new_lineups_;
   std::set<Id> routers_;
   std::map<Id, Reply> replies_;
+  MonoTime old_on_air_at_;  ///< When a router last said so of the asker's file, or when the inquiry began.
   MonoTime next_try_;
   MonoTime expires_;
 };

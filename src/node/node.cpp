@@ -34,7 +34,7 @@ struct Node::Parts final : Mesh::Owner {
 
   void deliver(MonoTime now, const Message& message) override {
     if (is_stranger(message.from)) {
-      if (message.topic == Topic::kCameraUse) take_camera_use(message);
+      if (message.topic == Topic::kCameraUse) take_camera_use(now, message);
     } else if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {
@@ -43,7 +43,7 @@ struct Node::Parts final : Mesh::Owner {
     } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
                              message.topic == Topic::kHistory)) {
       historian(now, message);
-    } else if (message.topic != Topic::kCameraUse || !take_camera_use(message)) {
+    } else if (message.topic != Topic::kCameraUse || !take_camera_use(now, message)) {
       node.on_message(now, message);
     }
   }
@@ -62,10 +62,10 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   /// False if it is for the role.
-  bool take_camera_use(const Message& message) {
+  bool take_camera_use(MonoTime now, const Message& message) {
     const auto body = decode<CameraUseMessage>(message.body);
     const auto* uses = body ? std::get_if<CameraUses>(&body->what) : nullptr;
-    if (uses != nullptr && inquiry) inquiry->on_reply(message.from, *body);
+    if (uses != nullptr && inquiry) inquiry->on_reply(now, message.from, *body);
     return uses != nullptr || node.self().role != Role::kRouter;
   }
 

@@ -105,7 +105,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
     }
   }
   for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
-  note_level_moves(store_, show, std::exchange(is_start_, false));
+  note_level_moves(store_, show, now, std::exchange(is_start_, false));
   if (std::exchange(productions_, productions) != productions)
     store_.save(last_productions_key(), {.snapshot = encode(productions)}, [] {});
 }

@@ -85,7 +85,9 @@ bool EarlierRouters::on_report(MonoTime now, Id from, const schedule::Report& re
   // A time to come is only that of wrong clocks.
   const bool ran_later = theirs > last_start_of(asking->snapshot) &&
                          theirs <= node_.show().rate.frame_at(node_.host().wall(now));
-  if (!asking->snapshot.empty() && !ran_later) return false;
+  if (ran_later) ++asking->later;
+  // A production runs on three disks. One alone may be from a rehearsal, and must not outvote sound ones.
+  if (!asking->snapshot.empty() && asking->later < 2) return false;
   asking_.erase(report.production);
   store_.set_custody(report.production, schedule::Custody::kElsewhere);
   return true;

@@ -33,6 +33,7 @@ class EarlierRouters {
     Buffer snapshot;      ///< As it was on the disk. A router that joins saves another.
     std::set<Id> silent;  ///< The routers that have yet to answer.
     std::set<Id> met;     ///< Those of them that it has had a link to.
+    int later = 0;        ///< How many have said that theirs started after its own.
     /// When it first reached both its peers. Until then the production could still run elsewhere.
     std::optional<MonoTime> since;
   };

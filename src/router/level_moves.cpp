@@ -54,9 +54,15 @@ bool has_move(const std::vector<Id>& was, const std::vector<Id>& now) {
   return false;
 }
 
+/// A stored output also has cuts that have aired, since only a later command clears those away.
+bool has_breakaway_from(OutputState output, FrameNumber frame) {
+  output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, frame));
+  return schedule::has_breakaway(output);
+}
+
 }  // namespace
 
-void note_level_moves(schedule::Store& store, const Show& show, bool is_start) {
+void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bool is_start) {
   const Buffer before = store.load(levels_key()).snapshot;
   const Record old = decode<Record>(before).value_or(Record{});
   Record record;
@@ -70,12 +76,12 @@ void note_level_moves(schedule::Store& store, const Show& show, bool is_start) {
     const schedule::Stored stored = store.load(id);
     const bool is_marked = stored.custody == Custody::kLevelsMoved;
     for (const Id output : production.outputs) {
-      const Levels now = levels_of(show.outputs.at(output));
-      if (!now.settings.empty()) record.last[output] = now;
+      const Levels levels = levels_of(show.outputs.at(output));
+      if (!levels.settings.empty()) record.last[output] = levels;
       const Levels* was = is_marked ? lookup(old.meant, output) : nullptr;
       if (was == nullptr) was = lookup(old.last, output);
       if (was == nullptr ||
-          (!has_move(was->settings, now.settings) && !has_move(was->addresses, now.addresses)))
+          (!has_move(was->settings, levels.settings) && !has_move(was->addresses, levels.addresses)))
         continue;
       record.meant[output] = *was;
       moved.push_back(output);
@@ -84,7 +90,7 @@ void note_level_moves(schedule::Store& store, const Show& show, bool is_start) {
     const auto ledger = moved.empty() ? std::nullopt : schedule::Ledger::restore(stored);
     const auto is_broken_away = [&](Id output) {
       const OutputState* held = lookup(ledger->state.outputs, output);
-      return held != nullptr && schedule::has_breakaway(*held);
+      return held != nullptr && has_breakaway_from(*held, ledger->state.rate.frame_at(now));
     };
     store.set_custody(
         id, ledger && std::ranges::any_of(moved, is_broken_away) ? Custody::kLevelsMoved : Custody::kKept);
@@ -92,6 +98,10 @@ void note_level_moves(schedule::Store& store, const Show& show, bool is_start) {
   const bool is_needless = before.empty() && record.last.empty();
   if (Buffer after = encode(record); !is_needless && after != before)
     store.save(levels_key(), {.snapshot = std::move(after)}, [] {});
+}
+
+void recall_levels(schedule::Store& store, const Show& last) {
+  if (store.load(levels_key()).snapshot.empty()) note_level_moves(store, last, {}, false);
 }
 
 }  // namespace framelock

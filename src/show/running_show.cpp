@@ -98,6 +98,7 @@ RunningShow::RunningShow(fs::path file, std::string_view node, ShowTime now, con
                          const std::string& refused_for, NameService names)
     : file_(std::move(file)), given_name_(node), names_(std::move(names)) {
   Reading last = read_copy();
+  last_show_ = last.show;
   try {
     if (!refused_for.empty()) throw InputError(refused_for);
     running_ = read_file();
@@ -265,6 +266,7 @@ bool RunningShow::runs(fs::path file, std::string_view node, std::string_view te
 }
 
 void RunningShow::note_started() {
+  last_show_ = nullptr;
   last_resort_ = {};
   if (!running_.hosts.empty()) save(Note::kHosts, running_.hosts);
   save(Note::kCopy, running_.text);

@@ -25,6 +25,8 @@ class RunningShow {
               const std::string& refused_for = "", NameService names = ask_system);
 
   const ShowPtr& show() const { return running_.show; }
+  /// The last good show of the node's last process. Null if there is none, and after `note_started`.
+  const ShowPtr& last_show() const { return last_show_; }
   /// What the show now calls this node. It is the name that was given, if the show has no such node.
   std::string node_name() const;
   /// Why the file on disk is not the one in use. Empty if it is.
@@ -107,6 +109,7 @@ class RunningShow {
   std::string given_name_;
   NameService names_;
   std::optional<Id> id_;  ///< Empty until a show is found that has the node.
+  ShowPtr last_show_;
   Reading running_;
   Reading put_off_;
   Reading last_resort_;  ///< For `give_way`, until the node has started.

@@ -59,6 +59,13 @@ TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
   expect_running(first, "");
 }
 
+TEST_F(LastGoodFile, IsKnownToTheNextStartWhichTakesAnother) {
+  scratch.write("show.toml", first + "[network]\ndelay_ms = 80\n");
+  start("v1");
+  EXPECT_EQ(running->last_show()->digest, parse_show(first, file)->digest);
+  EXPECT_NE(running->last_show()->digest, running->show()->digest);
+}
+
 TEST_F(LastGoodFile, StandsInAtADeskWhoseNumbersARestartWouldMove) {
   const auto start_desk = [&](const std::string& text) {
     scratch.write("show.toml", text);

@@ -40,6 +40,15 @@ class LiveUp : public testing::Test {
     run_command({program, "secrets", show});
     up->signal(SIGHUP);
   }
+  /// And starts `up` again, with an empty log.
+  void cut_power() {
+    up.reset();  // The nodes are killed with it.
+    ASSERT_TRUE(eventually([&] {
+      return run_command({"ss", "--no-header", "--udp", "--tcp", "--listening", "src", ip}).output.empty();
+    }));
+    scratch.write("log", "");
+    up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  }
 
   Scratch scratch;
   std::string program = scratch / "bin/framelock";
@@ -146,14 +155,20 @@ TEST_F(LiveUp, StartsTheNodesOfTheLastGoodFileAfterAPowerCut) {
   const std::string first = read_text_file(show);
   reload(first + fmt::format("[[venue]]\nname = \"v9\"\ncameras = 1\naddress = \"{}:9000\"", ip));
   ASSERT_TRUE(logs("v9 has started") && can_take("world/out1", "v9/cam1")) << log();
-  up.reset();  // The nodes are killed with it.
-  ASSERT_TRUE(eventually([&] {
-    return run_command({"ss", "--no-header", "--udp", "--tcp", "--listening", "src", ip}).output.empty();
-  }));
   scratch.write("show.toml", first);
-  scratch.write("log", "");
-  up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  cut_power();
   EXPECT_TRUE(logs("v9 has started")) << log();
+}
+
+TEST_F(LiveUp, StartsOnTheLastGoodFileAfterAPowerCutIfTheFileLacksABundle) {
+  scratch.write(
+      "show.toml",
+      read_text_file(show) + fmt::format("[[venue]]\nname = \"v9\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  cut_power();
+  ASSERT_TRUE(logs("the old one stays") && logs("v9.bundle")) << log();
+  EXPECT_TRUE(can_take("world/out1", "v1/cam2")) << log();
+  reload(read_text_file(show));
+  EXPECT_TRUE(can_take("world/out1", "v9/cam1")) << log();
 }
 
 TEST_F(LiveUp, TakesWhileTheRoutersAreStillReadingASlate) {

@@ -1,6 +1,7 @@
 // What becomes of a production's schedule when the show file changes under it.
 #include <gtest/gtest-spi.h>
 
+#include "router/level_moves.h"
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
@@ -106,6 +107,28 @@ TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
   for (const AsRun& row : studio.as_run(0, 100).value_or(std::vector<AsRun>()))
     EXPECT_NE(row.frame(), booking);
+}
+
+TEST_F(Custody, AnOldNameThatIsPutBackLogsNoBookingThatFellDueMeanwhile) {
+  studio.press(Lock{.output = kOutput, .locked = false});
+  const FrameNumber booking = book(3s);
+  restart_routers(renamed);
+  restart_routers(studio.show);
+  order();
+  ASSERT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(),
+              testing::Each(testing::Property(&AsRun::frame, testing::Ne(booking))));
+}
+
+TEST_F(Custody, ARouterThatHasYetToMakeItsStillsDoesNotSayThatItVotes) {
+  Machine& machine = studio.cluster.machine(kHomesRouters[0]);
+  auto& router = dynamic_cast<Router&>(*machine.node());
+  for (const bool are_to_come : {true, false}) {
+    router.set_stills({.are_to_come = are_to_come});
+    const Status status = router.status(machine.now());
+    EXPECT_EQ(std::ranges::find(status.metrics, "schedule_votes", &Metric::name)->value, are_to_come ? 0 : 1);
+    EXPECT_EQ(std::ranges::count(status.alarms, "schedule_not_joined", &Alarm::kind), are_to_come ? 1 : 0);
+  }
 }
 
 TEST_F(Custody, ANewNumberOfLayersWaitsForAnOrder) {
@@ -285,6 +308,35 @@ TEST_F(Breakaway, OutlastsALevelThatIsEditedOrAddedAndOneRoutersSlip) {
   EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow, kFollow}));
 }
 
+TEST_F(Breakaway, ThatHasEndedNeedsNoOrderAndStaysInTheLog) {
+  studio.press(Take{{{kOutput, {kNotNamed, kFollow}}}});
+  studio.world.run_for(1s);
+  const std::vector<AsRun> rows = studio.as_run(0, 100).value();
+  restart_routers(with_levels({stands}));
+  ASSERT_THAT(doubt(), IsEmpty());
+  EXPECT_THAT(studio.as_run(0, 100).value(), testing::IsSupersetOf(rows));
+}
+
+TEST_F(Breakaway, ThatIsBookedToEndStillNeedsAnOrder) {
+  const FrameNumber frame = studio.leaving_in(1h);
+  ASSERT_EQ(studio.press(Take{{{kOutput, {kNotNamed, kFollow}}}, frame, frame, true}).result, Result::kAck);
+  restart_routers(with_levels({stands}));
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+}
+
+TEST_F(Breakaway, OnADiskThatKeptNoLevelsIsJudgedByTheLastGoodFile) {
+  for (const Id router : kHomesRouters) {
+    studio.cluster.machine(router).kill();
+    auto& disk = studio.cluster.disk(router);
+    ASSERT_EQ(disk.contents.schedules.erase(id_of("sound levels of the last show file")), 1);
+    recall_levels(disk, *with_levels({follows, stands}));
+    recall_levels(disk, *with_levels({stands}));  // The disk now knows better.
+  }
+  studio.world.run_for(1s);
+  restart_routers(with_levels({stands}));
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+}
+
 TEST_F(Breakaway, KnownBugStaysOffTheOtherLevelWhenRoutersRestartInTurn) {
   const Sources on_the_first_level{camera, sound, kFollow};
   ASSERT_EQ(on_air(), on_the_first_level);
@@ -390,7 +442,7 @@ class EarlierRouters : public testing::Test {
     world.run_for(1s);
   }
 
-  void start(const ShowPtr& show, int first, int last, Duration wait = 6s) {
+  void start(const ShowPtr& show, int first, int last, Duration wait = 5s) {
     for (int number = first; number <= last; ++number)
       cluster.machine(router(number)).start<Router>(show, cluster.disk(router(number)));
     world.run_for(wait);
@@ -448,6 +500,70 @@ TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   stop_all();
   start(home, 1, 6);
   EXPECT_TRUE(knows_of_a_move(1));
+}
+
+TEST_F(EarlierRouters, OneDiskFromARehearsalHoldsUpNoStart) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  for (const int number : {5, 6}) cluster.disk(router(number)).contents = {};
+  start(home, 1, 6);
+  Machine& machine = cluster.machine(router(1));
+  const Status status = machine.node()->status(machine.now());
+  EXPECT_EQ(std::ranges::find(status.metrics, "schedule_on_time", &Metric::name)->value, 1);
+}
+
+/// The other three routers begin a production on a file that the first three have not taken.
+class Spares : public EarlierRouters {
+ protected:
+  ShowPtr begin(const std::string& text) {
+    move_as_if_new();
+    start(home, 1, 3);
+    ShowPtr next = parse_show(text);
+    start(next, 4, 6);
+    return next;
+  }
+
+  /// `is_taken` says what the receiver comes to know.
+  void ask(const ShowPtr& next, Patience patience) {
+    is_taken = false;
+    cluster.machine(id_of("a/receiver")).node()->ask_routers(next, patience, [this](const RoutersWord& word) {
+      is_taken = word.is_taken;
+    });
+    world.run_for(5s);
+  }
+
+  void stop_the_first_three() {
+    for (const int number : {1, 2, 3}) cluster.machine(router(number)).kill();
+    world.run_for(5s);
+  }
+
+  bool is_taken = false;
+};
+
+TEST_F(Spares, NeverSpeakForAProductionThatBothFilesHave) {
+  const ShowPtr next = begin(staging.show_text(staging.opening()) + R"(
+      [[production]]
+      name = "final"
+      outputs = 1
+      routers = ["a/r4", "a/r5", "a/r6"])");
+  ask(next, Patience::kBrief);
+  EXPECT_FALSE(is_taken);
+  ask(next, Patience::kUntilTaken);
+  stop_the_first_three();
+  EXPECT_FALSE(is_taken);
+}
+
+TEST_F(Spares, AreFollowedOnlyOnceTheProductionThatTheyReplaceIsOffAir) {
+  const ShowPtr next = begin(replaced(moved_text, "\"home\"", "\"final\""));
+  for (const Patience patience : {Patience::kBrief, Patience::kUntilTaken}) {
+    ask(next, patience);
+    EXPECT_FALSE(is_taken);
+  }
+  stop_the_first_three();
+  EXPECT_TRUE(is_taken);
+  ask(next, Patience::kBrief);
+  EXPECT_TRUE(is_taken);
 }
 
 TEST_F(EarlierRouters, AreWaitedForIfTheyStartAMomentLater) {

@@ -59,6 +59,7 @@ std::string explain(schedule::Doubt doubt) {
 ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log,
                                    MonoTime now, Id production, int place)
     : node_(node),
+      outlook_(outlook),
       id_(production),
       place_(place),
       began_(now),
@@ -272,8 +273,10 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   const std::string& name = production_->name;
   const Labels labels{{"production", name}};
   const schedule::MemberCounters& counters = member_.counters();
+  // Whoever restarts the routers in turn waits for this, and then stops the replica that has the stills.
+  const bool lacks_stills = outlook_.stills()->are_to_come;
   status.add("schedule_on_time", labels, on_time(now) ? 1 : 0);
-  status.add("schedule_votes", labels, member_.votes() ? 1 : 0);
+  status.add("schedule_votes", labels, member_.votes() && !lacks_stills ? 1 : 0);
   status.add("schedule_lead_seconds", labels, to_seconds(lead() + production_->slack));
   status.add("schedule_answers_kept", labels, static_cast<double>(member_.state().answers.size()));
   status.add("schedule_joins_total", labels, static_cast<double>(counters.joins));
@@ -325,6 +328,9 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   } else if (!member_.votes()) {
     status.alarm("schedule_not_joined", name,
                  "This router does not vote yet, so neither of the others may be stopped.");
+  } else if (lacks_stills) {
+    status.alarm("schedule_not_joined", name,
+                 "This router is still making its stills, so neither of the others may be stopped.");
   }
 }
 

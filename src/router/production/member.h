@@ -61,6 +61,7 @@ class ProductionMember {
   void update_cut_list(bool standby_changed);
 
   Node& node_;
+  const CameraOutlook& outlook_;
   Id id_;
   int place_;
   MonoTime began_;
