@@ -46,7 +46,7 @@ class LastGoodFile : public testing::Test {
 };
 
 TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
-  const std::string second = first + "[network]\ndelay_ms = 80\n";
+  const std::string second = first + "[network]\ndelay_ms = 70\n";
   ASSERT_TRUE(reload(second)) << running->refusal();
   EXPECT_FALSE(reload("[[venue"));
   running->note_stopped();
@@ -60,7 +60,7 @@ TEST_F(LastGoodFile, IsTheLastOneReloadedAndStandsInForABrokenOrMissingFile) {
 }
 
 TEST_F(LastGoodFile, IsKnownToTheNextStartWhichTakesAnother) {
-  scratch.write("show.toml", first + "[network]\ndelay_ms = 80\n");
+  scratch.write("show.toml", first + "[network]\ndelay_ms = 70\n");
   start("v1");
   EXPECT_EQ(running->last_show()->digest, parse_show(first, file)->digest);
   EXPECT_NE(running->last_show()->digest, running->show()->digest);
