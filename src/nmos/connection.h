@@ -46,6 +46,8 @@ struct Connection {
   std::string gave_way;  ///< Why the node has switched it off, or one of its legs, if it has.
 
   bool is_on(std::size_t leg) const { return is_enabled && legs.at(leg).is_enabled; }
+  /// This node's show file has cost it a leg or both, so a twin's copy that is whole outranks it.
+  void note_loss() { order -= 1ns; }
   bool operator==(const Connection&) const = default;
 };
 

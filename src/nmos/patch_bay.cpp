@@ -11,9 +11,30 @@ using Mode = Activation::Mode;
 
 using Part = Record::Part;
 
-/// A scheduled activation is made one step after its request's order, at both twins alike. The next request
-/// is two steps after, so that a cancel outranks it at a twin that did not hear in time.
-constexpr Duration kStep = 1ns;
+// What becomes of a scheduled activation is ordered a few steps after its request, and before any next
+// request. So it is never later news than a connection that a twin has made since.
+
+/// It leaves room for Connection::note_loss.
+constexpr Duration kStep = 16ns;
+constexpr std::int64_t kMostSecondsLate = 100'000;
+constexpr Duration kToCancel = (2 * kMostSecondsLate + 3) * kStep;
+constexpr Duration kToNextRequest = kToCancel + kStep;
+
+/// Each twin judges by what it knows, and one that is late has been away. So the prompter verdict stands, and
+/// within a second the one that went on air.
+Duration to_verdict(Duration late, bool is_made) {
+  return (2 * (kMostSecondsLate - std::min<std::int64_t>(late / 1s, kMostSecondsLate)) + (is_made ? 2 : 1)) *
+         kStep;
+}
+
+/// Of two with one order, either will do if both twins choose the same.
+bool outranks(const Stream& stream, const Connection& one, const Connection& other) {
+  const auto words = [&](Connection connection) {
+    connection.activation = {};
+    return to_json(stream, connection).dump();
+  };
+  return one.order != other.order ? one.order > other.order : words(one) > words(other);
+}
 
 }  // namespace
 
@@ -58,13 +79,16 @@ void PatchBay::restore(const std::string& record) {
 
 void PatchBay::follow(std::string_view twins_record, ShowTime now) {
   Record told(twins_record);
-  const std::vector<std::string> keys = take_up(told, now - told.written_at().value_or(now));
+  PatchBay next = *this;
+  const std::vector<std::string> keys = next.take_up(told, now - told.written_at().value_or(now));
   for (const std::string& key : keys) {
-    troubles_.erase(key);
-    if (!is_scheduled(key)) staged_.erase(key);
+    next.troubles_.erase(key);
+    if (!next.is_scheduled(key)) next.staged_.erase(key);
   }
-  if (!keys.empty()) {
-    settle();
+  if (!keys.empty()) next.settle();
+  // A connection that gave way here is offered for as long as the twin has it, and mostly gives way again.
+  if (!keys.empty() && next.record() != record()) {
+    *this = std::move(next);
     save();
   }
   if (!told.damage().empty()) throw Refusal(told.damage());
@@ -73,7 +97,8 @@ void PatchBay::follow(std::string_view twins_record, ShowTime now) {
 std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
   std::vector<std::string> keys;
   for (const Stream& stream : streams_) {
-    if (const auto made = record.find(stream, Part::kActive); made && made->order > active(stream).order) {
+    if (const auto made = record.find(stream, Part::kActive);
+        made && outranks(stream, *made, active(stream))) {
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
       active_[keys.emplace_back(stream.key)] = *made;
     }
@@ -87,16 +112,17 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
 
 /// The file's streams keep the rules among themselves, so this ends once enough connections have given way.
 void PatchBay::settle() {
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
+  for (;;) {
     const auto conflicts = conflicts_in(active_);
+    const Stream* oldest = nullptr;
     for (const Stream& stream : streams_) {
       const Connection* const connection = lookup(active_, stream.key);
       if (connection == nullptr || !conflicts.contains(stream.key)) continue;
       if (!connection->is_enabled && connection->legs == stream.legs) continue;
-      give_way(stream, conflicts.at(stream.key));
-      has_changed = true;
-      break;
+      if (oldest == nullptr || connection->order < active_.at(oldest->key).order) oldest = &stream;
     }
+    if (oldest == nullptr) break;
+    give_way(*oldest, conflicts.at(oldest->key));
   }
   connect();
 }
@@ -107,6 +133,7 @@ void PatchBay::give_way(const Stream& stream, const std::string& cause) {
   if (!is_scheduled(stream.key)) staged_.erase(stream.key);
   Connection& connection = active_.at(stream.key);
   connection.gave_way = cause;
+  connection.note_loss();
   if (connection.legs.size() == 2 && connection.is_on(0) && connection.is_on(1)) {
     const std::size_t first = connection.legs[0] == stream.legs[0] ? 0 : 1;
     for (const std::size_t leg : {first, 1 - first}) {
@@ -175,8 +202,8 @@ PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const B
   const bool cancels = has_activation && next.activation.mode == Mode::kNone;
   if (is_scheduled(stream.key) && !cancels)
     throw Refusal("an activation is scheduled; cancel it first, with a mode of null", 423);
-  if (next.activation.mode != Mode::kNone || is_scheduled(stream.key))
-    next.order = std::max(now, last_order(stream) + 2 * kStep);
+  if (is_scheduled(stream.key)) next.order = last_order(stream) + kToCancel;
+  if (next.activation.mode != Mode::kNone) next.order = std::max(now, last_order(stream) + kToNextRequest);
   return next;
 }
 
@@ -232,24 +259,22 @@ std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches,
 
 void PatchBay::poll(ShowTime now) {
   Batch due;
+  Batch unmade;
   for (auto& [key, staged] : staged_) {
     if (!staged.activation.is_scheduled() || staged.activation.time > now) continue;
     due[key] = staged;
     due[key].activation.time = now;
-    due[key].order += kStep;
+    due[key].order += to_verdict(now - staged.activation.time, true);
+    unmade[key] = {staged.parameters, {}, staged.order + to_verdict(now - staged.activation.time, false)};
     staged.activation = {};
   }
   Refusals broken;
   judge(due, broken);
   Refusals refusals = broken;
   activate(due, refusals);
-  // It counts as cancelled, or a twin that was down would make it whenever it came back.
-  Batch cancels;
-  for (const auto& [key, refusal] : broken) {
-    cancels[key] = staged_.at(key);
-    cancels[key].order += 2 * kStep;
-  }
-  schedule(cancels, refusals);
+  // A refusal is recorded, or a twin that was down would make it whenever it came back.
+  std::erase_if(unmade, [&](const auto& entry) { return !broken.contains(entry.first); });
+  schedule(unmade, refusals);
   for (const auto& [key, refusal] : refusals)
     troubles_[key] = fmt::format("its scheduled activation was not made, since {}", refusal.what());
 }

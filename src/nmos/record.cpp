@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "nmos/refusal.h"
 #include "show/address_kind.h"
 
@@ -48,13 +50,13 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
   const auto in_file = entry.at("in_file").get<std::vector<std::string>>();
   Json active = entry.at("active");
   Json legs = to_json(stream, as_in_file(stream))["transport_params"];
-  bool has_leg = false;
+  std::set<std::size_t> kept;
   for (std::size_t leg = 0; leg < legs.size(); ++leg) {
     for (std::size_t then = 0; then < in_file.size(); ++then) {
       const Json& params = active.at("transport_params").at(then);
       if (!is_same_leg(stream, leg, read_words(in_file[then]), params)) continue;
       legs[leg] = params;
-      has_leg = true;
+      kept.insert(leg);
       // The release whose entries have no order wrote loopback for a wildcard.
       if (!entry.contains("order") && stream.legs[leg].is_at_any_address &&
           is_loopback(Address::parse_ip(params.at("interface_ip").get<std::string>()).value()))
@@ -62,7 +64,7 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     }
   }
   const bool has_format = entry.at("format") == format_and_rate(stream);
-  if (!has_leg || (part == Record::Part::kScheduled && !has_format)) return std::nullopt;
+  if (kept.empty() || (part == Record::Part::kScheduled && !has_format)) return std::nullopt;
   active["transport_params"] = legs;
   if (!has_format) active["transport_file"]["data"] = nullptr;
   Connection connection = resolve(stream, active);
@@ -73,6 +75,7 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     throw Refusal("it has no time");
   connection.order =
       entry.contains("order") ? ShowTime(read_time(entry["order"])) : connection.activation.time;
+  if (kept.size() < legs.size()) connection.note_loss();
   if (!connection.is_enabled || !std::ranges::all_of(connection.legs, &Leg::is_enabled))
     connection.gave_way = entry.value("gave_way", "");
   return connection;
