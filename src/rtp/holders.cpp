@@ -9,13 +9,21 @@
 #include "show/private_file.h"
 
 namespace framelock::rtp {
+namespace {
+
+std::string place_of(const RtpInput& input) {
+  return fmt::format("{}@{}", input.listen.to_string(), input.connected_at.time_since_epoch().count());
+}
+
+}  // namespace
 
 Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
   if (file_.empty()) return;
   std::ifstream lines(file_);
   std::uint32_t flow = 0;
-  for (std::string text; lines >> flow >> text;) {
-    if (const auto holder = Address::parse(text)) holders_[Id{flow}] = *holder;
+  for (std::string place, text; lines >> flow >> place >> text;) {
+    holders_[Id{flow}].first = place;
+    if (const auto from = Address::parse(text)) holders_[Id{flow}].second.insert(*from);
   }
   thread_.every(250ms, [this] { save(); });
   thread_.start();
@@ -26,15 +34,17 @@ Holders::~Holders() {
   save();
 }
 
-std::optional<Address> Holders::of(Id flow) const {
+std::set<Address> Holders::of(Id flow, const RtpInput& input) const {
   const std::scoped_lock lock(mutex_);
   const auto found = holders_.find(flow);
-  return found != holders_.end() ? std::optional(found->second) : std::nullopt;
+  return found != holders_.end() && found->second.first == place_of(input) ? found->second.second
+                                                                           : std::set<Address>();
 }
 
-void Holders::note(Id flow, const Address& holder) {
+void Holders::note(Id flow, const RtpInput& input, const std::set<Address>& holder) {
+  const std::pair noted(place_of(input), holder);
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(holders_[flow], holder) != holder) is_saved_ = file_.empty();
+  if (std::exchange(holders_[flow], noted) != noted) is_saved_ = file_.empty();
 }
 
 void Holders::save() try {
@@ -42,8 +52,10 @@ void Holders::save() try {
   {
     const std::scoped_lock lock(mutex_);
     if (std::exchange(is_saved_, true)) return;
-    for (const auto& [flow, holder] : holders_)
-      text += fmt::format("{} {}\n", static_cast<std::uint32_t>(flow), holder.to_string());
+    for (const auto& [flow, noted] : holders_) {
+      for (const Address& from : noted.second)
+        text += fmt::format("{} {} {}\n", static_cast<std::uint32_t>(flow), noted.first, from.to_string());
+    }
   }
   write_private_file(file_, text);
 } catch (const std::exception& error) {

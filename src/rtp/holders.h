@@ -4,8 +4,10 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "io/service_thread.h"
+#include "show/rtp.h"
 #include "wire/address.h"
 #include "wire/id.h"
 
@@ -18,15 +20,17 @@ class Holders {
   explicit Holders(std::filesystem::path file);
   ~Holders();
 
-  std::optional<Address> of(Id flow) const;
-  void note(Id flow, const Address& holder);
+  /// The addresses that the holder sent from. There are none if the input has been moved or connected since.
+  std::set<Address> of(Id flow, const RtpInput& input) const;
+  void note(Id flow, const RtpInput& input, const std::set<Address>& holder);
 
  private:
   void save();
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;
-  std::map<Id, Address> holders_;
+  /// Each with a word for where its input was.
+  std::map<Id, std::pair<std::string, std::set<Address>>> holders_;
   bool is_saved_ = true;
   ServiceThread thread_;
 };

@@ -96,7 +96,7 @@ class Reader final : public ServiceLoop {
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing,
             [this, key = key](const Sighting& picture) { return agree(key, picture); });
         // Data may come too seldom to wait for.
-        if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key)));
+        if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key), setting));
         if (key.second == Use::kPicture)
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
       }
@@ -207,7 +207,8 @@ class Reader final : public ServiceLoop {
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, stream] : streams_) {
       const std::string camera = name_of(key);
-      if (const auto& holder = stream.input->holder()) holders_->note(flow_of(key), holder->address);
+      if (const auto holder = stream.input->holder(); !holder.empty())
+        holders_->note(flow_of(key), stream.input->setting(), holder);
       std::uint32_t drops = 0;
       const UdpSocket* working = nullptr;
       for (std::size_t index = 0; index < stream.input->setting().legs(); ++index) {

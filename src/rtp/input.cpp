@@ -34,7 +34,8 @@ void Input::change(std::string camera, RtpInput setting) {
   // The holder may go by its address on the second leg.
   const bool has_new_legs = old.listen != setting_.listen || old.second_leg != setting_.second_leg;
   if (old.listen != setting_.listen || (has_new_legs && old.second_leg)) lock_ = SenderLock(rate_.period());
-  if (has_new_legs) expected_.reset();
+  if (has_new_legs || old.sender != setting_.sender || old.connected_at != setting_.connected_at)
+    expected_.clear();
   if (has_new_legs || old.sender != setting_.sender) {
     lock_.name(setting_.sender);
     merger_.reset();
@@ -119,6 +120,7 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
   if (sender == holder) {
     leg_heard_at_.at(leg) = now_;
     if (std::exchange(aligned_, sender) != sender || !aligner_) {
+      aligned_from_ = {};
       aligner_.emplace(rate_.period(), clock_rate_of(setting_.format),
                        [this](MonoTime arrival, const Packet& next) {
                          // After a stop, what fills a hole may be older than what waited behind it.
@@ -126,6 +128,7 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
                          take(aligned_, next);
                        });
     }
+    aligned_from_.at(leg) = from;
     aligner_->add(now_, leg, packet, is_first_copy);
   } else if (is_first_copy) {
     take(sender, packet);
@@ -179,15 +182,35 @@ bool Input::is_h264() const {
   return video != nullptr && video->encoding == Encoding::kH264;
 }
 
-bool Input::claim(const Sender& sender) {
-  constexpr Duration kWaitForMachine = 1s;
-  if (expected_ && sender.address != *expected_ && lock_.listens_to(*expected_)) {
-    first_claimed_at_ = first_claimed_at_.value_or(now_);
-    // Another port on its machine may well be the same encoder, which has restarted too.
-    const Duration wait = sender.address.ip == expected_->ip ? SenderLock::kStopped : kWaitForMachine;
-    if (now_ < *first_claimed_at_ + wait) return false;
+std::set<Address> Input::holder() const {
+  const std::optional<Sender>& holder = lock_.holder();
+  if (!holder) return {};
+  std::set<Address> addresses{holder->address};
+  for (const auto& from : aligned_from_) {
+    if (from && aligner_ && aligned_ == holder) addresses.insert(*from);
   }
-  expected_.reset();
+  return addresses;
+}
+
+Duration Input::wait_for_expected(const Address& name) const {
+  if (std::ranges::none_of(expected_, [&](const Address& from) { return lock_.listens_to(from); })) return 0s;
+  Duration wait = 1s;
+  for (const Address& from : expected_) {
+    for (std::size_t leg = 0; leg < setting_.legs(); ++leg) {
+      const Address expected = merger_ ? merger_->name_of(leg, from) : from;
+      if (name == expected) return 0s;
+      // Another port on its machine may well be the same encoder, which has restarted too.
+      if (name.ip == expected.ip) wait = SenderLock::kStopped;
+    }
+  }
+  return wait;
+}
+
+bool Input::claim(const Sender& sender) {
+  first_claimed_at_ = first_claimed_at_.value_or(now_);
+  if (const Duration wait = wait_for_expected(sender.address); wait > 0s && now_ < *first_claimed_at_ + wait)
+    return false;
+  expected_.clear();
   return lock_.deliver(now_, sender);
 }
 

@@ -40,8 +40,9 @@ class Input final : Feed::Owner {
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
   /// That sender held it before the gateway's restart, so any other waits a while for it.
-  void expect(const std::optional<Address>& holder) { expected_ = holder; }
-  const std::optional<Sender>& holder() const { return lock_.holder(); }
+  void expect(std::set<Address> holder) { expected_ = std::move(holder); }
+  /// The addresses by which it is known, on either leg.
+  std::set<Address> holder() const;
   const RtpInput& setting() const { return setting_; }
   /// The shortest delay of the productions that may use it. Frames that are older when they come cannot air.
   void set_delay(Duration delay) { delay_ = delay; }
@@ -76,6 +77,7 @@ class Input final : Feed::Owner {
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
   void merge(std::size_t leg, const Address& from, const Packet& packet);
+  Duration wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
   MonoTime due(const Sender& sender, const Feed& feed) const;
   Feed& feed_of(const Sender& sender);
@@ -98,11 +100,12 @@ class Input final : Feed::Owner {
   Agree agree_;
   Slicer slicer_;
   SenderLock lock_;
-  std::optional<Address> expected_;
+  std::set<Address> expected_;
   std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;
   std::optional<LegAligner> aligner_;  ///< Of the packets of `aligned_`, which is or was the holder.
   Sender aligned_;
+  std::array<std::optional<Address>, 2> aligned_from_;                      ///< By leg.
   std::array<MonoTime, 2> leg_heard_at_{MonoTime::min(), MonoTime::min()};  ///< From the holder.
   std::map<Sender, std::unique_ptr<Feed>> feeds_;  ///< Of those that hold the input, or may come to.
   Sender first_heard_;  ///< Until there is a holder, any other counts as a second sender.

@@ -74,8 +74,10 @@ bool SenderLock::deliver(MonoTime now, const Sender& sender) {
     open_for_ = 0;
     for (auto& entry : heard_) entry.second.turns = 0;
   }
+  // A few frames may be the last of one that is being replaced. A lone cue is not, and the next may be hours
+  // off.
+  open_for_ = now - delivered_at_ >= std::max(kStopped, 2 * period_) ? 0 : std::max(open_for_ - 1, 0);
   delivered_at_ = now;
-  open_for_ = std::max(open_for_ - 1, 0);
   for (auto& [other, heard] : heard_) {
     if (!std::exchange(heard.has_turn, false)) continue;
     heard.turns = std::min(heard.turns + 1, kTurnsBeside);

@@ -86,8 +86,8 @@ TEST(Senders, AStrayStaysOffAirUntilTheEngineerAsksAsTheAlarmSays) {
 
 TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
   const std::filesystem::path file = testing::TempDir() + "holders-" + std::to_string(getpid());
-  Holders(file).note(id_of("v1/cam1"), kEncoder);
-  const auto holder = Holders(file).of(id_of("v1/cam1"));
+  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
+  const auto holder = Holders(file).of(id_of("v1/cam1"), {});
   std::filesystem::remove(file);
   for (const Address& stray : {kOtherPort, kOtherMachine}) {
     Venue venue(kRaw);
@@ -100,10 +100,26 @@ TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
   }
 }
 
+TEST(Senders, NobodyIsAwaitedAtAnInputThatHasBeenMovedOrConnectedSince) {
+  const Id camera = id_of("v1/cam1");
+  Holders holders("");
+  holders.note(camera, {}, {kEncoder});
+  EXPECT_THAT(holders.of(camera, {}), ElementsAre(kEncoder));
+  EXPECT_TRUE(holders.of(camera, {.listen = kOtherPort}).empty());
+  EXPECT_TRUE(holders.of(camera, {.connected_at = ShowTime(1s)}).empty());
+
+  Venue venue(kRaw);
+  venue.input.expect({kEncoder});
+  venue.reload([](RtpInput& setting) { setting.connected_at += 1s; });
+  for (FrameNumber frame = kToday; frame < kToday + 10; ++frame)
+    venue.receive(frame, frame_of(kRaw, frame), kOtherMachine);
+  EXPECT_EQ(missing(venue, kToday, kToday + 10), 0);
+}
+
 TEST(Senders, AnotherTakesOverAfterTheGatewaysRestartIfTheHolderHasGone) {
   for (const auto& [sender, frames] : {std::pair(kOtherPort, 13), {kOtherMachine, 50}}) {
     Venue venue(kRaw);
-    venue.input.expect(kEncoder);
+    venue.input.expect({kEncoder});
     for (FrameNumber frame = kToday; frame < kToday + 100; ++frame)
       venue.receive(frame, frame_of(kRaw, frame), sender);
     EXPECT_EQ(missing(venue, kToday, kToday + 100), frames);

@@ -60,6 +60,15 @@ TEST_F(Lock, ANewConnectionCostsAHolderThatGoesOnNothing) {
   EXPECT_EQ(run(100, {kRemote}), 0);
 }
 
+TEST_F(Lock, ANewConnectionIsClosedByOneCueOfTheHolders) {
+  run(1, {kFirst});
+  lock_.reopen();
+  run(100, {});
+  run(1, {kFirst});
+  run(100, {});
+  EXPECT_EQ(run(1, {kRemote}), 0);
+}
+
 TEST(ConnectedInput, AirsASpareEncoderAtTheSameAddress) {
   Venue venue(kRaw);
   Recorder encoder(kRaw);

@@ -60,6 +60,19 @@ TEST_P(TwoLegs, EachMendsTheOthersLosses) {
   EXPECT_THAT(venue.alarms(), IsEmpty());
 }
 
+TEST_P(TwoLegs, TheHolderIsKnownOnEitherAfterTheGatewaysRestart) {
+  play(3, all, all);
+  for (const std::size_t leg : {0, 1}) {
+    Venue restarted(GetParam());
+    restarted.reload([&](RtpInput& input) { input = venue.input.setting(); });
+    restarted.input.expect(venue.input.holder());
+    restarted.now = restarted.timebase.mono(restarted.rate.capture(next) + Venue::kLatency);
+    for (const auto& datagram : frame(next, packer))
+      restarted.input.receive(restarted.now, restarted.timebase, from.at(leg), datagram, leg);
+    EXPECT_TRUE(restarted.pictures.contains(next)) << leg;
+  }
+}
+
 TEST_P(TwoLegs, EitherMayFailAndTheAlarmSaysWhich) {
   EXPECT_EQ(play(100, none, all), 0);
   EXPECT_THAT(
