@@ -1,5 +1,6 @@
 #include "rtp/hand_off.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -20,6 +21,8 @@ namespace {
 constexpr Duration kWaitForLeg = 10s;
 constexpr Duration kTimeToHangUp = 1s;
 constexpr timespec kWatchEvery{0, 10'000'000};
+/// 12 s of those looks. ffmpeg gives up its input after 10 s.
+constexpr int kMostQuietLooks = 1200;
 constexpr int kCannotRun = 127;
 
 struct HandOffOptions {
@@ -27,6 +30,31 @@ struct HandOffOptions {
   std::string url;
   std::string listen = "127.0.0.1";
   std::string video_rate = "12M";
+};
+
+std::string path_of(const Descriptor& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
+
+/// ffmpeg's reports, which end with its input. It cannot itself end while it waits for the far end's call.
+class Progress {
+ public:
+  Progress() {
+    std::array<int, 2> ends{};
+    checked(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "cannot make a pipe for ffmpeg's progress");
+    from_ = Descriptor(ends[0]);
+    to_ = Descriptor(ends[1]);
+  }
+  std::string path() const { return path_of(to_); }
+  /// For each look at ffmpeg.
+  bool has_ended() {
+    std::array<char, 4096> report{};
+    if (read(from_.get(), report.data(), report.size()) > 0) quiet_looks_ = 0;
+    return quiet_looks_ && ++*quiet_looks_ > kMostQuietLooks;
+  }
+
+ private:
+  Descriptor from_;
+  Descriptor to_;
+  std::optional<int> quiet_looks_;
 };
 
 /// Twins send the same, so either will do, unless it is dead.
@@ -62,9 +90,11 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
   const auto legs = rtp::read_hand_off(read_text_file(options.sdp), listen);
   const rtp::HandOffLeg& leg = first_heard(legs, listen);
   const Descriptor preset(checked(memfd_create("preset", MFD_CLOEXEC), "cannot make ffmpeg's preset"));
-  const rtp::HandOffCommand command = rtp::hand_off_command(
-      leg, listen, options.video_rate, options.url, fmt::format("/proc/{}/fd/{}", getpid(), preset.get()));
+  rtp::HandOffCommand command =
+      rtp::hand_off_command(leg, listen, options.video_rate, options.url, path_of(preset));
   checked(write(preset.get(), command.preset.data(), command.preset.size()), "cannot write ffmpeg's preset");
+  Progress progress;
+  command.words.insert(command.words.begin() + 1, {"-progress", progress.path()});
 
   const sigset_t signals = hold_signals();
   Child ffmpeg(command.words);
@@ -75,6 +105,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
       throw std::runtime_error(*status == kCannotRun ? "cannot run ffmpeg"
                                                      : fmt::format("ffmpeg ended with status {}", *status));
     }
+    if (progress.has_ended()) throw std::runtime_error("the streams have stopped");
     if (sigtimedwait(&signals, nullptr, &kWatchEvery) > 0) {
       ffmpeg.stop(kTimeToHangUp);
       return false;

@@ -114,6 +114,18 @@ TEST_F(LiveHandOff, EightChannelsArriveOnceFromTheSecondTwinAlone) {
   EXPECT_THAT(levels(8), testing::Each(testing::DoubleNear(0.25, 0.07)));
 }
 
+TEST_F(LiveHandOff, EndsAnFfmpegThatHasLostItsInputAndStillWaitsForACall) {
+  const auto ffmpeg = patch_.folder.write("ffmpeg", "#!/bin/sh\necho progress=end >\"$2\"\nexec sleep 600\n");
+  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
+  const auto sdp = patch_.folder.write(
+      "out.sdp", "v=0\nm=audio 5004 RTP/AVP 97\nc=IN IP4 127.0.0.1\na=rtpmap:97 L24/48000/2\n");
+  std::vector<std::string> command = srt_unit_command(patch_.port(), sdp, stream_);
+  command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
+  const auto log = patch_.folder.write("log", "");
+  EXPECT_GT(Child(command, log).wait(60s), 0);
+  EXPECT_THAT(output_of("cat " + log.string()), testing::HasSubstr("the streams have stopped"));
+}
+
 TEST_F(LiveHandOff, SoDoMoreThanAacHasALayoutFor) {
   ASSERT_EQ(hand_off(12, 0), "0,video\n1,audio\n");
   EXPECT_THAT(levels(12), testing::Each(testing::DoubleNear(0.25, 0.07)));
