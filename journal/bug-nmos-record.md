@@ -10,7 +10,7 @@ by entry, by its indents. That works on the last release's files too. A twin tha
 
 Each request gets an `order`, later than the last of its stream. A scheduled activation is made one nanosecond after its request's order, and a
 cancel gives its own order to what is active. So a twin that makes an activation late undoes no later connection, and one that missed the
-cancel goes back. Ordering by the time of activation, as before, would have let either of those win at both twins.
+cancel goes back. [These orders have since been mended](bug-nmos-twins-undo-each-other.md). Ordering by the time of activation, as before, would have let either of those win at both twins.
 
 **Test.** `NmosSender.ADamagedByte*`, which damages each byte in turn, `NmosSender.*Schedule*`, `NmosTwinSchedule.*` and `NmosFixture.*`.
 `TakesNothingFromADamagedRecord` asked for the old behaviour, and now covers only a record of another version. No test times the legs, since that depends on the host.

@@ -13,7 +13,7 @@ machine waits 250 ms, and another machine 1 s. A file that is missing or damaged
 
 **Test.** `Senders.AStrayGainsNothingByTheGatewaysRestart` and `Senders.AnotherTakesOverAfterTheGatewaysRestartIfTheHolderHasGone`.
 
-**Cost.** A source that has moved while its gateway was down airs that much later. So may one that was known by its second leg's address.
+**Cost.** A source that has moved while its gateway was down airs that much later.
 
 **Left.** A stray still wins if the camera is away for that second. Data is not waited for, since a cue would be lost.
 
