@@ -12,10 +12,8 @@ namespace {
 /// RFC 3551, section 5: the clock of every video format.
 constexpr double kTicksPerSecond = 90'000;
 /// A gateway does not send a picture under a number that is further than this from its own. Either it hears
-/// the camera too late to be of use, or the cadence is from before a break.
+/// the camera too late to be of use, or the cadence is from before a break, and is replaced with no notice.
 constexpr Duration kFit = 200ms;
-/// A cadence is replaced with no notice only when it is so far out that the twin has stopped using it too.
-constexpr Duration kBreak = kFit + 100ms;
 /// A camera may drift this many periods from its frames. The part above one half keeps it from flapping.
 constexpr double kSlipPeriods = 0.7;
 /// One that drifts fast is given its notice sooner, so as to be no further out than this when it slips.
@@ -24,6 +22,14 @@ constexpr double kFurthestPeriods = 0.75;
 constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
 constexpr Duration kSlipStays = 2 * kFit;
+/// A cadence's grid moves to the timestamps only after this many steps in a row of about a period.
+constexpr int kSteadyRun = 3;
+
+double ticks_in_period(Rate rate) {
+  return kTicksPerSecond * static_cast<double>(rate.seconds) / static_cast<double>(rate.frames);
+}
+
+double ticks_between(std::uint32_t from, std::uint32_t to) { return static_cast<std::int32_t>(to - from); }
 
 bool is_odd(const Sighting& picture) { return !picture.captured && picture.has_stamps; }
 
@@ -42,12 +48,14 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
     return {settle(picture, picture.frame)};
   }
   const FrameNumber nearest = rate_.frame_at(*captured + rate_.period() / 2);
-  const auto moved = advance(cadence_, picture, nearest, kBreak);
-  cadence_ =
-      moved.value_or(Cadence{picture.timestamp, captured == picture.captured ? picture.frame : nearest});
+  const FrameNumber guess = captured == picture.captured ? picture.frame : nearest;
+  const auto moved = advance(cadence_, picture, guess, kFit);
+  cadence_ = moved.value_or(Cadence{picture.timestamp, guess});
   if (!moved) drifted_from_.reset();
-  const bool slips = announce_slip(*cadence_, *captured);
-  return {settle(picture, cadence_->frame()), slips || !moved};
+  const bool has_new_grid = follow_stamps(*cadence_, picture.timestamp);
+  const double off_grid = ticks_between(cadence_->timestamp, picture.timestamp) / kTicksPerSecond;
+  const bool slips = announce_slip(*cadence_, *captured - from_seconds(off_grid));
+  return {settle(picture, cadence_->frame()), slips || has_new_grid || !moved};
 }
 
 TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::optional<Cadence>& leads) {
@@ -77,16 +85,32 @@ std::optional<FrameNumber> TwinNumberer::settle(const Sighting& picture, FrameNu
   return if_it_fits(picture, frame);
 }
 
-/// Moves a cadence on to the picture. Empty unless it then comes within `reach` of the guess.
+/// Moves a cadence along its grid to the point nearest the picture, so that the steps by which it gets there
+/// make no difference. Empty unless it then comes within `reach` of the guess.
 std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& cadence, const Sighting& picture,
                                              FrameNumber guess, Duration reach) const {
   if (!cadence) return std::nullopt;
   Cadence moved = *cadence;
-  const auto ticks =
-      static_cast<std::int32_t>(picture.timestamp - std::exchange(moved.timestamp, picture.timestamp));
-  moved.count += std::llround(ticks / kTicksPerSecond * rate_.per_second());
+  // The grid's points are whole ticks, in a pattern that repeats after `rate_.frames` of them.
+  const double period = ticks_in_period(rate_);
+  const FrameNumber from = moved.count % rate_.frames;
+  const auto ticks_at = [&](FrameNumber point) { return std::floor(static_cast<double>(point) * period); };
+  const double ticks = ticks_at(from) + ticks_between(moved.timestamp, picture.timestamp);
+  const auto to = static_cast<FrameNumber>(std::floor(ticks / period + 0.5));
+  moved.count += to - from;
+  moved.timestamp += static_cast<std::uint32_t>(std::llround(ticks_at(to) - ticks_at(from)));
   if (std::abs(moved.frame() - guess) > rate_.frames_in(reach)) return std::nullopt;
   return moved;
+}
+
+/// A steady stream takes the grid with it, or it would flap between two points as its timestamps wander. A
+/// cue or a wrong timestamp does not. Returns whether the grid has moved so far that the twin must hear.
+bool TwinNumberer::follow_stamps(Cadence& cadence, std::uint32_t timestamp) {
+  const double period = ticks_in_period(rate_);
+  const double step = ticks_between(std::exchange(last_timestamp_, timestamp), timestamp);
+  steady_ = std::abs(step - period) < period / 4 ? std::min(steady_ + 1, kSteadyRun) : 0;
+  return steady_ == kSteadyRun &&
+         std::abs(ticks_between(std::exchange(cadence.timestamp, timestamp), timestamp)) > period / 4;
 }
 
 /// It goes by where the camera will be once the notice is over.

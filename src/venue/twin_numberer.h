@@ -33,6 +33,7 @@ class TwinNumberer {
  private:
   std::optional<Cadence> advance(const std::optional<Cadence>& cadence, const Sighting& picture,
                                  FrameNumber guess, Duration reach) const;
+  bool follow_stamps(Cadence& cadence, std::uint32_t timestamp);
   bool announce_slip(Cadence& cadence, ShowTime captured);
   std::optional<FrameNumber> place_odd(const Sighting& picture, const std::optional<Cadence>& cadence) const;
   std::optional<FrameNumber> if_it_fits(const Sighting& picture, FrameNumber frame) const;
@@ -42,6 +43,8 @@ class TwinNumberer {
   std::optional<Cadence> cadence_;
   /// While it leads: an earlier picture since the last slip, and how many periods that was from its frame.
   std::optional<std::pair<FrameNumber, double>> drifted_from_;
+  std::uint32_t last_timestamp_ = 0;
+  int steady_ = 0;           ///< Pictures in a row that came a period apart, up to a limit.
   double last_periods_ = 0;  ///< The same of the last picture.
   FrameNumber shift_ = 0;    ///< The last picture's number by the cadence, less this gateway's own.
 };

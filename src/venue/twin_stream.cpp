@@ -47,7 +47,7 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
 /// The later cue's stands. Of two for one cue, the first gateway's does.
 void TwinStream::hear_cue_cadence(const Cadence& twins) {
   if (!has_cue_cadence(standing_.routers_said) ||
-      (twins.timestamp == cue_cadence_->timestamp ? !standing_.is_first : twins.count > cue_cadence_->count))
+      std::pair(twins.count, !standing_.is_first) > std::pair(cue_cadence_->count, false))
     cue_cadence_ = twins;
 }
 

@@ -16,7 +16,7 @@ struct TwinStanding {
   bool is_first = true;
   ShowTime routers_said;
   ShowTime twin_said;
-  bool is_gone = false;    ///< No router hears it.
+  bool is_gone = false;    ///< No router hears it tell the time.
   bool is_ailing = false;  ///< Most routers hear it far worse than they do this gateway.
 };
 

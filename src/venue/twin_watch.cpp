@@ -40,7 +40,8 @@ TwinStanding TwinWatch::standing(MonoTime now, ShowTime time) const {
   int doubtful = 0;
   for (const auto& [router, heard] : heard_) {
     if (heard.lapses <= now) continue;
-    const bool is_deaf = !heard.news.is_up.value_or(true);
+    // A twin that does not have the time yet sends nothing.
+    const bool is_deaf = heard.news.is_up && (!*heard.news.is_up || heard.news.status.said == ShowTime{});
     ++routers;
     deaf += is_deaf ? 1 : 0;
     doubtful += is_deaf || heard.news.is_ailing ? 1 : 0;

@@ -17,5 +17,15 @@ TEST(TwinWatch, OneRoutersWrongClockHidesNoOthersNews) {
   }
 }
 
+TEST(TwinWatch, ATwinThatReturnsIsGoneUntilItHasTheTime) {
+  const MonoTime now{1h};
+  const ShowTime time{1000h};
+  TwinWatch watch;
+  watch.take(now, {.id = Id{1}}, {.is_up = true, .said = time});
+  EXPECT_TRUE(watch.standing(now, time).is_gone);
+  watch.take(now, {.id = Id{1}}, {.is_up = true, .status = {.said = time}, .said = time});
+  EXPECT_FALSE(watch.standing(now, time).is_gone);
+}
+
 }  // namespace
 }  // namespace framelock

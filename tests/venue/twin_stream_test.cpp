@@ -1,0 +1,177 @@
+// Two gateways' rules for one stream, each behind a real Numberer.
+#include "venue/twin_stream.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "rtp/numberer.h"
+
+namespace framelock {
+namespace {
+
+constexpr FrameNumber kStart = 90'000'000'000;
+constexpr std::array kRates{Rate{50, 1}, Rate{60'000, 1001}, Rate{24'000, 1001}};
+
+class Twins {
+ public:
+  Twins(Rate rate, Essence essence, Timing timing) : rate_(rate), essence_(essence), timing_(timing) {
+    for (const int twin : {0, 1}) start(twin);
+  }
+
+  void start(int twin) {
+    gateways_.at(twin) = std::make_unique<Gateway>(rate_, essence_, timing_);
+    tell(now_);
+  }
+  void kill(int twin) {
+    gateways_.at(twin).reset();
+    tell(now_);
+  }
+
+  /// The frames, counted from kStart, under which the twins send what is captured after so many periods.
+  std::set<FrameNumber> send(double periods, double stamp_error = 0, std::optional<int> misses = {}) {
+    const ShowTime captured = instant(periods);
+    while (now_ + 200ms < captured) tell(now_ += 200ms);
+    const std::uint32_t timestamp = rtp::timestamp_at(instant(periods + stamp_error));
+    std::set<FrameNumber> sent;
+    for (const int twin : {0, 1}) {
+      Gateway* const gateway = gateways_.at(twin).get();
+      if (gateway == nullptr || misses == twin) continue;
+      const ShowTime arrival = captured + (twin == 0 ? 1ms : 2ms);
+      const rtp::Numbering own = gateway->numberer.number(timestamp, {}, arrival);
+      if (!own.frame) continue;
+      const auto frame = gateway->stream.number(
+          {arrival, 7, timestamp, *own.frame, own.captured, !own.mismatch, timing_ == Timing::kArrival});
+      if (frame && gateway->stream.admit(arrival, 7, *frame, {})) sent.insert(*frame - kStart);
+    }
+    if (revisions(captured) != told_) tell(now_ = captured + 3ms);
+    return sent;
+  }
+
+ private:
+  struct Gateway {
+    Gateway(Rate rate, Essence essence, Timing timing)
+        : numberer(rate, timing, 0s, false, rtp::kTicksPerSecond, essence == Essence::kData),
+          stream(rate, essence) {}
+    rtp::Numberer numberer;
+    TwinStream stream;
+  };
+
+  ShowTime instant(double periods) const {
+    return rate_.capture(kStart) + from_seconds(periods / rate_.per_second());
+  }
+  std::optional<TwinReport> report(int twin, ShowTime now) const {
+    return gateways_.at(twin) ? gateways_.at(twin)->stream.report(now) : std::nullopt;
+  }
+  std::array<std::uint32_t, 2> revisions(ShowTime now) const {
+    return {report(0, now).value_or(TwinReport{}).revision, report(1, now).value_or(TwinReport{}).revision};
+  }
+  void tell(ShowTime now) {
+    told_ = revisions(now);
+    const std::array reports{report(0, now), report(1, now)};
+    for (const int twin : {0, 1}) {
+      if (!gateways_.at(twin)) continue;
+      const auto& others = reports.at(1 - twin);
+      gateways_.at(twin)->stream.hear({false, twin == 0, now, now, !gateways_.at(1 - twin)},
+                                      others ? &*others : nullptr);
+    }
+  }
+
+  Rate rate_;
+  Essence essence_;
+  Timing timing_;
+  ShowTime now_ = instant(0);
+  std::array<std::unique_ptr<Gateway>, 2> gateways_;
+  std::array<std::uint32_t, 2> told_{};
+};
+
+/// Cues come at random, on the grid for even seeds. Either twin misses some, or leaves and returns. A free
+/// inserter's timestamps now and then jump ahead.
+TEST(TwinStream, EachCueIsSentUnderOneNumberNearItsInstant) {
+  for (unsigned seed = 0; seed < 600; ++seed) {
+    std::mt19937 dice(seed);
+    const Rate rate = kRates.at(seed % 3);
+    const bool is_free = seed % 4 < 2;
+    Twins twins(rate, Essence::kData, is_free ? Timing::kArrival : Timing::kSt2110);
+    const unsigned longest_gap = std::array{5U, 40U, 100U, 600U, 20U}.at(seed % 5);
+    double frame = 20;
+    double jumped = 0;
+    int down = -1;
+    for (int cue = 0; cue < 200; ++cue) {
+      frame += static_cast<double>(2 + dice() % longest_gap);
+      const double instant = frame + (seed % 2 == 0 ? 0 : static_cast<double>(dice() % 100) / 100);
+      std::optional<int> misses;
+      const auto event = cue < 3 ? 99 : dice() % 40;
+      const int twin = static_cast<int>(dice() % 2);
+      if (down >= 0) {
+        if (event < 4) twins.start(std::exchange(down, -1));
+      } else if (event == 4) {
+        twins.kill(down = twin);
+      } else if (event < 8) {
+        misses = twin;
+      } else if (event == 8 && is_free) {
+        jumped += static_cast<double>(rate.frames_in(200ms) + 3) + static_cast<double>(dice() % 50) / 10;
+      }
+      const auto sent = twins.send(instant, jumped, misses);
+      ASSERT_EQ(sent.size(), 1U) << "seed " << seed << ", cue " << cue;
+      ASSERT_NEAR(static_cast<double>(*sent.begin()), instant, 1.2) << "seed " << seed << ", cue " << cue;
+    }
+  }
+}
+
+TEST(TwinStream, NoCueIsLostWhenItsTimestampsJumpAhead) {
+  for (int jump = 1; jump < 30; ++jump) {
+    Twins twins({}, Essence::kData, Timing::kArrival);
+    for (int cue = 1; cue < 10; ++cue)
+      EXPECT_EQ(twins.send(60 * cue, cue < 4 ? 0 : jump).size(), 1U) << jump << " periods, cue " << cue;
+  }
+}
+
+TEST(TwinStream, KnownBugTheFirstCueAfterAJumpIsSentAtItsInstant) {
+  for (const int jump : {-13, 5}) {
+    Twins twins({}, Essence::kData, Timing::kArrival);
+    ASSERT_EQ(twins.send(60), std::set<FrameNumber>{60});
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(twins.send(120, jump), std::set<FrameNumber>{120}), "");
+  }
+}
+
+TEST(TwinStream, KnownBugACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard) {
+  Twins twins({}, Essence::kData, Timing::kArrival);
+  ASSERT_EQ(twins.send(50).size(), 1U);
+  ASSERT_EQ(twins.send(2000.3, 0, 0).size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(twins.send(4000.52).size(), 1U), "");
+}
+
+TEST(TwinStream, ATimestampThatIsHalfAPeriodOutMovesNoOtherPicture) {
+  for (const Rate rate : kRates) {
+    for (const double error : {-0.5, 0.5}) {
+      for (int wrong = 100; wrong < 112; ++wrong) {
+        Twins twins(rate, Essence::kPicture, Timing::kSt2110);
+        for (int frame = 1; frame < 200; ++frame) {
+          const auto sent = twins.send(frame, frame == wrong ? error : 0);
+          if (frame == wrong) continue;
+          ASSERT_EQ(sent, std::set<FrameNumber>{frame}) << wrong << " " << error;
+        }
+      }
+    }
+  }
+}
+
+/// As those of an encoder that stamps each picture by its own clock as it comes.
+TEST(TwinStream, TimestampsThatWanderAcrossTheGridDoNotFlap) {
+  Twins twins({}, Essence::kPicture, Timing::kArrival);
+  int breaks = 0;
+  FrameNumber last = 0;
+  for (int picture = 1; picture < 2000; ++picture) {
+    const auto sent = twins.send(picture * 1.0004 + (picture % 2) * 0.05);
+    if (picture < 100) continue;
+    ASSERT_EQ(sent.size(), 1U) << picture;
+    breaks += std::exchange(last, *sent.begin()) + 1 != *sent.begin() && picture > 100 ? 1 : 0;
+  }
+  EXPECT_LE(breaks, 1);
+}
+
+}  // namespace
+}  // namespace framelock
