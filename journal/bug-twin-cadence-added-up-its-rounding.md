@@ -9,7 +9,7 @@ twin that stepped from an older cadence rounded otherwise. Steps of 1.5 and 0.5 
 **Fix.** A cadence moves along a grid of its own, so the steps by which it gets anywhere make no difference. Drift is measured at the grid's point.
 
 **Wrong guess.** A grid that never moves. A camera that stamps each picture by the wall clock wanders across any grid, and would flap
-midway between two points. So the lead moves the grid to a stream that has made three steps in a row of about a period.
+midway between two points. So the lead moves the grid to a stream that has made three steps in a row of about whole periods (for data, of one period).
 
 **Test.** `TwinStream.EachCueIsSentUnderOneNumberNearItsInstant`, `TwinStream.ATimestampThatIsHalfAPeriodOutMovesNoOtherPicture` and, for the
 wrong guess, `TwinStream.TimestampsThatWanderAcrossTheGridDoNotFlap`.

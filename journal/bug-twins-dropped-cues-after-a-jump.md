@@ -9,7 +9,7 @@
 
 **Test.** `TwinStream.NoCueIsLostWhenItsTimestampsJumpAhead`.
 
-**Cost.** After a jump within a frame or so of 200 ms, the twins may judge it differently, and one cue may air twice.
+**Cost.** The twins may judge a jump differently if it is as near to 200 ms as their arrivals are to each other. One cue may then air twice.
 
 **Left.** The lead cannot tell a jump from its own late arrival before its twin has spoken, and a cue cannot wait for that. So a jump of up to
 200 ms leaves cues that far out until the slip, 3 s later. A larger jump back loses one cue, if the last was within 2.5 s, since the lead takes

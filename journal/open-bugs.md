@@ -38,7 +38,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
 | The wrong pitch | `FreeSound.KnownBug*` |
 | A cascade's fade | `Cascade.KnownBug*` |
-| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
+| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's twin, and its formats | `hand_off_dark_when_its_twin_dies`, `HandOff.KnownBug*` |

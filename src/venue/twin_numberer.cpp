@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "show/show.h"
-
 namespace framelock {
 namespace {
 
@@ -22,7 +20,7 @@ constexpr double kFurthestPeriods = 0.75;
 constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
 constexpr Duration kSlipStays = 2 * kFit;
-/// A cadence's grid moves to the timestamps only after this many steps in a row of about a period.
+/// A cadence's grid moves to the timestamps only after this many steady steps in a row.
 constexpr int kSteadyRun = 3;
 
 double ticks_in_period(Rate rate) {
@@ -108,7 +106,9 @@ std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& caden
 bool TwinNumberer::follow_stamps(Cadence& cadence, std::uint32_t timestamp) {
   const double period = ticks_in_period(rate_);
   const double step = ticks_between(std::exchange(last_timestamp_, timestamp), timestamp);
-  steady_ = std::abs(step - period) < period / 4 ? std::min(steady_ + 1, kSteadyRun) : 0;
+  // Cues may come at any time, so that they are whole periods apart tells nothing.
+  const double periods = essence_ == Essence::kData ? 1 : std::round(step / period);
+  steady_ = std::abs(step - periods * period) < period / 4 ? std::min(steady_ + 1, kSteadyRun) : 0;
   return steady_ == kSteadyRun &&
          std::abs(ticks_between(std::exchange(cadence.timestamp, timestamp), timestamp)) > period / 4;
 }

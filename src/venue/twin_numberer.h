@@ -1,6 +1,7 @@
 // Makes twin gateways give each picture of a real camera the same frame number (docs/twin-gateways.md).
 #pragma once
 
+#include "show/show.h"
 #include "venue/pairing.h"
 
 namespace framelock {
@@ -17,7 +18,7 @@ class TwinNumberer {
     bool has_decided = false;  ///< On a slip or a new cadence, of which the twin must hear at once.
   };
 
-  explicit TwinNumberer(Rate rate) : rate_(rate) {}
+  explicit TwinNumberer(Rate rate, Essence essence = Essence::kPicture) : rate_(rate), essence_(essence) {}
 
   /// Takes up an earlier cadence, unless it has one.
   void resume(const std::optional<Cadence>& cadence) { cadence_ = cadence_ ? cadence_ : cadence; }
@@ -40,11 +41,12 @@ class TwinNumberer {
   std::optional<FrameNumber> settle(const Sighting& picture, FrameNumber frame);
 
   Rate rate_;
+  Essence essence_;
   std::optional<Cadence> cadence_;
   /// While it leads: an earlier picture since the last slip, and how many periods that was from its frame.
   std::optional<std::pair<FrameNumber, double>> drifted_from_;
   std::uint32_t last_timestamp_ = 0;
-  int steady_ = 0;           ///< Pictures in a row that came a period apart, up to a limit.
+  int steady_ = 0;           ///< Steady steps in a row, up to a limit.
   double last_periods_ = 0;  ///< The same of the last picture.
   FrameNumber shift_ = 0;    ///< The last picture's number by the cadence, less this gateway's own.
 };

@@ -82,7 +82,7 @@ bool TwinStream::has_same_packets() const {
 
 void TwinStream::see(ShowTime now, std::uint32_t ssrc, bool is_free) {
   if (std::chrono::abs(now - std::exchange(seen_at_, now)) > kStreamLife) {
-    run_ = {now, now, TwinNumberer(rate_)};
+    run_ = {now, now, TwinNumberer(rate_, essence_)};
     ++revision_;
   }
   if (twins_ssrc_ == ssrc_) shared_ssrc_ = ssrc_;

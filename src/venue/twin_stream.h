@@ -104,7 +104,7 @@ class TwinStream final : public Pairing {
   std::uint32_t ssrc_ = 0;
   std::uint32_t revision_ = 0;
   TwinTally tally_{rate_};
-  Run run_{.numberer = TwinNumberer(rate_)};
+  Run run_{.numberer = TwinNumberer(rate_, essence_)};
 };
 
 }  // namespace framelock

@@ -161,16 +161,18 @@ TEST(TwinStream, ATimestampThatIsHalfAPeriodOutMovesNoOtherPicture) {
 
 /// As those of an encoder that stamps each picture by its own clock as it comes.
 TEST(TwinStream, TimestampsThatWanderAcrossTheGridDoNotFlap) {
-  Twins twins({}, Essence::kPicture, Timing::kArrival);
-  int breaks = 0;
-  FrameNumber last = 0;
-  for (int picture = 1; picture < 2000; ++picture) {
-    const auto sent = twins.send(picture * 1.0004 + (picture % 2) * 0.05);
-    if (picture < 100) continue;
-    ASSERT_EQ(sent.size(), 1U) << picture;
-    breaks += std::exchange(last, *sent.begin()) + 1 != *sent.begin() && picture > 100 ? 1 : 0;
+  for (const int step : {1, 2}) {
+    Twins twins({}, Essence::kPicture, Timing::kArrival);
+    int breaks = 0;
+    FrameNumber last = 0;
+    for (int picture = 1; picture < 2000; ++picture) {
+      const auto sent = twins.send(picture * (step + 0.0004) + (picture % 2) * 0.05);
+      if (picture < 100) continue;
+      ASSERT_EQ(sent.size(), 1U) << picture;
+      breaks += std::exchange(last, *sent.begin()) + step != *sent.begin() && picture > 100 ? 1 : 0;
+    }
+    EXPECT_LE(breaks, 1) << step;
   }
-  EXPECT_LE(breaks, 1);
 }
 
 }  // namespace
