@@ -65,11 +65,15 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   std::erase_if(subscribers_, [&](const auto& entry) {
     return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
   });
+  watches_closely_ = false;
   std::map<Id, std::vector<Request>> by_hub;
   for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
   for (const auto& [id, subscribed] : subscribers_) {
     const NodeConfig& subscriber = show.nodes.at(id);
+    const bool is_stopped = has_stopped(now, subscriber, subscribed);
+    watches_closely_ |= is_stopped;
     for (const Subscription& subscription : subscribed.subscriptions.subscriptions) {
+      if (is_stopped && is_stood_in_for(now, id, subscription.production)) continue;
       if (show.flows.contains(subscription.flow))
         by_hub[subscriber.site].push_back({&subscriber, subscription});
     }
@@ -78,7 +82,6 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   const FrameNumber horizon =
       node_.timebase().locked ? show.rate.frame_at(node_.timebase().show(now) + kOrderAhead) : kForever;
   std::map<Id, std::vector<SendOrder>> orders;
-  watches_closely_ = false;
   for (auto& [site, requests] : by_hub) {
     admit(now, site, requests);
     std::erase_if(requests, [&](const Request& request) { return request.subscription.first > horizon; });
@@ -104,6 +107,29 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   for (auto& [flow, list] : orders)
     std::ranges::stable_sort(list, {}, [](const SendOrder& order) { return order.subscription.delay; });
   return orders;
+}
+
+/// A router that neither answers nor asks, while another in its hub answers. One that still asks can fetch
+/// from its neighbours. If they are all silent it may be the paths, and frames are sent all the same.
+bool SubscriptionTable::has_stopped(MonoTime now, const NodeConfig& subscriber,
+                                    const Subscribed& subscribed) {
+  if (subscriber.role != Role::kRouter || now - subscribed.heard <= kSlowBeat + kBeat ||
+      node_.link(now, subscriber.id).up)
+    return false;
+  const std::vector<Id>& routers = node_.show().sites.at(subscriber.site).routers;
+  for (const Id router : routers) node_.keep(now, router, Attention::kActive);
+  return std::ranges::any_of(routers, [&](Id router) { return node_.link(now, router).up; });
+}
+
+/// Whether each output that it makes of that production has another replica at work.
+bool SubscriptionTable::is_stood_in_for(MonoTime now, Id router, Id production) const {
+  const Production* config = lookup(node_.show().productions, production);
+  return config != nullptr && std::ranges::all_of(config->outputs, [&](Id output) {
+           const auto [one, other] = node_.show().outputs.at(output).replicas;
+           if (one != router && other != router) return true;
+           const LinkHealth& link = node_.link(now, one == router ? other : one);
+           return link.up && link.has_time;
+         });
 }
 
 /// Leaves in `requests` all that is on air, and as much of the rest as the hub's controller allows.

@@ -21,7 +21,8 @@ class SubscriptionTable {
   /// The thread has woken this much after its time.
   void wake_late(MonoTime now, Duration late);
 
-  /// Forgets askers that have fallen silent.
+  /// Forgets askers that have fallen silent. A router that has stopped is passed over sooner, since its
+  /// frames would load its neighbours just when they have its work to do.
   std::map<Id, std::vector<SendOrder>> orders(MonoTime now);
   /// The way to resend part of a frame, if the subscriber still wants it and there is room.
   std::optional<SendOrder> resend_order(MonoTime now, Id subscriber, const Nack& nack);
@@ -58,6 +59,8 @@ class SubscriptionTable {
     std::map<Id, FrameNumber> resumes_at;
   };
 
+  bool has_stopped(MonoTime now, const NodeConfig& subscriber, const Subscribed& subscribed);
+  bool is_stood_in_for(MonoTime now, Id router, Id production) const;
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
   static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);

@@ -99,6 +99,47 @@ TEST(Nodes, AFrozenRouterCountsEachFrameThatItMissed) {
   EXPECT_NEAR(late() - before, 24 - 4, 2);  // Four had been sent ahead on a lease.
 }
 
+/// Three hubs, of which "a" has one replica, a/r1. Gives the frames that v1 sends there from 1.4 to 1.8 s.
+std::size_t frames_sent_to_hub_after(const std::string& events) {
+  Fabric fabric({.seconds = 4,
+                 .mbps = 30,
+                 .hubs = R"({ name = "a" }, { name = "b" }, { name = "c" })",
+                 .production = R"(survive = "hub")",
+                 .events = events});
+  std::set<Address> ports;
+  for (const Id router : fabric.show->sites.at(id_of("a")).routers) {
+    const NodeConfig& config = fabric.show->nodes.at(router);
+    for (Path path = 1; path <= 4; ++path)
+      ports.insert(Lane::to(config, path, config.paths.at(path).address).address);
+  }
+  std::set<FrameNumber> frames;
+  fabric.run_to(1400ms);
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    if (sender.name == "v1" && ports.contains(batch.peer))
+      frames.insert(Packet::parse(batch.bytes)->header.frame());
+    return true;
+  });
+  fabric.run_to(1800ms);
+  const std::size_t sent = frames.size();
+  fabric.finish();
+  return sent;
+}
+
+TEST(Nodes, ADeadReplicasCamerasAreNotSentToItsNeighbours) {
+  EXPECT_EQ(frames_sent_to_hub_after(R"({ at_s = 1, for_s = 1, do = "kill", node = "a/r1" })"), 0);
+}
+
+TEST(Nodes, AReplicaThatSeemsDownIsStillSentToWhileItMayBeNeeded) {
+  for (const char* events :
+       {// It still asks.
+        R"({ at_s = 1, for_s = 1, do = "cut", node = "a/r1", inbound = true, paths = [1, 2, 3, 4] })",
+        // It may be the paths.
+        R"({ at_s = 1, for_s = 1, do = "cut", between = ["v1", "a"] })",
+        // So does the other replica.
+        R"({ at_s = 1, for_s = 1, do = "pause", node = ["a/r1", "b/r1"], excuses = ["one", "two"] })"})
+    EXPECT_GE(frames_sent_to_hub_after(events), 19) << events;
+}
+
 /// Loses the first batch of each replica's copy of some frames, or all that it sends of them for 9 ms.
 void lose_copies(Fabric& fabric, bool is_whole_frame, const std::function<bool(Id, FrameNumber)>& is_lost) {
   fabric.run_to(0s);
