@@ -2,7 +2,7 @@
 
 **Found by** `kestrel` at full rate, once [parity had been given back](bug-thin-parity.md). It repeated frames in most runs, where d6471da seldom had.
 
-Every repeat on a quiet host fell within 0.7 s of the death of `london/r1`, amid the burst. Most were of `world`, and no copy had come.
+In the three runs that were traced, every repeat fell within 0.7 s of the death of `london/r1`, amid the burst. All were of `world`, and no copy had come.
 The machine had no idle core for about 0.4 s. No socket overflowed, and the emulator dropped nothing.
 
 **Cause.** A subscription outlives its router by a second. When the link to a hub's only replica is down, a gateway sends to its neighbours, in case it can still
@@ -18,7 +18,7 @@ replica in reach. Parity is unchanged.
 | before | 410 | 565 | 533 | 511 | 479 | 464 | 440 |
 | now | 410 | 503 | 422 | 428 | 399 | 380 | 361 |
 
-**Tests.** `Nodes.ADeadReplicasCamerasAreNotSentToItsNeighbours`. `Nodes.AReplicaThatSeemsDownIsStillSentToWhileItMayBeNeeded` fails if any one of the conditions is left out.
+**Tests.** `Nodes.ADeadReplicasCamerasAreNotSentToItsNeighbours`. `Nodes.AReplicaThatSeemsDownIsStillSentToWhileItMayBeNeeded` fails without the asking, the neighbour or the other replica as a condition.
 
 **Cost.** A replica that was only paused, and is alone in its hub, must ask the venues again when it wakes, and cannot fetch from its neighbours. The other replica covers that round trip.
 Against d6471da, the parity costs 2.21 times the needed bytes where it was 1.90, and about 12.5 cores of nodes where it was 11.9.

@@ -18,7 +18,7 @@ None is a wrong frame, sound or row.
 | 2 of 150 seeds of the drill of `dead-sources` 2004625 | In the one that was traced, the venue shed a fallback's camera between the choice and its tick. The cut was cold, and 2 frames later than the judge allows |
 | `hiccups` 2000136 at 2 Mbit/s, and 83 at 30, which looks alike | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut. Seeds 1 to 200 pass at 2 Mbit/s |
 | `loss-in-runs` 95, of 1 to 200 | One repeat, 0.55 s after the near replica's death. The far one sent the frame in time, as 146 packets for 55 of data, on the three paths that it took to be up. It did not arrive whole. d6471da fails four other seeds |
-| `shared-outages` 42 at 5 Mbit/s, of 40 seeds | Fails check 6. Not traced |
+| `shared-outages` 42 at 5 Mbit/s, of 40 seeds | One repeat, not traced. That seed fails at d6471da too |
 | `quickest-paths` 56 | Four outputs repeated 3 frames each. [joint-sweeps](joint-sweeps.md) has what is known. Its first 12 s pass now, with no mend |
 | `cold-cuts` 37 at 20 Mbit/s | Two cuts take 227 and 238 ms, where 220 are allowed. The slower was pressed 0.6 s after a path was cut. Not traced |
 | `PreviewsAreShedAndCutsStillLand`, seed 37 of 1 to 108 | One or two repeats. Three cold takes meet the start of the squeeze, and their backlogs overflow the queue within a round trip: see [queues-that-stand](queues-that-stand.md) |
