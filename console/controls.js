@@ -93,6 +93,12 @@ export function button(text, action, properties = {}) {
   return element;
 }
 
+/**
+ * For a button whose press must be refused, since a take may follow it. One that is `disabled` gets no click.
+ * @param {boolean} isGreyed
+ */
+export const greyed = (isGreyed) => ({ ariaDisabled: String(isGreyed) });
+
 /** Not the browser's own `confirm`, which would stop the page, and so its pictures and its socket. @param {string} question @returns {Promise<boolean>} */
 export function ask(question) {
   const dialog = byId("question", HTMLDialogElement);

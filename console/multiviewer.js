@@ -1,5 +1,5 @@
 /** @import {Instant} from "./pictures.js" */
-import { onPress } from "./controls.js";
+import { greyed, onPress } from "./controls.js";
 import { byId, contextOf, make, refill, setText } from "./dom.js";
 import { nameCamera, splitName } from "./names.js";
 import { isGone } from "./personal.js";
@@ -66,13 +66,18 @@ export class Multiviewer {
     byId("timecode").dataset.frame = String(instant?.frame ?? "");
   }
 
-  /** @param {string} camera @param {number} place @param {boolean} disabled */
-  #makeTile(camera, place, disabled) {
+  /** @param {string} camera @param {number} place @param {boolean} isGreyed */
+  #makeTile(camera, place, isGreyed) {
     const canvas = make("canvas", { width: 320, height: 180 });
     const key = make("kbd", {}, place < 10 ? String((place + 1) % 10) : "");
     const button = make(
       "button",
-      { className: isGone(camera) ? "tile gone" : "tile", ariaLabel: camera, tabIndex: -1, disabled },
+      {
+        className: isGone(camera) ? "tile gone" : "tile",
+        ariaLabel: camera,
+        tabIndex: -1,
+        ...greyed(isGreyed),
+      },
       canvas,
       make(
         "div",

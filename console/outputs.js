@@ -3,17 +3,22 @@
 /** @import {Switcher} from "./switcher.js" */
 /** @import {Shot} from "./types.js" */
 import { troubleOf } from "./air.js";
-import { button, onPress, RowOrder } from "./controls.js";
+import { button, greyed, onPress, RowOrder } from "./controls.js";
 import { byId, make, refill, styled } from "./dom.js";
 import { isBrokenAway, nameLayers, oneLine, splitName } from "./names.js";
 
 /** The operator's own change of production moves no row unawares. */
 let listed = { production: "", order: new RowOrder() };
 
+/** @param {Switcher} switcher @param {string} what @param {() => unknown} action */
+function unlessMoved(switcher, what, action) {
+  if (listed.order.hasShifted) switcher.refuseChoice(what, "the outputs have just moved");
+  else action();
+}
+
 /** For a press or key that picks an output by its place in the list. @param {Switcher} switcher @param {string} [name] None is at that place. */
 export function pickOutput(switcher, name) {
-  if (listed.order.hasShifted) switcher.refuseChoice(name ?? "another output", "the outputs have just moved");
-  else if (name) switcher.chooseOutput(name);
+  unlessMoved(switcher, name ?? "another output", () => name && switcher.chooseOutput(name));
 }
 
 /** @param {Switcher} switcher */
@@ -24,7 +29,7 @@ export function listOutputs(switcher) {
   const { production } = switcher.chosen;
   if (production !== listed.production) listed = { production, order: new RowOrder() };
   listed.order.follow(switcher.production?.outputs.map(({ id }) => id) ?? []);
-  const disabled = !mayCut || listed.order.hasShifted;
+  const { hasShifted } = listed.order;
   refill(list, names, () =>
     names.map((name) => {
       const row = make("li", { ariaLabel: name });
@@ -43,11 +48,15 @@ export function listOutputs(switcher) {
     const { name, program, lost, locked_by: holder } = output;
     /** @param {string} text @param {boolean} pressed @param {() => unknown} action */
     const toggle = (text, pressed, action) =>
-      button(text, action, { ariaPressed: String(pressed), disabled });
+      button(text, () => unlessMoved(switcher, `${text} ${name}`, action), {
+        ariaPressed: String(pressed),
+        disabled: !mayCut,
+        ...greyed(hasShifted),
+      });
     // The buttons are apart from the rest, which changes with every cut, so that they keep a click or the focus.
     refill(row, null, () => [make("div"), make("menu")]);
     const [text, buttons] = /** @type {HTMLElement[]} */ ([...row.children]);
-    refill(buttons, [holder, salvo.has(name), disabled], () => [
+    refill(buttons, [holder, salvo.has(name), mayCut, hasShifted], () => [
       toggle("Salvo", salvo.has(name), () => switcher.toggleSalvo(output)),
       toggle("Lock", Boolean(holder), () => switcher.toggleLock(output)),
     ]);

@@ -44,7 +44,13 @@ export class PageEditor {
     // Enter would save a page that is only half made.
     this.#filter.onkeydown = ({ key }) => key !== "Enter";
     this.#dialog.oninput = () => this.#describe();
-    this.#dialog.onsubmit = (event) => this.#submit(event);
+    this.#dialog.onsubmit = async (event) => {
+      // It stays open until the page is safe, so that a failure loses none of the work.
+      event.preventDefault();
+      this.#waitFor(event);
+      await this.#submit(event);
+      if (this.#press === event) this.#waitFor(undefined);
+    };
   }
 
   update() {
@@ -100,14 +106,20 @@ export class PageEditor {
       isTaken(this.#personal.all, this.#name.value.trim(), this.#draft) ? TAKEN : "",
     );
     setText("page-count", `${picked.size} of at most ${TILES_PER_PAGE}, in the order that you tick them`);
-    byId("save-page", HTMLButtonElement).disabled = picked.size === 0 || picked.size > TILES_PER_PAGE;
+    const isWaiting = Boolean(this.#press);
+    byId("save-page", HTMLButtonElement).disabled =
+      isWaiting || picked.size === 0 || picked.size > TILES_PER_PAGE;
+    byId("delete-page", HTMLButtonElement).disabled = isWaiting;
+  }
+
+  /** A second press would take the first one's save for another tab's. @param {Event | undefined} press */
+  #waitFor(press) {
+    this.#press = press;
+    this.#describe();
   }
 
   /** @param {SubmitEvent} event */
   async #submit(event) {
-    // It stays open until the page is safe, so that a failure loses none of the work.
-    event.preventDefault();
-    this.#press = event;
     const draft = this.#draft;
     const { oldName, saved } = draft;
     const kept = event.submitter?.id === "save-page" ? this.#name.value.trim() : "";

@@ -13,7 +13,7 @@ const CONFLICT = 409;
 
 /** An operator's own pages of cameras. The routers keep them, so they are the same at every desk and browser. */
 export class PersonalPages {
-  /** The cameras are given by id. @type {{name: string, cameras: string[]}[]} */
+  /** By id. The list is replaced only when it changes. @type {{name: string, cameras: string[]}[]} */
   all = [];
   /** Whether they could not be read, and never have been. */
   areMissing = false;
@@ -73,9 +73,11 @@ export class PersonalPages {
       name,
       cameras: cameras.map((camera, place) => camera ?? goneAt(place)),
     }));
-    if (number === this.#requests) [this.all, this.areMissing, this.areRead] = [all, false, true];
+    const isNews = JSON.stringify(all) !== JSON.stringify(this.all);
+    if (number === this.#requests)
+      [this.all, this.areMissing, this.areRead] = [isNews ? all : this.all, false, true];
     // The request that overtook it may have been answered first.
-    else if (JSON.stringify(all) !== JSON.stringify(this.all)) this.#readAt = 0;
+    else if (isNews) this.#readAt = 0;
     return { all, version };
   }
 

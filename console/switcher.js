@@ -109,15 +109,7 @@ export class Switcher {
     const { place } = this.#choices;
     if (place && this.#described) this.#choices.moveTo({ ...place, name: this.#described.name });
 
-    const outputs = show.productions.flatMap(({ outputs }) => outputs);
-    this.#previews.drop((id, { shot, isChosen }) => {
-      const output = outputs.find((output) => output.id === id);
-      const hasLostCamera = shot.some((camera) => camera && this.#ids.hasLeft(camera));
-      const isVoid = output?.layers !== shot.length || hasLostCamera;
-      const cause = hasLostCamera ? "its camera has left the show" : "its output has other layers now";
-      if (isVoid && output && isChosen) this.refuse(`your preview on ${output.name}`, cause);
-      return isVoid;
-    });
+    this.#dropVoidPreviews();
     const gone = this.#choices.armed.filter((id) => this.#ids.hasLeft(id));
     this.#choices.arm(gone, false);
     if (gone.length > 0) this.refuse("your salvo", `${gone.length} of its outputs left the show`);
@@ -296,9 +288,16 @@ export class Switcher {
       const since = this.#previews.shotOf(id);
       if (answer.result === "refused" && isAwaited() && !since) {
         this.#previews.putBack(id, preview);
+        this.#dropVoidPreviews();
         continue;
       }
-      this.#withdraw(this.#ids.toNames(id), this.#ids.toNames(preview.shot));
+      const [name, shot] = [this.#ids.toNames(id), this.#ids.toNames(preview.shot)];
+      const there = this.#desk.outputs.get(name)?.preview ?? [];
+      // What has replaced a camera while the timecode was typed is another console's, even under this name.
+      this.#withdraw(
+        name,
+        shot.map((camera, layer) => ((there[layer] ?? camera) === camera ? camera : null)),
+      );
       if (since) this.#preview({ [id]: since });
     }
     return this.#withHolders(answer, cuts.changes);
@@ -358,6 +357,19 @@ export class Switcher {
   /** @param {string} output */
   #shotOf(output) {
     return this.#ids.toNames(this.#previews.shotOf(this.#ids.toIds(output)));
+  }
+
+  /** Those that the show no longer allows. */
+  #dropVoidPreviews() {
+    const outputs = this.#desk.show?.productions.flatMap(({ outputs }) => outputs) ?? [];
+    this.#previews.drop((id, { shot, isChosen }) => {
+      const output = outputs.find((output) => output.id === id);
+      const hasLostCamera = shot.some((camera) => camera && this.#ids.hasLeft(camera));
+      const isVoid = output?.layers !== shot.length || hasLostCamera;
+      const cause = hasLostCamera ? "its camera has left the show" : "its output has other layers now";
+      if (isVoid && output && isChosen) this.refuse(`your preview on ${output.name}`, cause);
+      return isVoid;
+    });
   }
 
   /** Of the chosen output. Says whether it did. @param {(preview: {isChosen: boolean}) => boolean} isVoid */

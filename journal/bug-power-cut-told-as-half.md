@@ -14,7 +14,7 @@ that comes soon after them, so nobody told of that time. A count within 3 s of t
 gave the larger, and not both. Routers that were back within half a pulse had outages of no length, which never overlapped.
 
 **Fix.** A receiver reports `output_starting` until it has a picture or counts repeats. An output's cost is all the time that any stoppage or such a start covers,
-and what was counted besides. A receiver that is still down after a power cut belongs to it. A router's own outage is at least a pulse long. A receiver's crash
+and what was counted besides. A receiver [with no twin](bug-power-cut-joined-to-others.md) that is still down after a power cut belongs to it. A router's own outage is at least a pulse long. A receiver's crash
 that nobody timed costs "an unknown number of frames", and a venue that was down during a start no longer costs "nothing".
 
 A wrong guess: that a quick restart of a receiver, or of all routers, gave no incident. On real processes each did. Only the tests below show "nothing on air" for a whole loss.

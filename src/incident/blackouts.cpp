@@ -17,6 +17,11 @@ bool shares_a_production(const Fact& one, const Fact& other) {
          });
 }
 
+bool is_sole_receiver(const Context& node) {
+  return node.role == Role::kReceiver &&
+         std::ranges::all_of(node.teams, [](const Team& twins) { return twins.members.size() == 1; });
+}
+
 /// A disk that has failed takes no note, but its router still reports that.
 Fact from_last_word(Fact outage, const Facts& facts) {
   for (const FactPtr& fact : facts) {
@@ -68,7 +73,7 @@ Facts shared_outages(const Facts& facts) {
 Facts with_those_still_down(Facts facts, const Facts& outages) {
   for (FactPtr& fact : facts) {
     if (fact->kind != "peer_down" || first_part(fact->subject) != first_part(fact->witness) ||
-        fact->context.role == Role::kRouter)
+        !is_sole_receiver(fact->context))
       continue;
     const auto outage = std::ranges::find_if(outages, [&](const FactPtr& each) {
       return each->id.node == fact->id.node && each->id.run == fact->id.run && each->start < fact->start &&

@@ -14,7 +14,8 @@ Fact own_outage(const Show& show, const NodeConfig& router, std::uint64_t run, S
 /// better witnesses, since its note may be from an old disk.
 Facts shared_outages(const Facts& facts);
 
-/// A receiver or desk that its own hub's routers miss from the end of those `outages` went down with them.
+/// A receiver with no twin, which its own hub's routers miss from the end of those `outages`, prolongs them.
+/// A twin or desk may stay down long after viewers are back, so that is a trouble of its own.
 Facts with_those_still_down(Facts facts, const Facts& outages);
 
 }  // namespace framelock

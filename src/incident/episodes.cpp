@@ -236,6 +236,14 @@ ShowTime earliest_start(const Fact& stall) {
   return (stall.end - stall.start <= kLook ? stall.end : stall.start) - kLook;
 }
 
+/// A router's own word for an outage takes over from witnesses that died with it. Its word for an earlier one
+/// shows that it was back in between.
+bool continues(const Episode& episode, const Fact& fact) {
+  const auto is_own_word = [](const FactPtr& earlier) { return earlier->kind == kNodeWasDown; };
+  const bool takes_over = fact.kind == kNodeWasDown && std::ranges::none_of(episode.facts, is_own_word);
+  return fact.start <= episode.end + (takes_over ? kLastWord : kLeastPause);
+}
+
 Episode episode_of(const Fact& fact, const Jury& jury) {
   const Kind& kind = kind_of(fact.kind);
   if (kind.trouble == Trouble::kNode) return jury.judge(fact);
@@ -275,8 +283,7 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
       std::ranges::sort(own, {}, by_start);
     }
     for (const FactPtr& fact : own) {
-      const Duration pause = fact->kind == kNodeWasDown ? kLastWord : kLeastPause;
-      if (fact == own.front() || fact->start > all_.back().end + pause)
+      if (fact == own.front() || !continues(all_.back(), *fact))
         all_.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), std::get<3>(key), fact->start});
       Episode& episode = all_.back();
       episode.end = std::max(episode.end, end_of(*fact, now));

@@ -599,6 +599,31 @@ TEST_F(OneFault, APowerCutCostsFramesUntilItsReceiverIsBack) {
   EXPECT_EQ(cost_in_words(only(100)), "about 6000 frames on 3 outputs");
 }
 
+TEST_F(TwoFaults, ATwinOrDeskThatStaysDownAfterAPowerCutIsAnIncidentOfItsOwn) {
+  use_twin_receivers();
+  crash(all_but({}), 20, 40);
+  crash({"london/receiver", "london/desk"}, 20, 200);
+  miss({"london/r1", "london/r2", "london/r3"}, {"london/receiver", "london/desk"}, 40, 200);
+  const std::vector<Incident> incidents = at(100);
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_THAT(incidents[0].costs, IsEmpty());
+  EXPECT_EQ(incidents[1].title, "All routers down: london");
+  EXPECT_EQ(incidents[1].end, kDawn + 40s);
+  EXPECT_EQ(cost_in_words(incidents[1]), "about 3000 frames on 3 outputs");
+}
+
+TEST_F(TwoFaults, TheTimeOnAirBetweenTwoPowerCutsIsNotLost) {
+  Facts facts;
+  for (const char* name : {"london/r1", "london/r2", "london/r3"}) {
+    const NodeConfig& router = show->nodes.at(id_of(name));
+    facts.push_back(std::make_shared<const Fact>(own_outage(*show, router, 2, kDawn + 19500ms, kDawn + 24s)));
+    facts.push_back(std::make_shared<const Fact>(own_outage(*show, router, 3, kDawn + 32500ms, kDawn + 37s)));
+  }
+  const std::vector<Incident> incidents = Incidents(facts, kDawn + 100s).find({}).incidents;
+  ASSERT_EQ(incidents.size(), 2);
+  for (const Incident& each : incidents) EXPECT_EQ(cost_in_words(each), "about 600 frames on 3 outputs");
+}
+
 TEST_F(OneFault, APowerCutTakesInAReceiverThatIsBackBeforeRoutersReportIt) {
   crash(all_but({"london/receiver"}), 20, 25);
   crash({"london/receiver"}, 20, 32);

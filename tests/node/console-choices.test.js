@@ -110,6 +110,20 @@ const actOnChange = (id, selector, ...keys) =>
     { id, selector, keys },
   );
 
+/** From now on, whatever moves has only just moved, however slow the machine is. */
+const stopClock = () =>
+  anna.page.evaluate(() => {
+    const then = performance.now();
+    performance.now = () => then;
+  });
+
+/** Makes the tab one that is worked by touch. */
+async function useTouch() {
+  await context.close();
+  context = await browser.newContext({ viewport: { width: 1280, height: 800 }, hasTouch: true });
+  anna = await openTab("anna");
+}
+
 /** Opens the dialog, and types a time that no test reaches. @param {string} minutes */
 async function typeBooking(minutes) {
   const hour = new Date(Date.now() + 7_200_000).toISOString().slice(11, 13);
@@ -232,6 +246,114 @@ describe("a press acts on what the operator chose", () => {
     await anna.page.click("#leave-booking");
     await anna.page.evaluate(() => document.getElementById("take")?.click());
     assert.deepEqual((await anna.takes()).slice(1), [{ "world/out1": ["v1/cam3"] }]);
+  });
+
+  test("a booking that is refused does not bring back a camera that has left the show", async () => {
+    await reloadShow({ venues: { v3: "cameras = 1" } });
+    await anna.says("#pages", "v3");
+    // The booking is held up. The preview is lost, since a camera that the schedule has cannot be removed.
+    await anna.page.evaluate(() => {
+      const { send } = WebSocket.prototype;
+      WebSocket.prototype.send = function (/** @type {string} */ message) {
+        if (message.includes('"take"')) addEventListener("release", () => send.call(this, message));
+        else if (!message.includes('"preview"')) send.call(this, message);
+      };
+    });
+    await anna.press("7");
+    await typeBooking("99");
+    await anna.press("Enter");
+    await reloadShow({});
+    await anna.page.waitForSelector(".tile[aria-label='v3/cam1']", { state: "detached" });
+    await anna.page.evaluate(() => dispatchEvent(new Event("release")));
+    await anna.page.waitForSelector("#booking-refusal:not(:empty)");
+    assert.equal(await anna.page.evaluate(() => sessionStorage.getItem("previews")), "[]");
+  });
+
+  test("a booking leaves the preview that another tab of its operator has made since", async () => {
+    const other = await openTab("anna");
+    await anna.press("2");
+    await typeBooking("30");
+    await isPreviewed("world/out1", "v1/cam2");
+    await other.press("3");
+    await isPreviewed("world/out1", "v1/cam3");
+    // The desk tells of outputs in order, so the tab has heard of that preview once it shows this one.
+    await choose("world/out4", other);
+    await other.press("3");
+    await anna.says("#outputs li[aria-label='world/out4'] .note", "cam3");
+    await anna.press("Enter");
+    await anna.page.waitForSelector("#booking", { state: "hidden" });
+    assert.equal((await anna.takes()).length, 1);
+    assert.equal(anna.sent.at(-1).type, "take");
+  });
+
+  test("a tap on a tile that is greyed leaves no other camera for Take", async () => {
+    await useTouch();
+    await reloadShow({ venues: { v3: "cameras = 1" } });
+    await openOwnPage(["v1/cam1", "v3/cam1"]);
+    await anna.press("1");
+    await reloadShow({});
+    await anna.page.locator(".tile.gone").tap({ force: true });
+    await anna.page.tap("#take");
+    await savePages({ Own: [] });
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log", "so your preview is empty now");
+  });
+
+  test("a tap on a Salvo button that is greyed leaves no part of the salvo for Take", async () => {
+    await useTouch();
+    await anna.press("2", "ArrowDown", "3", "s");
+    await stopClock();
+    await reloadShow({ outputs: ["out1", "out2", "out4", "out3"] });
+    await anna.page.waitForSelector("#outputs li:nth-child(3)[aria-label='world/out4']");
+    await anna.row("world/out1").getByText("Salvo").tap({ force: true });
+    await anna.page.tap("#take");
+    assert.deepEqual(await anna.takes(), []);
+    await anna.says("#log", "the outputs have just moved");
+  });
+
+  test("a change of page moves no tile unawares, though the pages are read again with it", async () => {
+    await openOwnPage(["v1/cam3"]);
+    await stopClock();
+    await anna.page.evaluate(() => {
+      const { json } = Response.prototype;
+      Response.prototype.json = async function () {
+        const answer = await json.call(this);
+        if (this.url.endsWith("/v1/pages"))
+          /** @type {HTMLElement} */ (document.querySelector("#pages button:last-child")).click();
+        return answer;
+      };
+      dispatchEvent(new Event("focus"));
+    });
+    await anna.page.waitForSelector(".tile[aria-label='v1/cam1']");
+    await anna.page.evaluate(() => {
+      const tile = /** @type {Element} */ (document.querySelector(".tile"));
+      const { x, y } = tile.getBoundingClientRect();
+      const pointer = { clientX: x + 9, clientY: y + 9, pointerType: "mouse", bubbles: true };
+      const press = new PointerEvent("pointerdown", pointer);
+      tile.dispatchEvent(Object.defineProperty(press, "timeStamp", { value: performance.now() }));
+    });
+    await anna.press(" ");
+    await savePages({ Own: [] });
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam1"] }]);
+  });
+
+  test("a double click on Save saves once, and closes the editor", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.getByRole("checkbox", { name: "v1/cam3" }).check();
+    await anna.page.route("**/v1/page-edits", async (route) => {
+      const response = await route.fetch();
+      await anna.page.evaluate(() => document.getElementById("save-page")?.click());
+      await route.fulfill({ response });
+    });
+    await anna.page.click("#save-page");
+    await anna.page.waitForFunction(() =>
+      document.querySelector("#page-editor:not([open]), #page-refusal:not(:empty)"),
+    );
+    const pages = await savedPages();
+    await savePages({ Own: [] });
+    assert.deepEqual(pages, { Own: ["v1/cam1", "v1/cam3"] });
+    assert.equal(await anna.page.isVisible("#page-editor"), false);
   });
 
   test("a click for a tile that more cameras have pushed aside cuts nothing", async () => {

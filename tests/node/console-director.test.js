@@ -136,7 +136,9 @@ describe("the director's page", () => {
     await showsTiles(elsewhere.page, picked);
     await elsewhere.page.selectOption("#production", "Madrid");
     await elsewhere.page.click("text=Goals & <replays>");
-    await elsewhere.page.waitForSelector(".tile:disabled + .tile:enabled:not(.missing) + .tile:disabled");
+    await elsewhere.page.waitForSelector(
+      ".tile[aria-disabled=true] + .tile[aria-disabled=false]:not(.missing) + .tile[aria-disabled=true]",
+    );
 
     await page.click("#edit-page");
     await page.getByRole("checkbox", { name: picked[0] }).uncheck();

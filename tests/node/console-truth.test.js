@@ -183,7 +183,7 @@ describe("the console says only what is true", () => {
     assert.equal(state, "absent");
   });
 
-  test("an output that is cut to a camera with no sound raises an alarm", { todo: true }, async () => {
+  test("an output that is cut to a camera with no sound raises an alarm", async () => {
     await cut({ changes: { "world/main": ["far/cam1"] }, sound: { "world/main": ["follow"] } });
     await tab.says("#troubles", "SILENT: main");
     const { alarms } = (await show.call("/v1/status")).body;
