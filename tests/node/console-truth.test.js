@@ -186,9 +186,11 @@ describe("the console says only what is true", () => {
   test("an output that is cut to a camera with no sound raises an alarm", async () => {
     await cut({ changes: { "world/main": ["far/cam1"] }, sound: { "world/main": ["follow"] } });
     await tab.says("#troubles", "SILENT: main");
-    const { alarms } = (await show.call("/v1/status")).body;
+    const alarms = async () => JSON.stringify((await show.call("/v1/status")).body.alarms);
+    await eventually(async () =>
+      /sound_missing[^}]*world\/main|world\/main[^}]*sound_missing/.test(await alarms()),
+    );
     await cut({ changes: { "world/main": ["v1/cam1"] } });
-    assert.match(JSON.stringify(alarms), /world\/main/);
   });
 
   test("three fallbacks are all in sight beside a refusal, and Live is not green", async () => {
