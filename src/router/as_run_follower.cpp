@@ -79,6 +79,11 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
       if (config_of(scene, id, output) == nullptr) gone_.insert(id);
     }
   }
+  // One that is back in the file, or has begun afresh with new layers, airs like any other.
+  std::erase_if(gone_, [&](Id id) {
+    const OutputState* output = lookup(ledger.state.outputs, id);
+    return output != nullptr && config_of(scene, id, *output) != nullptr;
+  });
   generation_ = ledger.generation;
   next_ = ledger.next;
 

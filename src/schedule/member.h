@@ -50,6 +50,7 @@ class Member {
   void saved() { archive_.finish_save(); }
   /// Lets a cold start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
   void give_order() { membership_.give_order(); }
+  void on_new_file() { membership_.on_new_file(); }
 
   Effects poll(MonoTime now, const Conditions& conditions);
 

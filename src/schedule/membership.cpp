@@ -48,6 +48,11 @@ void Membership::give_order() {
   renew();
 }
 
+/// To renew its incarnation would pass for an order at its peers, so it takes a new one.
+void Membership::on_new_file() {
+  if (doubt_ == Doubt::kFileLoses && !ordered_ && !has_joined_) outbid(roster_[self_]);
+}
+
 /// A disk from another show lists lives that never were in this one. So a peer of another origin speaks only
 /// for itself. To ignore the rest is always safe, since nothing happens until the three rosters are the same.
 bool Membership::admit(const Report& report, Origin origin) {

@@ -41,6 +41,8 @@ class Membership {
   Doubt doubt() const { return doubt_; }
   /// It counts only while there is a doubt, and then until one of the three processes ends.
   void give_order();
+  /// A start that waits because of the show file is judged again, as if this router had restarted.
+  void on_new_file();
 
   /// Raises the roster. Returns whether the report is between the current incarnations of both members.
   /// `origin` is that of this router's ledger.

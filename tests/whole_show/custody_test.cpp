@@ -201,6 +201,12 @@ TEST_F(Custody, ASecondNewNameIsNoOrderForTheFirst) {
 class RemovedOutput : public Custody {
  protected:
   void unlock() { studio.press(Lock{.output = kOutput, .locked = false}); }
+  void reload_routers_in_turn() {
+    for (const Id router : kHomesRouters) {
+      studio.cluster.machine(router).node()->reload(studio.show);
+      studio.world.run_for(2s);
+    }
+  }
 
   ShowPtr without = changed("out1", "feed");
 };
@@ -226,6 +232,24 @@ TEST_F(RemovedOutput, NeedsNoOrderAndKeepsItsRowsOnceItsBookingsHaveAired) {
   studio.world.run_for(3s);
   restart_routers(without);
   EXPECT_TRUE(studio.view().live);
+  EXPECT_THAT(studio.as_run(0, 100).value(), testing::Contains(testing::Property(&AsRun::frame, booking)));
+}
+
+TEST_F(RemovedOutput, ThatAReloadPutsBackNeedsNoOrder) {
+  const FrameNumber booking = book(1h);
+  restart_routers(without);
+  ASSERT_THAT(doubt(), HasSubstr("the lock of anna"));
+  reload_routers_in_turn();
+  EXPECT_THAT(doubt(), IsEmpty());
+  expect_all_kept(booking);
+}
+
+TEST_F(RemovedOutput, HasItsBookingsLoggedOnceItIsBack) {
+  restart_routers(without);
+  order();
+  reload_routers_in_turn();
+  const FrameNumber booking = book(2s);
+  studio.world.run_for(4s);
   EXPECT_THAT(studio.as_run(0, 100).value(), testing::Contains(testing::Property(&AsRun::frame, booking)));
 }
 

@@ -104,6 +104,7 @@ void ProductionMember::on_show() {
   tally_watchers_.on_show();
   cut_list_expires_ = 0;
   has_accepted_losses_ = false;
+  member_.on_new_file();
   outputs_.clear();
   for (const Id output : production_->outputs) outputs_[output] = initial_sources(show.outputs.at(output));
 }
