@@ -116,6 +116,7 @@ The last column names what a later entry has replaced.
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |
+| [earlier-figures](earlier-figures.md) | Runs of builds that have since been timed again. | |
 
 | proof | | replaced |
 | --- | --- | --- |
@@ -141,14 +142,20 @@ The last column names what a later entry has replaced.
 | --- | --- |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
+| [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |
 | [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
+| [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
+| [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
+| [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |
+| [an-output-leaves-with-its-bookings](bug-an-output-leaves-with-its-bookings.md) | An output that was renamed off air lost its bookings and lock. |
 | [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
+| [cameras-sent-to-a-dead-router](bug-cameras-sent-to-a-dead-router.md) | A dead router's cameras filled the machine. |
 | [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
@@ -156,7 +163,9 @@ The last column names what a later entry has replaced.
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
 | [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
+| [crashed-gateway-after-a-move](bug-crashed-gateway-after-a-move.md) | A crashed gateway stayed dark after the routers had moved. |
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
+| [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
@@ -169,6 +178,7 @@ The last column names what a later entry has replaced.
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
+| [diverged-router-logs](bug-diverged-router-logs.md) | A router whose state differed logged cuts that never aired. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
@@ -182,12 +192,14 @@ The last column names what a later entry has replaced.
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
 | [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
+| [hand-off-drops-its-first-caller](bug-hand-off-drops-its-first-caller.md) | A waiting hand-off dropped its first caller after an outage. |
 | [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
 | [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |
 | [held-up-by-the-wrong-press](bug-held-up-by-the-wrong-press.md) | A held-up command was compared with the wrong press. |
 | [held-up-commands](bug-held-up-commands.md) | Commands that were held up undid newer ones. |
 | [hidden-operator](bug-hidden-operator.md) | A search told that a hidden operator exists. |
 | [history-of-a-hidden-receiver](bug-history-of-a-hidden-receiver.md) | `/v1/history` showed a receiver that the token may not see. |
+| [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
@@ -196,13 +208,17 @@ The last column names what a later entry has replaced.
 | [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
 | [last-row-after-a-move](bug-last-row-after-a-move.md) | After a move, the log's last row named a camera that was not on air. |
 | [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
+| [late-save-of-a-page](bug-late-save-of-a-page.md) | A late save replaced a newer one. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
+| [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
+| [mends-of-held-up-commands](bug-mends-of-held-up-commands.md) | The mends for held-up commands had holes, and made new bugs. |
 | [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
 | [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
+| [new-folder-lost-with-the-power](bug-new-folder-lost-with-the-power.md) | A new store's folder could be lost with the power. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
 | [new-routers-vouch-for-a-log](bug-new-routers-vouch-for-a-log.md) | New routers vouched for a log that they never had. |
 | [night-told-as-a-power-cut](bug-night-told-as-a-power-cut.md) | A night with the show off was told as a power cut. |
@@ -210,6 +226,7 @@ The last column names what a later entry has replaced.
 | [nmos-connections-lost-at-a-reload](bug-nmos-connections-lost-at-a-reload.md) | A reload lost NMOS connections that it should have kept. |
 | [nmos-record](bug-nmos-record.md) | Scheduled activations were not saved, and one bad byte lost every connection. |
 | [nmos-registry-restart](bug-nmos-registry-restart.md) | A connection just after a registry's restart kept a node's devices out of it. |
+| [nmos-twins-undo-each-other](bug-nmos-twins-undo-each-other.md) | Twin receivers undid each other's NMOS connections, or parted for good. |
 | [nmos-two-receivers-one-address](bug-nmos-two-receivers-one-address.md) | NMOS could give two receivers one address. |
 | [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
 | [numbers-from-a-fast-host](bug-numbers-from-a-fast-host.md) | A fast host clock made a desk's later commands look old. |
@@ -225,6 +242,8 @@ The last column names what a later entry has replaced.
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
+| [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
+| [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
@@ -247,20 +266,29 @@ The last column names what a later entry has replaced.
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
+| [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
+| [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
+| [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
 | [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
+| [twin-cadence-added-up-its-rounding](bug-twin-cadence-added-up-its-rounding.md) | Twin gateways aired cues twice, and pictures at wrong instants. |
+| [twins-dropped-cues-after-a-jump](bug-twins-dropped-cues-after-a-jump.md) | Twin gateways dropped every cue for 3 s after a jump in the timestamps. |
+| [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
+| [two-desks-fight-over-a-lamp](bug-two-desks-fight-over-a-lamp.md) | Two desks fought over the lamp of a camera on air. |
+| [two-old-day-files-pass-for-whole](bug-two-old-day-files-pass-for-whole.md) | Two old day files passed for a whole log. |
+| [two-path-cuts-told-as-one](bug-two-path-cuts-told-as-one.md) | Two cuts of paths were one incident. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
@@ -275,17 +303,26 @@ The last column names what a later entry has replaced.
 
 | bugs in the console | |
 | --- | --- |
+| [console-booked-layer](bug-console-booked-layer.md) | A booked layer aired early. |
 | [console-booked-salvo](bug-console-booked-salvo.md) | A booked salvo aired early. |
+| [console-booking-aftermath](bug-console-booking-aftermath.md) | A booking cleared another console's preview, or brought back a removed camera. |
 | [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
+| [console-double-save](bug-console-double-save.md) | A double click on Save said "Not saved" of a saved page. |
+| [console-editor-names](bug-console-editor-names.md) | The page editor saved by name. |
 | [console-fallback-hidden](bug-console-fallback-hidden.md) | A fallback was out of sight. |
+| [console-greyed-tap](bug-console-greyed-tap.md) | A tap on a greyed button vanished, and Take cut wrongly. |
+| [console-menu-keys](bug-console-menu-keys.md) | Down changed the production. |
 | [console-moved-keys](bug-console-moved-keys.md) | A key pressed a tile or row that had just moved. |
 | [console-names](bug-console-names.md) | After a rename, the console cut another camera or output. |
 | [console-other-production](bug-console-other-production.md) | "Not live" and "(view only)" were false. |
 | [console-preview-in-flight](bug-console-preview-in-flight.md) | A preview went blank 12 s after the desk came back. |
+| [console-pushed-aside](bug-console-pushed-aside.md) | A reload pushed buttons aside, unguarded. |
 | [console-refusals](bug-console-refusals.md) | Three answers told too little. |
 | [console-refused-layers](bug-console-refused-layers.md) | A refused take lost a layer. |
+| [console-removed-tile](bug-console-removed-tile.md) | The key of a removed tile led to another cut. |
+| [console-reread-as-news](bug-console-reread-as-news.md) | A tile was refused after the operator's own change of page. |
 | [console-salvo-forgotten](bug-console-salvo-forgotten.md) | A salvo was disarmed in silence. |
 | [console-search-times](bug-console-search-times.md) | A search with impossible times misled. |
 | [console-slack](bug-console-slack.md) | Slack was green while every output was frozen. |

@@ -1,31 +1,40 @@
 # Open bugs, and their tests
 
-Each [known issue](../README.md#known-issues), in the README's order, with the tests that show it. All are [expected to fail](../docs/testing.md#known-bugs).
+Each [known issue](../README.md#known-issues), in the README's order, with the tests that show it. Those tests are [expected to fail](../docs/testing.md#known-bugs).
 A name in lower case is a case on real processes, in `tests/known_bugs/cases`. The others are patterns for `--gtest_filter`, or for `ctest -R` with `.*` in place of `*`.
 
 | schedules and logs | test |
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
+| An edit that was not reloaded holds up a start | None |
+| A slate waits for all the others | None |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
+| Two spares with a rehearsal's stores | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| A rename with no lock or booking | `Custody.KnownBugANewName*` |
-| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugWakeNoOld*` |
-| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatLackTheNewFile*` |
+| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugThatStayOff*` shows the move back |
+| A new `stores` with the upgrade | None |
+| A hub that was off runs a second schedule | None |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |
 | 503 after a power cut | `SealedLog.KnownBug*` |
-| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBug*`, `MovedProduction.KnownBug*` |
+| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*`, `MovedProduction.KnownBug*` |
+| Two routers that have lost an earlier day | None |
+| A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
+| Cuts that are dated ahead | `WoundBackLog.KnownBug*` |
 
 | commands and reloads | test |
 | --- | --- |
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | A retry gets 400 | `retry_is_a_mistake_after_a_desk_restart` |
+| A retry through another desk undoes a newer command | None |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
+| Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A breakaway moves to another level | `Breakaway.KnownBug*`, `Verdict.KnownBug*` |
+| A reload removes a booked or locked output | None |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
@@ -38,7 +47,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
 | The wrong pitch | `FreeSound.KnownBug*` |
 | A cascade's fade | `Cascade.KnownBug*` |
-| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBug*` |
+| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
+| Cues at twins after a jump, or a minute of silence | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's twin, and its formats | `hand_off_dark_when_its_twin_dies`, `HandOff.KnownBug*` |
@@ -51,7 +61,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
-| No core to spare | `KnownBug.ARoutersDeath*`. Late answers need a real machine that is full, and have no test |
+| No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
 | Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
 | A take as late as the delay | `ColdCuts.KnownBug*` |
 
@@ -70,6 +80,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
+| Green lamps that two desks share | None |
 
 | status and security | test |
 | --- | --- |
@@ -92,6 +103,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
+| A repeat with a replica dead and 1% loss in runs of 30 | One seed of 200 still has it, on `loss-in-runs` |
 | A fallback two frames late | One seed of 200 still has it, on the drill of `dead-sources` 2004625 |
 | Cold cuts that take over 220 ms | One seed of 60 still has one, of 464 ms: `cold-cuts` 18 at 0.5 Mbit/s |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
@@ -99,9 +111,9 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 
 ## What the tests cannot see
 
-- No test tears a save. The [independent check](independent-check.md) has no wrong clock, slow or full disk, data flow or free-running sound.
-- That check gained excuses after it had failed: stops of 5 to 10 ms, sound that is 17 ms late, three for cold cuts, and no answer to a token that ends.
-- The drills' judge excuses a hub's only sick router, a gap from both twins, and fallbacks.
-- The advice for cameras that scan is tested only with frames of one size.
+- `PowerCut.*` tears saves and drops unsynced writes, but only on a model of a disk, and not for `incidents.db` or a migration.
+- The [independent check](independent-check.md) has no wrong clock, slow or full disk, data flow or free-running sound.
+- That check gained excuses after it had failed: stops of 5 to 10 ms, sound that is 17 ms late, three for cold cuts, and no answer to a token that ends. [Each has its reason](bug-tests-that-were-eased.md#excuses-that-stay). Only its full run checks the median of cold cuts.
+- The drills' judge excuses carried cameras under any `limit` on a hub's only router, and some fallbacks. Under two faults, other than a dark camera, it counts a gap from both twins as a repeat.
 - `DISABLED_LiveFull` is off, `LiveIndependent` can end as skipped, and some tests of congestion [fail on other seeds](failing-seeds.md).
 - `768-flows` at 25 Mbit/s, `every-camera` and `ten-times` [fail on 32 cores](../docs/performance.md).
