@@ -12,9 +12,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | Two spares with a rehearsal's stores | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugThatStayOff*` shows the move back |
+| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade | None |
-| A hub that was off runs a second schedule | None |
+| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatLack*` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |

@@ -47,14 +47,18 @@ class Progress {
   /// For each look at ffmpeg.
   bool has_ended() {
     std::array<char, 4096> report{};
-    if (read(from_.get(), report.data(), report.size()) > 0) quiet_looks_ = 0;
-    return quiet_looks_ && ++*quiet_looks_ > kMostQuietLooks;
+    if (read(from_.get(), report.data(), report.size()) > 0) {
+      has_begun_ = true;
+      quiet_looks_ = 0;
+    }
+    return has_begun_ && ++quiet_looks_ > kMostQuietLooks;
   }
 
  private:
   Descriptor from_;
   Descriptor to_;
-  std::optional<int> quiet_looks_;
+  bool has_begun_ = false;
+  int quiet_looks_ = 0;
 };
 
 /// Twins send the same, so either will do, unless it is dead.

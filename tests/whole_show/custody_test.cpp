@@ -519,6 +519,31 @@ TEST_F(EarlierRouters, TellThreeNewMachinesThatItIsNoFirstStart) {
   EXPECT_TRUE(knows_of_a_move(4));
 }
 
+TEST_F(EarlierRouters, KnownBugAreMissedByThreeNewMachinesWhileTheyAreOff) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(4)), "knows_of_a_move");
+}
+
+TEST_F(EarlierRouters, KnownBugThatLackTheNewFileAcknowledgeNoTake) {
+  const auto take = [&] {
+    std::optional<Result> result;
+    Desk& desk = *cluster.desk(id_of("a/desk"));
+    desk.post([&](MonoTime now) {
+      desk.submit(now,
+                  {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(1)}},
+                  [&](const Answer& answer) { result = answer.result; });
+    });
+    world.run_until([&] { return result.has_value(); }, 1min);
+    return result.value();
+  };
+  move_as_if_new();
+  start(moved, 4, 6);
+  ASSERT_NE(take(), Result::kAck);
+  start(home, 1, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take(), Result::kAck), "take()");
+}
+
 TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
   move_as_if_new();
   start(moved, 4, 6);

@@ -27,25 +27,21 @@ std::string explain(schedule::Doubt doubt) {
              "locks.";
     case schedule::Doubt::kMoved:
       return "The production has been on other routers or stores, perhaps under another name, so its "
-             "switches, bookings and locks may be "
-             "there. Give it those again, or order a start from whatever these three last held.";
+             "switches, bookings and locks may be there. Give it those again, or order a start from whatever "
+             "these three last held.";
     case schedule::Doubt::kRenamed:
       return "It came in the show file that removed a production with bookings, cuts or locks. Put that name "
-             "back, "
-             "or order a start on the initial cameras, without them.";
+             "back, or order a start on the initial cameras, without them.";
     case schedule::Doubt::kRemoved:
       return "A production of this name left the show, and has bookings still to come, cuts or locks. Use "
-             "another "
-             "name, or "
-             "order a start, which brings back its cameras, bookings and locks.";
+             "another name, or order a start, which brings back its cameras, bookings and locks.";
     case schedule::Doubt::kLevelsMoved:
       return "Sound levels have been removed or reordered on an output that has a breakaway. Put them back, "
-             "or "
-             "order a start, which ends all of this production's breakaways, booked ones too.";
+             "or order a start, which ends all of this production's breakaways, booked ones too.";
     case schedule::Doubt::kAhead:
       return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
-             "start, "
-             "which keeps its cameras, bookings and locks. The as-run log will then cover that time twice.";
+             "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
+             "twice.";
     case schedule::Doubt::kFileLoses:
     case schedule::Doubt::kRejoinLoses:
       return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
