@@ -40,6 +40,11 @@ std::set<Id> about_to_use(const Show& show, const NodeConfig& node, const Show& 
   return productions;
 }
 
+bool is_router_in(const Show& show, Id id) {
+  const NodeConfig* node = lookup(show.nodes, id);
+  return node != nullptr && node->role == Role::kRouter;
+}
+
 }  // namespace
 
 RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
@@ -50,6 +55,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
       next_digest_(next.digest),
       follows_(node.self().key() != kRootKey),
       query_{sources_dropped(node.show(), next)},
+      old_heard_at_(now),
       old_on_air_at_(now),
       next_try_(now),
       expires_(patience == Patience::kBrief ? now + kTimeout : kNever) {
@@ -77,6 +83,13 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
     routers_.insert(production.routers.begin(), production.routers.end());
     new_lineups_[id].assign(production.routers.begin(), production.routers.end());
   }
+  if (!std::ranges::all_of(routers_, [&](Id router) { return is_router_in(show, router); })) {
+    for (const auto& [id, production] : show.productions) {
+      if (has_part_in(show, node.self(), production))
+        old_routers_.insert(production.routers.begin(), production.routers.end());
+    }
+    routers_.insert(old_routers_.begin(), old_routers_.end());
+  }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
 }
@@ -86,6 +99,7 @@ void RoutersInquiry::on_reply(MonoTime now, Id router, const CameraUseMessage& r
   const auto& uses = std::get<CameraUses>(reply.what);
   replies_[router] = {uses, reply.show_digest};
   if (reply.show_digest == node_.show().digest && !uses.empty()) old_on_air_at_ = now;
+  if (reply.show_digest != next_digest_ && old_routers_.contains(router)) old_heard_at_ = now;
 }
 
 /// One router that is on air will do if no other is heard, since the others may have moved.
@@ -100,9 +114,12 @@ bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
 }
 
 /// Its old routers may be off, or held on the old file by a crash. Spares that merely have the new file prove
-/// nothing, so two must be on air on it.
-bool RoutersInquiry::is_on_air_elsewhere(Id production) const {
+/// nothing, so two must be on air on it. Routers that this file lacks may have begun afresh, unseen by the
+/// old ones. So they count only once none of those is left on another file.
+bool RoutersInquiry::is_on_air_elsewhere(MonoTime now, Id production) const {
+  const bool are_old_gone = !old_routers_.contains(node_.self().id) && now >= old_heard_at_ + kTimeout;
   const auto airs_it = [&](Id router) {
+    if (!are_old_gone && !is_router_in(node_.show(), router)) return false;
     const Reply* reply = lookup(replies_, router);
     return reply != nullptr && reply->show_digest == next_digest_ && reply->uses.contains(production);
   };
@@ -112,7 +129,7 @@ bool RoutersInquiry::is_on_air_elsewhere(Id production) const {
 
 RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   const auto runs = [&](Id production) {
-    return runs_next(production, is_last_look) || is_on_air_elsewhere(production);
+    return runs_next(production, is_last_look) || is_on_air_elsewhere(now, production);
   };
   if (needs_each_ ? std::ranges::all_of(productions_, runs) : std::ranges::any_of(productions_, runs))
     return {.is_taken = true};
@@ -126,7 +143,7 @@ RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   }
   // Spares can begin a production on a file that is refused. So that counts only once its own are over.
   const bool is_old_over = is_last_look ? !word.is_old_on_air : now >= old_on_air_at_ + kTimeout;
-  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(lineup.first); };
+  const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(now, lineup.first); };
   if (!has_lasting_part_ && is_old_over && std::ranges::any_of(new_lineups_, has_begun))
     return {.is_taken = true};
   if (is_last_look) word.refusal = why_not_yet();

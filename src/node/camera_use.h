@@ -45,7 +45,7 @@ class RoutersInquiry {
   };
 
   bool runs_next(Id production, bool is_last_look) const;
-  bool is_on_air_elsewhere(Id production) const;
+  bool is_on_air_elsewhere(MonoTime now, Id production) const;
   RoutersWord word(MonoTime now, bool is_last_look) const;
   std::string why_not_yet() const;
 
@@ -63,6 +63,9 @@ class RoutersInquiry {
   /// The routers of each production that the new file adds or moves.
   std::map<Id, std::vector<Id>> new_lineups_;
   std::set<Id> routers_;
+  /// Those of its own productions, if the new file has routers that this one lacks.
+  std::set<Id> old_routers_;
+  MonoTime old_heard_at_;  ///< When one last answered on any other file, or when the inquiry began.
   std::map<Id, Reply> replies_;
   MonoTime old_on_air_at_;  ///< When a router last said so of the asker's file, or when the inquiry began.
   MonoTime next_try_;

@@ -29,12 +29,15 @@ struct Node::Parts final : Mesh::Owner {
     return *latest;
   }
 
-  /// A router of only the file that the inquiry is about. It has no say in anything else.
+  /// A router of only the file that the inquiry is about. It may answer that, and ask a router about an
+  /// earlier schedule. It has no say in anything else.
   bool is_stranger(Id peer) const { return inquiry && !setup.show->nodes.contains(peer); }
 
   void deliver(MonoTime now, const Message& message) override {
     if (is_stranger(message.from)) {
       if (message.topic == Topic::kCameraUse) take_camera_use(now, message);
+      if (message.topic == Topic::kSchedule && node.self().role == Role::kRouter)
+        node.on_message(now, message);
     } else if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {

@@ -463,6 +463,16 @@ class EarlierRouters : public testing::Test {
     return *is_taken;
   }
 
+  ShowPtr without_spares() const {
+    Show last = *home;
+    for (const int number : {4, 5, 6}) {
+      last.nodes.erase(router(number));
+      std::erase(last.node_order, router(number));
+      std::erase(last.sites.at(id_of("a")).routers, router(number));
+    }
+    return std::make_shared<const Show>(std::move(last));
+  }
+
   void move_as_if_new() {
     stop_all();
     for (const int number : {4, 5, 6}) cluster.disk(router(number)).contents = {};
@@ -638,13 +648,35 @@ TEST_F(EarlierRouters, KnownBugThatStayOffKeepAnOldScheduleFromWaking) {
 
 TEST_F(EarlierRouters, AreLeftByAGatewayWhoseFileLacksTheNewOnes) {
   move_as_if_new();
-  Show last = *home;
-  for (const int number : {4, 5, 6}) {
-    last.nodes.erase(router(number));
-    std::erase(last.node_order, router(number));
-    std::erase(last.sites.at(id_of("a")).routers, router(number));
+  EXPECT_TRUE(follows(*without_spares(), moved, 4));
+}
+
+TEST_F(EarlierRouters, ThatRunAreNotLeftForStrangersThatBeganAfresh) {
+  move_as_if_new();
+  const ShowPtr last = without_spares();
+  start(last, 1, 3);
+  start(moved, 4, 6);
+  Machine& gateway = cluster.machine(id_of("v1"));
+  gateway.kill();
+  gateway.start<Venue>(last);
+  const auto followers = std::make_shared<std::set<Id>>();
+  for (const Id asker : {id_of("v1"), router(1)}) {
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kUntilTaken, [=](const RoutersWord& word) {
+      if (word.is_taken) followers->insert(asker);
+    });
   }
-  EXPECT_TRUE(follows(last, moved, 4));
+  world.run_for(10s);
+  EXPECT_THAT(*followers, IsEmpty());
+}
+
+TEST_F(EarlierRouters, ThatAreHeldOnTheOldFileTellStrangersThatItIsNoFirstStart) {
+  move_as_if_new();
+  start(without_spares(), 1, 3, 0s);
+  for (const int number : {1, 2, 3})
+    cluster.machine(router(number)).node()->ask_routers(moved, Patience::kUntilTaken, [](const RoutersWord&) {
+    });
+  start(moved, 4, 6, 10s);
+  EXPECT_TRUE(knows_of_a_move(4));
 }
 
 TEST_F(EarlierRouters, AreFoundAtTheirNewAddressesByAGatewayThatDialsOut) {
