@@ -14,12 +14,12 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade | None |
-| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatLack*` |
+| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |
 | 503 after a power cut | `SealedLog.KnownBug*` |
-| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*`, `MovedProduction.KnownBug*` |
+| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | Two routers that have lost an earlier day | None |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 | Cuts that are dated ahead | `WoundBackLog.KnownBug*` |

@@ -475,7 +475,7 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   EXPECT_THAT(missing(), IsEmpty());
 }
 
-TEST_F(MovedProduction, KnownBugThatWentBackWhileItsNewRoutersWereOffIsMissed) {
+TEST_F(MovedProduction, ThatWentBackWhileItsNewRoutersWereOffIsNotMissed) {
   const auto start_only = [&](const ShowPtr& show) {
     for (const Id router : show->sites.at(id_of("a")).routers) kill(studio, show->name_of(router));
     for (const Id router : show->productions.at(early.id).routers) {
@@ -495,8 +495,7 @@ TEST_F(MovedProduction, KnownBugThatWentBackWhileItsNewRoutersWereOffIsMissed) {
   ASSERT_THAT(fetch(studio, bens, true).cuts, SizeIs(1));
   start_only(moved);
   const AsRunResult log = fetch(studio, bens);
-  const bool is_true = !log.failure.empty() || log.cuts.size() == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
+  EXPECT_TRUE(!log.failure.empty() || log.cuts.size() == 1);
 }
 
 /// The production moves to a/r4 to a/r6, which have never run before.

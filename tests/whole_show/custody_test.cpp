@@ -535,7 +535,7 @@ TEST_F(EarlierRouters, KnownBugAreMissedByThreeNewMachinesWhileTheyAreOff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_of_a_move(4)), "knows_of_a_move");
 }
 
-TEST_F(EarlierRouters, KnownBugThatLackTheNewFileAcknowledgeNoTake) {
+TEST_F(EarlierRouters, ThatLackTheNewFileAcknowledgeNoTake) {
   const auto take = [&] {
     std::optional<Result> result;
     Desk& desk = *cluster.desk(id_of("a/desk"));
@@ -551,7 +551,8 @@ TEST_F(EarlierRouters, KnownBugThatLackTheNewFileAcknowledgeNoTake) {
   start(moved, 4, 6);
   ASSERT_NE(take(), Result::kAck);
   start(home, 1, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take(), Result::kAck), "take()");
+  EXPECT_NE(take(), Result::kAck);
+  EXPECT_TRUE(knows_of_a_move(1));
 }
 
 TEST_F(EarlierRouters, TellThreeThatWereOffThatItHasRunElsewhereSince) {
