@@ -91,6 +91,9 @@ void Database::lay_out_log(int bytes) {
     end += kZeros.size();
 }
 
+// If this fails, the log stays as it was, and the next commit may still fit.
+void Database::restart_log() { sqlite3_wal_checkpoint(database_.get(), "main"); }
+
 Statement& Database::kept(const std::string& sql) {
   return kept_.try_emplace(sql, database_.get(), sql).first->second;
 }

@@ -56,6 +56,9 @@ class Database {
   /// Writes the log out to about the size at which it starts again. A sync that makes a file longer must also
   /// wait for the file system's own records. Call it in a transaction that has written something.
   void lay_out_log(int bytes);
+  /// Moves the log into the file, if it can, so that the next commit has all of the log's room. Call it
+  /// before a transaction has read or written anything.
+  void restart_log();
   Statement prepare(const std::string& sql) { return {database_.get(), sql}; }
   /// For a statement that is run at every commit. It is parsed once, and must be stepped to its end.
   Statement& kept(const std::string& sql);

@@ -73,6 +73,8 @@ std::map<Id, schedule::Stored> StoreFile::read() {
 
 void StoreFile::begin() {
   database_.begin();
+  // SQLite restarts the log only after a commit, and on a full disk what is left of it may be too little.
+  if (!std::exchange(has_committed_, false) && !is_new()) database_.restart_log();
   if (!is_new()) return;
   database_.execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
@@ -102,6 +104,7 @@ void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
 void StoreFile::commit() {
   if (!std::exchange(is_log_laid_out_, true)) database_.lay_out_log(kStoreLogBytes);
   database_.kept("COMMIT").with().step();
+  has_committed_ = true;
   version_ = kStoreVersion;
 }
 

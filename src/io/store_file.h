@@ -42,6 +42,7 @@ class StoreFile {
   Database database_;
   std::int64_t version_ = 0;  ///< Zero until it has its table.
   bool is_log_laid_out_ = false;
+  bool has_committed_ = false;  ///< The last transaction that this object began.
 };
 
 /// SQLite checks its own structure, but not what is in it.

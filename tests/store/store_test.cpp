@@ -32,6 +32,26 @@ Save save_of(std::uint8_t mark, bool snapshot) {
   return save;
 }
 
+/// While it exists, the kernel refuses every write past this place in a file.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) {
+    EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &usual_), 0);
+    const rlimit tight{bytes, usual_.rlim_max};
+    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  FileSizeLimit& operator=(const FileSizeLimit&) = delete;
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &usual_);
+    std::signal(SIGXFSZ, handler_);
+  }
+
+ private:
+  rlimit usual_{};
+  sighandler_t handler_ = std::signal(SIGXFSZ, SIG_IGN);
+};
+
 class StoreTest : public testing::Test {
  protected:
   void reopen() {
@@ -189,15 +209,10 @@ TEST_F(StoreTest, AFullDiskRaisesAnAlarmAndIsTriedAgain) {
 
 TEST_F(StoreTest, AWriteThatTheKernelCutsShortIsTriedAgainWhole) {
   save(kWorld, save_of(1, true));
-  rlimit usual{};
-  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
-  const rlimit tight{100'000, usual.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  std::optional<FileSizeLimit> limit(100'000);
   auto saved = begin_save(kWorld, {.ticks = {Buffer(50'000, 1), Buffer(500'000, 2)}});
   await_alarm();
-  setrlimit(RLIMIT_FSIZE, &usual);
-  std::signal(SIGXFSZ, handler);
+  limit.reset();
   saved.get();
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
@@ -240,6 +255,31 @@ TEST_F(StoreTest, NoSaveButTheFirstMakesTheLogLonger) {
   const std::uintmax_t first = log_bytes();
   for (int i = 0; i < 200; ++i) save(kWorld, save_of(2, i % 20 == 0));
   EXPECT_EQ(log_bytes(), first);
+}
+
+TEST_F(StoreTest, ASnapshotThatOutgrowsTheRestOfTheLogIsSavedOnAFullDisk) {
+  store.reset();
+  // One leaves the log short of its checkpoint, and two do not fit.
+  const auto save_big = [&](StoreFile& to, std::uint8_t mark) {
+    const Save big{.snapshot = Buffer(kStoreLogBytes * 5 / 8, mark)};
+    to.begin();
+    to.add(kWorld, big);
+    to.commit();
+    expected[kWorld].add(big);
+  };
+  StoreFile running(file);
+  save_big(running, 1);
+  const std::filesystem::path after_power_cut = scratch.path() / "copy";
+  std::filesystem::copy(directory, after_power_cut);
+
+  const FileSizeLimit full_disk(kStoreLogBytes);
+  EXPECT_THROW(save_big(running, 2), std::runtime_error);
+  EXPECT_NO_THROW(save_big(running, 2));
+  EXPECT_TRUE(running.read() == expected);
+
+  StoreFile restarted(after_power_cut / file.filename());
+  EXPECT_NO_THROW(save_big(restarted, 3));
+  EXPECT_TRUE(restarted.read() == expected);
 }
 
 TEST_F(StoreTest, DoesNotGrow) {
