@@ -35,6 +35,8 @@ std::int64_t record_checksum(Id production, std::int64_t position, Bytes bytes) 
 StoreFile::StoreFile(const std::filesystem::path& path)
     : database_(path), version_(database_.number("PRAGMA user_version")) {
   database_.grow_by(kStoreStepBytes);
+  // Some builds of SQLite fill freed pages with zeros, which doubles what a new snapshot puts in the log.
+  database_.execute("PRAGMA secure_delete = OFF");
   if (version_ < 0 || version_ > kStoreVersion) {
     throw std::runtime_error(fmt::format(
         "it has format version {}, and this framelock reads only up to version {}. Run the framelock "

@@ -1,6 +1,7 @@
 #include "io/store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
@@ -257,29 +258,54 @@ TEST_F(StoreTest, NoSaveButTheFirstMakesTheLogLonger) {
   EXPECT_EQ(log_bytes(), first);
 }
 
-TEST_F(StoreTest, ASnapshotThatOutgrowsTheRestOfTheLogIsSavedOnAFullDisk) {
-  store.reset();
-  // One leaves the log short of its checkpoint, and two do not fit.
-  const auto save_big = [&](StoreFile& to, std::uint8_t mark) {
-    const Save big{.snapshot = Buffer(kStoreLogBytes * 5 / 8, mark)};
-    to.begin();
-    to.add(kWorld, big);
-    to.commit();
-    expected[kWorld].add(big);
-  };
-  StoreFile running(file);
-  save_big(running, 1);
-  const std::filesystem::path after_power_cut = scratch.path() / "copy";
-  std::filesystem::copy(directory, after_power_cut);
+/// A limit on the size of files stands for the full disk.
+class FullDisk : public testing::Test {
+ protected:
+  /// One leaves the log short of its checkpoint, and two do not fit.
+  static Buffer big(std::uint8_t mark) { return Buffer(kStoreLogBytes * 5 / 8, mark); }
 
-  const FileSizeLimit full_disk(kStoreLogBytes);
-  EXPECT_THROW(save_big(running, 2), std::runtime_error);
-  EXPECT_NO_THROW(save_big(running, 2));
+  bool commits(StoreFile& file, const Save& save) try {
+    file.begin();
+    file.add(kWorld, save);
+    file.commit();
+    expected[kWorld].add(save);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
+  Scratch scratch;
+  StoreFile running{scratch.path() / "schedule.db"};
+  std::map<Id, Stored> expected;
+};
+
+TEST_F(FullDisk, ASnapshotThatOutgrowsTheRestOfTheLogIsSaved) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1)}));
+  const Scratch after_power_cut;
+  std::filesystem::copy(scratch.path(), after_power_cut.path());
+
+  const FileSizeLimit limit(kStoreLogBytes);
+  EXPECT_FALSE(commits(running, {.snapshot = big(2)}));
+  EXPECT_TRUE(commits(running, {.snapshot = big(2)}));
   EXPECT_TRUE(running.read() == expected);
 
-  StoreFile restarted(after_power_cut / file.filename());
-  EXPECT_NO_THROW(save_big(restarted, 3));
+  StoreFile restarted(after_power_cut.path() / "schedule.db");
+  EXPECT_TRUE(commits(restarted, {.snapshot = big(3)}));
   EXPECT_TRUE(restarted.read() == expected);
+}
+
+TEST_F(FullDisk, WhatASnapshotReplacesTakesNoRoomInTheLog) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1), .ticks = {big(2)}}));
+  const FileSizeLimit limit(kStoreLogBytes);
+  EXPECT_TRUE(commits(running, {.snapshot = big(3)}));
+  EXPECT_TRUE(running.read() == expected);
+}
+
+TEST_F(FullDisk, KnownBugASnapshotLargerThanTheLogIsNotSaved) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1)}));
+  const FileSizeLimit limit(kStoreLogBytes);
+  const Save larger{.snapshot = Buffer(kStoreLogBytes, 2)};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits(running, larger) || commits(running, larger)), "commits");
 }
 
 TEST_F(StoreTest, DoesNotGrow) {
