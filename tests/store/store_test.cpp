@@ -1,6 +1,7 @@
 #include "io/store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
@@ -31,6 +32,26 @@ Save save_of(std::uint8_t mark, bool snapshot) {
   if (snapshot) save.snapshot = Buffer(20'000, mark);
   return save;
 }
+
+/// While it exists, the kernel refuses every write past this place in a file.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) {
+    EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &usual_), 0);
+    const rlimit tight{bytes, usual_.rlim_max};
+    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  FileSizeLimit& operator=(const FileSizeLimit&) = delete;
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &usual_);
+    std::signal(SIGXFSZ, handler_);
+  }
+
+ private:
+  rlimit usual_{};
+  sighandler_t handler_ = std::signal(SIGXFSZ, SIG_IGN);
+};
 
 class StoreTest : public testing::Test {
  protected:
@@ -189,15 +210,10 @@ TEST_F(StoreTest, AFullDiskRaisesAnAlarmAndIsTriedAgain) {
 
 TEST_F(StoreTest, AWriteThatTheKernelCutsShortIsTriedAgainWhole) {
   save(kWorld, save_of(1, true));
-  rlimit usual{};
-  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
-  const rlimit tight{100'000, usual.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  std::optional<FileSizeLimit> limit(100'000);
   auto saved = begin_save(kWorld, {.ticks = {Buffer(50'000, 1), Buffer(500'000, 2)}});
   await_alarm();
-  setrlimit(RLIMIT_FSIZE, &usual);
-  std::signal(SIGXFSZ, handler);
+  limit.reset();
   saved.get();
   reopen();
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
@@ -240,6 +256,56 @@ TEST_F(StoreTest, NoSaveButTheFirstMakesTheLogLonger) {
   const std::uintmax_t first = log_bytes();
   for (int i = 0; i < 200; ++i) save(kWorld, save_of(2, i % 20 == 0));
   EXPECT_EQ(log_bytes(), first);
+}
+
+/// A limit on the size of files stands for the full disk.
+class FullDisk : public testing::Test {
+ protected:
+  /// One leaves the log short of its checkpoint, and two do not fit.
+  static Buffer big(std::uint8_t mark) { return Buffer(kStoreLogBytes * 5 / 8, mark); }
+
+  bool commits(StoreFile& file, const Save& save) try {
+    file.begin();
+    file.add(kWorld, save);
+    file.commit();
+    expected[kWorld].add(save);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
+  Scratch scratch;
+  StoreFile running{scratch.path() / "schedule.db"};
+  std::map<Id, Stored> expected;
+};
+
+TEST_F(FullDisk, ASnapshotThatOutgrowsTheRestOfTheLogIsSaved) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1)}));
+  const Scratch after_power_cut;
+  std::filesystem::copy(scratch.path(), after_power_cut.path());
+
+  const FileSizeLimit limit(kStoreLogBytes);
+  EXPECT_FALSE(commits(running, {.snapshot = big(2)}));
+  EXPECT_TRUE(commits(running, {.snapshot = big(2)}));
+  EXPECT_TRUE(running.read() == expected);
+
+  StoreFile restarted(after_power_cut.path() / "schedule.db");
+  EXPECT_TRUE(commits(restarted, {.snapshot = big(3)}));
+  EXPECT_TRUE(restarted.read() == expected);
+}
+
+TEST_F(FullDisk, WhatASnapshotReplacesTakesNoRoomInTheLog) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1), .ticks = {big(2)}}));
+  const FileSizeLimit limit(kStoreLogBytes);
+  EXPECT_TRUE(commits(running, {.snapshot = big(3)}));
+  EXPECT_TRUE(running.read() == expected);
+}
+
+TEST_F(FullDisk, KnownBugASnapshotLargerThanTheLogIsNotSaved) {
+  ASSERT_TRUE(commits(running, {.snapshot = big(1)}));
+  const FileSizeLimit limit(kStoreLogBytes);
+  const Save larger{.snapshot = Buffer(kStoreLogBytes, 2)};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits(running, larger) || commits(running, larger)), "commits");
 }
 
 TEST_F(StoreTest, DoesNotGrow) {
