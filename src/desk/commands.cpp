@@ -101,9 +101,10 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
   command.order.after = order_.waited_for_by(turn);
-  // It is no newer than what its connection has sent since. A live take has its patience for that.
+  // It is no newer than what its connection has sent since, so retries count as a connection of their own. A
+  // live take has its patience for that.
   if (is_known_retry && (command.is_booking() || !std::holds_alternative<Take>(command.action)))
-    command.order.connection = 0;
+    command.order.connection = 0 - command.order.connection;
   InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
                                          kFirstRetry, std::move(done),    std::move(token_hash)};
   send(now, flight);

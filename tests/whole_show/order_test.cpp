@@ -259,6 +259,23 @@ TEST(Dates, ARetryAfterUnknownUndoesNoUndatedCommandOfItsConnection) {
   EXPECT_EQ(studio.submit(unlock, "b").reason, Reason::kHeldUp);
 }
 
+TEST(Dates, RetriesKeepTheirOrderAmongThemselves) {
+  Studio studio(R"({ at_s = 0, for_s = 18, do = "isolate", node = "b/desk" })");
+  studio.world.run_for(500ms);
+  Press first{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
+  first.connection = 1;
+  first.sequence = 1;
+  Press second = first;
+  second.action = Preview{to(3)};
+  second.sequence = 2;
+  ASSERT_EQ(studio.submit(first, "b").result, Result::kUnknown);
+  second.pressed_frame = studio.show->rate.frame_at(studio.world.now());
+  ASSERT_EQ(studio.submit(second, "b").result, Result::kUnknown);
+  studio.world.run_for(5s);
+  ASSERT_EQ(studio.submit(first, "b").result, Result::kAck);
+  EXPECT_EQ(studio.submit(second, "b").result, Result::kAck);
+}
+
 TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
   Studio studio;
   const auto submit = [&](Duration ahead) {
