@@ -269,6 +269,7 @@ The last column names what a later entry has replaced.
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
 | [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
+| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |

@@ -18,8 +18,9 @@ So a clear that is not the last sender's stands against everybody's older previe
 
 **Wrong guesses.** The first mend for retries let only a higher number of the same sender count as later. The console test then aired a wrong camera: a client that numbers some
 commands and not others has two senders, so its later preview was refused. The first mend for exact takes looked only at the nearest booking, and missed one behind another.
+The second mend for retries gave them no connection at all, so of two that were retried in order the later was refused. They now share one: `Dates.RetriesKeep*`.
 
 **Cost.** Two entries in the store for each cancel, for 30 s, and a few more numbers for each output. A desk keeps its last 6,000 `unknown` commands.
 
-**Left.** A retry through another desk, behind an unnumbered and undated lock, preview or cancel by frame on that socket, has the same bytes as a later command that was held up.
-It undoes that command. Date every command, or number every one.
+**Left.** A retry whose first try the desk never saw, behind an undated lock, preview or cancel by frame from another sender on that socket, has the same bytes as a later command
+that was held up. It undoes that command. Both readings were built, and each aired something wrong. `retry_at_the_same_desk_undoes_a_lock` shows it. Date every command.

@@ -16,6 +16,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade | None |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
+| The same, after a move to newly added routers | `hub_that_returns_never_follows_a_move` |
+| A start that waits refuses a reload | `renamed_camera_put_back_stays_dark` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |
@@ -30,7 +32,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | A retry gets 400 | `retry_is_a_mistake_after_a_desk_restart` |
-| A retry through another desk undoes a newer command | None |
+| A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
+| A lost click on Salvo, and ticks during a save | None |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
@@ -60,6 +63,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
+| Uneven timestamps at twin gateways | `coarse_stamps_stutter_at_twin_gateways`, `twin_gateways_freeze_after_a_small_jump` |
+| A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
 | No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
@@ -76,6 +81,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Two receivers on one address | `two_receivers_one_address` |
 | A damaged entry | `NmosSender.KnownBug*` |
+| A twin that is paused as a booking falls due | `nmos_paused_twin_switches_an_output_off` |
 | A booking that is cancelled at a twin that is behind | `TwinsInTurn.KnownBug*` |
 | A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
 | A go across two productions | `go_cuts_one_production_of_two` |
@@ -87,6 +93,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | One silent level, and one destination that is off | `AirOfSound.KnownBug*`, `AirOfAReceiver.KnownBug*` |
 | An incident's start, and a second fault | None |
+| A power cut's incident lasts too long | None |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
