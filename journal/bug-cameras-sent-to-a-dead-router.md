@@ -48,3 +48,6 @@ of its first takes. The two repeats in series 4 fell there. One machine that pla
 ## Wrong guesses
 - **That the receiver's budget held back the far replica,** which it may now limit. With routers that ignored every allowance, the short drill had 10†, 65 and 29 repeats on seed 1, and 217†, 150 and 86 on seed 2.
 - **That the simulator would show it.** Packets cost it no time, so nine seeds passed at full rate. It showed the cause once packets were counted by their destination.
+
+**With the other mends.** At `88064da7`, `kestrel` passed 3 runs of 3 with no repeat. `d6471da`, run in turn with it, passed 2 of 3, and had 20 repeats in a run with 109 stalls.
+The host's CPU time was 851 to 960 s, against 819 to 930 s.
