@@ -223,6 +223,7 @@ The last column names what a later entry has replaced.
 | [new-routers-vouch-for-a-log](bug-new-routers-vouch-for-a-log.md) | New routers vouched for a log that they never had. |
 | [night-told-as-a-power-cut](bug-night-told-as-a-power-cut.md) | A night with the show off was told as a power cut. |
 | [nmos-accepted-and-dark](bug-nmos-accepted-and-dark.md) | NMOS accepted connections that could not work. |
+| [nmos-booking-costs-a-connection](bug-nmos-booking-costs-a-connection.md) | A scheduled activation that was cancelled or refused cost twins a connection. |
 | [nmos-connections-lost-at-a-reload](bug-nmos-connections-lost-at-a-reload.md) | A reload lost NMOS connections that it should have kept. |
 | [nmos-record](bug-nmos-record.md) | Scheduled activations were not saved, and one bad byte lost every connection. |
 | [nmos-registry-restart](bug-nmos-registry-restart.md) | A connection just after a registry's restart kept a node's devices out of it. |

@@ -14,8 +14,6 @@
 **Not built.** If an activation always outranked a refusal, a returning twin would make one that had been rightly refused. Asking the twin
 before the first poll would not help after a pause, or when twins are down in turn.
 
-**Still open.** A twin that has missed a connection, and then takes both a booking of that stream and its cancel, undoes the connection when the two meet.
-A cancel must outrank an activation that the other may have made, and has only the stream's one order to do it with. A list of cancelled requests in the record
-would mend it, and has not been tried. `TwinsInTurn.KnownBug*` shows it.
+**Since.** These fixes left [two bugs of their own](bug-nmos-booking-costs-a-connection.md), which are mended.
 
 **Cost.** No new field. While twins' files differ over a connection, one judges it again four times a second.

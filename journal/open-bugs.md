@@ -82,8 +82,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Two receivers on one address | `two_receivers_one_address` |
 | A damaged entry | `NmosSender.KnownBug*` |
-| A twin that is paused as a booking falls due | `nmos_paused_twin_switches_an_output_off` |
-| A booking that is cancelled at a twin that is behind | `TwinsInTurn.KnownBug*` |
 | A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |

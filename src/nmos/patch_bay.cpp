@@ -21,10 +21,18 @@ constexpr Duration kToCancel = (2 * kMostSecondsLate + 3) * kStep;
 constexpr Duration kToNextRequest = kToCancel + kStep;
 
 /// Each twin judges by what it knows, and one that is late has been away. So the prompter verdict stands, and
-/// within a second the one that went on air.
+/// within a second the one that went on air. PatchBay::follow judges that one again, by what both know.
 Duration to_verdict(Duration late, bool is_made) {
   return (2 * (kMostSecondsLate - std::min<std::int64_t>(late / 1s, kMostSecondsLate)) + (is_made ? 2 : 1)) *
          kStep;
+}
+
+/// Where the span starts that calls off a request. A twin's copy of the request may have noted a loss.
+ShowTime start_of(ShowTime request) { return request - kStep; }
+ShowTime cancel_of(ShowTime start) { return start + kStep + kToCancel; }
+
+std::string not_made(std::string_view cause) {
+  return fmt::format("its scheduled activation was not made, since {}", cause);
 }
 
 /// Of two with one order, either will do if both twins choose the same.
@@ -45,7 +53,7 @@ PatchBay::PatchBay(ShowPtr show, Id self, Machine machine, Save save)
 
 /// By way of the record, so that a reload and a restart end alike.
 void PatchBay::reload(ShowPtr show, Machine machine) {
-  Record before = record_of(active_, staged_);
+  Record before = record_of(active_, staged_, called_off_);
   file_ = std::move(show);
   machine_ = std::move(machine);
   std::vector<std::string> were_scheduled;
@@ -59,6 +67,7 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
     troubles_.erase(old.key);
   }
   active_.clear();
+  called_off_.clear();
   take_up(before);
   for (const std::string& key : were_scheduled) {
     if (!is_scheduled(key))
@@ -79,15 +88,19 @@ void PatchBay::restore(const std::string& record) {
 
 void PatchBay::follow(std::string_view twins_record, ShowTime now) {
   Record told(twins_record);
-  PatchBay next = *this;
-  const std::vector<std::string> keys = next.take_up(told, now - told.written_at().value_or(now));
+  PatchBay own = *this;
+  PatchBay next = own;
+  const Duration lag = now - told.written_at().value_or(now);
+  std::vector<std::string> keys = next.take_up(told, lag);
+  while (own.refuse_one_of(next, told)) keys = (next = own).take_up(told, lag);
   for (const std::string& key : keys) {
-    next.troubles_.erase(key);
+    const bool is_refused_now = own.called_off_.at(key) != called_off_.at(key);
+    if (!is_refused_now) next.troubles_.erase(key);
     if (!next.is_scheduled(key)) next.staged_.erase(key);
   }
   if (!keys.empty()) next.settle();
   // A connection that gave way here is offered for as long as the twin has it, and mostly gives way again.
-  if (!keys.empty() && next.record() != record()) {
+  if ((!keys.empty() || next.called_off_ != called_off_) && next.record() != record()) {
     *this = std::move(next);
     save();
   }
@@ -97,17 +110,58 @@ void PatchBay::follow(std::string_view twins_record, ShowTime now) {
 std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
   std::vector<std::string> keys;
   for (const Stream& stream : streams_) {
+    CalledOff& called_off = called_off_[stream.key];
+    called_off.add(record.called_off(stream));
+    const auto is_void = [&](const auto& request) {
+      return request.activation.is_scheduled() && called_off.covers(request.order);
+    };
+    if (is_void(active(stream))) active_.erase(keys.emplace_back(stream.key));
+    if (is_scheduled(stream.key) && is_void(staged_[stream.key]))
+      staged_.erase(keys.emplace_back(stream.key));
     if (const auto made = record.find(stream, Part::kActive);
-        made && outranks(stream, *made, active(stream))) {
+        made && !is_void(*made) && outranks(stream, *made, active(stream))) {
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
       active_[keys.emplace_back(stream.key)] = *made;
     }
-    if (auto next = record.find(stream, Part::kScheduled); next && next->order > last_order(stream)) {
+    if (auto next = record.find(stream, Part::kScheduled);
+        next && !is_void(*next) && next->order > last_order(stream)) {
       next->activation.time = std::max(next->activation.time + lag, ShowTime());
       staged_[keys.emplace_back(stream.key)] = {to_json(stream, *next), next->activation, next->order};
     }
+    called_off.forget_before(active(stream).order);
   }
   return keys;
+}
+
+CalledOff PatchBay::unmade(const Stream& stream, Record& told) const {
+  CalledOff unmade = told.called_off(stream);
+  unmade.add(called_off_.at(stream.key));
+  const auto add = [&](ShowTime request) { unmade.add(start_of(request), request); };
+  if (is_scheduled(stream.key)) add(staged_.at(stream.key).order);
+  if (const auto scheduled = told.find(stream, Part::kScheduled)) add(scheduled->order);
+  return unmade;
+}
+
+/// The twin that made it had not heard that its address was taken. The stream goes back to where the other
+/// has it, and so need not be switched off.
+bool PatchBay::refuse_one_of(const PatchBay& merged, Record& told) {
+  std::multimap<ShowTime, std::string> disputed;  // By the start of its span.
+  for (const Stream& stream : streams_) {
+    const Connection* const made = lookup(merged.active_, stream.key);
+    if (made == nullptr || !made->activation.is_scheduled()) continue;
+    const std::optional<ShowTime> start = unmade(stream, told).start_before(made->order);
+    if (start && made->order <= cancel_of(*start)) disputed.emplace(*start, stream.key);
+  }
+  if (disputed.empty()) return false;
+  const auto conflicts = merged.conflicts_in(merged.active_);
+  for (const auto& [start, key] : disputed) {
+    if (!conflicts.contains(key)) continue;
+    const CalledOff before = called_off_.at(key);
+    called_off_.at(key).add(start, cancel_of(start));
+    troubles_[key] = not_made(conflicts.at(key));
+    return called_off_.at(key) != before;
+  }
+  return false;
 }
 
 /// The file's streams keep the rules among themselves, so this ends once enough connections have given way.
@@ -165,13 +219,15 @@ void PatchBay::connect() {
   connected_ = std::make_shared<const Show>(with_connections(*file_, self_, machine_, streams_, active_));
 }
 
-Record PatchBay::record_of(const Connections& active, const Batch& staged) const {
+Record PatchBay::record_of(const Connections& active, const Batch& staged,
+                           const CalledOffs& called_off) const {
   Record record;
   for (const Stream& stream : streams_) {
     if (const Connection* connection = lookup(active, stream.key))
       record.add(stream, Part::kActive, *connection);
     if (const Staged* next = lookup(staged, stream.key); next != nullptr && next->activation.is_scheduled())
       record.add(stream, Part::kScheduled, next->connection(stream));
+    record.add(stream, called_off.at(stream.key));
   }
   return record;
 }
@@ -203,7 +259,9 @@ PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const B
   if (is_scheduled(stream.key) && !cancels)
     throw Refusal("an activation is scheduled; cancel it first, with a mode of null", 423);
   if (is_scheduled(stream.key)) next.order = last_order(stream) + kToCancel;
-  if (next.activation.mode != Mode::kNone) next.order = std::max(now, last_order(stream) + kToNextRequest);
+  if (next.activation.mode != Mode::kNone)
+    next.order =
+        std::max(now, std::max(last_order(stream), called_off_.at(stream.key).last()) + kToNextRequest);
   return next;
 }
 
@@ -275,8 +333,7 @@ void PatchBay::poll(ShowTime now) {
   // A refusal is recorded, or a twin that was down would make it whenever it came back.
   std::erase_if(unmade, [&](const auto& entry) { return !broken.contains(entry.first); });
   schedule(unmade, refusals);
-  for (const auto& [key, refusal] : refusals)
-    troubles_[key] = fmt::format("its scheduled activation was not made, since {}", refusal.what());
+  for (const auto& [key, refusal] : refusals) troubles_[key] = not_made(refusal.what());
 }
 
 std::optional<ShowTime> PatchBay::due() const {
@@ -317,29 +374,31 @@ void PatchBay::judge(Batch& batch, Refusals& refusals, std::span<const SentStrea
 void PatchBay::activate(const Batch& batch, Refusals& refusals) {
   if (batch.empty()) return;
   Batch staged = staged_;
-  for (const auto& [key, next] : batch) staged[key] = {next.parameters};
-  if (!commit(with(batch), std::move(staged), batch, refusals)) return;
+  CalledOffs called_off = called_off_;
+  for (const auto& [key, next] : batch) {
+    staged[key] = {next.parameters};
+    called_off.at(key).forget_before(next.order);
+  }
+  if (!commit(with(batch), std::move(staged), std::move(called_off), batch, refusals)) return;
   for (const auto& entry : batch) troubles_.erase(entry.first);
   connect();
 }
 
-/// A cancel gives its order to what is active, which so outranks the scheduled activation at a twin.
+/// A cancel leaves the order of what is active alone, since a twin may have a later connection.
 void PatchBay::schedule(const Batch& batch, Refusals& refusals) {
   if (batch.empty()) return;
-  Connections active = active_;
   Batch staged = staged_;
-  for (const Stream& stream : streams_) {
-    const Staged* const next = lookup(batch, stream.key);
-    if (next == nullptr) continue;
-    staged[stream.key] = *next;
-    if (!next->activation.is_scheduled())
-      active.try_emplace(stream.key, as_in_file(stream)).first->second.order = next->order;
+  CalledOffs called_off = called_off_;
+  for (const auto& [key, next] : batch) {
+    staged[key] = next.activation.is_scheduled() ? next : Staged{next.parameters};
+    if (!next.activation.is_scheduled()) called_off.at(key).add(start_of(staged_.at(key).order), next.order);
   }
-  commit(std::move(active), std::move(staged), batch, refusals);
+  commit(active_, std::move(staged), std::move(called_off), batch, refusals);
 }
 
-bool PatchBay::commit(Connections active, Batch staged, const Batch& batch, Refusals& refusals) {
-  std::string text = record_of(active, staged).text();
+bool PatchBay::commit(Connections active, Batch staged, CalledOffs called_off, const Batch& batch,
+                      Refusals& refusals) {
+  std::string text = record_of(active, staged, called_off).text();
   try {
     save_(text);
   } catch (const std::runtime_error& error) {
@@ -350,6 +409,7 @@ bool PatchBay::commit(Connections active, Batch staged, const Batch& batch, Refu
   save_error_.clear();
   active_ = std::move(active);
   staged_ = std::move(staged);
+  called_off_ = std::move(called_off);
   return true;
 }
 

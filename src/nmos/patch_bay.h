@@ -20,10 +20,12 @@ class PatchBay {
   // Each of these takes every entry that is whole, and then throws a Refusal if the record was damaged.
   /// Nothing is saved over a damaged one until the next change.
   void restore(const std::string& record);
-  /// Of two connections of one stream, the later stays.
+  /// Of two connections of one stream, the later stays, unless either twin has called it off.
   void follow(std::string_view twins_record, ShowTime now = {});
   /// Of every connection that a control system has made or scheduled. A twin is given it with `now`.
-  std::string record(std::optional<ShowTime> now = {}) const { return record_of(active_, staged_).text(now); }
+  std::string record(std::optional<ShowTime> now = {}) const {
+    return record_of(active_, staged_, called_off_).text(now);
+  }
   /// Saves the record, if it has changed. A failure is reported.
   void save();
 
@@ -66,6 +68,7 @@ class PatchBay {
   };
   /// By Stream::key.
   using Batch = std::map<std::string, Staged>;
+  using CalledOffs = std::map<std::string, CalledOff>;
   using Refusals = std::map<std::string, Refusal>;
 
   Staged stage(const Stream& stream, const Json& body, const Batch& earlier, ShowTime now) const;
@@ -80,13 +83,19 @@ class PatchBay {
   /// Those of the batch that are not scheduled cancel what was.
   void schedule(const Batch& batch, Refusals& refusals);
   /// Saves these, and then takes them. If it cannot, the batch is refused.
-  bool commit(Connections active, Batch staged, const Batch& batch, Refusals& refusals);
+  bool commit(Connections active, Batch staged, CalledOffs called_off, const Batch& batch,
+              Refusals& refusals);
   /// Returns the keys of the streams of which it had later news. A scheduled time is put off by `lag`.
   std::vector<std::string> take_up(Record& record, Duration lag = {});
+  /// The scheduled activations of that stream that this node or its twin has not made.
+  CalledOff unmade(const Stream& stream, Record& told) const;
+  /// Of the activations that are made in `merged`, but were not by both twins, calls off the first that
+  /// breaks a rule there.
+  bool refuse_one_of(const PatchBay& merged, Record& told);
   void give_way(const Stream& stream, const std::string& cause);
   void settle();
   void connect();
-  Record record_of(const Connections& active, const Batch& staged) const;
+  Record record_of(const Connections& active, const Batch& staged, const CalledOffs& called_off) const;
 
   ShowPtr file_;
   Id self_;
@@ -95,6 +104,7 @@ class PatchBay {
   std::vector<Stream> streams_;
   Batch staged_;  ///< Without an entry, what is active is staged.
   Connections active_;
+  CalledOffs called_off_;  ///< It has every stream.
   ShowPtr connected_;
   std::string saved_;
   std::string save_error_;

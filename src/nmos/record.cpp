@@ -16,6 +16,8 @@ std::string key_of(const Stream& stream, Record::Part part) {
   return stream.key + (part == Record::Part::kScheduled ? " scheduled" : "");
 }
 
+std::string key_of_called_off(const Stream& stream) { return stream.key + " called off"; }
+
 /// The key without a destination's number, which may be another at a twin. Its legs tell which it is.
 std::string kin_of(const std::string& key) {
   return key.substr(0, key.find('/')) + "/" + key.substr(key.rfind('/') + 1);
@@ -44,6 +46,22 @@ LegInFile read_words(const std::string& words) {
   const std::size_t second = words.find(',', first + 1);
   if (second == std::string::npos) throw Refusal("a leg lacks its address, source or interface");
   return {words.substr(0, first), words.substr(first + 1, second - first - 1), words.substr(second + 1)};
+}
+
+Json entry_of(const Stream& stream, const Connection& connection) {
+  Json entry{{"name", stream.name},
+             {"format", format_and_rate(stream)},
+             {"gave_way", connection.gave_way},
+             {"order", time_text(connection.order)},
+             {"active", to_json(stream, connection)}};
+  for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
+    const LegInFile& words = stream.in_file[leg];
+    entry["in_file"].push_back(fmt::format("{},{},{}", words.to, words.from, words.interface));
+    // It must not be tied to the address that stands for the wildcard today.
+    if (stream.legs[leg].is_at_any_address && connection.legs[leg].interface == stream.legs[leg].interface)
+      entry["active"]["transport_params"][leg]["interface_ip"] = "auto";
+  }
+  return entry;
 }
 
 std::optional<Connection> read_entry(const Stream& stream, Record::Part part, const Json& entry) {
@@ -127,33 +145,47 @@ void Record::salvage(std::string_view text) {
 }
 
 void Record::add(const Stream& stream, Part part, const Connection& connection) {
-  Json entry{{"name", stream.name},
-             {"format", format_and_rate(stream)},
-             {"gave_way", connection.gave_way},
-             {"order", time_text(connection.order)},
-             {"active", to_json(stream, connection)}};
-  for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
-    const LegInFile& words = stream.in_file[leg];
-    entry["in_file"].push_back(fmt::format("{},{},{}", words.to, words.from, words.interface));
-    // It must not be tied to the address that stands for the wildcard today.
-    if (stream.legs[leg].is_at_any_address && connection.legs[leg].interface == stream.legs[leg].interface)
-      entry["active"]["transport_params"][leg]["interface_ip"] = "auto";
-  }
   const std::string key = key_of(stream, part);
+  entries_.emplace(kin_of(key), std::pair(key, entry_of(stream, connection)));
+}
+
+/// Its entry has the show file's legs, by which it finds its stream as the others do.
+void Record::add(const Stream& stream, const CalledOff& called_off) {
+  if (called_off.spans().empty()) return;
+  Json entry = entry_of(stream, as_in_file(stream));
+  for (const auto& [first, last] : called_off.spans()) entry["spans"][time_text(first)] = time_text(last);
+  const std::string key = key_of_called_off(stream);
   entries_.emplace(kin_of(key), std::pair(key, std::move(entry)));
 }
 
-std::optional<Connection> Record::find(const Stream& stream, Part part) {
-  std::optional<Connection> latest;
-  for (auto [entry, end] = entries_.equal_range(kin_of(key_of(stream, part))); entry != end; ++entry) {
+void Record::read(const Stream& stream, const std::string& key,
+                  const std::function<void(const Json&)>& take) {
+  for (auto [entry, end] = entries_.equal_range(kin_of(key)); entry != end; ++entry) {
     try {
-      const std::optional<Connection> connection = read_entry(stream, part, entry->second.second);
-      if (connection && (!latest || connection->order > latest->order)) latest = connection;
+      take(entry->second.second);
     } catch (const std::exception& error) {
       damage_ = fmt::format("its entry for {} is damaged: {}", stream.name, error.what());
     }
   }
+}
+
+std::optional<Connection> Record::find(const Stream& stream, Part part) {
+  std::optional<Connection> latest;
+  read(stream, key_of(stream, part), [&](const Json& entry) {
+    const std::optional<Connection> connection = read_entry(stream, part, entry);
+    if (connection && (!latest || connection->order > latest->order)) latest = connection;
+  });
   return latest;
+}
+
+CalledOff Record::called_off(const Stream& stream) {
+  CalledOff called_off;
+  read(stream, key_of_called_off(stream), [&](const Json& entry) {
+    if (!read_entry(stream, Part::kActive, entry)) return;
+    for (const auto& span : entry.at("spans").items())
+      called_off.add(ShowTime(read_time(span.key())), ShowTime(read_time(span.value())));
+  });
+  return called_off;
 }
 
 std::string Record::text(std::optional<ShowTime> now) const {

@@ -1,6 +1,7 @@
 // The text in which a node saves its connections, and tells them to its twin.
 #pragma once
 
+#include "nmos/called_off.h"
 #include "nmos/connection.h"
 
 namespace framelock::nmos {
@@ -18,6 +19,8 @@ class Record {
   /// What is left of the stream's entry: the legs that the show file still has as it had them then. An entry
   /// that makes no sense counts as damage.
   std::optional<Connection> find(const Stream& stream, Part part);
+  void add(const Stream& stream, const CalledOff& called_off);
+  CalledOff called_off(const Stream& stream);
   /// With `now`, a twin can set the scheduled times by its own clock.
   std::string text(std::optional<ShowTime> now = {}) const;
 
@@ -27,6 +30,8 @@ class Record {
   const std::string& damage() const { return damage_; }
 
  private:
+  /// Gives `take` each entry of that key's kin. One at which it throws counts as damage.
+  void read(const Stream& stream, const std::string& key, const std::function<void(const Json&)>& take);
   void take_entries(const Json& entries);
   void salvage(std::string_view text);
 

@@ -1,6 +1,4 @@
 // Twin receivers that are down in turn, and that reload at different times.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "nmos/plant.h"
@@ -148,14 +146,60 @@ TEST_F(TwinsInTurn, ASecondCancelUndoesNoConnection) {
   EXPECT_EQ(ports(0), all_at(kDecoder));
 }
 
-TEST_F(TwinsInTurn, KnownBugABookingThatIsCancelledUndoesNoConnectionThatItsTwinNeverHeardOf) {
+TEST_F(TwinsInTurn, ABookingThatIsCancelledUndoesNoConnectionThatItsTwinNeverHeardOf) {
   kill(kRed);
   ASSERT_TRUE(connect(kBlue, 0, kDecoder));
   kill(kBlue);
   start(kRed);
   ASSERT_TRUE(connect(kRed, 0, 7000, 3600) && cancel(kRed, 0));
   start(kBlue);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ports(0), all_at(kDecoder)), "kDecoder");
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, NorDoesOneThatIsRefusedAtItsTime) {
+  kill(kRed);
+  ASSERT_TRUE(connect(kBlue, 0, kDecoder));
+  kill(kBlue);
+  start(kRed);
+  ASSERT_TRUE(connect(kRed, 0, 7000, 3) && connect(kRed, 1, 7000));
+  pass(3s);
+  start(kBlue);
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+  EXPECT_EQ(ports(1), all_at(7000));
+}
+
+TEST_F(TwinsInTurn, OneThatReturnsMakesNoBookingThatWasCancelledBeforeOthersWere) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder) && connect(kRed, 0, 7000, 5));
+  kill(kBlue);
+  ASSERT_TRUE(cancel(kRed, 0) && connect(kRed, 0, 7002, 5) && cancel(kRed, 0));
+  kill(kRed);
+  pass(5s);
+  start(kBlue);
+  start(kRed);
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, ABookingThatOneMadeOnOldNewsGoesBackIfTheOtherRefusedIt) {
+  for (const int stale : {kRed, kBlue}) {
+    const int decoder = kDecoder + 2 * stale;
+    ASSERT_TRUE(connect(kRed, 0, 7000) && connect(kRed, 0, decoder, 3));
+    kill(stale);
+    ASSERT_TRUE(connect(1 - stale, 1, decoder));
+    pass(1s);
+    start(stale);
+    EXPECT_EQ(ports(0), all_at(7000));
+    EXPECT_EQ(ports(1), all_at(decoder));
+  }
+}
+
+TEST_F(TwinsInTurn, ABookingThatOneRefusedOnOldNewsStaysIfTheOtherMadeIt) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder, 4) && connect(kRed, 1, kDecoder));
+  kill(kBlue);
+  ASSERT_TRUE(connect(kRed, 1, 7000));
+  pass(1s);
+  start(kBlue);
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+  EXPECT_EQ(ports(1), all_at(7000));
 }
 
 TEST_F(TwinsInTurn, OfTwoOutputsAtOneAddressTheLaterStays) {
