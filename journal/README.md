@@ -225,6 +225,7 @@ The last column names what a later entry has replaced.
 | [nmos-accepted-and-dark](bug-nmos-accepted-and-dark.md) | NMOS accepted connections that could not work. |
 | [nmos-booking-costs-a-connection](bug-nmos-booking-costs-a-connection.md) | A scheduled activation that was cancelled or refused cost twins a connection. |
 | [nmos-connections-lost-at-a-reload](bug-nmos-connections-lost-at-a-reload.md) | A reload lost NMOS connections that it should have kept. |
+| [nmos-damaged-entry](bug-nmos-damaged-entry.md) | A damaged byte lost its own entry's connection. |
 | [nmos-record](bug-nmos-record.md) | Scheduled activations were not saved, and one bad byte lost every connection. |
 | [nmos-registry-restart](bug-nmos-registry-restart.md) | A connection just after a registry's restart kept a node's devices out of it. |
 | [nmos-twins-undo-each-other](bug-nmos-twins-undo-each-other.md) | Twin receivers undid each other's NMOS connections, or parted for good. |

@@ -15,5 +15,5 @@ cancel goes back. [These orders have since been mended](bug-nmos-twins-undo-each
 **Test.** `NmosSender.ADamagedByte*`, which damages each byte in turn, `NmosSender.*Schedule*`, `NmosTwinSchedule.*` and `NmosFixture.*`.
 `TakesNothingFromADamagedRecord` asked for the old behaviour. `TakesNothingFromARecordOfAnotherVersion` and `ARecordThatIsCutShort*` have its other cases. No test times the legs, since that depends on the host.
 
-**Cost.** Scheduling and cancelling wait for the disk, and are answered 500 if it fails. The damaged entry itself is still lost, unless a twin has it.
+**Cost.** Scheduling and cancelling wait for the disk, and are answered 500 if it fails. The damaged entry itself was [still lost](bug-nmos-damaged-entry.md).
 A twin that missed a cancel moves its leg until it hears from the other.

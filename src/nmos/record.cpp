@@ -11,6 +11,8 @@ namespace framelock::nmos {
 namespace {
 
 constexpr int kFormat = 1;
+/// The saved text has every entry a second time, so that damage in one place loses none.
+constexpr const char* kCopies = "streams_again";
 
 std::string key_of(const Stream& stream, Record::Part part) {
   return stream.key + (part == Record::Part::kScheduled ? " scheduled" : "");
@@ -110,6 +112,7 @@ Record::Record(std::string_view text) {
     }
     if (json.contains("now")) written_at_ = ShowTime(read_time(json["now"]));
     take_entries(json.at("streams"));
+    if (json.contains(kCopies)) take_entries(json[kCopies]);
   } catch (const std::exception&) {
     damage_ = "it is damaged";
     salvage(text);
@@ -196,6 +199,7 @@ std::string Record::text(std::optional<ShowTime> now) const {
     json["streams"][key] = entry;
     json["streams"][key]["check"] = check_of(key, entry);
   }
+  if (!now && !entries_.empty()) json[kCopies] = json["streams"];
   return json.dump(1);
 }
 

@@ -1,6 +1,4 @@
 // IS-05, and the rules that a connection must keep.
-#include <gtest/gtest-spi.h>
-
 #include "nmos/plant.h"
 #include "show/shows.h"
 
@@ -245,7 +243,7 @@ TEST_F(NmosSender, TakesNothingFromARecordOfAnotherVersion) {
   EXPECT_THAT(restarted.disk, IsEmpty());
 }
 
-TEST_F(NmosSender, KnownBugAConnectionOutlastsDamageToItsOwnEntry) {
+TEST_F(NmosSender, AConnectionOutlastsDamageToItsOwnEntry) {
   node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
   const auto restored_from = [](const std::string& record) {
     PlantNode restarted("h/receiver", parse_show(kPlant));
@@ -255,13 +253,13 @@ TEST_F(NmosSender, KnownBugAConnectionOutlastsDamageToItsOwnEntry) {
   ASSERT_EQ(restored_from(node_.disk), "239.1.1.1:5004");
   std::string damaged = node_.disk;
   damaged.at(damaged.find("239.1.1.1")) ^= 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_from(damaged), "239.1.1.1:5004"), "damaged");
+  EXPECT_EQ(restored_from(damaged), "239.1.1.1:5004");
 }
 
-TEST_F(NmosSender, ADamagedByteCostsOneEntryAtMostAndNeverMovesAStreamElsewhere) {
-  const std::array<std::array<std::string, 3>, 2> moves{
-      {{"world/out1", "239.20.1.1", "239.1.1.1"}, {"world/out1/data", "239.20.3.1", "239.1.1.2"}}};
-  for (const auto& [name, from, to] : moves) node_.connect(name, one_leg(sending_to(to)));
+TEST_F(NmosSender, ADamagedByteCostsNoConnection) {
+  const std::array<std::array<std::string, 2>, 2> moves{
+      {{"world/out1", "239.1.1.1"}, {"world/out1/data", "239.1.1.2"}}};
+  for (const auto& [name, to] : moves) node_.connect(name, one_leg(sending_to(to)));
   const ShowPtr show = parse_show(kPlant);
   for (std::size_t place = 0; place < node_.disk.size(); ++place) {
     std::string record = node_.disk;
@@ -269,12 +267,7 @@ TEST_F(NmosSender, ADamagedByteCostsOneEntryAtMostAndNeverMovesAStreamElsewhere)
     if (record.find(R"("format": 0)") != std::string::npos) continue;  // That of another version.
     PlantNode restarted("h/receiver", show);
     const bool is_told = !refusal_of([&] { restarted.bay.restore(record); }).empty();
-    int lost = 0;
-    for (const auto& [name, from, to] : moves) {
-      ASSERT_THAT(sent_to(restarted, name), testing::AnyOf(from + ":5004", to + ":5004")) << record;
-      lost += sent_to(restarted, name) == from + ":5004" ? 1 : 0;
-    }
-    ASSERT_LE(lost, is_told ? 1 : 0) << record;
+    for (const auto& [name, to] : moves) ASSERT_EQ(sent_to(restarted, name), to + ":5004") << record;
     ASSERT_TRUE(!is_told || restarted.disk.empty());
   }
 }
