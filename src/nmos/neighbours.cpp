@@ -9,8 +9,6 @@ namespace framelock::nmos {
 namespace {
 
 constexpr Duration kLongestWait = 500ms;
-/// A dead machine must not hold up each of many connections.
-constexpr Duration kPassOverTime = 5s;
 
 }  // namespace
 
@@ -23,7 +21,7 @@ std::vector<SentStream> Neighbours::ask(const Show& show, Id self) {
       return read_sent(http::fetch(remote, {"GET", kSentPath}, kLongestWait).body, node->id);
     } catch (const std::exception&) {
       if (const MonoTime now = platform_.now(); now - start >= kLongestWait)
-        *passed_over_until = now + kPassOverTime;
+        *passed_over_until = now + pass_over_;
       return std::vector<SentStream>();
     }
   };

@@ -13,7 +13,9 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
                       const Connections& connections);
 
 /// What a receiver and its twin send in that show.
-std::vector<SentStream> sent_by(const Show& connected, Id receiver);
+/// Its own leg of a connection in `made` has that connection's order.
+std::vector<SentStream> sent_by(const Show& connected, Id self, std::span<const Stream> streams,
+                                const Connections& made = {});
 
 /// Why streams cannot be as they are in that show, by Stream::key. Each of two that collide has an entry.
 /// `elsewhere` is what other receivers have said that they send.
