@@ -20,4 +20,4 @@ Two productions have a schedule each, so that one's failure does not stop the ot
 the other had decided, and its frames cannot wait. So one still cuts alone if the other fails or is locked as the go is sent. The case
 `go_cuts_one_production_of_two` shows it.
 
-An SW-P-08 connect names no device, so no desk can keep it off an output that another panel at the same address has protected.
+An SW-P-08 connect names no device, so a desk can keep it off an output that is protected from its address [only by its connection](bug-panel-cuts-through-a-protect.md).
