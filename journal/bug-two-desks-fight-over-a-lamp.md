@@ -9,4 +9,4 @@ the new camera's lamp was dark for 5 s in 8.
 
 **Test.** `panel-truth.test.js`, "a desk that shares its lamps".
 
-**Cost.** With two desks, green lamps at that production's venues stay dark while it is down at both. Sending green once was set aside: it could show a camera on air as green for a second.
+**Cost.** It [left green lamps dark](bug-shared-green-lamps-stay-dark.md). Sending green once was set aside: it could show a camera on air as green for a second.

@@ -85,7 +85,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
-| Green lamps that two desks share | None |
+| Green lamps that two desks share | `green_lamp_dark_with_a_desk_down` |
 
 | status and security | test |
 | --- | --- |

@@ -1,0 +1,20 @@
+"""Two desks share lamps. One production's routers are down, and so is the second desk. A camera is put on the other production's preview.
+
+Its lamp should be green. --control starts the second desk.
+"""
+import time
+
+from connectors_rig import CONTROL, Lamps, command, two_productions
+from rig import API, TALLY, at, expect, finish, wait_for
+from sound_rig import control
+from twins_rig import HUB, Nodes, place, venue_keys
+
+LAMPS = [{"to": at(TALLY)}]
+with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=LAMPS), tally=LAMPS)) as show, Lamps() as lamps:
+    for name in ["v", *HUB] + ["g/desk"] * CONTROL:
+        show.start(name)
+    control("v/cam1 is red", "", wait_for(lambda: lamps.now().get(0) == "red", 20))
+    command(show, "preview", "p/out", "v/cam2")
+    time.sleep(5)
+    expect("v/cam2 is green", lamps.now(), lamps.now().get(1) == "green")
+finish()
