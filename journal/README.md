@@ -192,6 +192,7 @@ The last column names what a later entry has replaced.
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
 | [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
+| [hand-off-dark-when-its-twin-dies](bug-hand-off-dark-when-its-twin-dies.md) | The hand-off waited ten seconds for a dead twin's leg. |
 | [hand-off-drops-its-first-caller](bug-hand-off-drops-its-first-caller.md) | A waiting hand-off dropped its first caller after an outage. |
 | [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
 | [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |

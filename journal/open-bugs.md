@@ -56,7 +56,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Cues at twins after a jump, or a minute of silence | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's twin, and its formats | `hand_off_dark_when_its_twin_dies`, `HandOff.KnownBug*` |
+| The hand-off's formats | `HandOff.KnownBug*` |
 
 | lost and late frames | test |
 | --- | --- |

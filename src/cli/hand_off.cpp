@@ -23,6 +23,11 @@ constexpr Duration kTimeToHangUp = 1s;
 constexpr timespec kWatchEvery{0, 10'000'000};
 /// 12 s of those looks. ffmpeg gives up its input after 10 s.
 constexpr int kMostQuietLooks = 1200;
+/// Five reports in a row are missing.
+constexpr int kLooksToDoubtLeg = 50;
+/// If both twins were held up, ffmpeg reports again within this many of the other leg being heard.
+constexpr int kLooksToLeaveLeg = 30;
+constexpr const char* kReportEverySeconds = "0.1";
 constexpr int kCannotRun = 127;
 
 struct HandOffOptions {
@@ -44,14 +49,14 @@ class Progress {
     to_ = Descriptor(ends[1]);
   }
   std::string path() const { return path_of(to_); }
-  /// For each look at ffmpeg.
-  bool has_ended() {
+  /// For each look at ffmpeg. Returns how many in a row have found no report, since its first.
+  int look() {
     std::array<char, 4096> report{};
     if (read(from_.get(), report.data(), report.size()) > 0) {
       has_begun_ = true;
       quiet_looks_ = 0;
     }
-    return has_begun_ && ++quiet_looks_ > kMostQuietLooks;
+    return has_begun_ ? quiet_looks_++ : 0;
   }
 
  private:
@@ -61,23 +66,53 @@ class Progress {
   int quiet_looks_ = 0;
 };
 
+UdpSocket open_leg(const rtp::HandOffLeg& leg, const Address& listen) {
+  const Address& to = leg.first_stream.value();
+  return rtp::open_input({.listen = to, .interface = is_multicast(to) ? rtp::interface_with(listen) : ""});
+}
+
 /// Twins send the same, so either will do, unless it is dead.
 const rtp::HandOffLeg& first_heard(const std::vector<rtp::HandOffLeg>& legs, const Address& listen) {
   if (legs.size() == 1) return legs.front();
   std::vector<UdpSocket> sockets;
   std::vector<pollfd> waits;
-  for (const rtp::HandOffLeg& leg : legs) {
-    const Address& to = leg.first_stream.value();
-    sockets.push_back(
-        rtp::open_input({.listen = to, .interface = is_multicast(to) ? rtp::interface_with(listen) : ""}));
-    waits.push_back({sockets.back().fd(), POLLIN, 0});
-  }
+  for (const rtp::HandOffLeg& leg : legs)
+    waits.push_back({sockets.emplace_back(open_leg(leg, listen)).fd(), POLLIN, 0});
   checked(poll(waits.data(), waits.size(), kWaitForLeg / 1ms), "cannot wait for a leg");
   for (std::size_t leg = 0; leg < legs.size(); ++leg) {
     if (waits[leg].revents != 0) return legs[leg];
   }
   throw std::runtime_error("nothing comes on either twin's leg");
 }
+
+/// The leg that ffmpeg does not read. It is listened to only while ffmpeg is quiet, since joining its group
+/// doubles the traffic.
+class OtherLeg {
+ public:
+  OtherLeg(const rtp::HandOffLeg& leg, const Address& listen) : leg_(leg), listen_(listen) {}
+
+  /// For each look at ffmpeg.
+  bool is_alone_alive(int quiet_looks) {
+    if (quiet_looks < kLooksToDoubtLeg) {
+      socket_.reset();
+      looks_since_heard_ = 0;
+      return false;
+    }
+    try {
+      if (!socket_) socket_.emplace(open_leg(leg_, listen_));
+    } catch (const std::system_error&) {
+      return false;  // Another hand-off has it.
+    }
+    pollfd wait{socket_->fd(), POLLIN, 0};
+    return poll(&wait, 1, 0) > 0 && ++looks_since_heard_ > kLooksToLeaveLeg;
+  }
+
+ private:
+  const rtp::HandOffLeg& leg_;
+  Address listen_;
+  std::optional<UdpSocket> socket_;
+  int looks_since_heard_ = 0;
+};
 
 /// False if the file now describes other streams. A file that has gone describes none.
 bool still_describes(const HandOffOptions& options, const Address& listen, const rtp::HandOffLeg& leg,
@@ -98,24 +133,41 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
       rtp::hand_off_command(leg, listen, options.video_rate, options.url, path_of(preset));
   checked(write(preset.get(), command.preset.data(), command.preset.size()), "cannot write ffmpeg's preset");
   Progress progress;
-  command.words.insert(command.words.begin() + 1, {"-progress", progress.path()});
+  command.words.insert(command.words.begin() + 1,
+                       {"-progress", progress.path(), "-stats_period", kReportEverySeconds});
+  std::optional<OtherLeg> other;
+  if (legs.size() > 1) other.emplace(&leg == &legs.front() ? legs.back() : legs.front(), listen);
 
   const sigset_t signals = hold_signals();
   Child ffmpeg(command.words);
   std::filesystem::file_time_type read_at;
-  while (still_describes(options, listen, leg, read_at)) {
+  for (;;) {
+    if (!still_describes(options, listen, leg, read_at)) {
+      fmt::print(stderr, "{} has changed\n", options.sdp.string());
+      ffmpeg.stop(kTimeToHangUp);
+      break;
+    }
     if (const auto status = ffmpeg.status()) {
       if (*status == 0) return false;
       throw std::runtime_error(*status == kCannotRun ? "cannot run ffmpeg"
                                                      : fmt::format("ffmpeg ended with status {}", *status));
     }
-    if (progress.has_ended()) throw std::runtime_error("the streams have stopped");
+    const int quiet_looks = progress.look();
+    if (quiet_looks > kMostQuietLooks) throw std::runtime_error("the streams have stopped");
+    if (other && other->is_alone_alive(quiet_looks)) {
+      fmt::print(stderr, "the leg to {} has stopped, and its twin has not\n",
+                 leg.first_stream.value().to_string());
+      // It takes two signals to end ffmpeg's wait for input. If it were killed, the far end would wait for
+      // it.
+      ffmpeg.signal(SIGINT);
+      ffmpeg.stop(kTimeToHangUp);
+      break;
+    }
     if (sigtimedwait(&signals, nullptr, &kWatchEvery) > 0) {
       ffmpeg.stop(kTimeToHangUp);
       return false;
     }
   }
-  ffmpeg.stop(kTimeToHangUp);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   return true;
 }
@@ -123,7 +175,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
 void hand_off(const HandOffOptions& options) {
   const auto listen = Address::parse_ip(options.listen);
   if (!listen) throw InputError(fmt::format("--listen: {} is not an IP address", options.listen));
-  while (run_ffmpeg(options, *listen)) fmt::print(stderr, "{} has changed\n", options.sdp.string());
+  while (run_ffmpeg(options, *listen)) continue;
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "interop/patch.h"
 #include "interop/srt_unit.h"
 #include "io/child.h"
+#include "io/udp.h"
 #include "rtp/sdp.h"
 #include "show/shows.h"
 
@@ -124,6 +125,33 @@ TEST_F(LiveHandOff, EndsAnFfmpegThatHasLostItsInputAndStillWaitsForACall) {
   const auto log = patch_.folder.write("log", "");
   EXPECT_GT(Child(command, log).wait(60s), 0);
   EXPECT_THAT(output_of("cat " + log.string()), testing::HasSubstr("the streams have stopped"));
+}
+
+TEST_F(LiveHandOff, GoesOverToTheOtherTwinsLegWhenItsOwnStops) {
+  const auto ffmpeg = patch_.folder.write(
+      "ffmpeg", "#!/bin/sh\necho \"$*\"\necho progress=continue >\"$2\"\nexec sleep 600\n");
+  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
+  const std::array legs{patch_.port(), patch_.port()};
+  const auto medium = [](const Address& to, std::string_view name) {
+    return fmt::format("m=audio {} RTP/AVP 97\nc=IN IP4 {}\na=rtpmap:97 L24/48000/2\na=mid:{}\n", to.port,
+                       to.ip_string(), name);
+  };
+  const auto sdp =
+      patch_.folder.write("out.sdp", "v=0\n" + medium(legs[0], "primary") + medium(legs[1], "secondary"));
+  std::vector<std::string> command = srt_unit_command(legs[0], sdp, stream_);
+  command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
+  const auto log = patch_.folder.write("log", "");
+  Child unit(command, log);
+  const UdpSocket twin(Address{}, {});
+  const Buffer packet(12);
+  for (const Address& leg : legs) {
+    EXPECT_TRUE(eventually([&] {
+      twin.send({.peer = leg, .bytes = packet, .packet_bytes = packet.size()});
+      return unit.status() ||
+             read_text_file(log).find(fmt::format("m=audio {} ", leg.port)) != std::string::npos;
+    }));
+    ASSERT_EQ(unit.status(), std::nullopt) << read_text_file(log);
+  }
 }
 
 TEST_F(LiveHandOff, SoDoMoreThanAacHasALayoutFor) {
