@@ -11,8 +11,10 @@ from twins_rig import HUB, Nodes, place, venue_keys
 
 LAMPS = [{"to": at(TALLY)}]
 with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=LAMPS), tally=LAMPS)) as show, Lamps() as lamps:
-    for name in ["v", *HUB] + ["g/desk"] * CONTROL:
+    for name in ("v", *HUB):
         show.start(name)
+    if CONTROL:
+        show.spawn([show.binary, "desk", "show.toml", "g/desk"], "g-desk.log")
     control("v/cam1 is red", "", wait_for(lambda: lamps.now().get(0) == "red", 20))
     command(show, "preview", "p/out", "v/cam2")
     time.sleep(5)

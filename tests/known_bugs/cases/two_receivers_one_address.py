@@ -16,7 +16,8 @@ else:
     hubs.append({"name": "g", "receiver": [place(9, **nmos_keys(1))]})
 outputs = [output_keys(n, deliver=[name]) for n, name in enumerate(("h/receiver", OTHER))]
 with Nodes(whole_text([venue_keys([camera_keys(0), camera_keys(1)])], hubs, outputs)) as show, Tap(MONITOR + 4) as device:
-    show.bring_up("v", *HUB, OTHER)
+    show.spawn([show.binary, "receiver", "show.toml", OTHER], "other.log")
+    show.bring_up("v", *HUB)
     first, second = Nmos("senders", 0), Nmos("senders", 1)
     first.must(first.ids()["p/out0"], to_port(MONITOR + 4))
     time.sleep(2)
