@@ -23,4 +23,5 @@ The test of the media fixes found the first.
 
 **Cost.** Two fallbacks that both seem well and send nothing may take one more turn.
 
-**Left.** If every fallback has been tried in vain, one that recovers off air still waits out its 10 s.
+**Left.** If every fallback has been tried in vain, one that recovers off air still waits out its 10 s. Only a cut shows that it has recovered,
+so `FallbackWatch.KnownBug*` can pass only if dead cameras take turns, which `FallbackWatch.TriesAHollowFallbackAgain*` forbids in the same scene.

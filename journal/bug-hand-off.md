@@ -15,4 +15,7 @@ The tests of the connectors found the first five. The last was known.
 
 **Costs.** A packet that is reordered on its way to the hand-off now spoils its frame. A change of format hangs up on the far end.
 
+A script that fills in the unit's `ExecStart` itself must now also set `URL` in the environment, as systemd does. The documented command, `.env` files and the unit of 2.0.0 work
+as before. Putting `${URL}` back in the line would show the passphrase again.
+
 **Left.** The receiver's sequence numbers for JPEG still jump at a restart, which another ffmpeg may take as badly.

@@ -81,6 +81,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | NMOS, panels and tally | test |
 | --- | --- |
 | Two receivers on one address | `two_receivers_one_address` |
+| A cancel between twins that hear one way | `TwinsInTurn.KnownBug*` |
 | A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |

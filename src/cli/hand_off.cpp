@@ -76,8 +76,10 @@ const rtp::HandOffLeg& first_heard(const std::vector<rtp::HandOffLeg>& legs, con
   if (legs.size() == 1) return legs.front();
   std::vector<UdpSocket> sockets;
   std::vector<pollfd> waits;
-  for (const rtp::HandOffLeg& leg : legs)
-    waits.push_back({sockets.emplace_back(open_leg(leg, listen)).fd(), POLLIN, 0});
+  for (const rtp::HandOffLeg& leg : legs) {
+    sockets.push_back(open_leg(leg, listen));
+    waits.push_back({sockets.back().fd(), POLLIN, 0});
+  }
   checked(poll(waits.data(), waits.size(), kWaitForLeg / 1ms), "cannot wait for a leg");
   for (std::size_t leg = 0; leg < legs.size(); ++leg) {
     if (waits[leg].revents != 0) return legs[leg];

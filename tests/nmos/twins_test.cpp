@@ -1,4 +1,6 @@
 // Twin receivers that are down in turn, and that reload at different times.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "nmos/plant.h"
@@ -65,7 +67,9 @@ class Twins {
         if (node) node->bay.poll(now_);
       }
       if (!is_up(kRed) || !is_up(kBlue)) continue;
-      for (const int twin : {kRed, kBlue}) node(twin).bay.follow(node(1 - twin).bay.record(now_), now_);
+      for (const int twin : {kRed, kBlue}) {
+        if (twin != deaf) node(twin).bay.follow(node(1 - twin).bay.record(now_), now_);
+      }
     }
   }
   /// Each of these is true if it was acknowledged.
@@ -96,6 +100,8 @@ class Twins {
     return ports;
   }
   PlantNode& node(int twin) { return nodes_.at(twin).value(); }
+
+  std::optional<int> deaf;  ///< The twin that cannot ask the other.
 
  private:
   bool patch(int twin, int output, const Json& body) {
@@ -154,6 +160,17 @@ TEST_F(TwinsInTurn, ABookingThatIsCancelledUndoesNoConnectionThatItsTwinNeverHea
   ASSERT_TRUE(connect(kRed, 0, 7000, 3600) && cancel(kRed, 0));
   start(kBlue);
   EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, KnownBugNorDoesOneThatOnlyTheOtherHeardOfAndMade) {
+  deaf = kRed;
+  ASSERT_TRUE(connect(kBlue, 0, kDecoder) && connect(kRed, 0, 7000, 5));
+  kill(kBlue);
+  ASSERT_TRUE(cancel(kRed, 0));
+  pass(5s);
+  deaf.reset();
+  start(kBlue);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ports(0), all_at(kDecoder)), "kDecoder");
 }
 
 TEST_F(TwinsInTurn, NorDoesOneThatIsRefusedAtItsTime) {
