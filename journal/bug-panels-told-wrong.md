@@ -20,4 +20,8 @@ Two productions have a schedule each, so that one's failure does not stop the ot
 the other had decided, and its frames cannot wait. So one still cuts alone if the other fails or is locked as the go is sent. The case
 `go_cuts_one_production_of_two` shows it.
 
-An SW-P-08 connect names no device, so a desk can keep it off an output that is protected from its address [only by its connection](bug-panel-cuts-through-a-protect.md).
+An SW-P-08 connect names no device, so no desk can keep it off an output that another panel at the same address has protected.
+
+Going by the connection was built (`bdaeff34`) and taken out again. It refused a connect from any connection that had not itself protected the output, while the protector's was
+open and had been heard since. That shut out a control system that protects on one connection and cuts on another, which the manual has always allowed. It also still let through panels that
+share a connection, use another desk, or join while the protector is silent, since that looks like the protector's own return.

@@ -160,24 +160,6 @@ describe("panels and lamps are told the truth", () => {
     await eventually(async () => !(await show.output("world/out")).locked_by);
   });
 
-  test("a protect keeps off another panel at its address, but not one that may be its owner come back", async () => {
-    const [owner, other] = [new Panel(show.ip), new Panel(show.ip)];
-    await connect(other, SPARE, 2);
-    owner.send(crosspoint(0x0c, SPARE, 5));
-    await owner.expect(framed(0x0d, 0, 3, 0, SPARE, 5));
-    other.heard = "";
-    other.send(crosspoint(0x02, SPARE, 1));
-    await eventually(() =>
-      [crosspoint(0x03, SPARE, 2), crosspoint(0x04, SPARE, 1)].some((hex) => other.heard.includes(hex)),
-    );
-    assert.ok(!other.heard.includes(crosspoint(0x04, SPARE, 1)));
-    await connect(owner, SPARE, 3);
-    await connect(new Panel(show.ip), SPARE, 2);
-    owner.send(crosspoint(0x0e, SPARE, 5));
-    await owner.expect(framed(0x0f, 0, 0, 0, SPARE, 0));
-    await connect(other, SPARE, 3);
-  });
-
   test("a command means the names of its press, though a reload has swapped them since", async () => {
     const frameNow = async () => (await show.call("/v1/clock")).body.frame;
     const pressed_frame = await frameNow();

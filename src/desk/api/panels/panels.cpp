@@ -73,7 +73,6 @@ bool Panels::accept(ByteStream& stream) {
   const auto panel = panels_.insert(panels_.end(), {++panels_ever_, &stream});
   stream.on_close = [this, panel] { panels_.erase(panel); };
   stream.on_bytes = [this, panel](Bytes bytes, ArrivedAt arrived) {
-    panel->outlived = panels_ever_;
     for (const std::optional<Buffer>& data : panel->deframer.feed(bytes)) {
       panel->stream->send(data ? swp08::kAck : swp08::kNak);
       if (const auto request = data ? swp08::parse(*data) : std::nullopt) {
@@ -191,7 +190,7 @@ Id Panels::sound_for(const Output& output, const Sources& sources, std::size_t l
 
 void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
                  const std::function<void(const Panel&, bool)>& done) {
-  if (in_flight_ + takes.size() > kMaxPanelCommandsInFlight || is_kept_off(panel, takes)) {
+  if (in_flight_ + takes.size() > kMaxPanelCommandsInFlight) {
     context_.count_refusal("panel_connect");
     return done(panel, false);
   }

@@ -31,7 +31,6 @@ class Panels {
   struct Panel {
     std::uint64_t number = 0;
     ByteStream* stream = nullptr;
-    std::uint64_t outlived = 0;  ///< It has been heard since the panel of this number connected.
     swp08::Deframer deframer;
     bool extended = false;  ///< It has used an extended command, so it is told of changes that way.
     std::map<std::size_t, Group> groups;
@@ -39,7 +38,6 @@ class Panels {
   /// The protects and unprotects of one output from one address.
   struct Protector {
     std::optional<std::size_t> device;  ///< The number that its last protect gave, while that may stand.
-    std::set<std::uint64_t> panels;     ///< The numbers of those that have protected as that device.
     std::size_t in_flight = 0;
     bool last_locks = false;
   };
@@ -101,10 +99,6 @@ class Panels {
 
   // In panels_protects.cpp.
   void protect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived);
-  /// Whether the panel's address has that output's lock, or has asked for it.
-  bool is_protected_from_address_of(const Panel& panel, const Output& output);
-  /// Whether another panel at the same address has protected one of the outputs.
-  bool is_kept_off(const Panel& panel, const Takes& takes);
   /// The operator who has locked it, or "". Empty while it is not live.
   std::optional<std::string> holder_of(const Snapshot& snapshot, const Output& output);
   /// Empty where `source_at` would be for want of a live output or a level.

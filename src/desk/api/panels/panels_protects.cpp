@@ -1,6 +1,5 @@
 // A protect is the lock on an output. A connect names no device, so the lock belongs to the panel's address.
-// The desk keeps the devices at one address from undoing each other's, and its connections from cutting
-// through them.
+// The desk keeps the devices at one address from undoing each other's.
 #include "desk/api/panels/panels.h"
 
 namespace framelock {
@@ -16,19 +15,14 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
   }
   const std::string name = operator_of(panel);
   Protector& protector = destinations_[output->id].protectors[name];
-  const bool stands = is_protected_from_address_of(panel, *output);
+  const bool stands = protector.in_flight > 0
+                          ? protector.last_locks
+                          : holder_of(context_.desk_handle.snapshot(), *output).value_or(name) == name;
   if (stands && protector.device.value_or(request.device) != request.device) {
     context_.count_refusal("panel_protect");
     return send_protect(panel, reply, request);
   }
-  if (!stands || !protector.device) protector.panels.clear();
-  std::erase_if(protector.panels, [&](std::uint64_t number) {
-    return std::ranges::count(panels_, number, &Panel::number) == 0;
-  });
-  if (locks) {
-    protector.device = request.device;
-    protector.panels.insert(panel.number);
-  }
+  if (locks) protector.device = request.device;
   protector.last_locks = locks;
   ++protector.in_flight;
   submit(panel, output->production, Lock{output->id, locks}, arrived,
@@ -40,31 +34,6 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
            const bool has_told_all = announce_protect(context_.desk_handle.snapshot(), id);
            if (!has_told_all && asker != nullptr) send_protect(*asker, reply, request);
          });
-}
-
-bool Panels::is_protected_from_address_of(const Panel& panel, const Output& output) {
-  const std::string name = operator_of(panel);
-  const Protector* protector = lookup(destinations_[output.id].protectors, name);
-  if (protector != nullptr && protector->in_flight > 0) return protector->last_locks;
-  return holder_of(context_.desk_handle.snapshot(), output).value_or(name) == name;
-}
-
-/// A panel that restarts may leave its old connection open. So the protector counts as another panel only if
-/// it has been heard since this one connected.
-bool Panels::is_kept_off(const Panel& panel, const Takes& takes) {
-  for (const auto& [production, take] : takes) {
-    for (const auto& [output, sources] : take.changes) {
-      const Protector* protector = lookup(destinations_[output].protectors, operator_of(panel));
-      if (protector == nullptr || !protector->device || protector->panels.contains(panel.number)) continue;
-      const auto is_owner = [&](const Panel& other) {
-        return protector->panels.contains(other.number) && other.outlived >= panel.number;
-      };
-      if (std::ranges::any_of(panels_, is_owner) &&
-          is_protected_from_address_of(panel, show_->outputs.at(output)))
-        return true;
-    }
-  }
-  return false;
 }
 
 std::optional<std::string> Panels::holder_of(const Snapshot& snapshot, const Output& output) {
