@@ -1,11 +1,18 @@
 #include "router/as_run_follower.h"
 
+#include "schedule/cold_start.h"
 #include "schedule/sound_levels.h"
 
 namespace framelock {
 namespace {
 
 using Scene = AsRunFollower::Scene;
+
+/// A frame that airs again after a wind-back has its rows this much later, after the cut and notices that it
+/// had before.
+constexpr Duration kNextAiring = 4ns;
+
+Duration lag_of(const Scene& scene) { return schedule::count_wind_backs(scene.ledger.state) * kNextAiring; }
 
 NameOfTheDay name_of(const Scene& scene, Id id) {
   for (const Show* show : {scene.show.get(), scene.former_show}) {
@@ -29,7 +36,7 @@ std::vector<Id> heard(const Show& show, Id output, const Switch& cut) {
 AsRun row_at(const Scene& scene, Id id, FrameNumber frame) {
   const OutputState& output = scene.ledger.state.outputs.at(id);
   const Switch& cut = cut_in_force(output.cuts, frame)->second;
-  AsRun row{.time = scene.show->rate.capture(frame),
+  AsRun row{.time = scene.show->rate.capture(frame) + lag_of(scene),
             .production = {scene.production.name, scene.show->rate, scene.production.routers},
             .output = name_of(scene, id)};
   for (const Id source : std::span(cut.cameras).first(output.layers()))
@@ -101,6 +108,17 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
   add_cuts(scene, rows);
   logged_ = scene.confirmed;
   return rows;
+}
+
+std::optional<AsRun> AsRunFollower::correction_of(const Scene& scene, const AsRun& row) {
+  const ShowTime captured = row.production.rate.capture(row.frame());
+  const FrameNumber frame = scene.show->rate.frame_from(captured);
+  const OutputState* output = lookup(scene.ledger.state.outputs, row.output.id);
+  if (row.time >= captured + lag_of(scene) || output == nullptr || frame > scene.confirmed ||
+      frame < std::max(scene.ledger.first, output->cuts.begin()->first) ||
+      config_of(scene, row.output.id, *output) == nullptr)
+    return std::nullopt;
+  return notice_at(scene, row.output.id, frame, AsRun::Cause::kRestart);
 }
 
 /// A cut airs before it is saved, so a cold start may undo one. An empty disk cannot tell a restart from a
@@ -182,7 +200,8 @@ AsRunProgress AsRunFollower::progress_in(const Scene& scene) const {
     remembers_from = std::max(remembers_from, output.cuts.begin()->first);
   }
   const Rate rate = scene.show->rate;
-  return {rate.capture(scene.confirmed), rate.capture(last_cut), rate.capture(remembers_from)};
+  return {rate.capture(scene.confirmed), last_cut > 0 ? rate.capture(last_cut) + lag_of(scene) : ShowTime(),
+          rate.capture(remembers_from)};
 }
 
 }  // namespace framelock

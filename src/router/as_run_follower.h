@@ -31,6 +31,9 @@ class AsRunFollower {
 
   /// What has happened since the last call.
   Rows follow(const Scene& scene);
+  /// If that row is from before a wind-back, the notice that says what its output carries as its frame comes
+  /// round again.
+  static std::optional<AsRun> correction_of(const Scene& scene, const AsRun& row);
 
  private:
   void add_restart(const Scene& scene, Rows& rows) const;

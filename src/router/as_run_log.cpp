@@ -1,5 +1,7 @@
 #include "router/as_run_log.h"
 
+#include "schedule/cold_start.h"
+
 namespace framelock {
 namespace {
 
@@ -53,6 +55,7 @@ void AsRunLog::on_show() {
     if (has_left) coverage_.seals().close(former_show_->name_of(follower.first));
     return has_left;
   });
+  std::erase_if(rows_ahead_, [&](const auto& each) { return !followers_.contains(each.first); });
   coverage_.on_show();
 }
 
@@ -70,12 +73,26 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   if (is_joined) coverage_.seals().open(production.name);
   if (rows.progress) coverage_.follow(production.name, rows.progress->until, rows.has_gap);
   for (const AsRun& row : rows.certain) add(row);
+  if (rows.has_gap) rows_ahead_.erase(production.id);
+  if (rows.progress) correct_rows_ahead(now, scene, *rows.progress);
   if (rows.progress) coverage_.seal(production.name, *rows.progress, unsaved_.can_park());
   for (AsRun& notice : rows.first_sights) first_sights_.add(std::move(notice));
 }
 
 void AsRunLog::add(const AsRun& row) {
   if (!unsaved_.add(row)) coverage_.drop(row);
+}
+
+void AsRunLog::correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scene,
+                                  const AsRunProgress& progress) {
+  if (schedule::count_wind_backs(scene.ledger.state) == 0 || progress.until == ShowTime()) return;
+  const Production& production = scene.production;
+  RowsAhead& ahead =
+      rows_ahead_.try_emplace(production.id, node_, std::bind_front(&AsRunLog::read, this), production.name)
+          .first->second;
+  for (const AsRun& row : ahead.pass(now, progress.until)) {
+    if (const auto notice = AsRunFollower::correction_of(scene, row)) add(*notice);
+  }
 }
 
 MonoTime AsRunLog::poll(MonoTime now) {

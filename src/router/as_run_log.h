@@ -3,6 +3,7 @@
 #include "router/as_run_backfill.h"
 #include "router/as_run_first_sights.h"
 #include "router/as_run_follower.h"
+#include "router/as_run_rows_ahead.h"
 #include "router/as_run_unsaved.h"
 
 namespace framelock {
@@ -27,6 +28,7 @@ class AsRunLog {
 
  private:
   void add(const AsRun& row);
+  void correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scene, const AsRunProgress& progress);
   /// These two are as in AsRunDisk, but with the rows that are on their way to it.
   void read(const AsRunQuery& query, std::function<void(AsRunPage)> done);
   void summarize(ShowTime until, std::function<void(HourSummaries)> done);
@@ -46,6 +48,7 @@ class AsRunLog {
   ShowPtr show_;
   ShowPtr former_show_;
   std::map<Id, AsRunFollower> followers_;  ///< By production.
+  std::map<Id, RowsAhead> rows_ahead_;     ///< Of those that have been wound back.
   ShowTime unsurveyed_ = kEndOfTime;       ///< What is before this.
   MonoTime next_survey_ = MonoTime::min();
   std::optional<MonoTime> next_expiry_;

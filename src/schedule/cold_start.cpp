@@ -9,6 +9,9 @@
 namespace framelock::schedule {
 namespace {
 
+/// Wind-backs are counted in ScheduleState::commands, above any number of commands that a show can reach.
+constexpr std::uint64_t kOneWindBack = std::uint64_t{1} << 48;
+
 /// Nobody votes until all three have saved the generation, so all three disks have held this one.
 bool has_run(const Ledger& ledger) { return ledger.next > ledger.first; }
 
@@ -111,6 +114,7 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   state.answers.clear();
   state.turns.clear();
   state.remembers = tick;
+  state.commands += kOneWindBack;
   ledger.next = tick;
 }
 
@@ -155,6 +159,8 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
 }
+
+int count_wind_backs(const ScheduleState& state) { return static_cast<int>(state.commands / kOneWindBack); }
 
 bool has_breakaway(const OutputState& output) {
   const auto breaks_away = [&](const auto& cut) {

@@ -71,6 +71,17 @@ inline void start(Studio& studio, const std::string& router, const ShowPtr& show
   studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
 }
 
+inline void stop_in_order(Studio& studio, std::span<const std::string> routers) {
+  for (const std::string& router : routers) {
+    Machine& machine = studio.cluster.machine(id_of(router));
+    dynamic_cast<Router&>(*machine.node()).close();
+    // Its store writes what is waiting, and has nobody left to tell.
+    machine.pause();
+    studio.world.run_for(50ms);
+    kill(studio, router);
+  }
+}
+
 /// Returns the moment that the manual says to go on to the next.
 inline void replace_disk(Studio& studio, const std::string& router, const ShowPtr& show) {
   kill(studio, router);

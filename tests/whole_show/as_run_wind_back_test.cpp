@@ -53,10 +53,38 @@ TEST_F(WoundBackLog, CutsThatAreDatedAheadAreCopiedToNewDisks) {
   EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(1));
 }
 
-TEST_F(WoundBackLog, KnownBugACutOnTheFrameOfOneThatIsDatedAheadIsNotLogged) {
+TEST_F(WoundBackLog, ACutOnTheFrameOfOneThatIsDatedAheadIsLoggedAfterIt) {
   ASSERT_EQ(studio.press(Take{to(3), ahead, ahead, true}).result, Result::kAck);
   studio.world.run_for(kAhead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2)), "whose size 1");
+  const std::vector<AsRun> cuts = fetch(studio, annas).cuts;
+  ASSERT_THAT(cuts, SizeIs(2));
+  EXPECT_EQ(cuts.back().frame(), ahead);
+  EXPECT_EQ(cuts.back().sources.at(0).name, "v1/cam3");
+
+  // A router that makes the row again, from the schedule, makes the same one.
+  restart(studio, kRouters, studio.show);
+  replace_disk(studio, "a/r1", studio.show);
+  EXPECT_EQ(fetch(studio, annas).cuts, cuts);
+}
+
+TEST_F(WoundBackLog, ARowThatIsDatedAheadIsPutRightAsTimePassesIt) {
+  studio.shown(studio.press(Take{to(3)}).frame);
+  studio.world.run_for(kAhead);
+  for (const FrameNumber frame : {ahead, kForever}) {
+    const AsRunQuery last{.search = {.outputs = {name_of_the_day("home/out1")}, .last_frame = frame},
+                          .most = 1};
+    EXPECT_EQ(fetch(studio, last).cuts.at(0).sources.at(0).name, "v1/cam3");
+  }
+  EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2));
+}
+
+TEST_F(WoundBackLog, TwoRoutersVouchForItAfterAnOrderlyStop) {
+  studio.shown(studio.press(Take{to(3)}).frame);
+  studio.world.run_for(10s);
+  stop_in_order(studio, kRouters);
+  for (const std::string router : {"a/r1", "a/r2"}) start(studio, router, studio.show);
+  studio.world.run_for(10s);
+  EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2));
 }
 
 TEST_F(WoundBackLog, KnownBugTheLastRowIsOneThatIsDatedAhead) {
