@@ -129,7 +129,7 @@ void AsRunBackfill::on_reply(Id from, AsRunMessage reply) {
 void AsRunBackfill::take_page(Peer& peer, AsRunPage page) {
   due_ = kNever;  // A disk that is full holds the copy up until it has room.
   cuts_copied_ += page.entries.size();
-  disk_.add(std::move(page.entries), [this, &peer, step = step_, reached = page.reached] {
+  inventory_.add(std::move(page.entries), [this, &peer, step = step_, reached = page.reached] {
     resume(step, kRest, [&peer, reached] {
       Hour& hour = peer.pass->lacking.front();
       hour.rest.after = reached;

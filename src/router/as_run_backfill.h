@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "router/as_run_coverage.h"
+#include "router/as_run_inventory.h"
 
 namespace framelock {
 
@@ -14,8 +15,13 @@ class AsRunBackfill {
   /// As in AsRunDisk, but with the rows that are on their way to it.
   using Summarize = std::function<void(ShowTime until, std::function<void(HourSummaries)> done)>;
 
-  AsRunBackfill(Node& node, AsRunDisk& disk, AsRunCoverage& coverage, Summarize summarize)
-      : node_(node), disk_(disk), coverage_(coverage), summarize_(std::move(summarize)) {}
+  AsRunBackfill(Node& node, AsRunDisk& disk, AsRunInventory& inventory, AsRunCoverage& coverage,
+                Summarize summarize)
+      : node_(node),
+        disk_(disk),
+        inventory_(inventory),
+        coverage_(coverage),
+        summarize_(std::move(summarize)) {}
 
   void on_reply(Id from, AsRunMessage reply);
   MonoTime poll(MonoTime now);
@@ -56,6 +62,7 @@ class AsRunBackfill {
 
   Node& node_;
   AsRunDisk& disk_;
+  AsRunInventory& inventory_;
   AsRunCoverage& coverage_;
   Summarize summarize_;
   std::uint64_t edition_ = 0;  ///< Of its own log. `peers_` is about this one.

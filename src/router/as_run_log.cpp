@@ -40,9 +40,10 @@ HourSummaries joined(HourSummaries one, const HourSummaries& other) {
 AsRunLog::AsRunLog(Node& node, schedule::Store& store)
     : node_(node),
       disk_(store.as_run()),
-      unsaved_(node, store),
+      inventory_(node, store),
+      unsaved_(node, store, inventory_),
       coverage_(node, store),
-      backfill_(node, disk_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
+      backfill_(node, disk_, inventory_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
       first_sights_(node, store, std::bind_front(&AsRunLog::read, this),
                     std::bind_front(&AsRunLog::add, this)) {}
 
@@ -61,6 +62,7 @@ void AsRunLog::on_show() {
 
 void AsRunLog::close() {
   for (const auto& [id, follower] : followers_) coverage_.seals().close(show_->name_of(id));
+  inventory_.save();
 }
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
@@ -98,8 +100,10 @@ void AsRunLog::correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scen
 MonoTime AsRunLog::poll(MonoTime now) {
   if (coverage_.take_has_taken_over()) first_sights_.look_again();
   first_sights_.poll(now);
-  unsaved_.poll(now);
+  // First, so that rows which were left waiting do not make up for any that the disk has lost.
   survey(now);
+  unsaved_.poll(now);
+  inventory_.poll(now);
   coverage_.poll(now);
   expire(now);
   return backfill_.poll(now);
@@ -109,14 +113,25 @@ void AsRunLog::survey(MonoTime now) {
   if (now < next_survey_) return;
   next_survey_ = now + kSurveyAgainAfter;
   if (unsurveyed_ == kEndOfTime) find_sealed_cuts();
-  summarize(unsurveyed_, [this, until = unsurveyed_](HourSummaries hours) {
-    node_.post([this, until, hours = std::move(hours)](MonoTime /*now*/) {
-      if (until != unsurveyed_) return;
-      coverage_.find(hours);
-      next_survey_ = hours.empty() ? kNever : MonoTime::min();
-      if (!hours.empty()) unsurveyed_ = day_of(hours.begin()->first.first);
+  disk_.summarize(unsurveyed_, [this, until = unsurveyed_,
+                                unsaved = unsaved_.summarize(unsurveyed_)](HourSummaries saved) {
+    node_.post([this, until, unsaved, saved = std::move(saved)](MonoTime /*now*/) {
+      if (until != unsurveyed_ || next_survey_ == kNever) return;
+      inventory_.count(saved);
+      take_surveyed_day(joined(saved, unsaved));
     });
   });
+}
+
+void AsRunLog::take_surveyed_day(const HourSummaries& hours) {
+  coverage_.find(hours);
+  next_survey_ = hours.empty() ? kNever : MonoTime::min();
+  if (!hours.empty()) {
+    unsurveyed_ = day_of(hours.begin()->first.first);
+    return;
+  }
+  inventory_.check([&] { coverage_.seals().clear(); });
+  coverage_.seals().on_log_checked();
 }
 
 void AsRunLog::find_sealed_cuts() {
@@ -143,8 +158,8 @@ void AsRunLog::expire(MonoTime now) {
   if (!next_expiry_) next_expiry_ = now + kExpireEvery;
   if (now < *next_expiry_ || !node_.timebase().locked) return;
   next_expiry_ = now + kExpireEvery;
-  disk_.expire_a_day(node_.timebase().show(now) - show_->as_run_life,
-                     show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays);
+  inventory_.expire_a_day(node_.timebase().show(now) - show_->as_run_life,
+                          show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays);
 }
 
 bool AsRunLog::on_message(MonoTime now, const Message& message) {

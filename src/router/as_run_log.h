@@ -32,8 +32,10 @@ class AsRunLog {
   /// These two are as in AsRunDisk, but with the rows that are on their way to it.
   void read(const AsRunQuery& query, std::function<void(AsRunPage)> done);
   void summarize(ShowTime until, std::function<void(HourSummaries)> done);
-  /// Goes through the log on disk once, a day at a time, to learn which routers held each production in it.
+  /// Goes through the log on disk once, a day at a time, to learn which routers held each production in it,
+  /// and whether it has lost any rows.
   void survey(MonoTime now);
+  void take_surveyed_day(const HourSummaries& hours);
   void find_sealed_cuts();
   void expire(MonoTime now);
   /// Any thread may call it.
@@ -41,6 +43,7 @@ class AsRunLog {
 
   Node& node_;
   AsRunDisk& disk_;
+  AsRunInventory inventory_;
   UnsavedRows unsaved_;
   AsRunCoverage coverage_;
   AsRunBackfill backfill_;

@@ -31,7 +31,7 @@ AsRunSeals::AsRunSeals(Id self, schedule::Store& store) : self_(self), store_(st
 std::map<std::string, AsRunSeal> AsRunSeals::claims() const {
   std::map<std::string, AsRunSeal> seals;
   for (const auto& [production, held] : held_) {
-    if (held.is_found) seals[production] = held.seal;
+    if (held.is_found && is_log_checked_) seals[production] = held.seal;
   }
   return seals;
 }

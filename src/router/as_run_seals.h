@@ -28,6 +28,8 @@ class AsRunSeals {
   std::vector<AsRunQuery> searches() const;
   /// These are in its own log.
   void find(const std::vector<AsRun>& rows);
+  /// Nor does any count until the log has been checked against its inventory.
+  void on_log_checked() { is_log_checked_ = true; }
   /// The log has lost rows.
   void clear();
   /// Drops those of all other productions.
@@ -48,6 +50,7 @@ class AsRunSeals {
   schedule::Store& store_;
   std::map<std::string, Held> held_;
   std::optional<Id> former_owner_;
+  bool is_log_checked_ = false;
   bool has_news_ = false;
   MonoTime next_save_ = MonoTime::min();
 };

@@ -16,7 +16,8 @@ Id parking_key() { return id_of("unsaved as-run rows"); }
 
 }  // namespace
 
-UnsavedRows::UnsavedRows(Node& node, schedule::Store& store) : node_(node), store_(store) {
+UnsavedRows::UnsavedRows(Node& node, schedule::Store& store, AsRunInventory& inventory)
+    : node_(node), store_(store), inventory_(inventory) {
   for (AsRun& row : unpack_rows(store_.load(parking_key()))) hold(std::move(row));
   if (!rows_.empty()) park_afresh();
 }
@@ -76,7 +77,7 @@ void UnsavedRows::save(MonoTime now) {
   std::vector<AsRunPlace> places;
   std::ranges::transform(oldest.entries, std::back_inserter(places), &AsRun::place);
   is_saving_ = true;
-  store_.as_run().add(std::move(oldest.entries), [this, places = std::move(places)] {
+  inventory_.add(std::move(oldest.entries), [this, places = std::move(places)] {
     node_.post([this, places](MonoTime /*now*/) {
       for (const AsRunPlace& place : places) {
         release(place);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "router/as_run_inventory.h"
 #include "router/as_run_parking.h"
 
 namespace framelock {
@@ -11,7 +11,7 @@ namespace framelock {
 class UnsavedRows {
  public:
   /// Begins with those that the last process left waiting.
-  UnsavedRows(Node& node, schedule::Store& store);
+  UnsavedRows(Node& node, schedule::Store& store, AsRunInventory& inventory);
 
   /// False if too many are waiting, so that it is dropped.
   bool add(AsRun row);
@@ -32,6 +32,7 @@ class UnsavedRows {
 
   Node& node_;
   schedule::Store& store_;
+  AsRunInventory& inventory_;
   std::map<AsRunPlace, AsRun> rows_;
   HourSummaries hours_;  ///< Of `rows_`.
   bool is_saving_ = false;
