@@ -8,9 +8,10 @@ namespace {
 /// Stands where a production's key would.
 Id lineups_key() { return id_of("as-run productions"); }
 
-std::optional<TimeSpan> hull(const std::optional<TimeSpan>& one, const std::optional<TimeSpan>& other) {
-  if (!one || !other) return one ? one : other;
-  return TimeSpan{std::min(one->first, other->first), std::max(one->last, other->last)};
+/// Whether a log with that cover has every cut of the span, if it has been followed so far.
+bool has_all_of(const AsRunCover& cover, TimeSpan span) {
+  return cover.is_whole &&
+         (!cover.dropped || cover.dropped->last < span.first || cover.dropped->first > span.last);
 }
 
 }  // namespace
@@ -22,7 +23,8 @@ AsRunCoverage::AsRunCoverage(Node& node, schedule::Store& store)
       kept_edition_(edition()),
       lineups_(decode<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())),
       has_run_a_show_(!lineups_.empty()),
-      seals_(node.self().id, store) {
+      seals_(node.self().id, store),
+      gaps_(store) {
   for (const auto& [lineup, end] : lineups_) inherit(lineup);
 }
 
@@ -84,6 +86,7 @@ void AsRunCoverage::review(ShowTime now) {
   std::set<std::string> productions;
   for (const auto& [lineup, end] : lineups_) productions.insert(lineup.first);
   seals_.keep_only(productions);
+  gaps_.expire(now - show.as_run_life);
   if (std::exchange(has_new_lineups_, false))
     store_.save(lineups_key(), {.snapshot = encode(lineups_)}, [] {});
 
@@ -123,8 +126,8 @@ void AsRunCoverage::find(const HourSummaries& hours) {
 }
 
 void AsRunCoverage::seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked) {
-  const AsRunCover& cover = kept_.at(production).cover;
-  seals_.follow(production, progress, are_rows_parked && !cover.dropped, cover.is_whole);
+  seals_.follow(production, progress, are_rows_parked && !gaps_.of(production),
+                kept_.at(production).cover.is_whole);
 }
 
 void AsRunCoverage::follow(const std::string& production, ShowTime until, bool has_gap) {
@@ -135,11 +138,6 @@ void AsRunCoverage::follow(const std::string& production, ShowTime until, bool h
   kept.cover.is_whole = false;
   kept.copied_from.clear();
   if (until != kEndOfTime) kept.since = until;
-}
-
-void AsRunCoverage::drop(const AsRun& row) {
-  Kept* kept = lookup(kept_, row.production.name);
-  if (kept != nullptr) kept->cover.dropped = hull(kept->cover.dropped, TimeSpan{row.time, row.time});
 }
 
 std::set<Id> AsRunCoverage::keepers_of(const std::string& production) const {
@@ -165,15 +163,19 @@ void AsRunCoverage::copied(ShowTime now, Id peer, ShowTime end, const AsRunClaim
     if (their == nullptr || !keepers.contains(peer)) continue;
     const ShowTime reached = std::min(end, their->until);
     AsRunCover& our = kept.cover;
-    if (their->is_whole && !their->dropped && our.dropped && our.dropped->last < reached) our.dropped.reset();
+    if (const auto gap = gaps_.of(production); gap && gap->last < reached && has_all_of(*their, *gap))
+      gaps_.fill(production);
     const AsRunSeal* their_seal = lookup(theirs.seals, production);
     const bool has_their_last =
         their->until == kEndOfTime && (their_seal == nullptr || their_seal->last_cut < end);
     if (our.is_whole || reached < kept.since || (our.until == kEndOfTime && !has_their_last)) continue;
     kept.copied_from.insert(peer);
-    our.is_whole = their->is_whole || kept.copied_from == keepers ||
-                   vouch_together(lookup(seals, production), their_seal, kept.since);
-    our.dropped = hull(our.dropped, their->dropped);
+    const AsRunSeal* our_seal = lookup(seals, production);
+    our.is_whole =
+        their->is_whole || kept.copied_from == keepers || vouch_together(our_seal, their_seal, kept.since);
+    // The peer's gap is this router's too, unless it logged that time itself.
+    if (their->dropped && (our_seal == nullptr || our_seal->until < their->dropped->last))
+      gaps_.add(production, *their->dropped);
   }
 }
 
@@ -193,8 +195,10 @@ void AsRunCoverage::take_over_from(ShowTime now, Id peer) {
 AsRunClaims AsRunCoverage::claims() const {
   AsRunClaims claims{edition()};
   if (kept_edition_ == claims.edition) claims.seals = seals_.claims();
-  for (const auto& [production, kept] : kept_)
-    (claims.covers[production] = kept.cover).is_whole &= kept_edition_ == claims.edition;
+  for (const auto& [production, kept] : kept_) {
+    claims.covers[production] = {kept.cover.until, kept.cover.is_whole && kept_edition_ == claims.edition,
+                                 gaps_.of(production)};
+  }
   for (const auto& [lineup, end] : lineups_) {
     const Production* present = in_show(lineup.first);
     if (present == nullptr || present->routers != lineup.second) claims.past[lineup] = end;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.h"
+#include "router/as_run_gaps.h"
 #include "router/as_run_seals.h"
 
 namespace framelock {
@@ -16,10 +17,9 @@ class AsRunCoverage {
   void poll(MonoTime now);
   /// It has a row for each cut of that production from the last call up to `until`, unless it `has_gap`.
   void follow(const std::string& production, ShowTime until, bool has_gap);
-  /// There was no room for this row.
-  void drop(const AsRun& row);
   /// Call it after `follow`, when the rows have been added.
   void seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked);
+  AsRunGaps& gaps() { return gaps_; }
   AsRunSeals& seals() { return seals_; }
   /// It has all that the peer had before `end`, when the peer claimed `theirs`.
   void copied(ShowTime now, Id peer, ShowTime end, const AsRunClaims& theirs);
@@ -50,8 +50,8 @@ class AsRunCoverage {
 
  private:
   struct Kept {
-    AsRunCover cover;
-    ShowTime since;  ///< Until it is whole, it may lack earlier cuts.
+    AsRunCover cover;  ///< But for its gap, which is in `gaps_`.
+    ShowTime since;    ///< Until it is whole, it may lack earlier cuts.
     std::set<Id> copied_from;
   };
 
@@ -80,6 +80,7 @@ class AsRunCoverage {
   bool has_taken_over_ = false;
   bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.
   AsRunSeals seals_;
+  AsRunGaps gaps_;
   std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.
   std::optional<ShowTime> noted_day_;               ///< The day for which the show's own are among them.
 };

@@ -82,7 +82,7 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
 }
 
 void AsRunLog::add(const AsRun& row) {
-  if (!unsaved_.add(row)) coverage_.drop(row);
+  if (!unsaved_.add(row)) coverage_.gaps().add(row.production.name, {row.time, row.time});
 }
 
 void AsRunLog::correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scene,
@@ -103,6 +103,7 @@ MonoTime AsRunLog::poll(MonoTime now) {
   // First, so that rows which were left waiting do not make up for any that the disk has lost.
   survey(now);
   unsaved_.poll(now);
+  coverage_.gaps().save(unsaved_.in_memory_only());
   inventory_.poll(now);
   coverage_.poll(now);
   expire(now);

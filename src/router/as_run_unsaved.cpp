@@ -93,7 +93,10 @@ void UnsavedRows::park() {
   std::vector<const AsRun*> rows;
   for (const AsRunPlace& place : std::exchange(unparked_, {})) rows.push_back(&rows_.at(place));
   // A record that does not fit would fail the schedules' saves with it.
-  if (!can_park()) return;
+  if (!can_park()) {
+    for (const AsRun* row : rows) widen(in_memory_only_, row->production.name, {row->time, row->time});
+    return;
+  }
   Buffer record = packer_.pack(rows);
   const bool is_first =
       std::exchange(parked_bytes_, parked_bytes_ + record.size() + kRecordOverheadBytes) == 0;
@@ -108,6 +111,7 @@ void UnsavedRows::park_afresh() {
   rows.reserve(rows_.size());
   for (const auto& [place, row] : rows_) rows.push_back(&row);
   unparked_.clear();
+  in_memory_only_.clear();
   packer_ = {};
   Buffer record = packer_.pack(rows);
   parked_bytes_ = record.size() + kRecordOverheadBytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "router/as_run_gaps.h"
 #include "router/as_run_inventory.h"
 #include "router/as_run_parking.h"
 
@@ -17,6 +18,8 @@ class UnsavedRows {
   bool add(AsRun row);
   /// Whether all that it holds will have been parked by the end of the next `poll`.
   bool can_park() const;
+  /// The times of those that there was no room to park.
+  const TimeSpans& in_memory_only() const { return in_memory_only_; }
   void poll(MonoTime now);
   AsRunPage read(const AsRunQuery& query) const { return read_page(rows_, query); }
   /// As in AsRunDisk.
@@ -39,6 +42,7 @@ class UnsavedRows {
   MonoTime next_save_;
 
   std::set<AsRunPlace> unparked_;  ///< Those of `rows_` that are new in this turn.
+  TimeSpans in_memory_only_;
   RowPacker packer_;
   std::size_t parked_bytes_ = 0;
   bool has_spent_rows_ = false;  ///< Some that are parked have reached the log.
