@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "schedule/unknown_lineup.h"
+
 namespace framelock {
 namespace {
 
@@ -43,7 +45,7 @@ bool do_heirs_answer(const Show& show, const std::string& name, const Lineups& p
                      const ClaimsByRouter& answers) {
   bool has_heirs = false;
   for (const auto& [lineup, end] : past) {
-    if (lineup.first != name || end.is_handed_on) continue;
+    if (lineup.first != name || end.is_handed_on || lineup == unknown_lineup(name)) continue;
     if (hear(show, lineup, {}, {}, answers).silent > 0) return false;
     has_heirs = true;
   }
@@ -79,12 +81,17 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
   }
   for (const auto& [lineup, lineup_end] : past) {
     const std::string& name = lineup.first;
-    const bool has_moved = lookup_named(show.productions, name) != nullptr;
+    const Production* present = lookup_named(show.productions, name);
+    const bool has_moved = present != nullptr;
     const bool is_copied =
         lineup_end.is_handed_on && (has_moved || do_heirs_answer(show, name, past, answers));
     if (!is_sought(name) || lineup_end.day_after() <= first || is_copied ||
         std::ranges::count(doubted, name) > 0)
       continue;
+    if (has_moved && lineup == unknown_lineup(name)) {
+      if (!possible_holders(show, *present, answers).empty()) doubted.push_back(name);
+      continue;
+    }
     // Each cut was on two of its routers, so one may stay off for good.
     const Testimony routers = hear(show, lineup, first, end, answers);
     // Once it has moved, a router's claims are of the new line-up. One that has ended leaves with its

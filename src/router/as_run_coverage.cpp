@@ -1,6 +1,7 @@
 #include "router/as_run_coverage.h"
 
 #include "schedule/machine.h"
+#include "schedule/unknown_lineup.h"
 
 namespace framelock {
 namespace {
@@ -73,7 +74,10 @@ void AsRunCoverage::review(ShowTime now) {
     const Lineup lineup{production.name, production.routers};
     const auto known = lineups_.lower_bound({production.name, {}});
     const bool is_new = known == lineups_.end() || known->first.first != production.name;
-    if (is_new && has_run_a_show_ && is_in(production.routers)) seals_.begin(production.name);
+    if (is_new && has_run_a_show_ && is_in(production.routers)) {
+      seals_.begin(production.name);
+      added_.insert(production.name);
+    }
     note(lineup, {day_of(now)});
     // One that is back has more to hand on. Only a later end outranks the old one at the other routers.
     const LineupEnd* end = lookup(lineups_, lineup);
@@ -118,6 +122,43 @@ void AsRunCoverage::note(const Lineups& lineups) {
 
 void AsRunCoverage::note(const HourSummaries& hours) {
   for (const auto& [key, hour] : hours) note({key.second, hour.routers}, {day_of(key.first)});
+}
+
+void AsRunCoverage::begin(const Production& production, ShowTime time) {
+  if (possible_holders(node_.show(), production, std::set<Id>()).empty()) return;
+  const Lineup unknown = unknown_lineup(production.name);
+  const auto is_earlier = [&](const auto& each) {
+    const auto& [name, routers] = each.first;
+    return name == production.name && routers != production.routers && each.first != unknown;
+  };
+  note(unknown, {time, added_.contains(production.name) || std::ranges::any_of(lineups_, is_earlier)});
+}
+
+bool AsRunCoverage::has_unknown_past(const std::string& production) const {
+  const LineupEnd* end = lookup(lineups_, unknown_lineup(production));
+  return end != nullptr && !end->is_handed_on;
+}
+
+std::set<Id> AsRunCoverage::unheard() const {
+  std::set<Id> routers;
+  for (const auto& [id, production] : node_.show().productions) {
+    if (!is_in(production.routers) || !has_unknown_past(production.name)) continue;
+    const std::set<Id>* heard = lookup(heard_, production.name);
+    routers.merge(possible_holders(node_.show(), production, heard != nullptr ? *heard : std::set<Id>()));
+  }
+  return routers;
+}
+
+/// A router names the line-ups that it knows, but for those of its own show file, which may be an old one.
+void AsRunCoverage::hear(Id router, const AsRunClaims& theirs) {
+  for (const auto& [id, production] : node_.show().productions) {
+    if (!has_unknown_past(production.name) || theirs.covers.contains(production.name)) continue;
+    std::set<Id>& heard = heard_[production.name];
+    heard.insert(router);
+    const Lineup unknown = unknown_lineup(production.name);
+    if (possible_holders(node_.show(), production, heard).empty())
+      note(unknown, {lineups_.at(unknown).as_of, true});
+  }
 }
 
 void AsRunCoverage::find(const HourSummaries& hours) {

@@ -28,6 +28,11 @@ class AsRunCoverage {
   /// It learns of line-ups from desks, from other routers' claims, and from any log.
   void note(const Lineups& lineups);
   void note(const HourSummaries& hours);
+  /// The production's schedule has begun from nothing at that time, but it may have an earlier log.
+  void begin(const Production& production, ShowTime time);
+  /// The routers to hear from before it can rule out such a log.
+  std::set<Id> unheard() const;
+  void hear(Id router, const AsRunClaims& theirs);
   /// These were on its own disk when it started.
   void find(const HourSummaries& hours);
 
@@ -64,6 +69,8 @@ class AsRunCoverage {
   /// Its own disk names that line-up.
   void inherit(const Lineup& lineup);
   int count_in_show(const Lineup& lineup) const;
+  /// Whether the production may have a log on routers that it has not heard from.
+  bool has_unknown_past(const std::string& production) const;
   void review(ShowTime now);
   void take_over_from(ShowTime now, Id peer);
 
@@ -78,7 +85,9 @@ class AsRunCoverage {
   Lineups inherited_;  ///< As its disk had them. They wait for show time.
   bool has_new_lineups_ = false;
   bool has_taken_over_ = false;
-  bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.
+  bool has_run_a_show_;          ///< So `lineups_` has all the productions of its last show file.
+  std::set<std::string> added_;  ///< The productions that it has seen come into the show.
+  std::map<std::string, std::set<Id>> heard_;  ///< For each production with an unknown past.
   AsRunSeals seals_;
   AsRunGaps gaps_;
   std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.

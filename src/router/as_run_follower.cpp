@@ -79,7 +79,10 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
     seen_.clear();
     rows = {.progress = AsRunProgress(), .has_gap = true};
   }
-  if (scene.is_joined && generation_ != ledger.generation) add_restart(scene, rows);
+  if (scene.is_joined && generation_ != ledger.generation) {
+    add_restart(scene, rows);
+    rows.is_first_start = ledger.state.outputs.empty();
+  }
   if (!scene.is_joined && logged_ == 0) {
     unsaved_ = scene.show->rate.frame_from(ledger.state.rate.capture(ledger.next));
     for (const auto& [id, output] : ledger.state.outputs) {

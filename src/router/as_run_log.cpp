@@ -7,6 +7,7 @@ namespace {
 
 /// A busy disk drops reads.
 constexpr Duration kSurveyAgainAfter = 1s;
+constexpr Duration kAskEvery = 1s;
 /// A day goes each hour and no faster, so clocks that are years ahead do not wipe the log.
 constexpr Duration kExpireEvery = 1h;
 
@@ -72,6 +73,10 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);
+  if (rows.is_first_start) {
+    coverage_.begin(production, show_->rate.capture(ledger.first));
+    next_asking_ = now;
+  }
   if (is_joined) coverage_.seals().open(production.name);
   if (rows.progress) coverage_.follow(production.name, rows.progress->until, rows.has_gap);
   for (const AsRun& row : rows.certain) add(row);
@@ -106,8 +111,17 @@ MonoTime AsRunLog::poll(MonoTime now) {
   coverage_.gaps().save(unsaved_.in_memory_only());
   inventory_.poll(now);
   coverage_.poll(now);
+  ask_unheard_routers(now);
   expire(now);
   return backfill_.poll(now);
+}
+
+/// It asks for nothing, since all that it needs is the claims.
+void AsRunLog::ask_unheard_routers(MonoTime now) {
+  if (now < next_asking_) return;
+  next_asking_ = now + kAskEvery;
+  for (const Id router : coverage_.unheard())
+    node_.send(now, router, Topic::kAsRun, AsRunMessage{.what = SummaryQuery()}, Haste::kRoutine);
 }
 
 void AsRunLog::survey(MonoTime now) {
@@ -179,6 +193,7 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
   } else if (const auto* summary = std::get_if<SummaryQuery>(&body->what)) {
     summarize(summary->until, answer());
   } else {
+    coverage_.hear(message.from, body->claims);
     backfill_.on_reply(message.from, *std::move(body));
   }
   return true;

@@ -37,6 +37,7 @@ class AsRunLog {
   void survey(MonoTime now);
   void take_surveyed_day(const HourSummaries& hours);
   void find_sealed_cuts();
+  void ask_unheard_routers(MonoTime now);
   void expire(MonoTime now);
   /// Any thread may call it.
   void reply(Id asker, const AsRunMessage& message);
@@ -54,6 +55,7 @@ class AsRunLog {
   std::map<Id, RowsAhead> rows_ahead_;     ///< Of those that have been wound back.
   ShowTime unsurveyed_ = kEndOfTime;       ///< What is before this.
   MonoTime next_survey_ = MonoTime::min();
+  MonoTime next_asking_ = MonoTime::min();
   std::optional<MonoTime> next_expiry_;
 };
 

@@ -49,17 +49,6 @@ TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchFo
   expect_whole(studio, 3, {{.operators = {"anna"}}});
 }
 
-void stop_in_order(Studio& studio, std::span<const std::string> routers) {
-  for (const std::string& router : routers) {
-    Machine& machine = studio.cluster.machine(id_of(router));
-    dynamic_cast<Router&>(*machine.node()).close();
-    // Its store writes what is waiting, and has nobody left to tell.
-    machine.pause();
-    studio.world.run_for(50ms);
-    kill(studio, router);
-  }
-}
-
 /// Three cuts have been made, and all three routers have said that their logs are whole.
 class SealedLog : public testing::Test {
  protected:
@@ -151,6 +140,42 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
   cut(studio, 1);
   studio.world.run_for(7s);
   ASSERT_EQ(hour_of(copy.rbegin()->first.first), hour_of(studio.world.now()));
+  stop_in_order(studio, kRouters);
+  for (const std::string& router : two) log_of(studio, router) = copy;
+  start_two();
+  expect_doubted(studio);
+}
+
+TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
+  // One finds the day on its disk, and the other copies it.
+  stop_in_order(studio, kRouters);
+  const AsRun earlier = cut_at(studio.world.now() - 2 * kDay);
+  for (const std::string router : {"a/r1", "a/r3"}) add_entry(log_of(studio, router), earlier);
+  start_all();
+  stop_in_order(studio, kRouters);
+  start_two();
+  expect_whole(studio, 4, annas);
+
+  stop_in_order(studio, two);
+  for (const std::string& router : two) ASSERT_EQ(log_of(studio, router).erase(earlier.place()), 1);
+  for (int starts = 0; starts < 2; ++starts) {
+    start_two();
+    expect_doubted(studio);
+    stop_in_order(studio, two);
+  }
+  start_all();
+  stop_in_order(studio, kRouters);
+  start_two();
+  expect_whole(studio, 4, annas);
+}
+
+TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWaits) {
+  const auto copy = log_of(studio, "a/r1");
+  cut(studio, 1);
+  studio.world.run_for(7s);
+  for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
+  cut(studio, 2);
+  studio.world.run_for(15s);
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) log_of(studio, router) = copy;
   start_two();
@@ -271,14 +296,14 @@ TEST(AsRunDoubts, ARouterThatWasPausedPastTheSchedulesHistoryMustCopyFirst) {
   expect_doubted(studio);
 }
 
-/// No router can write its log, and each has as many cuts waiting as it may. Returns those.
-std::vector<AsRun> leave_no_room(Studio& studio) {
+/// These routers cannot write their logs, and each has as many cuts waiting as it may. Returns those.
+std::vector<AsRun> leave_no_room(Studio& studio, std::span<const std::string> routers = kRouters) {
   std::vector<AsRun> waiting;
   waiting.reserve(50'000);
   for (int row = 0; row < 50'000; ++row) waiting.push_back(cut_at(studio.world.now() - 1h + row * 20ms));
   std::vector<const AsRun*> rows;
   std::ranges::transform(waiting, std::back_inserter(rows), [](const AsRun& row) { return &row; });
-  for (const std::string& router : kRouters) {
+  for (const std::string& router : routers) {
     kill(studio, router);
     disk_of(studio, router).holds_up_log = true;
     disk_of(studio, router).contents.schedules[id_of("unsaved as-run rows")] = {.snapshot =
@@ -297,7 +322,7 @@ TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
   expect_whole(studio, 1, {{.until = waiting[1].time}});
 }
 
-TEST(AsRunDoubts, KnownBugCutsThatAllThreeHadNoRoomForAreMissedAfterAPowerCutToo) {
+TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreMissedAfterAPowerCutToo) {
   Studio studio;
   leave_no_room(studio);
   const AsRunQuery since{{.from = studio.world.now() - 1s, .operators = {"anna"}}};
@@ -315,7 +340,24 @@ TEST(AsRunDoubts, KnownBugCutsThatAllThreeHadNoRoomForAreMissedAfterAPowerCutToo
   studio.world.run_for(20s);
   const AsRunResult log = fetch(studio, since);
   const bool is_true = !log.failure.empty() || log.cuts.size() == 3;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
+  EXPECT_TRUE(is_true);
+
+  // The doubt outlasts new disks, and is only of that time.
+  for (const std::string& router : kRouters) replace_disk(studio, router, studio.show);
+  EXPECT_THAT(fetch(studio, since).failure, HasSubstr("home"));
+  expect_whole(studio, 0, {{.from = studio.world.now() - 5s, .operators = {"anna"}}});
+}
+
+TEST(AsRunDoubts, CutsThatOneRouterHadNoRoomForRaiseNoDoubtAfterAPowerCut) {
+  Studio studio;
+  leave_no_room(studio, std::span(kRouters).first(1));
+  const AsRunQuery since{{.from = studio.world.now() - 1s, .operators = {"anna"}}};
+  studio.world.run_for(10s);
+  cut(studio, 2);
+  studio.world.run_for(15s);
+  restart(studio, kRouters, studio.show);
+  studio.world.run_for(20s);
+  expect_whole(studio, 2, since);
 }
 
 /// Six routers, of which the last three hold a production that is then removed.
@@ -564,8 +606,23 @@ TEST_F(MoveToNewMachines, TheLogIsMissedIfTheOldRoutersHaveLeftTheShowFile) {
   expect_whole(studio, 0, {{.from = day_of(studio.world.now()) + kDay}});
 }
 
-TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewToo) {
+TEST_F(MoveToNewMachines, TheLogIsMissedThoughTheDesksAreNewToo) {
   start_on(moved(true), false);
+  ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
+  expect_doubted(studio);
+  restart(studio, new_routers, moved(true));
+  for (const std::string& router : new_routers) replace_disk(studio, router, moved(true));
+  expect_doubted(studio);
+
+  for (const std::string& router : kRouters) start(studio, router, moved(true));
+  studio.world.run_for(70s);
+  for (const std::string& router : kRouters) kill(studio, router);
+  expect_whole(studio, 1, annas);
+}
+
+/// Nothing that runs has heard of the old routers, so it looks just like a new show.
+TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewAndTheOldRoutersHaveLeftTheFile) {
+  start_on(moved(false), false);
   ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
 }
@@ -632,6 +689,10 @@ TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {
       kill(spare, spare.show->name_of(router));
   }
   EXPECT_THAT(fetch(spare, {}, true).missing, IsEmpty());
+  for (const Id router : spare.show->productions.at(kHome).routers) {
+    replace_disk(spare, spare.show->name_of(router), spare.show);
+    EXPECT_THAT(fetch(spare, {}, true).missing, IsEmpty());
+  }
 }
 
 }  // namespace
