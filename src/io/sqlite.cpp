@@ -10,6 +10,15 @@
 namespace framelock {
 namespace {
 
+constexpr int kPageBytes = 4096;
+
+/// The database's own file or its log, by the operation that gives it. Null if it is not open.
+sqlite3_file* file_of(sqlite3* database, int operation) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(database, "main", operation, &file);
+  return file != nullptr && file->pMethods != nullptr ? file : nullptr;
+}
+
 int check(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
   // In a fixed statement, a plain error means that the schema is damaged. Whoever makes one from a request
@@ -78,17 +87,30 @@ void Database::grow_by(int step_bytes) {
 }
 
 void Database::lay_out_log(int bytes) {
-  constexpr int kPageBytes = 4096;
+  execute("PRAGMA journal_size_limit = -1");  // It gives no room back.
   // The log starts again only after the commit that passes this mark.
   sqlite3_wal_autocheckpoint(database_.get(), bytes / kPageBytes * 7 / 8);
-  sqlite3_file* log = nullptr;
-  sqlite3_file_control(database_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER, &log);
+  sqlite3_file* log = file_of(database_.get(), SQLITE_FCNTL_JOURNAL_POINTER);
   sqlite3_int64 end = 0;
-  if (log->pMethods == nullptr || log->pMethods->xFileSize(log, &end) != SQLITE_OK) return;
+  if (log == nullptr || log->pMethods->xFileSize(log, &end) != SQLITE_OK) return;
   // Zeros fail a frame's checksum, so SQLite reads no further. A full disk is for the commit to report.
   constexpr std::array<char, kPageBytes> kZeros{};
   while (end < bytes && log->pMethods->xWrite(log, kZeros.data(), kZeros.size(), end) == SQLITE_OK)
     end += kZeros.size();
+}
+
+void Database::reserve_log() {
+  // A page takes 24 bytes more in the log, and a commit may write its last page twice.
+  constexpr sqlite3_int64 kFrameBytes = kPageBytes + 24;
+  sqlite3_file* file = file_of(database_.get(), SQLITE_FCNTL_FILE_POINTER);
+  sqlite3_file* log = file_of(database_.get(), SQLITE_FCNTL_JOURNAL_POINTER);
+  sqlite3_int64 file_bytes = 0;
+  if (file == nullptr || log == nullptr || file->pMethods->xFileSize(file, &file_bytes) != SQLITE_OK) return;
+  sqlite3_int64 log_bytes = (file_bytes / kPageBytes + 2) * kFrameBytes;
+  // SQLite takes a hint only for a file that grows in steps. If the disk is full, the next call tries again.
+  int step_bytes = kPageBytes;
+  log->pMethods->xFileControl(log, SQLITE_FCNTL_CHUNK_SIZE, &step_bytes);
+  log->pMethods->xFileControl(log, SQLITE_FCNTL_SIZE_HINT, &log_bytes);
 }
 
 // If this fails, the log stays as it was, and the next commit may still fit.

@@ -108,6 +108,8 @@ void StoreFile::commit() {
   database_.kept("COMMIT").with().step();
   has_committed_ = true;
   version_ = kStoreVersion;
+  // So on a full disk, a save fails only if the file itself has no room for it.
+  database_.reserve_log();
 }
 
 }  // namespace framelock

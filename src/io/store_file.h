@@ -14,6 +14,7 @@ namespace framelock {
 inline constexpr int kStoreVersion = 4;
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
+/// The part of its log that saves of the usual size go round in.
 inline constexpr int kStoreLogBytes = 1 << 20;
 
 /// The SQLite file of a router's schedules. Every failure is an exception.

@@ -1,10 +1,10 @@
 #include "io/store.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -301,17 +301,28 @@ TEST_F(FullDisk, WhatASnapshotReplacesTakesNoRoomInTheLog) {
   EXPECT_TRUE(running.read() == expected);
 }
 
-TEST_F(FullDisk, KnownBugASnapshotLargerThanTheLogIsNotSaved) {
-  ASSERT_TRUE(commits(running, {.snapshot = big(1)}));
-  const FileSizeLimit limit(kStoreLogBytes);
-  const Save larger{.snapshot = Buffer(kStoreLogBytes, 2)};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits(running, larger) || commits(running, larger)), "commits");
+TEST_F(FullDisk, AnySnapshotThatFitsTheFileIsSaved) {
+  const std::filesystem::path log = scratch.path() / "schedule.db-wal";
+  for (const int steps : {1, 2}) {
+    ASSERT_TRUE(commits(running, {.snapshot = Buffer((steps - 1) * kStoreStepBytes + 1, 1)}));
+    struct stat taken {};
+    ASSERT_EQ(stat(log.c_str(), &taken), 0);
+    // The log may not grow, and a hole in it would be no room.
+    const FileSizeLimit limit(std::min(taken.st_size, taken.st_blocks * 512));
+    for (const int bytes : {kStoreLogBytes, steps * kStoreStepBytes * 15 / 16}) {
+      for (const std::uint8_t mark : {2, 3}) {
+        const Save larger{.snapshot = Buffer(bytes, mark)};
+        ASSERT_TRUE(commits(running, larger) || commits(running, larger)) << bytes;
+      }
+    }
+  }
+  EXPECT_TRUE(running.read() == expected);
 }
 
 TEST_F(StoreTest, DoesNotGrow) {
   for (int count = 0; count < 100; ++count) save(kWorld, {.snapshot = Buffer(300'000, count)});
   EXPECT_EQ(std::filesystem::file_size(file), kStoreStepBytes);
-  EXPECT_LT(bytes_on_disk() - kStoreStepBytes, 5 << 20);
+  EXPECT_LT(bytes_on_disk() - kStoreStepBytes, kStoreStepBytes * 101 / 100);
 }
 
 }  // namespace
