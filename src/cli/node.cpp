@@ -254,7 +254,14 @@ void run_router(NodeProcess& process) {
   if (process.last_show()) recall_levels(store, *process.last_show());
   router.emplace(process.setup(), store);
   router->set_stills({.are_to_come = true});
-  process.prepare = [&](const Show& show) { router->set_stills(rtp::make_stills(show, *router->stills())); };
+  process.prepare = [&](const Show& show) {
+    const auto before = router->stills();
+    // At a reload the old ones stay until all the new ones are ready.
+    const auto take = [&](const Stills& so_far) {
+      if (before->are_to_come) router->set_stills({so_far.pictures, so_far.faults, true});
+    };
+    router->set_stills(rtp::make_stills(show, *before, {[&] { return router->sources_on_air(); }, take}));
+  };
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);
   router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);

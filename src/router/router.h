@@ -11,6 +11,7 @@
 #include "router/productions.h"
 #include "router/replica_counts.h"
 #include "router/router_worker.h"
+#include "router/sources_on_air.h"
 #include "router/strain.h"
 #include "router/twin_fence.h"
 
@@ -31,6 +32,7 @@ class Router final : public Node, private CameraOutlook {
 
   void set_stills(Stills stills) { shared_.stills.publish(std::move(stills)); }
   std::shared_ptr<const Stills> stills() const override { return shared_.stills.get(); }
+  std::set<Id> sources_on_air() const { return framelock::sources_on_air(*shared_.plan.get()); }
 
  private:
   void on_show(MonoTime now) override;

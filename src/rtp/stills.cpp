@@ -50,11 +50,17 @@ bool fits(const VideoFormat& format, const Grain& grain) {
   return !fields_of(format, picture).empty();
 }
 
-}  // namespace
+/// One picture, and the outputs that share it.
+struct PictureToMake {
+  const Still* still = nullptr;
+  VideoFormat format;
+  std::size_t most_bytes = 0;
+  std::vector<Id> outputs;
+};
 
-Stills make_stills(const Show& show, const Stills& before) {
-  Stills stills;
-  std::map<std::tuple<Id, std::string, std::size_t>, GrainPtr> made;
+std::vector<PictureToMake> pictures_of(const Show& show) {
+  std::vector<PictureToMake> pictures;
+  std::map<std::tuple<Id, std::string, std::size_t>, std::size_t> places;
   for (const auto& [id, output] : show.outputs) {
     for (const Id source : output.fallback.sources) {
       const Still* still = lookup(show.stills, source);
@@ -65,16 +71,40 @@ Stills make_stills(const Show& show, const Stills& before) {
                    static_cast<std::size_t>(bytes_in(
                        camera_mbps(show, show.productions.at(output.production)), show.rate.period())));
       const VideoFormat format = output.format.value_or(VideoFormat{Encoding::kJpeg, 16, 16});
-      GrainPtr& picture = made[{source, format.to_string(), most_bytes}];
-      try {
-        if (!picture) picture = grain_of(show, make_picture(*still, format, most_bytes));
-        stills.pictures[{id, source}] = picture;
-      } catch (const InputError& error) {
-        stills.faults[source] = error.what();
-        const GrainPtr* kept = lookup(before.pictures, std::pair(id, source));
-        if (kept != nullptr && fits(format, **kept)) stills.pictures[{id, source}] = *kept;
-      }
+      const auto [place, is_new] =
+          places.try_emplace({source, format.to_string(), most_bytes}, pictures.size());
+      if (is_new) pictures.push_back({still, format, most_bytes});
+      pictures.at(place->second).outputs.push_back(id);
     }
+  }
+  return pictures;
+}
+
+void make(const Show& show, const PictureToMake& picture, const Stills& before, Stills& stills) {
+  const Id source = picture.still->id;
+  try {
+    const GrainPtr made = grain_of(show, make_picture(*picture.still, picture.format, picture.most_bytes));
+    for (const Id output : picture.outputs) stills.pictures[{output, source}] = made;
+  } catch (const InputError& error) {
+    stills.faults[source] = error.what();
+    for (const Id output : picture.outputs) {
+      const GrainPtr* kept = lookup(before.pictures, std::pair(output, source));
+      if (kept != nullptr && fits(picture.format, **kept)) stills.pictures[{output, source}] = *kept;
+    }
+  }
+}
+
+}  // namespace
+
+Stills make_stills(const Show& show, const Stills& before, const StillsWanted& wanted) {
+  Stills stills;
+  for (std::vector<PictureToMake> left = pictures_of(show); !left.empty();) {
+    const std::set<Id> soonest = wanted.soonest();
+    const auto next = std::ranges::max_element(
+        left, {}, [&](const PictureToMake& picture) { return soonest.contains(picture.still->id); });
+    make(show, *next, before, stills);
+    left.erase(next);
+    wanted.take(stills);
   }
   return stills;
 }

@@ -75,6 +75,18 @@ TEST_F(StillsTest, AreMadeInTheOutputsFormat) {
   EXPECT_EQ(picture(stills, "black"), black_picture(kFormat));
 }
 
+TEST_F(StillsTest, OneThatGoesOnAirIsMadeNextAndHandedOverAtOnce) {
+  for (const std::string name : {"a.jpg", "b.jpg", "c.jpg", "d.jpg"}) write(name, jpeg);
+  const Id on_air = id_of("still/d.jpg");
+  std::vector<bool> had_it;
+  const StillsWanted wanted{[&] { return had_it.empty() ? std::set<Id>() : std::set{on_air}; },
+                            [&](const Stills& so_far) {
+                              had_it.push_back(so_far.pictures.contains({kOutput, on_air}));
+                            }};
+  make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {}, wanted);
+  EXPECT_THAT(had_it, ElementsAre(false, true, true, true));
+}
+
 TEST_F(StillsTest, ABadFileIsAFaultAndOnAReloadKeepsItsPicture) {
   write("slate.jpg", jpeg);
   write("other.jxs", black_picture(VideoFormat::parse("jpeg-xs 640x360 4:2:2 10-bit")));

@@ -90,7 +90,9 @@ bool Fallbacks::is_usable(MonoTime now, const Production& production, const Outp
 
 std::uint32_t Fallbacks::hash_stills(const Production& production) const {
   std::uint32_t hash = 0;
-  for (const auto stills = outlook_.stills(); const auto& [key, picture] : stills->pictures) {
+  const auto stills = outlook_.stills();
+  if (stills->are_to_come) return hash;
+  for (const auto& [key, picture] : stills->pictures) {
     const Output* output = lookup(node_.show().outputs, key.first);
     if (output != nullptr && output->production == production.id)
       hash = XXH32(&picture->version, sizeof picture->version, hash);
