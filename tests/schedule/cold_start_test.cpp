@@ -66,6 +66,22 @@ TEST(ColdStart, AnotherShowsDiskLosesToTwoThatAgree) {
   }
 }
 
+TEST(ColdStart, ADropFromBeforeItDoesNotHelpToEndAnOutput) {
+  const auto drop = [](ScheduleState& state, int member) {
+    CommandBatch batch;
+    batch.declaration.emplace();
+    apply_slot(state, kNow, member, batch);
+  };
+  Ledger stored = kShow;
+  stored.state.outputs.at(kOutput).listed = {true, true, true};
+  drop(stored.state, 2);
+  ScheduleState state = open({{{stored}, {stored}, {stored}}}).ledger.state;
+  drop(state, 0);
+  EXPECT_TRUE(state.outputs.contains(kOutput));
+  drop(state, 2);
+  EXPECT_FALSE(state.outputs.contains(kOutput));
+}
+
 TEST(ColdStart, TwoDisksOfAnEarlierShowNeedAnOrder) {
   const Ledger rehearsal = show_of(8, 99, kNow - 2 * kHour, 4);
   EXPECT_EQ(open({{{kShow}, {rehearsal}, {rehearsal}}}).doubt, Doubt::kLaterShow);
