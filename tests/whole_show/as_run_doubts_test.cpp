@@ -627,6 +627,17 @@ TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewAndTheOldRou
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
 }
 
+TEST_F(MoveToNewMachines, KnownBugAGapIsHandedOnWithTheLog) {
+  const TimeSpans gaps{{"home", {studio.world.now() - 5s, studio.world.now() - 4s}}};
+  start_on(moved(true));
+  for (const std::string& router : kRouters) {
+    disk_of(studio, router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
+    start(studio, router, moved(true));
+  }
+  studio.world.run_for(70s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
+}
+
 TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {
   for (std::size_t place = 0; place < kRouters.size(); ++place)
     disk_of(studio, new_routers.at(place)).contents = disk_of(studio, kRouters.at(place)).contents;
