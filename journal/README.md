@@ -292,6 +292,14 @@ The last column names what a later entry has replaced.
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
 | [two-desks-fight-over-a-lamp](bug-two-desks-fight-over-a-lamp.md) | Two desks fought over the lamp of a camera on air. |
 | [two-old-day-files-pass-for-whole](bug-two-old-day-files-pass-for-whole.md) | Two old day files passed for a whole log. |
+| [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
+| [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
+| [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
+| [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
+| [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
+| [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
+| [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
+| [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
 | [two-path-cuts-told-as-one](bug-two-path-cuts-told-as-one.md) | Two cuts of paths were one incident. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |

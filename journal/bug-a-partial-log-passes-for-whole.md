@@ -34,4 +34,4 @@ up to the present is doubted after 2 s.
 **Cost.** More answers are 503 or partial. After a power cut that lasts until all three routers are back. If one of them dies again before
 the other two have compared logs with it, it lasts until that router returns.
 
-**Still open.** That all three routers dropped cuts is kept in memory, and passed to a router that restarts. It is forgotten when all three are down together.
+**Since then.** [Dropped cuts are remembered through a power cut](bug-a-power-cut-hides-a-gap.md).

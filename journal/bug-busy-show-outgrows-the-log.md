@@ -12,4 +12,4 @@ Mending only that was not enough: the third power cut was still dark. This syste
 
 **Cost.** One checkpoint at the first save after a crash. On air, a snapshot that does not fit still fails once, and raises `store_failing` until the retry 200 ms later. Replaced records stay in the file's free pages until those are used again.
 
-**Still open.** A save of over 1 MiB needs free space: `FullDisk.KnownBugASnapshotLarger*`. The storage test's snapshots came to 0.6 MiB after 9,000 takes. Cuts that wait for the as-run log are in this file too, and may take 8 MiB.
+**Since then.** [A save of over 1 MiB](bug-large-save-on-a-full-disk.md) needs no free space either.

@@ -17,3 +17,13 @@ look like an ordinary cold start with one empty disk, and the take is gone. The 
 
 **Left.** A router on a new store, or on a machine that has rebooted, still waits for that disk. Nothing that it can read tells a reboot from a clone whose original still runs.
 The last part of `MemberTest.AHungDisk*` is expected to fail.
+
+## Why a new store must wait
+
+Let C's disk take no write, and let B' start in place of B. Suppose that B' joins, and that a take is answered on the disks of A and B'. B' is then cut off, A's disk is lost, C restarts, and B wakes.
+Neither C's disk nor B's has changed since before B' began, and A has none. So those three hold just what they would if B' had never run, and only A's disk had been lost.
+There they must start without an order, since one disk is promised to cost nothing. So here they start too, without the take. No rule can tell the two apart, and so B' must not count towards an answer
+until C has saved that it exists.
+
+That leaves a B' which votes and airs, but whose disk does not count. Every take would still be `unknown`, as it is now, and only B's pictures would be gained. The argument does not rule that out.
+It was not built: it needs a second kind of member in the step that keeps a replaced process out, with its own proof and mutants.

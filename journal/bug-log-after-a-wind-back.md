@@ -14,10 +14,4 @@ A comparison covers all dates if it is the first with that peer, or is to make a
 
 **Cost.** After a start, a router and its peers may copy the present hour once for nothing.
 
-**Still open.** Rows have no order but their time, and an output has one row for a frame. So after the order:
-
-- the rows that are dated ahead stay the last, and once time has passed them they seem to say what was on air, until the next cut;
-- a cut on the very frame of such a row, on the same output, is not logged. Booking a cut again that aired early does that.
-
-Both have a `KnownBug` test. Either needs a count of wind-backs in each row's place, in the day files, the summaries and the API's pages. That was not built.
-Dating the old rows anew was thought through and dropped: a router that missed it would copy them back.
+**Since then.** [A frame that aired twice had one row](bug-a-frame-that-airs-twice.md).

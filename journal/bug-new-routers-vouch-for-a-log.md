@@ -21,5 +21,6 @@ Doubting every search while any three routers are silent was the other option. S
 **Cost.** If two old routers go for good before the copy, searches that reach their days are 503 until those expire. `partial=1` gives the rest.
 
 **What cannot be mended.** If the desks' stores are new too, no running node has ever heard of the old routers, and the show cannot be told from a new one.
+While they are still in the show file, [both are doubted](bug-new-desks-and-new-routers.md).
 
 **Left as it was.** A production that leaves the show file together with its routers is not missed. Otherwise removing a hub would fail every export of the whole show for 30 days.

@@ -20,4 +20,4 @@
 
 **Cost.** In that case each restart was over after 2.6 to 3.7 s, and not 0.8 s.
 
-**Left.** After a power cut, the slate that is on air still waits for all the others.
+**Since then.** [The slate that is on air is made first](bug-slate-waits-for-the-others.md).

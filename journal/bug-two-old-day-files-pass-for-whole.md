@@ -12,5 +12,4 @@
 
 **Cost.** One read for each production at a start.
 
-**Left as it was.** A seal still proves no more than its last cut. Two routers that have both lost an earlier day's file vouch together while the third is off. So do two whose
-last cut was still waiting in the file of the schedules.
+**Since then.** [Earlier days are checked too](bug-a-lost-day-passes-for-whole.md).

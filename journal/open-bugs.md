@@ -7,12 +7,12 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
 | An edit that was not reloaded holds up a start | None |
-| A slate waits for all the others | None |
+| Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | Two spares with a rehearsal's stores | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| A save of over 1 MiB on a full disk | `FullDisk.KnownBugASnapshotLarger*` |
+| A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade | None |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
@@ -21,10 +21,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A production that is added again cannot begin afresh | `production_added_again_cannot_begin_afresh` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
-| A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |
+| A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
 | 503 after a power cut | `SealedLog.KnownBug*` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
-| Two routers that have lost an earlier day | None |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 | Cuts that are dated ahead | `WoundBackLog.KnownBug*` |
 

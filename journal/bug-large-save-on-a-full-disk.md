@@ -1,0 +1,15 @@
+# A full disk failed any save of over 1 MiB
+
+**Found by** the test of [an earlier mend](bug-busy-show-outgrows-the-log.md).
+
+**How it showed.** The save was tried for ever, so after a power cut the production stayed dark. A router saves all its waiting cuts at once as it starts, and a full disk is when they wait.
+
+**Cause.** The file took its room ahead, in steps of 8 MiB, but every save goes through the write-ahead log, which had only 1 MiB.
+
+**Fix.** After each commit the log takes room for every page that the file has room for, and it gives none back. Usual saves still go round its first MiB.
+
+**Test.** `FullDisk.AnySnapshotThatFitsTheFileIsSaved`. It replaces a test that limited files to 1 MiB, within which no mend could write more. The limit is now the room that the log had taken, which was 1 MiB before the mend.
+
+**Cost.** A store takes 16 MiB, and not 9. `StoreTest.DoesNotGrow` allows for that.
+
+**Limits.** An orderly stop deletes the log, and something else may take its room before the next start. To keep it was not built: it would be replayed over a file that had been restored from a backup.
