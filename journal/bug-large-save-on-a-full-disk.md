@@ -9,6 +9,7 @@
 **Fix.** After each commit the log takes room for every page that the file has room for, and it gives none back. Usual saves still go round its first MiB.
 
 **Test.** `FullDisk.AnySnapshotThatFitsTheFileIsSaved`. It replaces a test that limited files to 1 MiB, within which no mend could write more. The limit is now the room that the log had taken, which was 1 MiB before the mend.
+On real processes, with three full disks and 48,000 cuts waiting, the first power cut left all three under `store_failing`. With the mend, five in a row each came back with no such alarm.
 
 **Cost.** A store takes 16 MiB, and not 9. `StoreTest.DoesNotGrow` allows for that.
 

@@ -15,6 +15,7 @@ constexpr Duration kUpToDateWithin = 2s;
 struct Testimony {
   int silent = 0;
   int gone = 0;               ///< From the show file.
+  int gapped = 0;             ///< They had no room for some of those cuts.
   bool has_followed = false;  ///< One of them has followed the schedule, and dropped none of those cuts.
   bool is_whole = false;      ///< One of them has them all, or two between them.
 };
@@ -32,8 +33,11 @@ Testimony hear(const Show& show, const Lineup& lineup, ShowTime first, ShowTime 
     for (const AsRunSeal* other : seals) testimony.is_whole |= vouch_together(seal, other, end);
     seals.push_back(seal);
     const AsRunCover* cover = claims != nullptr ? lookup(claims->covers, lineup.first) : nullptr;
-    if (cover == nullptr || (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first))
+    if (cover == nullptr) continue;
+    if (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first) {
+      ++testimony.gapped;
       continue;
+    }
     testimony.has_followed = true;
     testimony.is_whole |= cover->is_whole && cover->until >= end;
   }
@@ -96,7 +100,8 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
     const Testimony routers = hear(show, lineup, first, end, answers);
     // Once it has moved, a router's claims are of the new line-up. One that has ended leaves with its
     // routers.
-    if (has_moved ? routers.silent + routers.gone > 1 : !routers.is_whole && routers.silent > 1)
+    if (has_moved ? routers.silent + routers.gone > 1
+                  : !routers.is_whole && routers.silent + routers.gapped > 1)
       doubted.push_back(name);
   }
   return doubted;

@@ -390,6 +390,21 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   expect_whole(studio, 0, {{.productions = {"home"}}});
 }
 
+TEST_F(PastProduction, IsMissedWhereAllItsRoutersHadNoRoom) {
+  const TimeSpans gaps{{"early", {studio.world.now() - 2s, studio.world.now() - 1s}}};
+  reload(studio, without);
+  kill_its_routers();
+  for (const Id router : early.routers) {
+    studio.cluster.disk(router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
+    // A seal never passes a gap.
+    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run seals"));
+    start(studio, without->name_of(router), without);
+  }
+  studio.world.run_for(10s);
+  expect_doubted(studio, "early");
+  expect_whole(studio, 0, {{.from = gaps.at("early").last + 1ms, .productions = {"early"}}});
+}
+
 TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
   studio.world.run_for(5s);
   studio.cluster.machine(early.routers[0]).node()->reload(without);
