@@ -128,7 +128,7 @@ struct Remembered {
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
-  std::uint64_t commands = 0;  ///< How many operators' commands it has ever answered.
+  std::uint64_t commands = 0;  ///< How many it has ever answered. The high bits count wind-backs.
   FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
   Duration lead{};            ///< Zero until a router has set it.
   std::map<Id, OutputState> outputs;
