@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "schedule/unknown_lineup.h"
+
 namespace framelock {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr Duration kUpToDateWithin = 2s;
 struct Testimony {
   int silent = 0;
   int gone = 0;               ///< From the show file.
+  int gapped = 0;             ///< They had no room for some of those cuts.
   bool has_followed = false;  ///< One of them has followed the schedule, and dropped none of those cuts.
   bool is_whole = false;      ///< One of them has them all, or two between them.
 };
@@ -30,8 +33,11 @@ Testimony hear(const Show& show, const Lineup& lineup, ShowTime first, ShowTime 
     for (const AsRunSeal* other : seals) testimony.is_whole |= vouch_together(seal, other, end);
     seals.push_back(seal);
     const AsRunCover* cover = claims != nullptr ? lookup(claims->covers, lineup.first) : nullptr;
-    if (cover == nullptr || (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first))
+    if (cover == nullptr) continue;
+    if (cover->dropped && cover->dropped->first < end && cover->dropped->last >= first) {
+      ++testimony.gapped;
       continue;
+    }
     testimony.has_followed = true;
     testimony.is_whole |= cover->is_whole && cover->until >= end;
   }
@@ -43,7 +49,7 @@ bool do_heirs_answer(const Show& show, const std::string& name, const Lineups& p
                      const ClaimsByRouter& answers) {
   bool has_heirs = false;
   for (const auto& [lineup, end] : past) {
-    if (lineup.first != name || end.is_handed_on) continue;
+    if (lineup.first != name || end.is_handed_on || lineup == unknown_lineup(name)) continue;
     if (hear(show, lineup, {}, {}, answers).silent > 0) return false;
     has_heirs = true;
   }
@@ -79,17 +85,23 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
   }
   for (const auto& [lineup, lineup_end] : past) {
     const std::string& name = lineup.first;
-    const bool has_moved = lookup_named(show.productions, name) != nullptr;
+    const Production* present = lookup_named(show.productions, name);
+    const bool has_moved = present != nullptr;
     const bool is_copied =
         lineup_end.is_handed_on && (has_moved || do_heirs_answer(show, name, past, answers));
     if (!is_sought(name) || lineup_end.day_after() <= first || is_copied ||
         std::ranges::count(doubted, name) > 0)
       continue;
+    if (has_moved && lineup == unknown_lineup(name)) {
+      if (!possible_holders(show, *present, answers).empty()) doubted.push_back(name);
+      continue;
+    }
     // Each cut was on two of its routers, so one may stay off for good.
     const Testimony routers = hear(show, lineup, first, end, answers);
     // Once it has moved, a router's claims are of the new line-up. One that has ended leaves with its
     // routers.
-    if (has_moved ? routers.silent + routers.gone > 1 : !routers.is_whole && routers.silent > 1)
+    if (has_moved ? routers.silent + routers.gone > 1
+                  : !routers.is_whole && routers.silent + routers.gapped > 1)
       doubted.push_back(name);
   }
   return doubted;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.h"
+#include "router/as_run_gaps.h"
 #include "router/as_run_seals.h"
 
 namespace framelock {
@@ -16,10 +17,9 @@ class AsRunCoverage {
   void poll(MonoTime now);
   /// It has a row for each cut of that production from the last call up to `until`, unless it `has_gap`.
   void follow(const std::string& production, ShowTime until, bool has_gap);
-  /// There was no room for this row.
-  void drop(const AsRun& row);
   /// Call it after `follow`, when the rows have been added.
   void seal(const std::string& production, const AsRunProgress& progress, bool are_rows_parked);
+  AsRunGaps& gaps() { return gaps_; }
   AsRunSeals& seals() { return seals_; }
   /// It has all that the peer had before `end`, when the peer claimed `theirs`.
   void copied(ShowTime now, Id peer, ShowTime end, const AsRunClaims& theirs);
@@ -28,6 +28,11 @@ class AsRunCoverage {
   /// It learns of line-ups from desks, from other routers' claims, and from any log.
   void note(const Lineups& lineups);
   void note(const HourSummaries& hours);
+  /// The production's schedule has begun from nothing at that time, but it may have an earlier log.
+  void begin(const Production& production, ShowTime time);
+  /// The routers to hear from before it can rule out such a log.
+  std::set<Id> unheard() const;
+  void hear(Id router, const AsRunClaims& theirs);
   /// These were on its own disk when it started.
   void find(const HourSummaries& hours);
 
@@ -50,8 +55,8 @@ class AsRunCoverage {
 
  private:
   struct Kept {
-    AsRunCover cover;
-    ShowTime since;  ///< Until it is whole, it may lack earlier cuts.
+    AsRunCover cover;  ///< But for its gap, which is in `gaps_`.
+    ShowTime since;    ///< Until it is whole, it may lack earlier cuts.
     std::set<Id> copied_from;
   };
 
@@ -64,6 +69,8 @@ class AsRunCoverage {
   /// Its own disk names that line-up.
   void inherit(const Lineup& lineup);
   int count_in_show(const Lineup& lineup) const;
+  /// Whether the production may have a log on routers that it has not heard from.
+  bool has_unknown_past(const std::string& production) const;
   void review(ShowTime now);
   void take_over_from(ShowTime now, Id peer);
 
@@ -78,8 +85,11 @@ class AsRunCoverage {
   Lineups inherited_;  ///< As its disk had them. They wait for show time.
   bool has_new_lineups_ = false;
   bool has_taken_over_ = false;
-  bool has_run_a_show_;  ///< So `lineups_` has all the productions of its last show file.
+  bool has_run_a_show_;          ///< So `lineups_` has all the productions of its last show file.
+  std::set<std::string> added_;  ///< The productions that it has seen come into the show.
+  std::map<std::string, std::set<Id>> heard_;  ///< For each production with an unknown past.
   AsRunSeals seals_;
+  AsRunGaps gaps_;
   std::map<Lineup, std::set<Id>> taken_over_from_;  ///< Of the earlier line-ups of its own productions.
   std::optional<ShowTime> noted_day_;               ///< The day for which the show's own are among them.
 };

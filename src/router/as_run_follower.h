@@ -27,10 +27,14 @@ class AsRunFollower {
     std::vector<AsRun> first_sights;
     std::optional<AsRunProgress> progress;  ///< If it has changed.
     bool has_gap = false;                   ///< The schedule may have forgotten cuts that it never saw.
+    bool is_first_start = false;            ///< The production has begun from nothing.
   };
 
   /// What has happened since the last call.
   Rows follow(const Scene& scene);
+  /// If that row is from before a wind-back, the notice that says what its output carries as its frame comes
+  /// round again.
+  static std::optional<AsRun> correction_of(const Scene& scene, const AsRun& row);
 
  private:
   void add_restart(const Scene& scene, Rows& rows) const;

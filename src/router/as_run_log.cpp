@@ -1,10 +1,13 @@
 #include "router/as_run_log.h"
 
+#include "schedule/cold_start.h"
+
 namespace framelock {
 namespace {
 
 /// A busy disk drops reads.
 constexpr Duration kSurveyAgainAfter = 1s;
+constexpr Duration kAskEvery = 1s;
 /// A day goes each hour and no faster, so clocks that are years ahead do not wipe the log.
 constexpr Duration kExpireEvery = 1h;
 
@@ -38,9 +41,10 @@ HourSummaries joined(HourSummaries one, const HourSummaries& other) {
 AsRunLog::AsRunLog(Node& node, schedule::Store& store)
     : node_(node),
       disk_(store.as_run()),
-      unsaved_(node, store),
+      inventory_(node, store),
+      unsaved_(node, store, inventory_),
       coverage_(node, store),
-      backfill_(node, disk_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
+      backfill_(node, disk_, inventory_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
       first_sights_(node, store, std::bind_front(&AsRunLog::read, this),
                     std::bind_front(&AsRunLog::add, this)) {}
 
@@ -53,11 +57,13 @@ void AsRunLog::on_show() {
     if (has_left) coverage_.seals().close(former_show_->name_of(follower.first));
     return has_left;
   });
+  std::erase_if(rows_ahead_, [&](const auto& each) { return !followers_.contains(each.first); });
   coverage_.on_show();
 }
 
 void AsRunLog::close() {
   for (const auto& [id, follower] : followers_) coverage_.seals().close(show_->name_of(id));
+  inventory_.save();
 }
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
@@ -67,39 +73,80 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);
+  if (rows.is_first_start) {
+    coverage_.begin(production, show_->rate.capture(ledger.first));
+    next_asking_ = now;
+  }
   if (is_joined) coverage_.seals().open(production.name);
   if (rows.progress) coverage_.follow(production.name, rows.progress->until, rows.has_gap);
   for (const AsRun& row : rows.certain) add(row);
+  if (rows.has_gap) rows_ahead_.erase(production.id);
+  if (rows.progress) correct_rows_ahead(now, scene, *rows.progress);
   if (rows.progress) coverage_.seal(production.name, *rows.progress, unsaved_.can_park());
   for (AsRun& notice : rows.first_sights) first_sights_.add(std::move(notice));
 }
 
 void AsRunLog::add(const AsRun& row) {
-  if (!unsaved_.add(row)) coverage_.drop(row);
+  if (!unsaved_.add(row)) coverage_.gaps().add(row.production.name, {row.time, row.time});
+}
+
+void AsRunLog::correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scene,
+                                  const AsRunProgress& progress) {
+  if (schedule::count_wind_backs(scene.ledger.state) == 0 || progress.until == ShowTime()) return;
+  const Production& production = scene.production;
+  RowsAhead& ahead =
+      rows_ahead_.try_emplace(production.id, node_, std::bind_front(&AsRunLog::read, this), production.name)
+          .first->second;
+  for (const AsRun& row : ahead.pass(now, progress.until)) {
+    if (const auto notice = AsRunFollower::correction_of(scene, row)) add(*notice);
+  }
 }
 
 MonoTime AsRunLog::poll(MonoTime now) {
   if (coverage_.take_has_taken_over()) first_sights_.look_again();
   first_sights_.poll(now);
-  unsaved_.poll(now);
+  // First, so that rows which were left waiting do not make up for any that the disk has lost.
   survey(now);
+  unsaved_.poll(now);
+  coverage_.gaps().save(unsaved_.in_memory_only());
+  inventory_.poll(now);
   coverage_.poll(now);
+  ask_unheard_routers(now);
   expire(now);
   return backfill_.poll(now);
+}
+
+/// It asks for nothing, since all that it needs is the claims.
+void AsRunLog::ask_unheard_routers(MonoTime now) {
+  if (now < next_asking_) return;
+  next_asking_ = now + kAskEvery;
+  for (const Id router : coverage_.unheard())
+    node_.send(now, router, Topic::kAsRun, AsRunMessage{.what = SummaryQuery()}, Haste::kRoutine);
 }
 
 void AsRunLog::survey(MonoTime now) {
   if (now < next_survey_) return;
   next_survey_ = now + kSurveyAgainAfter;
   if (unsurveyed_ == kEndOfTime) find_sealed_cuts();
-  summarize(unsurveyed_, [this, until = unsurveyed_](HourSummaries hours) {
-    node_.post([this, until, hours = std::move(hours)](MonoTime /*now*/) {
-      if (until != unsurveyed_) return;
-      coverage_.find(hours);
-      next_survey_ = hours.empty() ? kNever : MonoTime::min();
-      if (!hours.empty()) unsurveyed_ = day_of(hours.begin()->first.first);
+  disk_.summarize(unsurveyed_, [this, until = unsurveyed_,
+                                unsaved = unsaved_.summarize(unsurveyed_)](HourSummaries saved) {
+    node_.post([this, until, unsaved, saved = std::move(saved)](MonoTime /*now*/) {
+      if (until != unsurveyed_ || next_survey_ == kNever) return;
+      inventory_.count(saved);
+      take_surveyed_day(joined(saved, unsaved));
     });
   });
+}
+
+void AsRunLog::take_surveyed_day(const HourSummaries& hours) {
+  coverage_.find(hours);
+  next_survey_ = hours.empty() ? kNever : MonoTime::min();
+  if (!hours.empty()) {
+    unsurveyed_ = day_of(hours.begin()->first.first);
+    return;
+  }
+  inventory_.check([&] { coverage_.seals().clear(); });
+  coverage_.seals().on_log_checked();
 }
 
 void AsRunLog::find_sealed_cuts() {
@@ -126,8 +173,8 @@ void AsRunLog::expire(MonoTime now) {
   if (!next_expiry_) next_expiry_ = now + kExpireEvery;
   if (now < *next_expiry_ || !node_.timebase().locked) return;
   next_expiry_ = now + kExpireEvery;
-  disk_.expire_a_day(node_.timebase().show(now) - show_->as_run_life,
-                     show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays);
+  inventory_.expire_a_day(node_.timebase().show(now) - show_->as_run_life,
+                          show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays);
 }
 
 bool AsRunLog::on_message(MonoTime now, const Message& message) {
@@ -146,6 +193,7 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
   } else if (const auto* summary = std::get_if<SummaryQuery>(&body->what)) {
     summarize(summary->until, answer());
   } else {
+    coverage_.hear(message.from, body->claims);
     backfill_.on_reply(message.from, *std::move(body));
   }
   return true;

@@ -3,6 +3,7 @@
 #include "router/as_run_backfill.h"
 #include "router/as_run_first_sights.h"
 #include "router/as_run_follower.h"
+#include "router/as_run_rows_ahead.h"
 #include "router/as_run_unsaved.h"
 
 namespace framelock {
@@ -27,18 +28,23 @@ class AsRunLog {
 
  private:
   void add(const AsRun& row);
+  void correct_rows_ahead(MonoTime now, const AsRunFollower::Scene& scene, const AsRunProgress& progress);
   /// These two are as in AsRunDisk, but with the rows that are on their way to it.
   void read(const AsRunQuery& query, std::function<void(AsRunPage)> done);
   void summarize(ShowTime until, std::function<void(HourSummaries)> done);
-  /// Goes through the log on disk once, a day at a time, to learn which routers held each production in it.
+  /// Goes through the log on disk once, a day at a time, to learn which routers held each production in it,
+  /// and whether it has lost any rows.
   void survey(MonoTime now);
+  void take_surveyed_day(const HourSummaries& hours);
   void find_sealed_cuts();
+  void ask_unheard_routers(MonoTime now);
   void expire(MonoTime now);
   /// Any thread may call it.
   void reply(Id asker, const AsRunMessage& message);
 
   Node& node_;
   AsRunDisk& disk_;
+  AsRunInventory inventory_;
   UnsavedRows unsaved_;
   AsRunCoverage coverage_;
   AsRunBackfill backfill_;
@@ -46,8 +52,10 @@ class AsRunLog {
   ShowPtr show_;
   ShowPtr former_show_;
   std::map<Id, AsRunFollower> followers_;  ///< By production.
+  std::map<Id, RowsAhead> rows_ahead_;     ///< Of those that have been wound back.
   ShowTime unsurveyed_ = kEndOfTime;       ///< What is before this.
   MonoTime next_survey_ = MonoTime::min();
+  MonoTime next_asking_ = MonoTime::min();
   std::optional<MonoTime> next_expiry_;
 };
 

@@ -16,7 +16,8 @@ Id parking_key() { return id_of("unsaved as-run rows"); }
 
 }  // namespace
 
-UnsavedRows::UnsavedRows(Node& node, schedule::Store& store) : node_(node), store_(store) {
+UnsavedRows::UnsavedRows(Node& node, schedule::Store& store, AsRunInventory& inventory)
+    : node_(node), store_(store), inventory_(inventory) {
   for (AsRun& row : unpack_rows(store_.load(parking_key()))) hold(std::move(row));
   if (!rows_.empty()) park_afresh();
 }
@@ -76,7 +77,7 @@ void UnsavedRows::save(MonoTime now) {
   std::vector<AsRunPlace> places;
   std::ranges::transform(oldest.entries, std::back_inserter(places), &AsRun::place);
   is_saving_ = true;
-  store_.as_run().add(std::move(oldest.entries), [this, places = std::move(places)] {
+  inventory_.add(std::move(oldest.entries), [this, places = std::move(places)] {
     node_.post([this, places](MonoTime /*now*/) {
       for (const AsRunPlace& place : places) {
         release(place);
@@ -92,7 +93,10 @@ void UnsavedRows::park() {
   std::vector<const AsRun*> rows;
   for (const AsRunPlace& place : std::exchange(unparked_, {})) rows.push_back(&rows_.at(place));
   // A record that does not fit would fail the schedules' saves with it.
-  if (!can_park()) return;
+  if (!can_park()) {
+    for (const AsRun* row : rows) widen(in_memory_only_, row->production.name, {row->time, row->time});
+    return;
+  }
   Buffer record = packer_.pack(rows);
   const bool is_first =
       std::exchange(parked_bytes_, parked_bytes_ + record.size() + kRecordOverheadBytes) == 0;
@@ -107,6 +111,7 @@ void UnsavedRows::park_afresh() {
   rows.reserve(rows_.size());
   for (const auto& [place, row] : rows_) rows.push_back(&row);
   unparked_.clear();
+  in_memory_only_.clear();
   packer_ = {};
   Buffer record = packer_.pack(rows);
   parked_bytes_ = record.size() + kRecordOverheadBytes;

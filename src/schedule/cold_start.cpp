@@ -9,6 +9,9 @@
 namespace framelock::schedule {
 namespace {
 
+/// Wind-backs are counted in ScheduleState::commands, above any number of commands that a show can reach.
+constexpr std::uint64_t kOneWindBack = std::uint64_t{1} << 48;
+
 /// Nobody votes until all three have saved the generation, so all three disks have held this one.
 bool has_run(const Ledger& ledger) { return ledger.next > ledger.first; }
 
@@ -93,6 +96,14 @@ void end_breakaways(ScheduleState& state) {
   }
 }
 
+/// A router may have come back with another show file, so it must drop an output again before that counts.
+void forget_drops(ScheduleState& state) {
+  for (auto& [id, output] : state.outputs) {
+    for (int member = 0; member < kMembers; ++member)
+      output.listed.at(member) |= std::exchange(output.dropped.at(member), false);
+  }
+}
+
 /// Makes `tick` the next, though the schedule has run past it. Each output stays on its last cameras, with
 /// its previews, its lock and the bookings that have yet to air. Commands are forgotten.
 void wind_back(Ledger& ledger, FrameNumber tick) {
@@ -111,6 +122,7 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   state.answers.clear();
   state.turns.clear();
   state.remembers = tick;
+  state.commands += kOneWindBack;
   ledger.next = tick;
 }
 
@@ -152,9 +164,12 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
     opening.wound_back = ledger.next - first;
     wind_back(ledger, first);
   }
+  forget_drops(ledger.state);
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
 }
+
+int count_wind_backs(const ScheduleState& state) { return static_cast<int>(state.commands / kOneWindBack); }
 
 bool has_breakaway(const OutputState& output) {
   const auto breaks_away = [&](const auto& cut) {
