@@ -10,8 +10,9 @@ inline constexpr int kRefusalSignal = SIGUSR1;
 inline constexpr int kFollowSignal = SIGUSR2;
 
 /// Holds back those, and the signals to stop and to reload, until they are waited for. Later threads inherit
-/// this.
+/// this. A log that has lost its reader must not end the process either.
 inline sigset_t hold_signals() {
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, kRefusalSignal, kFollowSignal})

@@ -105,7 +105,10 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
     for (const auto& [frame, cut] : std::exchange(output.cuts, {}))
       output.cuts[frame >= ledger.next && cut.is_booking() ? frame : 0] = cut;
     std::erase_if(output.previews, [](const Previewed& preview) { return preview.until != kForever; });
-    for (Previewed& preview : output.previews) preview.warm_from = tick;
+    for (Previewed& preview : output.previews) {
+      preview.warm_from = tick;
+      preview.id.sequence = 0;  // A desk numbers commands by the time, so all to come would seem older.
+    }
     output.last_takes.clear();
     output.pressed = {};
     output.warm_from = std::min(output.warm_from, tick);
@@ -172,12 +175,9 @@ bool has_breakaway(const OutputState& output) {
 }
 
 bool has_bookings_or_locks(const ScheduleState& state, ShowTime time) {
-  return std::ranges::any_of(state.outputs, [&](const auto& output) {
-    const Cuts& cuts = output.second.cuts;
-    return !output.second.locked_by.empty() ||
-           std::any_of(cuts.lower_bound(state.rate.frame_from(time)), cuts.end(),
-                       [](const auto& cut) { return cut.second.is_booking(); });
-  });
+  const auto is_locked = [](const auto& output) { return !output.second.locked_by.empty(); };
+  return std::ranges::any_of(state.outputs, is_locked) ||
+         has_booking_in(state, state.rate.frame_from(time), kForever);
 }
 
 }  // namespace framelock::schedule

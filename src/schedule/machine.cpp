@@ -31,12 +31,15 @@ void forget_oldest_answers(ScheduleState& state) {
 
 void tidy(ScheduleState& state, FrameNumber tick) {
   forget_before(state, tick - state.rate.frames_in(kAnswerLife));
+  // A cold start moves `remembers` past answers that are still kept, and whose takes still set the order.
+  FrameNumber oldest_press = std::min(tick, state.remembers);
+  for (const auto& answer : state.answers) oldest_press = std::min(oldest_press, answer.second.pressed);
   for (auto& [id, output] : state.outputs) {
     output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - state.rate.frames_in(kHistory)));
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
     // Any take that these could overtake was pressed so long ago that it is unknown.
     std::erase_if(output.last_takes, [&](const auto& last) {
-      return last.second.frame + state.rate.frames_in(kMaxPressAhead) < std::min(tick, state.remembers);
+      return last.second.frame + state.rate.frames_in(kMaxPressAhead) < oldest_press;
     });
   }
 }
@@ -158,6 +161,14 @@ Sources OutputState::preview() const {
     sources[previewed.level] = previewed.source;
   }
   return sources;
+}
+
+bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber until) {
+  return from < until && std::ranges::any_of(state.outputs, [&](const auto& output) {
+           const Cuts& cuts = output.second.cuts;
+           return std::any_of(cuts.lower_bound(from), cuts.lower_bound(until),
+                              [](const auto& cut) { return cut.second.is_booking(); });
+         });
 }
 
 Changes changes_in(const ScheduleState& state, const Command& command) {

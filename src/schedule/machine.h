@@ -160,6 +160,9 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
 /// Whether declaring these outputs from this member would change the state.
 bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs);
 
+/// Whether any output has a booking on a frame from `from` on, and before `until`.
+bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber until);
+
 /// A command's changes, with what now stands on preview where a take asks for that.
 Changes changes_in(const ScheduleState& state, const Command& command);
 

@@ -57,11 +57,15 @@ void Member::learn(int peer, const Report& report) {
 }
 
 void Member::commit() {
-  const bool had_run = ledger_.next > ledger_.first;
+  const FrameNumber from = ledger_.next;
+  const bool had_run = from > ledger_.first;
   const CommitResult committing = slots_.commit(ledger_);
   // Even in a quiet show. It is how a cold start knows that a disk of an earlier generation was rolled back.
   if (!had_run && ledger_.next > ledger_.first) archive_.need_snapshot();
   for (const CommittedTick& committed : committing.filled) archive_.add(committed);
+  // An empty tick tells the disk that a booking has aired. A start on an earlier time would air it again.
+  const FrameNumber unnoted = committing.filled.empty() ? from : committing.filled.back().tick + 1;
+  if (has_booking_in(ledger_.state, unnoted, ledger_.next)) archive_.add({.tick = ledger_.next - 1});
   stopped_ |= committing.unreadable;
   cross_check_.follow(ledger_);
   const auto [one, other] = peers_of(self_);

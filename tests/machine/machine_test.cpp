@@ -142,6 +142,19 @@ TEST_F(MachineTest, ColdStartKeepsAnswersAndMakesOtherOldCommandsUnknown) {
   EXPECT_EQ(on_air(kOut2, kForever), camera(2));
 }
 
+TEST_F(MachineTest, SenderKeepsItsOrderThroughAColdStartForAsLongAsItsAnswersLast) {
+  JudgedCommand lost = judged("anna", take(kOut1, 3));
+  ASSERT_EQ(press("anna", take(kOut1, 2)).result, Result::kAck);
+  tick += 500;
+  apply_cold_start(state, tick);
+  tick += 100;
+  lost.command.pressed = tick;  // A retry with no date is dated as it arrives.
+  EXPECT_EQ(apply(lost).reason, Reason::kOvertaken);
+  tick += state.rate.frames_in(kAnswerLife);
+  press("ben", take(kOut2, 1));
+  EXPECT_TRUE(state.outputs.at(kOut1).last_takes.empty());
+}
+
 TEST_F(MachineTest, TakeThatAiredUnsavedIsUnknownAfterAColdStartWhateverTheClocks) {
   JudgedCommand command = judged("anna", take(kOut1, 2));
   command.command.pressed = tick + 20;

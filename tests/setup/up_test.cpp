@@ -81,6 +81,18 @@ TEST_F(LiveUp, GivesTheEngineersTokenOnlyToATerminal) {
   up->stop(60s);
 }
 
+TEST_F(LiveUp, StaysOnAirWhenNothingReadsItsLogAnyMore) {
+  up->stop(60s);
+  // `head` ends after one line. The reload then makes `up` and every node write to the broken pipe.
+  const std::string command = fmt::format("exec '{}' up '{}' > >(head -1) 2>&1", program, show);
+  up.emplace(std::vector<std::string>{"bash", "-c", command}, scratch / "log");
+  ASSERT_TRUE(can_take("world/out1", "v1/cam2"));
+  reload(read_text_file(show) +
+         fmt::format("[[venue]]\nname = \"late\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  EXPECT_TRUE(can_take("world/out1", "late/cam1"));
+  EXPECT_FALSE(up->status());
+}
+
 TEST_F(LiveUp, RefusesABadFileAndThenTakesOnAVenueAnOutputAndAMovedRouter) {
   const std::string first = read_text_file(show);
   reload(first + "layers = 2");
