@@ -155,6 +155,7 @@ The last column names what a later entry has replaced.
 | [an-output-leaves-with-its-bookings](bug-an-output-leaves-with-its-bookings.md) | An output that was renamed off air lost its bookings and lock. |
 | [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
+| [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [cameras-sent-to-a-dead-router](bug-cameras-sent-to-a-dead-router.md) | A dead router's cameras filled the machine. |
 | [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
@@ -210,10 +211,13 @@ The last column names what a later entry has replaced.
 | [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
 | [late-save-of-a-page](bug-late-save-of-a-page.md) | A late save replaced a newer one. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
+| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
+| [log-without-a-reader](bug-log-without-a-reader.md) | A log that had lost its reader ended the show. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
 | [mends-of-held-up-commands](bug-mends-of-held-up-commands.md) | The mends for held-up commands had holes, and made new bugs. |
+| [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
 | [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
 | [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
@@ -235,16 +239,19 @@ The last column names what a later entry has replaced.
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
+| [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
+| [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
+| [preview-stuck-after-a-wind-back](bug-preview-stuck-after-a-wind-back.md) | A preview was stuck after a wind-back. |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
@@ -266,10 +273,6 @@ The last column names what a later entry has replaced.
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
-| [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
-| [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
-| [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
-| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
@@ -303,6 +306,7 @@ The last column names what a later entry has replaced.
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
+| [wind-back-undoes-a-booking](bug-wind-back-undoes-a-booking.md) | A wind-back undid bookings that had aired. |
 | [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |
 
 | bugs in the console | |
