@@ -7,7 +7,7 @@ on its initial cameras, with no order. If the three were started early, a desk t
 The old routers did not answer their question about an earlier schedule, so they made a first start, and were then followed.
 
 **Fix.** A router that is asking about a file answers that question for the file's routers too. And routers that a node's own file lacks count only
-once its old routers have not answered on another file for 2 s. An old router never follows them.
+once its old routers have not answered on another file for 2 s. An old router follows them only [after its receivers](bug-returning-hub-never-follows.md).
 
 **Tests.** `EarlierRouters.ThatRunAreNotLeftForStrangers*` and `EarlierRouters.ThatAreHeldOnTheOldFileTellStrangers*`.
 

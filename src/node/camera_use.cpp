@@ -45,10 +45,23 @@ bool is_router_in(const Show& show, Id id) {
   return node != nullptr && node->role == Role::kRouter;
 }
 
+std::set<Id> receivers_leaving_their_routers(const Show& show, const Show& next) {
+  std::set<Id> receivers;
+  for (const auto& [id, output] : show.outputs) {
+    const Production* successor = lookup(next.productions, output.production);
+    if (successor != nullptr && successor->routers == show.productions.at(output.production).routers)
+      continue;
+    for (const Delivery& delivery : output.deliveries) receivers.insert(delivery.receiver);
+  }
+  return receivers;
+}
+
 }  // namespace
 
-RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
+RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Patience patience, MonoTime now,
+                               Done done)
     : node_(node),
+      file_of_(std::move(file_of)),
       patience_(patience),
       done_(std::move(done)),
       number_(node.host().random()),
@@ -56,6 +69,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
       follows_(node.self().key() != kRootKey),
       query_{sources_dropped(node.show(), next)},
       old_heard_at_(now),
+      receiver_stayed_at_(now),
       old_on_air_at_(now),
       next_try_(now),
       expires_(patience == Patience::kBrief ? now + kTimeout : kNever) {
@@ -89,6 +103,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
         old_routers_.insert(production.routers.begin(), production.routers.end());
     }
     routers_.insert(old_routers_.begin(), old_routers_.end());
+    if (!follows_) receivers_ = receivers_leaving_their_routers(show, next);
   }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
@@ -113,13 +128,30 @@ bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
          (is_last_look && on_next == 1 && heard.size() == 1 && heard.front()->uses.contains(production));
 }
 
+/// They have left once all run the new file, apart from any that have been silent for a while.
+void RoutersInquiry::watch_receivers(MonoTime now) {
+  std::size_t on_next = 0;
+  for (const Id receiver : receivers_) {
+    const auto file = file_of_(now, receiver);
+    if (file == next_digest_) {
+      ++on_next;
+    } else if (file) {
+      receiver_stayed_at_ = now;
+    }
+  }
+  have_receivers_left_ =
+      on_next > 0 && (on_next == receivers_.size() || now >= receiver_stayed_at_ + kTimeout);
+}
+
 /// Its old routers may be off, or held on the old file by a crash. Spares that merely have the new file prove
 /// nothing, so two must be on air on it. Routers that this file lacks may have begun afresh, unseen by the
-/// old ones. So they count only once none of those is left on another file.
+/// old ones. So they count only once none of those is left on another file, or nothing airs what those
+/// decide.
 bool RoutersInquiry::is_on_air_elsewhere(MonoTime now, Id production) const {
   const bool are_old_gone = !old_routers_.contains(node_.self().id) && now >= old_heard_at_ + kTimeout;
+  const bool do_strangers_count = are_old_gone || have_receivers_left_;
   const auto airs_it = [&](Id router) {
-    if (!are_old_gone && !is_router_in(node_.show(), router)) return false;
+    if (!do_strangers_count && !is_router_in(node_.show(), router)) return false;
     const Reply* reply = lookup(replies_, router);
     return reply != nullptr && reply->show_digest == next_digest_ && reply->uses.contains(production);
   };
@@ -164,6 +196,7 @@ std::string RoutersInquiry::why_not_yet() const {
 
 /// It waits for every router, since one that has dropped a camera already has nothing to say of it.
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
+  watch_receivers(now);
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
   const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
@@ -173,8 +206,10 @@ std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
     return std::nullopt;
   }
   if (now < next_try_) return next_try_;
+  const Attention attention = is_brief ? Attention::kActive : Attention::kSteady;
+  for (const Id receiver : receivers_) node_.keep(now, receiver, attention);
   for (const Id router : routers_) {
-    node_.keep(now, router, is_brief ? Attention::kActive : Attention::kSteady);
+    node_.keep(now, router, attention);
     node_.send(now, router, Topic::kCameraUse, CameraUseMessage{number_, query_});
   }
   return next_try_ = now + (is_brief ? kRetry : kSlowRetry);

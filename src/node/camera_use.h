@@ -32,7 +32,10 @@ class RoutersInquiry {
  public:
   using Done = std::function<void(const RoutersWord&)>;
 
-  RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done);
+  /// The digest of the show file that a peer runs. Nothing while there is no link to it.
+  using FileOf = std::function<std::optional<std::uint64_t>(MonoTime now, Id peer)>;
+
+  RoutersInquiry(Node& node, FileOf file_of, const Show& next, Patience patience, MonoTime now, Done done);
 
   void on_reply(MonoTime now, Id router, const CameraUseMessage& reply);
   /// Returns when to be polled next, or nothing once it has called back.
@@ -45,11 +48,13 @@ class RoutersInquiry {
   };
 
   bool runs_next(Id production, bool is_last_look) const;
+  void watch_receivers(MonoTime now);
   bool is_on_air_elsewhere(MonoTime now, Id production) const;
   RoutersWord word(MonoTime now, bool is_last_look) const;
   std::string why_not_yet() const;
 
   Node& node_;
+  FileOf file_of_;
   Patience patience_;
   Done done_;
   std::uint64_t number_;
@@ -66,6 +71,10 @@ class RoutersInquiry {
   /// Those of its own productions, if the new file has routers that this one lacks.
   std::set<Id> old_routers_;
   MonoTime old_heard_at_;  ///< When one last answered on any other file, or when the inquiry began.
+  /// With `old_routers_`: those of the productions that the new file moves or ends.
+  std::set<Id> receivers_;
+  MonoTime receiver_stayed_at_;  ///< When one was last seen on any other file, or when the inquiry began.
+  bool have_receivers_left_ = false;
   std::map<Id, Reply> replies_;
   MonoTime old_on_air_at_;  ///< When a router last said so of the asker's file, or when the inquiry began.
   MonoTime next_try_;

@@ -72,6 +72,11 @@ struct Node::Parts final : Mesh::Owner {
     return uses != nullptr || node.self().role != Role::kRouter;
   }
 
+  std::optional<std::uint64_t> file_of(MonoTime now, Id id) {
+    const Peer* peer = lookup(mesh.peers(), id);
+    return peer != nullptr && mesh.health(now, id).up ? peer->main_run(now)->show_digest : std::nullopt;
+  }
+
   MonoTime poll_inquiry(MonoTime now) {
     const auto due = inquiry ? inquiry->poll(now) : std::nullopt;
     if (!due) {
@@ -154,7 +159,8 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 void Node::ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done) {
   post([this, next = std::move(next), patience, done = std::move(done)](MonoTime now) {
     parts_->mesh.set_next_show(next);
-    parts_->inquiry.emplace(*this, *next, patience, now, done);
+    parts_->inquiry.emplace(*this, std::bind_front(&Parts::file_of, parts_.get()), *next, patience, now,
+                            done);
   });
 }
 

@@ -719,6 +719,27 @@ TEST_F(EarlierRouters, ThatRunAreNotLeftForStrangersThatBeganAfresh) {
   EXPECT_THAT(*followers, IsEmpty());
 }
 
+TEST_F(EarlierRouters, FollowStrangersOnceTheirReceiverHas) {
+  move_as_if_new();
+  const ShowPtr last = without_spares();
+  Node& receiver = *cluster.machine(id_of("a/receiver")).node();
+  receiver.reload(last);
+  cluster.machine(id_of("a/desk")).node()->reload(last);
+  start(moved, 4, 6);
+  start(last, 1, 3);
+  const auto followers = std::make_shared<std::set<Id>>();
+  for (const Id asker : {id_of("a/desk"), router(1)}) {
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kUntilTaken, [=](const RoutersWord& word) {
+      if (word.is_taken) followers->insert(asker);
+    });
+  }
+  world.run_for(5s);
+  EXPECT_THAT(*followers, IsEmpty());
+  receiver.reload(moved);
+  world.run_for(2s);
+  EXPECT_THAT(*followers, testing::SizeIs(2));
+}
+
 TEST_F(EarlierRouters, ThatAreHeldOnTheOldFileTellStrangersThatItIsNoFirstStart) {
   move_as_if_new();
   start(without_spares(), 1, 3, 0s);
