@@ -111,9 +111,11 @@ RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Pat
 
 void RoutersInquiry::on_reply(MonoTime now, Id router, const CameraUseMessage& reply) {
   if (reply.number != number_ || !routers_.contains(router)) return;
-  const auto& uses = std::get<CameraUses>(reply.what);
-  replies_[router] = {uses, reply.show_digest};
-  if (reply.show_digest == node_.show().digest && !uses.empty()) old_on_air_at_ = now;
+  Reply& heard = replies_[router] = {std::get<CameraUses>(reply.what), reply.show_digest};
+  for (const auto& [id, production] : node_.show().productions) {
+    if (auto entry = heard.uses.extract(off_air_key(id))) heard.off_air[id] = std::move(entry.mapped());
+  }
+  if (reply.show_digest == node_.show().digest && !heard.uses.empty()) old_on_air_at_ = now;
   if (reply.show_digest != next_digest_ && old_routers_.contains(router)) old_heard_at_ = now;
 }
 
@@ -182,11 +184,27 @@ RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   return word;
 }
 
+/// For when no router on air objects. It is nothing if the routers do not say. Off air it takes two, since an
+/// acknowledged command may be on only two of the three disks.
+std::optional<std::string> RoutersInquiry::use_in(Id production) const {
+  const auto airs_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
+  if (std::ranges::any_of(replies_, airs_it)) return "";
+  int consents = 0;
+  for (const auto& [router, reply] : replies_) {
+    const std::string* use = lookup(reply.off_air, production);
+    if (use == nullptr) continue;
+    if (!use->empty() && reply.show_digest != next_digest_) return *use;
+    ++consents;
+  }
+  return consents >= 2 ? std::optional<std::string>("") : std::nullopt;
+}
+
 std::string RoutersInquiry::why_not_yet() const {
   if (a_dropped_source_.empty()) return "";
   for (const Id production : productions_) {
-    const auto speaks_for_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
-    if (follows_ ? runs_next(production, true) : std::ranges::any_of(replies_, speaks_for_it)) continue;
+    const std::optional<std::string> use = follows_ ? std::nullopt : use_in(production);
+    if (use && !use->empty()) return *use;
+    if (follows_ ? runs_next(production, true) : use.has_value()) continue;
     return fmt::format("it drops {}, and the routers of {} {}", a_dropped_source_,
                        node_.show().name_of(production),
                        follows_ ? "have not taken it yet" : "do not say whether that is on air");

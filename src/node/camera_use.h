@@ -20,6 +20,9 @@ struct CameraUseQuery {
 /// For each production whose schedule is running: where one of the sources is in use, or nothing.
 using CameraUses = std::map<Id, std::string>;
 
+/// A router that is not on air says the same of the schedule that it holds, under this key.
+constexpr Id off_air_key(Id production) { return static_cast<Id>(~static_cast<std::uint32_t>(production)); }
+
 /// Topic::kCameraUse.
 struct CameraUseMessage {
   std::uint64_t number = 0;  ///< A reply has its query's.
@@ -45,12 +48,14 @@ class RoutersInquiry {
   struct Reply {
     CameraUses uses;
     std::uint64_t show_digest = 0;
+    CameraUses off_air;
   };
 
   bool runs_next(Id production, bool is_last_look) const;
   void watch_receivers(MonoTime now);
   bool is_on_air_elsewhere(MonoTime now, Id production) const;
   RoutersWord word(MonoTime now, bool is_last_look) const;
+  std::optional<std::string> use_in(Id production) const;
   std::string why_not_yet() const;
 
   Node& node_;

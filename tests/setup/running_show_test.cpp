@@ -183,6 +183,14 @@ TEST_F(LastGoodFile, KnownBugStandsInAfterAnOrderlyStopWhileTheRoutersCannotBeRe
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(running->refusal(), ""), "refusal");
 }
 
+TEST_F(LastGoodFile, KnownBugAStartThatWaitsOverNewLayersTakesTheReloadThatPutsThemBack) {
+  scratch.write("show.toml", small_show() + "layers = 2\n");
+  running->note_stopped();
+  restart();
+  ASSERT_EQ(running->show()->outputs.begin()->second.initial.size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reload(small_show())) << running->refusal(), "number of layers");
+}
+
 TEST_F(LastGoodFile, GivesWayToAnyFileThatTheRoutersRun) {
   const std::string narrower = first + "[network]\nmtu = 1400\n";
   EXPECT_FALSE(reload(narrower));

@@ -280,6 +280,26 @@ TEST_F(Custody, ABookedCameraThatHasGoneWaitsForOneOrder) {
   }
 }
 
+TEST_F(Custody, RoutersThatWaitForAnOrderJudgeAReloadByTheScheduleThatTheyHold) {
+  book(1h);
+  const std::string text = studio.staging.show_text(studio.staging.opening());
+  const std::string slip = replaced(text, "cam3", "goal");
+  restart_routers(parse_show(slip));
+  ASSERT_THAT(doubt(), HasSubstr("names a source that has gone"));
+  const auto verdict = [&](const std::string& next) {
+    std::optional<RoutersWord> word;
+    Node& router = *studio.cluster.machine(kHomesRouters[0]).node();
+    router.ask_routers(parse_show(next), Patience::kBrief, [&](const RoutersWord& said) { word = said; });
+    studio.world.run_until([&] { return word.has_value(); }, 5s);
+    EXPECT_FALSE(word.value().is_old_on_air);
+    return word.value().refusal;
+  };
+  EXPECT_EQ(verdict(text), "");
+  EXPECT_THAT(verdict(replaced(slip, "cam2", "wide")), HasSubstr("v1/cam2 is on air"));
+  studio.cluster.machine(kHomesRouters[1]).kill();
+  EXPECT_THAT(verdict(text), HasSubstr("do not say")) << "one disk may lack a take";
+}
+
 /// The output has two unlike sound levels, and the first is broken away.
 class Breakaway : public Custody {
  protected:

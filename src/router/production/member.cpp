@@ -261,9 +261,11 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 }
 
 void ProductionMember::add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const {
-  if (on_time(now))
-    uses[id_] = find_camera_use(node_.show(), id_, view_of(member_.state(), member_.committed()),
-                                leaving(now) - 1, query);
+  if (!on_time(now) && query.sources.empty()) return;
+  const ScheduleState& state = member_.state();
+  uses[on_time(now) ? id_ : off_air_key(id_)] =
+      find_camera_use(node_.show(), id_, view_of(state, member_.committed()),
+                      (on_time(now) ? leaving(now) : to_come(state)) - 1, query);
 }
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {

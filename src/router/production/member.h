@@ -39,7 +39,7 @@ class ProductionMember {
   }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
   MonoTime poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start);
-  /// Adds this production, if its schedule is running.
+  /// Adds this production, if its schedule is running or the query names a source.
   void add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const;
   void add_status(MonoTime now, Status& status) const;
 
