@@ -6,7 +6,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
-| An edit that was not reloaded holds up a start | None |
 | A slate waits for all the others | None |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
@@ -38,7 +37,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A breakaway moves to another level | `Breakaway.KnownBug*`, `Verdict.KnownBug*` |
-| A reload removes a booked or locked output | None |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |

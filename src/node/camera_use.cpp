@@ -207,7 +207,7 @@ std::string RoutersInquiry::why_not_yet() const {
     if (follows_ ? runs_next(production, true) : use.has_value()) continue;
     return fmt::format("it drops {}, and the routers of {} {}", a_dropped_source_,
                        node_.show().name_of(production),
-                       follows_ ? "have not taken it yet" : "do not say whether that is on air");
+                       follows_ ? "have not taken it yet" : "do not say whether that is in use");
   }
   return "";
 }

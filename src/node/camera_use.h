@@ -1,5 +1,6 @@
-// A camera or sound may leave a production only when that does not air it, and only the routers know that. So
-// routers and desks ask them, and gateways and receivers take such a show file once the routers have.
+// A camera or sound may leave a production only when that does not air it, and an output only when it has no
+// lock or booking. Only the routers know that. So routers and desks ask them, and gateways and receivers take
+// such a show file once the routers have.
 #pragma once
 
 #include <functional>

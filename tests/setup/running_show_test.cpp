@@ -225,6 +225,22 @@ TEST_F(LastGoodFile, KeepsACameraWhileTheRoutersAreSilentAndThenFollowsThem) {
   expect_running(fewer, "");
 }
 
+TEST_F(LastGoodFile, StandsInAfterAPowerCutForAnEditThatRemovesAnOutput) {
+  const auto start_router = [&](const std::string& text) {
+    scratch.write("show.toml", text);
+    start("london/r1");
+    running->note_started();
+  };
+  const std::string fewer = replaced(small_show(), "outputs = 3", "outputs = 2");
+  start_router(small_show());
+  routers_say = {"they do not say"};
+  start_router(fewer);
+  expect_running(small_show(), "they do not say");
+  running->note_stopped();
+  start_router(fewer);
+  expect_running(fewer, "");
+}
+
 TEST_F(LastGoodFile, IsNeverOneWhoseSecretsAreNotThere) {
   write_missing_bundles(*running->show());
   EXPECT_FALSE(reload("secrets = \"secret\"\n" + first));

@@ -148,6 +148,29 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
   EXPECT_EQ(verdict(studio, "a/r2", next), "");
 }
 
+TEST(OutputRemoval, IsRefusedUntilItHasNoLockOrBooking) {
+  Studio studio;
+  const auto next = edited(studio);
+  next->outputs.erase(kOutput);
+  const auto expect_verdict = [&](const testing::Matcher<std::string>& words) {
+    studio.world.run_for(200ms);
+    for (const std::string node : {"a/r1", "a/r3", "b/desk"})
+      EXPECT_THAT(verdict(studio, node, next), words) << node;
+    for (const std::string node : {"v1", "a/receiver"})
+      EXPECT_THAT(verdict(studio, node, next), HasSubstr("have not taken it yet")) << node;
+  };
+  const FrameNumber later = studio.leaving_in(1h);
+  const Answer booking = studio.press(Take{to(2), later, later, true});
+  expect_verdict(StartsWith("home/out1 has a booking"));
+  studio.press(Cancel{booking.key.id});
+  studio.press(Lock{kOutput});
+  expect_verdict(StartsWith("home/out1 is locked"));
+  studio.press(Lock{.output = kOutput, .locked = false});
+  const FrameNumber soon = studio.leaving_in(1s);
+  studio.shown(studio.press(Take{to(2), soon, soon, true}).frame);
+  expect_verdict("");
+}
+
 TEST(CameraRemoval, SilenceIsNoConsent) {
   Studio studio(R"({ at_s = 1, for_s = 60, do = "kill", node = "a" })");
   studio.world.run_for(2s);
