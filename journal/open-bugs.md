@@ -16,7 +16,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A new `stores` with the upgrade | None |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
-| A production that is added again cannot begin afresh | `production_added_again_cannot_begin_afresh` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A power cut hides the cuts that full disks dropped | `AsRunDoubts.KnownBug*` |

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "router/production/member.h"
+#include "router/removed_schedule.h"
 
 namespace framelock {
 namespace {
@@ -41,7 +42,9 @@ void Productions::on_show(MonoTime now) {
   const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
-    return production == nullptr || place_of(*production, self) != member.second->place();
+    // What it offers of a removed schedule depends on the show file.
+    return production == nullptr || place_of(*production, self) != member.second->place() ||
+           was_removed(store_.load(member.first));
   });
   custodian_.on_show(node_.show(), node_.host().wall(now));
   cut_lists_.clear();

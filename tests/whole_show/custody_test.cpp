@@ -109,6 +109,44 @@ TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
     EXPECT_NE(row.frame(), booking);
 }
 
+/// The production is removed, and added again without the camera that it was locked on.
+class AddedAgain : public Custody {
+ protected:
+  void remove_and_add() {
+    Show without = *studio.show;
+    without.productions.clear();
+    without.production_order.clear();
+    without.outputs.clear();
+    without.output_flows.clear();
+    restart_routers(std::make_shared<const Show>(std::move(without)));
+    restart_routers(parse_show(replaced(studio.staging.show_text(studio.staging.opening()), "cam2", "goal")));
+  }
+};
+
+TEST_F(AddedAgain, BeginsAfreshIfItHasNoBooking) {
+  remove_and_add();
+  ASSERT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+}
+
+TEST_F(AddedAgain, KeepsItsBookingAtAnOrderAndAirsItsInitialCamera) {
+  const FrameNumber booking = book(1h);
+  remove_and_add();
+  ASSERT_THAT(doubt(), HasSubstr("has bookings still to come"));
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+  EXPECT_TRUE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
+}
+
+TEST_F(AddedAgain, GetsAllBackIfAReloadRestoresTheCameraBeforeTheOrder) {
+  const FrameNumber booking = book(1h);
+  remove_and_add();
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).node()->reload(studio.show);
+  studio.world.run_for(3s);
+  order();
+  expect_all_kept(booking);
+}
+
 TEST_F(Custody, AnOldNameThatIsPutBackLogsNoBookingThatFellDueMeanwhile) {
   studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "router/production/cold_frames.h"
+#include "router/removed_schedule.h"
 #include "schedule/sound_levels.h"
 
 namespace framelock {
@@ -34,7 +35,8 @@ std::string explain(schedule::Doubt doubt) {
              "back, or order a start on the initial cameras, without them.";
     case schedule::Doubt::kRemoved:
       return "A production of this name left the show, and has bookings still to come, cuts or locks. Use "
-             "another name, or order a start, which brings back its cameras, bookings and locks.";
+             "another name, or order a start, which brings back its cameras, bookings and locks. "
+             "Initial cameras replace those that it no longer has, and if that is all of them its locks end.";
     case schedule::Doubt::kLevelsMoved:
       return "Sound levels have been removed or reordered on an output that has a breakaway. Put them back, "
              "or order a start, which ends all of this production's breakaways, booked ones too.";
@@ -60,7 +62,8 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       place_(place),
       began_(now),
       member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
-              store.load(production)),
+              as_offered(store.load(production), node.show(), node.show().productions.at(production),
+                         node.host().wall(now))),
       saver_(store, node.host().port(kControlThread)),
       losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
