@@ -6,7 +6,7 @@ A new hub name or `stores` did the same. A rate at which an earlier show had run
 **Cause.** A router judges a file by its list of the last file's productions, and by its machine's notes of stores. No release wrote either. The migration also preferred the schedule at the file's rate.
 
 **Fix.** The migration writes that list, with every schedule that it can give to no production. It takes the schedule that ran last, at whatever rate.
-A router on a new store looks for stores of an older format, under `stores` and under the default.
+A router on a new store looks for stores of an older format, under `stores`, under the default, and [where its last good files have them](bug-other-stores-at-the-upgrade.md).
 
 The same mistake was there without an upgrade. A second new name passed for the order that the first was owed. A production that got a new name and other routers at once started afresh.
 
@@ -14,5 +14,5 @@ The same mistake was there without an upgrade. A second new name passed for the 
 
 **Cost.** A production that is added with the upgrade needs an order if an old one has left work in the store. So does a first start beside another show's store of an older format.
 
-**Left.** A `stores` that was not the default, and is changed with the upgrade: nothing on the machine need name the old one. A name that is changed with the upgrade to one
+**Left.** A name that is changed with the upgrade to one
 that the store also has: that store is the same as if the two had run side by side.

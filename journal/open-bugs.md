@@ -13,7 +13,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A save of over 1 MiB on a full disk | `FullDisk.KnownBugASnapshotLarger*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
-| A new `stores` with the upgrade | None |
+| A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | A router whose state differs | `Divergence.KnownBug*` |

@@ -67,10 +67,15 @@ std::optional<std::map<Id, schedule::Stored>> contents_of(const fs::path& store,
   return contents;
 }
 
-/// The releases of format 3 and older made no notes. Their stores are looked for where a hub of any name has
-/// them: under the router's `stores`, and under the default.
-std::vector<fs::path> unnoted_stores(const fs::path& show_file, const Show& show, const NodeConfig& router,
-                                     const fs::path& scratch) {
+/// The releases of format 3 and older made no notes. Their stores are looked for where the last good show
+/// files have them, and where a hub of any name would: under the router's `stores`, and under the default.
+std::set<fs::path> places_of_stores(const fs::path& show_file, const NodeConfig& router) {
+  std::set<fs::path> places;
+  for (const ShowPtr& copy : RunningShow::copies_of(show_file)) {
+    for (const auto& [id, node] : copy->nodes) {
+      if (node.role == Role::kRouter) places.insert(node.store);
+    }
+  }
   std::set<fs::path> roots{full_path(RunningShow::notes_folder(show_file).parent_path())};
   if (router.store.string().ends_with('/' + router.name))
     roots.insert(full_path(router.store.parent_path().parent_path()));
@@ -78,17 +83,21 @@ std::vector<fs::path> unnoted_stores(const fs::path& show_file, const Show& show
     std::error_code unreadable;
     return std::set<fs::path>(fs::directory_iterator(folder, unreadable), {});
   };
+  for (const fs::path& root : roots) {
+    for (const fs::path& hub : entries_of(root)) places.merge(entries_of(hub));
+  }
+  return places;
+}
+
+std::vector<fs::path> unnoted_stores(const fs::path& show_file, const Show& show, const NodeConfig& router,
+                                     const fs::path& scratch) {
   const std::set<std::string> named = digests_of_stores(show);
   std::vector<fs::path> stores;
-  for (const fs::path& root : roots) {
-    for (const fs::path& hub : entries_of(root)) {
-      for (const fs::path& store : entries_of(hub)) {
-        std::error_code unreadable;
-        if (!fs::exists(store / "schedule.db", unreadable) || named.contains(digest_of(store))) continue;
-        const auto contents = contents_of(store, scratch);
-        if (contents && !contents->contains(last_productions_key())) stores.push_back(store);
-      }
-    }
+  for (const fs::path& store : places_of_stores(show_file, router)) {
+    std::error_code unreadable;
+    if (!fs::exists(store / "schedule.db", unreadable) || named.contains(digest_of(store))) continue;
+    const auto contents = contents_of(store, scratch);
+    if (contents && !contents->contains(last_productions_key())) stores.push_back(store);
   }
   return stores;
 }

@@ -169,8 +169,8 @@ RunningShow::Reading RunningShow::read_copy() const try {
   return {};
 }
 
-ShowPtr RunningShow::last_good(const fs::path& file) {
-  std::map<fs::file_time_type, ShowPtr> copies;
+std::vector<ShowPtr> RunningShow::copies_of(const fs::path& file) {
+  std::multimap<fs::file_time_type, ShowPtr> copies;
   const RunningShow notes(Unread{}, file, "");
   std::error_code unreadable;
   for (const fs::directory_entry& entry :
@@ -182,10 +182,18 @@ ShowPtr RunningShow::last_good(const fs::path& file) {
       const ShowPtr show = parse_show(read_text_file(copy), file, &hosts);
       // Other shows' copies share the folder.
       const auto keeps_it = [&](Id id) { return notes.place_of(Note::kCopy, show->name_of(id)) == copy; };
-      if (std::ranges::any_of(show->node_order, keeps_it)) copies[entry.last_write_time(unreadable)] = show;
+      if (std::ranges::any_of(show->node_order, keeps_it))
+        copies.emplace(entry.last_write_time(unreadable), show);
     });
   }
-  return copies.empty() ? nullptr : copies.rbegin()->second;
+  std::vector<ShowPtr> shows;
+  for (const auto& [time, show] : copies) shows.push_back(show);
+  return shows;
+}
+
+ShowPtr RunningShow::last_good(const fs::path& file) {
+  const std::vector<ShowPtr> copies = copies_of(file);
+  return copies.empty() ? nullptr : copies.back();
 }
 
 std::string RunningShow::node_name() const { return id_ ? show()->name_of(*id_) : given_name_; }

@@ -51,7 +51,9 @@ class RunningShow {
   static bool has_started(std::filesystem::path file, std::string_view node, pid_t process);
   static bool has_crashed(std::filesystem::path file, std::string_view node);
   static bool runs(std::filesystem::path file, std::string_view node, std::string_view text);
-  /// The newest copy that a node on this machine keeps of the file. Null if there is none.
+  /// The copies that nodes on this machine keep of the file, oldest first.
+  static std::vector<ShowPtr> copies_of(const std::filesystem::path& file);
+  /// The newest of them. Null if there is none.
   static ShowPtr last_good(const std::filesystem::path& file);
 
   /// Returns whether the file has been taken into use. `now` is as for `check_reload`.

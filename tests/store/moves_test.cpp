@@ -1,10 +1,12 @@
 // Real stores, under show files that move a production to other routers or its routers to other stores.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "io/store.h"
 #include "io/store_moves.h"
 #include "router/custodian.h"
 #include "schedule/ledger.h"
+#include "show/running_show.h"
+#include "show/shows.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
 
@@ -195,6 +197,27 @@ TEST_F(Upgrade, WithANewHubNameWaitsForAnOrderAndTheOldOneNeedsNone) {
 TEST_F(Upgrade, WithStoresInPlaceOfTheDefaultWaitsForAnOrder) {
   show.productions[kProduction].name = "p";
   EXPECT_EQ(start("larger"), Custody::kElsewhere);
+}
+
+/// A release has run with a `stores` that is not the default.
+class UpgradeWithOtherStores : public Moves {
+ protected:
+  UpgradeWithOtherStores() {
+    std::filesystem::create_directories(scratch / "small/london");
+    std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-d6471da", scratch / "small/london/r1");
+    show.productions[kProduction].name = "p";
+  }
+};
+
+TEST_F(UpgradeWithOtherStores, FindsThemByTheLastGoodFileAndWaitsForAnOrder) {
+  scratch.write("show.toml", "stores = \"small\"\n" + small_show());
+  RunningShow(scratch / "show.toml", "london/r1", {}, {}).note_started();
+  EXPECT_EQ(start("large/london/r1"), Custody::kElsewhere);
+}
+
+TEST_F(UpgradeWithOtherStores, KnownBugWaitsForAnOrderAfterTheFirstReleaseWhichKeptNoSuchFile) {
+  const Custody custody = start("large/london/r1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
 }
 
 TEST_F(Moves, OnlyARestartInPlaceHasTheSameLock) {
