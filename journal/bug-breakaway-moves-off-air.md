@@ -16,7 +16,12 @@ marks the production. Two marks make a cold start wait for an order, which ends 
 
 **Cost.** One small record in each store, and a new value of the custody. The order ends breakaways on the production's other outputs too.
 
-**Left.** Routers that take such a file one at a time, while the others stay on air, are not stopped.
+## One router at a time
+
+Only a cold start read the marks, so routers that took such a file in turn were not stopped. Now a marked router does not rejoin while the breakaway stands, unless it is ordered to.
+The first one waits already, since it would air the wrong sound as a replica. The production has two routers meanwhile.
+
+**Tests.** `Breakaway.StaysOffTheOtherLevel*` and `Breakaway.KeepsOutARouter*`.
 
 ## An ended breakaway, and the upgrade
 

@@ -100,6 +100,18 @@ void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bo
     store.save(levels_key(), {.snapshot = std::move(after)}, [] {});
 }
 
+std::vector<Id> moved_breakaways(schedule::Store& store, Id production, const ScheduleState& state,
+                                 FrameNumber from) {
+  std::vector<Id> outputs;
+  for (const Record record = decode<Record>(store.load(levels_key()).snapshot).value_or(Record{});
+       const auto& [id, levels] : record.meant) {
+    const OutputState* held = lookup(state.outputs, id);
+    if (held != nullptr && has_breakaway_from(*held, from)) outputs.push_back(id);
+  }
+  if (!outputs.empty() && store.load(production).custody != Custody::kLevelsMoved) outputs.clear();
+  return outputs;
+}
+
 void recall_levels(schedule::Store& store, const Show& last) {
   if (store.load(levels_key()).snapshot.empty()) note_level_moves(store, last, {}, false);
 }

@@ -420,12 +420,18 @@ TEST_F(Breakaway, OnADiskThatKeptNoLevelsIsJudgedByTheLastGoodFile) {
   EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
 }
 
-TEST_F(Breakaway, KnownBugStaysOffTheOtherLevelWhenRoutersRestartInTurn) {
-  const Sources on_the_first_level{camera, sound, kFollow};
-  ASSERT_EQ(on_air(), on_the_first_level);
+TEST_F(Breakaway, StaysOffTheOtherLevelWhenRoutersRestartInTurn) {
+  ASSERT_EQ(on_air(), (Sources{camera, sound, kFollow}));
   for (const Id router : kHomesRouters) restart_routers(with_levels({stands, follows}), std::array{router});
-  const bool is_noticed = !doubt().empty() || on_air() != on_the_first_level;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_noticed), "is_noticed");
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+}
+
+TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
+  restart_routers(with_levels({stands, follows}), std::array{kHomesRouters[0]});
+  EXPECT_THAT(doubt(), HasSubstr("levels of home/out1 have been removed or reordered"));
+  EXPECT_EQ(studio.press(Take{{{kOutput, {kNotNamed, kFollow}}}}).result, Result::kAck);
+  studio.world.run_for(3s);
+  EXPECT_THAT(doubt(), IsEmpty());
 }
 
 /// The whole show is down twice, and every host's clock is ahead for the run in between.

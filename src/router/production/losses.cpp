@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "router/level_moves.h"
 #include "show/sources.h"
 #include "wire/codec.h"
 
@@ -58,7 +59,14 @@ std::string Losses::at_cold_start(const Show& show, const ScheduleState& state, 
 }
 
 std::string Losses::at_rejoin(const Show& show, const ScheduleState& state, FrameNumber from) const {
-  return text_of(of_outputs(show, state, from, 1));
+  std::vector<std::string> sentences = of_outputs(show, state, from, 1);
+  for (const Id output : moved_breakaways(store_, production_, state, from)) {
+    sentences.push_back(
+        fmt::format("Sound levels of {} have been removed or reordered, so its breakaway would be heard on "
+                    "another. End that first.",
+                    show.name_of(output)));
+  }
+  return text_of(std::move(sentences));
 }
 
 void Losses::accept(const Show& show, const ScheduleState& state, FrameNumber from) {

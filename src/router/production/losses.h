@@ -16,7 +16,8 @@ class Losses {
 
   /// These two count the bookings from frame `from` on. Each gives whole sentences, or nothing.
   std::string at_cold_start(const Show& show, const ScheduleState& state, FrameNumber from) const;
-  /// Of the outputs that another member has dropped, so that this one's word would end them.
+  /// Of the outputs that another member has dropped, so that this one's word would end them. And of
+  /// breakaways, which this one alone would air on the wrong level.
   std::string at_rejoin(const Show& show, const ScheduleState& state, FrameNumber from) const;
 
   /// The router runs this state on this file. A booking outlasts the order that lets its source go, and must
