@@ -10,4 +10,7 @@ known by its settings. A file is refused if every receiver that goes on sending 
 
 **Test.** `Verdict.*`, `CameraRemoval.CoversAFormatThatABookedCameraWouldLack`.
 
-**Cost.** A pair cannot end on air on its second twin. Levels with no address that are swapped and edited in one reload still pass.
+**Cost.** A pair cannot end on air on its second twin.
+
+Levels with no address that were swapped and edited in one reload still passed, since that looks like two edits. So such a level may now change only in a reload that changes no other
+of them, and adds none: `Verdict.SoundLevelsThatAreSwappedAndEdited*`. Two real edits take two reloads.

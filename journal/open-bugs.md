@@ -35,7 +35,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
-| A breakaway moves to another level | `Verdict.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |

@@ -96,24 +96,24 @@ bool is_sent(const Output& output, const SoundLevel& level) {
   });
 }
 
-/// A level with no address is known only by its settings, so it has moved if they turn up in another place.
+/// A level with no address is known only by its settings. If those change, it may have moved to any other
+/// place that changes or is added.
 void check_unsent_levels(const Output& was, const Output& output) {
-  const auto has = [](const Output& one, std::size_t place, const SoundLevel& level) {
-    const auto settings = [](const SoundLevel& each) {
-      return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
-    };
-    return place < one.sound.size() && settings(one.sound[place]) == settings(level);
+  const auto settings = [](const SoundLevel& each) {
+    return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
   };
-  for (std::size_t from = 0; from < was.sound.size(); ++from) {
-    const SoundLevel& level = was.sound[from];
-    if (is_sent(was, level) || has(output, from, level)) continue;
-    for (std::size_t to = 0; to < output.sound.size(); ++to) {
-      require(
-          has(was, to, level) || !has(output, to, level),
-          fmt::format("sound level {} of {} would become level {}; on air, add sound levels only at the end",
-                      from + 1, was.name, to + 1));
-    }
+  std::vector<std::size_t> unknown;
+  for (std::size_t place = 0; place < output.sound.size(); ++place) {
+    if (place >= was.sound.size() ||
+        (!is_sent(was, was.sound[place]) && settings(was.sound[place]) != settings(output.sound[place])))
+      unknown.push_back(place);
   }
+  if (unknown.size() < 2 || unknown[0] >= was.sound.size()) return;
+  throw InputError(
+      fmt::format("sound level {} of {} changes, and perhaps would become level {}; on air, add sound levels "
+                  "only at the end, "
+                  "and change one that has no `rtp` in a reload of its own",
+                  unknown[0] + 1, was.name, unknown[1] + 1));
 }
 
 /// The schedule knows a sound level by its number. If another took that, it would air the first one's sound.

@@ -67,14 +67,13 @@ TEST(Verdict, ASoundLevelWithNoAddressKeepsItsNumber) {
   EXPECT_EQ(verdict(with(stereo + mono), with(mono + mono)), kAccepted);
 }
 
-TEST(Verdict, KnownBugSoundLevelsThatAreSwappedAndEditedAreRefused) {
+TEST(Verdict, SoundLevelsThatAreSwappedAndEditedAreRefused) {
   const auto with = [](const std::string& first, const std::string& second) {
     return small_show() + fmt::format(R"(sound = [{{ format = "{}" }}, {{ format = "{}" }}])", first, second);
   };
   const std::string before = with("L24/48000/2", "L24/48000/1");
   ASSERT_NE(verdict(before, with("L24/48000/1", "L24/48000/2")), kAccepted);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict(before, with("L16/48000/1", "L16/48000/2")), kAccepted),
-                          "kAccepted");
+  EXPECT_NE(verdict(before, with("L16/48000/1", "L16/48000/2")), kAccepted);
 }
 
 /// The hub has two receivers.
