@@ -267,6 +267,11 @@ The last column names what a later entry has replaced.
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
+| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
+| [waiting-start-refuses-its-cure](bug-waiting-start-refuses-its-cure.md) | A start that waited refused the reload that cured it. |
+| [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
+| [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
+| [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
 | [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |

@@ -9,7 +9,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A slate waits for all the others | None |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| Two spares with a rehearsal's stores | None |
+| Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A save of over 1 MiB on a full disk | `FullDisk.KnownBugASnapshotLarger*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |

@@ -638,6 +638,16 @@ TEST_F(EarlierRouters, OneDiskFromARehearsalHoldsUpNoStart) {
   EXPECT_EQ(std::ranges::find(status.metrics, "schedule_on_time", &Metric::name)->value, 1);
 }
 
+// Expected to fail: their disks are just like those after a move, which must hold up the start.
+TEST_F(EarlierRouters, KnownBugTwoDisksFromARehearsalHoldUpNoStart) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  cluster.disk(router(6)).contents = {};
+  start(home, 1, 6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(knows_of_a_move(1)), "knows_of_a_move");
+}
+
 /// The other three routers begin a production on a file that the first three have not taken.
 class Spares : public EarlierRouters {
  protected:
