@@ -12,6 +12,6 @@ An order for the reload was the other choice. It would need a second way to hold
 
 **Tests.** `OutputRemoval.*`, `LastGoodFile.StandsInAfterAPowerCutForAnEdit*`, and "an output that is locked" in `tests/node/changes.test.js`.
 
-**Cost.** Removing an output now needs the routers' answer. While one is down, that reload takes 2 s. A start on such a file asks for up to 2 s.
+**Cost.** Removing an output now needs the routers' answer. A reload no longer waits 2 s for a router that it knows to be down, or a receiver could miss one file of two in a row. A start on such a file asks for up to 2 s.
 
 A whole production may still be removed with its bookings and locks. Its schedule stays on disk, and an order brings it back.

@@ -106,6 +106,9 @@ RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Pat
     if (!follows_) receivers_ = receivers_leaving_their_routers(show, next);
   }
   routers_.erase(node.self().id);
+  for (const Id router : routers_) {
+    if (node.link(now, router).up) linked_.insert(router);
+  }
   if (patience == Patience::kUntilTaken) query_ = {};
 }
 
@@ -212,12 +215,26 @@ std::string RoutersInquiry::why_not_yet() const {
   return "";
 }
 
-/// It waits for every router, since one that has dropped a camera already has nothing to say of it.
+/// It waits for every router, since one that has dropped a camera already has nothing to say of it. But it
+/// does not wait for one that it knew to be down, if the other two are on air.
+bool RoutersInquiry::has_heard_enough() const {
+  if (replies_.size() == routers_.size()) return true;
+  const auto has_replied = [&](Id router) { return replies_.contains(router); };
+  const auto is_on_air = [&](Id production) {
+    return std::ranges::count_if(node_.show().productions.at(production).routers, [&](Id router) {
+             return router == node_.self().id ||
+                    (has_replied(router) && replies_.at(router).uses.contains(production));
+           }) >= 2;
+  };
+  return !linked_.empty() && std::ranges::all_of(linked_, has_replied) &&
+         std::ranges::all_of(productions_, is_on_air);
+}
+
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   watch_receivers(now);
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
-  const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
+  const bool is_last_look = now >= expires_ || (!waits_to_follow && has_heard_enough());
   if (const RoutersWord said = word(now, is_last_look);
       is_last_look || said.is_taken || !said.refusal.empty()) {
     done_(said);

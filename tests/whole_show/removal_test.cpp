@@ -171,6 +171,16 @@ TEST(OutputRemoval, IsRefusedUntilItHasNoLockOrBooking) {
   expect_verdict("");
 }
 
+TEST(OutputRemoval, DoesNotWaitForARouterThatIsDown) {
+  Studio studio(R"({ at_s = 1, for_s = 60, do = "kill", node = "a/r3" })");
+  studio.world.run_for(3s);
+  const auto next = edited(studio);
+  next->outputs.erase(kOutput);
+  const ShowTime asked = studio.world.now();
+  for (const std::string node : {"a/r1", "a/desk"}) EXPECT_EQ(verdict(studio, node, next), "");
+  EXPECT_LT(studio.world.now() - asked, 500ms);
+}
+
 TEST(CameraRemoval, SilenceIsNoConsent) {
   Studio studio(R"({ at_s = 1, for_s = 60, do = "kill", node = "a" })");
   studio.world.run_for(2s);
