@@ -10,3 +10,6 @@ that started cut off. A node that was restarted by hand ran at odds with its pee
 **Test.** `LastGoodFile.*`, `CameraRemoval.SilenceIsNoConsent`, and the power cut in `tests/node/changes.test.js`.
 
 **Cost.** A start of the whole show on such a file waits 2 s for routers that are not there. A change made during a power cut needs an orderly stop and start.
+
+**Left.** A node that is stopped in good order, and then hears no router, has the same notes, file and silence as the first node of a whole show that was stopped to make that change.
+That one must take the file, so both do. `LastGoodFile.KnownBugStandsIn*` is expected to fail.

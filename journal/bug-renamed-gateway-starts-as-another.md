@@ -10,3 +10,5 @@ as that one, and exited for want of its bundle.
 **Test.** `LastGoodFile.ARenamedNodeStaysItselfWhenAnotherGetsItsOldName`.
 
 **Cost.** None. On a machine that has both bundles, the name still decides.
+Two starts there have the same command, notes and bundles: Lyon's old service, and the new `arena` under `framelock up`. To let the id win after a crash was weighed.
+It would start Lyon twice, and `arena` never, when `up` comes back from a power cut. `LastGoodFile.KnownBugARenamedNode*` is expected to fail.
