@@ -48,13 +48,13 @@ TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
     EXPECT_THAT(verdict(studio, node, 2), StartsWith("v1/cam2 is booked"));
     EXPECT_THAT(verdict(studio, node, 3), StartsWith("v1/cam3 is on preview"));
   }
+  for (const std::string node : {"a/r1", "a/r3", "b/desk"}) EXPECT_EQ(verdict(studio, node, 4), "");
+  studio.press(Cancel{booking.key.id});
+  studio.world.run_for(200ms);
   const auto with_its_output = without(studio, 1);
   with_its_output->outputs.erase(kOutput);
-  for (const std::string node : {"a/r1", "a/r3", "b/desk"}) {
-    EXPECT_EQ(verdict(studio, node, 4), "");
+  for (const std::string node : {"a/r1", "a/r3", "b/desk"})
     EXPECT_EQ(verdict(studio, node, with_its_output), "");
-  }
-  studio.press(Cancel{booking.key.id});
   studio.shown(studio.press(Take{to(3)}).frame);
   EXPECT_EQ(verdict(studio, "a/r1", 1), "");
   EXPECT_EQ(verdict(studio, "a/r1", 2), "");
