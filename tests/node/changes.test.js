@@ -82,12 +82,15 @@ describe("a camera that is on air", () => {
 describe("an output that is locked", () => {
   const show = new Show();
   /** @param {number} outputs */
-  const write = (outputs) => show.write({ productions: `[[production]]\nname = "world"\noutputs = ${outputs}` });
+  const write = (outputs) =>
+    show.write({ productions: `[[production]]\nname = "world"\noutputs = ${outputs}` });
   const check = () => show.run("check", "show.toml", "--from", "running.toml");
   const reload = () => [...show.roles.keys()].forEach((name) => show.signal(name, "SIGHUP"));
   /** @param {boolean} locked */
   const lock = (locked) =>
-    eventually(async () => (await show.call("/v1/locks", { output: "world/out2", locked })).body.result === "ack");
+    eventually(
+      async () => (await show.call("/v1/locks", { output: "world/out2", locked })).body.result === "ack",
+    );
   const refusals = async () => {
     const { alarms } = (await show.call("/v1/status?metric=none")).body;
     return alarms.filter((/** @type {any} */ { kind }) => kind === "show_refused").length;
