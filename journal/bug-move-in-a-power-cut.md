@@ -13,3 +13,13 @@ once its old routers have not answered on another file for 2 s. An old router fo
 
 **Cost.** A node that follows such routers waits 2 s first. If the new three are ordered to start, the nodes on the old file stay with the old routers until those
 are stopped or started on the new file.
+
+## Old routers that are still starting
+
+**Found by** a trial of that fix on real processes. The new three were started early, and every other node then lost power. The show came back on the new routers, without its cut, booking and lock.
+
+**Cause.** The old routers spend the same 2 s on their own question, and answer none meanwhile. So they counted as gone.
+
+**Fix.** A link to one that is on another file counts as its answer. **Test.** `EarlierRouters.ThatAreStillStarting*`.
+
+**Left.** Old routers that come up over 2 s after the receivers are still left, as dead ones must be.

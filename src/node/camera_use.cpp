@@ -232,6 +232,10 @@ bool RoutersInquiry::has_heard_enough() const {
 
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   watch_receivers(now);
+  // A router that is starting has links, but answers nothing until it has chosen its own file.
+  for (const Id router : old_routers_) {
+    if (file_of_(now, router).value_or(next_digest_) != next_digest_) old_heard_at_ = now;
+  }
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
   const bool is_last_look = now >= expires_ || (!waits_to_follow && has_heard_enough());

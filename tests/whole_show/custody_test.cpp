@@ -793,6 +793,20 @@ TEST_F(EarlierRouters, ThatRunAreNotLeftForStrangersThatBeganAfresh) {
   EXPECT_THAT(*followers, IsEmpty());
 }
 
+TEST_F(EarlierRouters, ThatAreStillStartingAreNotLeftForStrangers) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  const ShowPtr last = without_spares();
+  for (const int number : {1, 2, 3}) cluster.machine(router(number)).start<Mute>(last);
+  Machine& gateway = cluster.machine(id_of("v1"));
+  gateway.kill();
+  std::optional<RoutersWord> word;
+  gateway.start<Mute>(last).ask_routers(moved, Patience::kBrief,
+                                        [&](const RoutersWord& said) { word = said; });
+  world.run_until([&] { return word.has_value(); }, 5s);
+  EXPECT_FALSE(word.value().is_taken);
+}
+
 TEST_F(EarlierRouters, FollowStrangersOnceTheirReceiverHas) {
   move_as_if_new();
   const ShowPtr last = without_spares();
