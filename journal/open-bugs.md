@@ -6,19 +6,16 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
-| An edit that was not reloaded holds up a start | None |
 | Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| Two spares with a rehearsal's stores | None |
+| Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
-| A new `stores` with the upgrade | None |
+| A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
-| The same, after a move to newly added routers | `hub_that_returns_never_follows_a_move` |
-| A start that waits refuses a reload | `renamed_camera_put_back_stays_dark` |
-| A production that is added again cannot begin afresh | `production_added_again_cannot_begin_afresh` |
+| A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
@@ -37,8 +34,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
-| A breakaway moves to another level | `Breakaway.KnownBug*`, `Verdict.KnownBug*` |
-| A reload removes a booked or locked output | None |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |

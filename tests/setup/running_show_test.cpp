@@ -183,6 +183,14 @@ TEST_F(LastGoodFile, KnownBugStandsInAfterAnOrderlyStopWhileTheRoutersCannotBeRe
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(running->refusal(), ""), "refusal");
 }
 
+TEST_F(LastGoodFile, KnownBugAStartThatWaitsOverNewLayersTakesTheReloadThatPutsThemBack) {
+  scratch.write("show.toml", small_show() + "layers = 2\n");
+  running->note_stopped();
+  restart();
+  ASSERT_EQ(running->show()->outputs.begin()->second.initial.size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reload(small_show())) << running->refusal(), "number of layers");
+}
+
 TEST_F(LastGoodFile, GivesWayToAnyFileThatTheRoutersRun) {
   const std::string narrower = first + "[network]\nmtu = 1400\n";
   EXPECT_FALSE(reload(narrower));
@@ -214,6 +222,22 @@ TEST_F(LastGoodFile, KeepsACameraWhileTheRoutersAreSilentAndThenFollowsThem) {
   }
   ASSERT_TRUE(running->put_off());
   EXPECT_TRUE(running->follow(std::nullopt));
+  expect_running(fewer, "");
+}
+
+TEST_F(LastGoodFile, StandsInAfterAPowerCutForAnEditThatRemovesAnOutput) {
+  const auto start_router = [&](const std::string& text) {
+    scratch.write("show.toml", text);
+    start("london/r1");
+    running->note_started();
+  };
+  const std::string fewer = replaced(small_show(), "outputs = 3", "outputs = 2");
+  start_router(small_show());
+  routers_say = {"they do not say"};
+  start_router(fewer);
+  expect_running(small_show(), "they do not say");
+  running->note_stopped();
+  start_router(fewer);
   expect_running(fewer, "");
 }
 

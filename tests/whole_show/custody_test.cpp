@@ -109,6 +109,44 @@ TEST_F(Custody, AProductionThatIsAddedAgainBeginsAfreshAndLogsNoOldBooking) {
     EXPECT_NE(row.frame(), booking);
 }
 
+/// The production is removed, and added again without the camera that it was locked on.
+class AddedAgain : public Custody {
+ protected:
+  void remove_and_add() {
+    Show without = *studio.show;
+    without.productions.clear();
+    without.production_order.clear();
+    without.outputs.clear();
+    without.output_flows.clear();
+    restart_routers(std::make_shared<const Show>(std::move(without)));
+    restart_routers(parse_show(replaced(studio.staging.show_text(studio.staging.opening()), "cam2", "goal")));
+  }
+};
+
+TEST_F(AddedAgain, BeginsAfreshIfItHasNoBooking) {
+  remove_and_add();
+  ASSERT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+}
+
+TEST_F(AddedAgain, KeepsItsBookingAtAnOrderAndAirsItsInitialCamera) {
+  const FrameNumber booking = book(1h);
+  remove_and_add();
+  ASSERT_THAT(doubt(), HasSubstr("has bookings still to come"));
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
+  EXPECT_TRUE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
+}
+
+TEST_F(AddedAgain, GetsAllBackIfAReloadRestoresTheCameraBeforeTheOrder) {
+  const FrameNumber booking = book(1h);
+  remove_and_add();
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).node()->reload(studio.show);
+  studio.world.run_for(3s);
+  order();
+  expect_all_kept(booking);
+}
+
 TEST_F(Custody, AnOldNameThatIsPutBackLogsNoBookingThatFellDueMeanwhile) {
   studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
@@ -280,6 +318,26 @@ TEST_F(Custody, ABookedCameraThatHasGoneWaitsForOneOrder) {
   }
 }
 
+TEST_F(Custody, RoutersThatWaitForAnOrderJudgeAReloadByTheScheduleThatTheyHold) {
+  book(1h);
+  const std::string text = studio.staging.show_text(studio.staging.opening());
+  const std::string slip = replaced(text, "cam3", "goal");
+  restart_routers(parse_show(slip));
+  ASSERT_THAT(doubt(), HasSubstr("names a source that has gone"));
+  const auto verdict = [&](const std::string& next) {
+    std::optional<RoutersWord> word;
+    Node& router = *studio.cluster.machine(kHomesRouters[0]).node();
+    router.ask_routers(parse_show(next), Patience::kBrief, [&](const RoutersWord& said) { word = said; });
+    studio.world.run_until([&] { return word.has_value(); }, 5s);
+    EXPECT_FALSE(word.value().is_old_on_air);
+    return word.value().refusal;
+  };
+  EXPECT_EQ(verdict(text), "");
+  EXPECT_THAT(verdict(replaced(slip, "cam2", "wide")), HasSubstr("v1/cam2 is on air"));
+  studio.cluster.machine(kHomesRouters[1]).kill();
+  EXPECT_THAT(verdict(text), HasSubstr("do not say")) << "one disk may lack a take";
+}
+
 /// The output has two unlike sound levels, and the first is broken away.
 class Breakaway : public Custody {
  protected:
@@ -362,12 +420,18 @@ TEST_F(Breakaway, OnADiskThatKeptNoLevelsIsJudgedByTheLastGoodFile) {
   EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
 }
 
-TEST_F(Breakaway, KnownBugStaysOffTheOtherLevelWhenRoutersRestartInTurn) {
-  const Sources on_the_first_level{camera, sound, kFollow};
-  ASSERT_EQ(on_air(), on_the_first_level);
+TEST_F(Breakaway, StaysOffTheOtherLevelWhenRoutersRestartInTurn) {
+  ASSERT_EQ(on_air(), (Sources{camera, sound, kFollow}));
   for (const Id router : kHomesRouters) restart_routers(with_levels({stands, follows}), std::array{router});
-  const bool is_noticed = !doubt().empty() || on_air() != on_the_first_level;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_noticed), "is_noticed");
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+}
+
+TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
+  restart_routers(with_levels({stands, follows}), std::array{kHomesRouters[0]});
+  EXPECT_THAT(doubt(), HasSubstr("levels of home/out1 have been removed or reordered"));
+  EXPECT_EQ(studio.press(Take{{{kOutput, {kNotNamed, kFollow}}}}).result, Result::kAck);
+  studio.world.run_for(3s);
+  EXPECT_THAT(doubt(), IsEmpty());
 }
 
 /// The whole show is down twice, and every host's clock is ahead for the run in between.
@@ -574,6 +638,16 @@ TEST_F(EarlierRouters, OneDiskFromARehearsalHoldsUpNoStart) {
   EXPECT_EQ(std::ranges::find(status.metrics, "schedule_on_time", &Metric::name)->value, 1);
 }
 
+// Expected to fail: their disks are just like those after a move, which must hold up the start.
+TEST_F(EarlierRouters, KnownBugTwoDisksFromARehearsalHoldUpNoStart) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  stop_all();
+  cluster.disk(router(6)).contents = {};
+  start(home, 1, 6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(knows_of_a_move(1)), "knows_of_a_move");
+}
+
 /// The other three routers begin a production on a file that the first three have not taken.
 class Spares : public EarlierRouters {
  protected:
@@ -717,6 +791,41 @@ TEST_F(EarlierRouters, ThatRunAreNotLeftForStrangersThatBeganAfresh) {
   }
   world.run_for(10s);
   EXPECT_THAT(*followers, IsEmpty());
+}
+
+TEST_F(EarlierRouters, ThatAreStillStartingAreNotLeftForStrangers) {
+  move_as_if_new();
+  start(moved, 4, 6);
+  const ShowPtr last = without_spares();
+  for (const int number : {1, 2, 3}) cluster.machine(router(number)).start<Mute>(last);
+  Machine& gateway = cluster.machine(id_of("v1"));
+  gateway.kill();
+  std::optional<RoutersWord> word;
+  gateway.start<Mute>(last).ask_routers(moved, Patience::kBrief,
+                                        [&](const RoutersWord& said) { word = said; });
+  world.run_until([&] { return word.has_value(); }, 5s);
+  EXPECT_FALSE(word.value().is_taken);
+}
+
+TEST_F(EarlierRouters, FollowStrangersOnceTheirReceiverHas) {
+  move_as_if_new();
+  const ShowPtr last = without_spares();
+  Node& receiver = *cluster.machine(id_of("a/receiver")).node();
+  receiver.reload(last);
+  cluster.machine(id_of("a/desk")).node()->reload(last);
+  start(moved, 4, 6);
+  start(last, 1, 3);
+  const auto followers = std::make_shared<std::set<Id>>();
+  for (const Id asker : {id_of("a/desk"), router(1)}) {
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kUntilTaken, [=](const RoutersWord& word) {
+      if (word.is_taken) followers->insert(asker);
+    });
+  }
+  world.run_for(5s);
+  EXPECT_THAT(*followers, IsEmpty());
+  receiver.reload(moved);
+  world.run_for(2s);
+  EXPECT_THAT(*followers, testing::SizeIs(2));
 }
 
 TEST_F(EarlierRouters, ThatAreHeldOnTheOldFileTellStrangersThatItIsNoFirstStart) {
