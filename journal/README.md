@@ -141,14 +141,19 @@ The last column names what a later entry has replaced.
 | bugs | |
 | --- | --- |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
+| [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |
+| [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
 | [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
+| [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
 | [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
+| [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
+| [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
 | [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |
@@ -206,6 +211,7 @@ The last column names what a later entry has replaced.
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
+| [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
 | [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md) | The last cuts before a stop were only in memory. |
 | [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
 | [last-row-after-a-move](bug-last-row-after-a-move.md) | After a move, the log's last row named a camera that was not on air. |
@@ -222,6 +228,8 @@ The last column names what a later entry has replaced.
 | [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
 | [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
+| [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
+| [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
 | [new-folder-lost-with-the-power](bug-new-folder-lost-with-the-power.md) | A new store's folder could be lost with the power. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
@@ -248,6 +256,7 @@ The last column names what a later entry has replaced.
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
+| [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
@@ -257,6 +266,7 @@ The last column names what a later entry has replaced.
 | [preview-stuck-after-a-wind-back](bug-preview-stuck-after-a-wind-back.md) | A preview was stuck after a wind-back. |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
+| [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
 | [rename-drops-locks](bug-rename-drops-locks.md) | A renamed production lost its locks with no order. |
 | [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
@@ -264,6 +274,7 @@ The last column names what a later entry has replaced.
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
+| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
@@ -274,17 +285,10 @@ The last column names what a later entry has replaced.
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
+| [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stayed dark while a production was down. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
+| [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
-| [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
-| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
-| [waiting-start-refuses-its-cure](bug-waiting-start-refuses-its-cure.md) | A start that waited refused the reload that cured it. |
-| [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
-| [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
-| [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
-| [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
-| [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
-| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
@@ -306,16 +310,7 @@ The last column names what a later entry has replaced.
 | [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
 | [two-desks-fight-over-a-lamp](bug-two-desks-fight-over-a-lamp.md) | Two desks fought over the lamp of a camera on air. |
-| [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stayed dark while a production was down. |
 | [two-old-day-files-pass-for-whole](bug-two-old-day-files-pass-for-whole.md) | Two old day files passed for a whole log. |
-| [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
-| [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
-| [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
-| [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
-| [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
-| [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
-| [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
-| [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
 | [two-path-cuts-told-as-one](bug-two-path-cuts-told-as-one.md) | Two cuts of paths were one incident. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
@@ -326,6 +321,7 @@ The last column names what a later entry has replaced.
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |
+| [waiting-start-refuses-its-cure](bug-waiting-start-refuses-its-cure.md) | A start that waited refused the reload that cured it. |
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
 | [wind-back-undoes-a-booking](bug-wind-back-undoes-a-booking.md) | A wind-back undid bookings that had aired. |
 | [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |

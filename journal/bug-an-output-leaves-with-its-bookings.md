@@ -13,4 +13,4 @@ An order cannot take a spoilt booking out of the state, since the three routers'
 
 **Cost.** One small record, while a booking is spoilt. If a power cut takes a booking's row from all three disks, and that start also removes its output, the row is not made again.
 
-A reload on air [is refused](bug-reload-drops-an-outputs-bookings.md) instead.
+**Left.** A reload on air still removes an output with its bookings and lock.

@@ -10,4 +10,4 @@
 
 **Tests.** `EarlierRouters.AreLeftByAGateway*` and `EarlierRouters.AreFoundAtTheirNewAddresses*`.
 
-**Cost.** A start on a file that adds routers which are not running yet may wait its full 2 s for them.
+**Cost.** A reload that drops a camera, and adds routers that are not running yet, waits its full 2 s for them.

@@ -10,3 +10,5 @@
 Judging again under the same roster was set aside, since the first ticks on offer are as old as the wait. Renewing the incarnation would pass for an order.
 
 **Cost.** None.
+
+**Left.** An edit that removes a locked or booked output, and is on disk but not reloaded at a power cut, makes that start wait for an order. A reload would have taken it unasked.

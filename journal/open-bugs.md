@@ -6,6 +6,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
+| An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
 | Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
@@ -34,7 +35,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two consoles under one name | None. It was found by reading |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
-| A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsIn*` |
+| A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
+| A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
 

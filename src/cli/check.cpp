@@ -87,8 +87,7 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
     findings.warnings.push_back(
         fmt::format("No desk says which cameras are on air ({}), so each output is taken to be on its "
                     "initial cameras. The "
-                    "nodes will refuse the file while anything shows a camera that it drops, or an output "
-                    "that it drops is locked or booked.",
+                    "nodes will refuse the file while anything shows a camera that it drops.",
                     error.what()));
   }
   nlohmann::json outputs;
@@ -99,16 +98,20 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
 
 void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
   const DroppedSources dropped = sources_dropped(running, next);
-  if (dropped.empty()) return;
+  const auto stays = [&](const auto& output) { return next.outputs.contains(output.first); };
+  if (dropped.empty() && std::ranges::all_of(running.outputs, stays)) return;
   std::set<Id> unseen = productions_losing(running, dropped);
   for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
     const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
     if (in_show == nullptr) continue;
+    if (!next.outputs.contains(in_show->id)) {
+      if (output["locked_by"].is_string() || !output["bookings"].empty()) {
+        findings.warnings.push_back(
+            fmt::format("{} has a lock or bookings, which go with it when it is removed.", in_show->name));
+      }
+      continue;
+    }
     if (output.value("live", true)) unseen.erase(in_show->production);
-    if (const auto refusal = output_refusal(running, dropped, in_show->id, output["locked_by"].is_string(),
-                                            !output["bookings"].empty()))
-      throw InputError(*refusal);
-    if (!next.outputs.contains(in_show->id)) continue;
     std::map<std::string, Id> lost;
     for (const Id loser : {in_show->production, in_show->id}) {
       if (!dropped.contains(loser)) continue;
@@ -132,7 +135,7 @@ void check_removals(const Show& running, const Show& next, const DeskClient& des
     findings.warnings.push_back(
         fmt::format("The desk does not say what {} has on air: the token may not see it, or it is not live. "
                     "The nodes will "
-                    "refuse the file while it uses a source or output that the file drops.",
+                    "refuse the file while it shows a source that the file drops.",
                     running.name_of(production)));
   }
 }

@@ -106,9 +106,6 @@ RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Pat
     if (!follows_) receivers_ = receivers_leaving_their_routers(show, next);
   }
   routers_.erase(node.self().id);
-  for (const Id router : routers_) {
-    if (node.link(now, router).up) linked_.insert(router);
-  }
   if (patience == Patience::kUntilTaken) query_ = {};
 }
 
@@ -210,26 +207,12 @@ std::string RoutersInquiry::why_not_yet() const {
     if (follows_ ? runs_next(production, true) : use.has_value()) continue;
     return fmt::format("it drops {}, and the routers of {} {}", a_dropped_source_,
                        node_.show().name_of(production),
-                       follows_ ? "have not taken it yet" : "do not say whether that is in use");
+                       follows_ ? "have not taken it yet" : "do not say whether that is on air");
   }
   return "";
 }
 
-/// It waits for every router, since one that has dropped a camera already has nothing to say of it. But it
-/// does not wait for one that it knew to be down, if the other two are on air.
-bool RoutersInquiry::has_heard_enough() const {
-  if (replies_.size() == routers_.size()) return true;
-  const auto has_replied = [&](Id router) { return replies_.contains(router); };
-  const auto is_on_air = [&](Id production) {
-    return std::ranges::count_if(node_.show().productions.at(production).routers, [&](Id router) {
-             return router == node_.self().id ||
-                    (has_replied(router) && replies_.at(router).uses.contains(production));
-           }) >= 2;
-  };
-  return !linked_.empty() && std::ranges::all_of(linked_, has_replied) &&
-         std::ranges::all_of(productions_, is_on_air);
-}
-
+/// It waits for every router, since one that has dropped a camera already has nothing to say of it.
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   watch_receivers(now);
   // A router that is starting has links, but answers nothing until it has chosen its own file.
@@ -238,7 +221,7 @@ std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   }
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
-  const bool is_last_look = now >= expires_ || (!waits_to_follow && has_heard_enough());
+  const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
   if (const RoutersWord said = word(now, is_last_look);
       is_last_look || said.is_taken || !said.refusal.empty()) {
     done_(said);

@@ -1,6 +1,5 @@
-// A camera or sound may leave a production only when that does not air it, and an output only when it has no
-// lock or booking. Only the routers know that. So routers and desks ask them, and gateways and receivers take
-// such a show file once the routers have.
+// A camera or sound may leave a production only when that does not air it, and only the routers know that. So
+// routers and desks ask them, and gateways and receivers take such a show file once the routers have.
 #pragma once
 
 #include <functional>
@@ -58,7 +57,6 @@ class RoutersInquiry {
   RoutersWord word(MonoTime now, bool is_last_look) const;
   std::optional<std::string> use_in(Id production) const;
   std::string why_not_yet() const;
-  bool has_heard_enough() const;
 
   Node& node_;
   FileOf file_of_;
@@ -75,7 +73,6 @@ class RoutersInquiry {
   /// The routers of each production that the new file adds or moves.
   std::map<Id, std::vector<Id>> new_lineups_;
   std::set<Id> routers_;
-  std::set<Id> linked_;  ///< Those that it had a link to as it began. A node that is starting has none.
   /// Those of its own productions, if the new file has routers that this one lacks.
   std::set<Id> old_routers_;
   MonoTime old_heard_at_;  ///< When one last answered on any other file, or when the inquiry began.

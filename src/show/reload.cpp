@@ -333,10 +333,7 @@ DroppedSources sources_dropped(const Show& running, const Show& next) {
   const std::set<Id> reformatted = sources_reformatted(running, next);
   for (const auto& [id, was] : running.outputs) {
     const Output* output = lookup(next.outputs, id);
-    if (output == nullptr) {
-      if (next.productions.contains(was.production)) sources[id] = {id};
-      continue;
-    }
+    if (output == nullptr) continue;
     std::set<Id> lost = sources_unfit(running, next, was, *output, reformatted);
     for (const Id source : was.fallback.sources) {
       if (running.stills.contains(source) && std::ranges::count(output->fallback.sources, source) == 0)
@@ -370,16 +367,6 @@ std::optional<std::string> removal_refusal(const Show& running, const DroppedSou
   const Sound* sound = lookup(running.sounds, source);
   if (sound != nullptr && sound->camera != Id{}) return refusal;  // It is named after its camera.
   return fmt::format("{}; to rename it instead, give it {}", refusal, id_line(name, source));
-}
-
-std::optional<std::string> output_refusal(const Show& running, const DroppedSources& dropped, Id output,
-                                          bool is_locked, bool is_booked) {
-  const std::set<Id>* lost = lookup(dropped, output);
-  if (lost == nullptr || !lost->contains(output) || (!is_locked && !is_booked)) return std::nullopt;
-  const std::string name = running.name_of(output);
-  return fmt::format("{} {}, so it cannot be removed yet; {}, or to rename it instead, give it {}", name,
-                     is_booked ? "has a booking" : "is locked",
-                     is_booked ? "cancel its bookings" : "unlock it", id_line(name, output));
 }
 
 void check_secrets(const Show& running, const Show& next, const NodeConfig& node) {

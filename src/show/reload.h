@@ -22,8 +22,7 @@ void check_secrets(const Show& running, const Show& next, const NodeConfig& node
 std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
 
 /// The cameras, sounds and stills that could be cut to, and cannot in the next show. They are by production,
-/// or by output where its format or its fallbacks are the cause. An output that leaves a production which
-/// stays loses itself.
+/// or by output where its format or its fallbacks are the cause.
 using DroppedSources = std::map<Id, std::set<Id>>;
 DroppedSources sources_dropped(const Show& running, const Show& next);
 /// The productions that lose any.
@@ -31,10 +30,6 @@ std::set<Id> productions_losing(const Show& running, const DroppedSources& dropp
 /// Says why `source` must stay as it is, if that output would lose it. `how` is such as "on air".
 std::optional<std::string> removal_refusal(const Show& running, const DroppedSources& dropped, Id production,
                                            Id output, Id source, std::string_view how);
-
-/// Says why that output must stay, if it would leave with a lock or a booking. Both were asked to stand.
-std::optional<std::string> output_refusal(const Show& running, const DroppedSources& dropped, Id output,
-                                          bool is_locked, bool is_booked);
 
 /// What the routers say of a new show file. If they are silent, both flags are false.
 struct RoutersWord {

@@ -84,33 +84,18 @@ describe("an output that is locked", () => {
   /** @param {number} outputs */
   const write = (outputs) =>
     show.write({ productions: `[[production]]\nname = "world"\noutputs = ${outputs}` });
-  const check = () => show.run("check", "show.toml", "--from", "running.toml");
-  const reload = () => [...show.roles.keys()].forEach((name) => show.signal(name, "SIGHUP"));
-  /** @param {boolean} locked */
-  const lock = (locked) =>
-    eventually(
-      async () => (await show.call("/v1/locks", { output: "world/out2", locked })).body.result === "ack",
-    );
-  const refusals = async () => {
-    const { alarms } = (await show.call("/v1/status?metric=none")).body;
-    return alarms.filter((/** @type {any} */ { kind }) => kind === "show_refused").length;
-  };
 
   before(() => write(2).up());
   after(() => show.down());
 
-  test("is removed by a reload only once it is unlocked, and check says so", async () => {
-    await lock(true);
+  test("is named by check, before a reload removes it", async () => {
+    const lock = { output: "world/out2", locked: true };
+    await eventually(async () => (await show.call("/v1/locks", lock)).body.result === "ack");
     await eventually(async () => (await show.output("world/out2")).locked_by);
     fs.copyFileSync(show.file, `${show.folder}/running.toml`);
     write(1);
-    assert.match(check().stdout, /Mistake: world\/out2 is locked/);
-    reload();
-    await eventually(async () => (await refusals()) === show.roles.size);
-    await lock(false);
-    await eventually(() => check().status === 0);
-    reload();
-    await eventually(async () => (await refusals()) === 0);
-    assert.equal((await show.call("/v1/outputs")).body.outputs.length, 1);
+    const { status, stdout } = show.run("check", "show.toml", "--from", "running.toml");
+    assert.match(stdout, /world\/out2 has a lock or bookings, which go with it/);
+    assert.equal(status, 0);
   });
 });

@@ -30,14 +30,7 @@ void add_soundless_cameras(const Show& show, const Output& output, const Sources
 std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query) {
   for (const auto& [id, output] : view.outputs) {
-    if (query.sources.empty()) break;
-    if (query.outputs.contains(id)) {
-      const bool is_booked = std::any_of(output.cuts.upper_bound(aired), output.cuts.end(),
-                                         [](const auto& cut) { return cut.second.is_booking(); });
-      if (auto refusal = output_refusal(show, query.sources, id, !output.locked_by.empty(), is_booked))
-        return *refusal;
-      continue;
-    }
+    if (query.sources.empty() || query.outputs.contains(id)) continue;
     std::vector<std::pair<const Sources*, std::string_view>> uses;
     for (auto cut = cut_in_force(output.cuts, aired); cut != output.cuts.end(); ++cut)
       uses.emplace_back(&cut->second.cameras, uses.empty() ? "on air" : "booked");

@@ -6,8 +6,8 @@
 
 namespace framelock {
 
-/// Why one of the query's cameras or outputs cannot leave the production, or nothing. `aired` is the last
-/// frame that has left.
+/// Why one of the query's cameras cannot leave the production, or nothing. `aired` is the last frame that has
+/// left.
 std::string find_camera_use(const Show& show, Id production, const View& view, FrameNumber aired,
                             const CameraUseQuery& query);
 
