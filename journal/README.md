@@ -140,6 +140,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |

@@ -24,6 +24,8 @@ class Feed {
   class Owner {
    public:
     virtual MonoTime now() const = 0;
+    /// How long that packet has waited here, for the other leg to fill a hole before it.
+    virtual Duration held_for() const = 0;
     virtual const Timebase& timebase() const = 0;
     /// A timestamp on which one of the camera's frames begins.
     virtual std::uint32_t frame_timestamp() const = 0;

@@ -125,7 +125,9 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
                        [this](MonoTime arrival, const Packet& next) {
                          // After a stop, what fills a hole may be older than what waited behind it.
                          now_ = std::max(now_, arrival);
+                         held_for_ = now_ - arrival;
                          take(aligned_, next);
+                         held_for_ = {};
                        });
     }
     aligned_from_.at(leg) = from;

@@ -64,6 +64,7 @@ class Input final : Feed::Owner {
   using Alarms = std::vector<std::pair<std::string_view, std::string>>;
 
   MonoTime now() const override { return now_; }
+  Duration held_for() const override { return held_for_; }
   const Timebase& timebase() const override { return timebase_; }
   std::uint32_t frame_timestamp() const override;
   bool is_held_by(const Sender& sender) const override { return sender == lock_.holder(); }
@@ -111,6 +112,7 @@ class Input final : Feed::Owner {
   Sender first_heard_;  ///< Until there is a holder, any other counts as a second sender.
 
   MonoTime now_;
+  Duration held_for_{};
   Timebase timebase_;
   MonoTime junk_at_ = MonoTime::min();
   MonoTime stranger_at_ = MonoTime::min();

@@ -45,26 +45,28 @@ SampleRateMeter::Step SampleRateMeter::step(const Quickest& from, const Quickest
   return {to_seconds(to.arrival - from.arrival), gain_at(kSampleRate, from, to) * kSampleRate};
 }
 
-void SampleRateMeter::add(ShowTime arrival, std::uint32_t timestamp) {
-  add_to_slice({arrival, timestamp});
-  if (quickest_ && std::chrono::abs(arrival - began_) >= kQuarter) {
+void SampleRateMeter::add(ShowTime now, ShowTime arrival, std::uint32_t timestamp) {
+  const Quickest packet{arrival, timestamp};
+  add_to_slice(now, packet);
+  if (quickest_ && std::chrono::abs(now - began_) >= kQuarter) {
     if (last_ && quickest_->arrival > last_->arrival) {
       steps_.push_front(step(*last_, *quickest_));
       judge();
     }
     last_ = std::exchange(quickest_, std::nullopt);
   }
-  if (!quickest_) began_ = arrival;
-  if (!quickest_ || step(*quickest_, {arrival, timestamp}).gain > 0) quickest_ = {arrival, timestamp};
+  if (!quickest_) began_ = now;
+  if (!quickest_ || step(*quickest_, packet).gain > 0) quickest_ = packet;
 }
 
-void SampleRateMeter::add_to_slice(const Quickest& packet) {
-  if (slices_.empty() || std::chrono::abs(packet.arrival - slices_.back().began) >= kSlice) {
+void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
+  if (slices_.empty() || std::chrono::abs(now - slices_.back().began) >= kSlice) {
+    if (is_locked_) changed_to_.reset();
     for (std::size_t rate = 0; slices_.full() && rate < kUsualRates.size(); ++rate) {
       if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
     }
     if (changed_to_ == kSampleRate) changed_to_.reset();
-    Slice slice{packet.arrival, {}};
+    Slice slice{now, {}};
     slice.quickest.fill(packet);
     slices_.push_back(slice);
   }

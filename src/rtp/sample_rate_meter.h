@@ -14,7 +14,12 @@ namespace framelock::rtp {
 /// exactly to one of the usual rates, so a change to one of those is known within 350 ms.
 class SampleRateMeter {
  public:
-  void add(ShowTime arrival, std::uint32_t timestamp);
+  /// Jitter can look like a change of rate for a moment. A locked source's timestamps speak against that, so
+  /// its change stands only for as long as it is seen.
+  explicit SampleRateMeter(bool is_locked) : is_locked_(is_locked) {}
+
+  /// Packets are taken `now`, in order, though their arrivals may not be.
+  void add(ShowTime now, ShowTime arrival, std::uint32_t timestamp);
 
   /// It has been seen to keep time, and not since to have another rate. Empty for the first half second.
   std::optional<bool> is_right() const { return changed_to_ ? false : is_right_; }
@@ -53,9 +58,10 @@ class SampleRateMeter {
   Step without_jumps() const;
   Step along_the_quickest() const;
   void judge();
-  void add_to_slice(const Quickest& packet);
+  void add_to_slice(ShowTime now, const Quickest& packet);
   bool keeps_to(std::size_t usual_rate) const;
 
+  bool is_locked_;
   ShowTime began_;
   std::optional<Quickest> quickest_;
   std::optional<Quickest> last_;

@@ -44,6 +44,7 @@ SoundFeed::SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_ext
       format_(format),
       is_locked_(timing == Timing::kSt2110),
       ntp_extension_(ntp_extension),
+      meter_(is_locked_),
       ring_(std::bit_ceil(static_cast<std::size_t>(samples_of(rate_.period() + kLongestGap))),
             format.sample_bytes()) {
   if (!is_locked_) resampler_.emplace(format);
@@ -88,7 +89,9 @@ bool SoundFeed::take(Packet packet) {
 
   const ShowTime now = owner_.timebase().show(owner_.now());
   if (last_at != MonoTime::min()) steering_.note_gap(now, whole_at - last_at);
-  time(now, {now, now - span_of(samples, kSampleRate), packet.timestamp, packet.ntp(ntp_extension_)});
+  // The time that the gateway itself has held a packet says nothing of its source.
+  const ShowTime arrival = now - owner_.held_for();
+  time(now, {now, arrival - span_of(samples, kSampleRate), packet.timestamp, packet.ntp(ntp_extension_)});
   // Timestamps that tell the time are proof enough of the rate to begin with.
   if (misfits_ == 0 && meter_.is_right().value_or(is_locked_)) make_frames(now, packet.timestamp + samples);
   return is_new;
@@ -116,7 +119,7 @@ void SoundFeed::check_format(const Packet& packet) {
 }
 
 void SoundFeed::time(ShowTime now, const Block& packet) {
-  meter_.add(packet.arrival, packet.timestamp);
+  meter_.add(now, packet.arrival, packet.timestamp);
   if (block_ && std::chrono::abs(now - block_->began) >= kBlock) read_clock(now, *std::exchange(block_, {}));
   if (!block_) block_ = packet;
   const bool is_quicker = packet.arrival - block_->arrival <

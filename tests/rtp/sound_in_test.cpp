@@ -482,6 +482,50 @@ TEST(FreeSound, AJumpToANewPlaceLeavesOutAFrameSoThatItIsFadedAndDoesNotClick) {
   EXPECT_LT(worst_click(gateway), 1e-3);
 }
 
+TEST(TwoLeggedSound, LossOnTheEarlyLegIsNoChangeOfRate) {
+  for (const Timing timing : {Timing::kSt2110, Timing::kArrival}) {
+    for (const auto& [skew_ms, packet_ms, percent] :
+         {std::tuple(35U, 1U, 12U), {48U, 1U, 20U}, {36U, 4U, 30U}, {20U, 4U, 45U}}) {
+      SCOPED_TRACE(fmt::format("{} ms apart, {}% lost", skew_ms, percent));
+      std::mt19937 random(1);
+      Microphone microphone{.format = kMono, .packet_samples = std::int64_t{48} * packet_ms};
+      SoundGateway gateway(kMono, timing);
+      gateway.input.change("v1/mix", {.format = kMono, .timing = timing, .second_leg = SecondLeg{}});
+      std::vector<Datagram> sent;
+      std::set<std::string> alarms;
+      for (std::size_t ms = 0; ms < 30'000; ms += packet_ms) {
+        sent.push_back(microphone.next());
+        gateway.now = gateway.timebase.mono(sent.back().sent);
+        gateway.input.poll(gateway.now);
+        if (ms < 2000 || random() % 100 >= percent)
+          gateway.input.receive(gateway.now, gateway.timebase, kEncoder, sent.back().bytes, 0);
+        if (ms >= skew_ms)
+          gateway.input.receive(gateway.now, gateway.timebase, kEncoder,
+                                sent[(ms - skew_ms) / packet_ms].bytes, 1);
+        if (ms > 2000 && ms % 200 == 0)
+          std::ranges::copy(gateway.alarms(), std::inserter(alarms, alarms.end()));
+      }
+      EXPECT_THAT(alarms, IsEmpty());
+      EXPECT_GE(gateway.frames.size(), 1440U);
+      EXPECT_EQ(gateway.missing(), 0);
+    }
+  }
+}
+
+TEST(LockedSound, AWayThatWandersCostsNoFrame) {
+  std::mt19937 random(1);
+  Microphone microphone{.format = kMono};
+  SoundGateway gateway(kMono, Timing::kSt2110);
+  gateway.listen(microphone, 2s);
+  Duration way{};
+  while (gateway.timebase.show(gateway.now) < kKickOff + 60s) {
+    way = std::clamp<Duration>(way + (static_cast<int>(random() % 4001) - 2000) * 1us, 0ms, 50ms);
+    const Datagram datagram = microphone.next();
+    gateway.receive(datagram.sent + way, datagram.bytes);
+  }
+  EXPECT_EQ(gateway.missing(), 0);
+}
+
 TEST(FreeSound, AChangeOfRateIsSilencedAtOnceAndTheReturnIsHeard) {
   std::mt19937 random(1);
   for (const int rate : {32'000, 44'100, 88'200, 96'000}) {
