@@ -140,6 +140,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
