@@ -196,6 +196,7 @@ The last column names what a later entry has replaced.
 | [first-router-to-drop-a-production](bug-first-router-to-drop-a-production.md) | The first router to drop a production vouched for all time. |
 | [flood-closes-an-operators-connection](bug-flood-closes-an-operators-connection.md) | A flood of connections pushed out an operator's. |
 | [floods-of-commands](bug-floods-of-commands.md) | One operator, within every limit, took every production off air. |
+| [followed-mix-removed-on-air](bug-followed-mix-removed-on-air.md) | A reload removed a mix that was on air. |
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
 | [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |

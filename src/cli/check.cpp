@@ -11,6 +11,7 @@
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
+#include "schedule/sound_levels.h"
 #include "show/hosts.h"
 #include "show/reload.h"
 #include "show/secrets.h"
@@ -91,8 +92,15 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
                     error.what()));
   }
   nlohmann::json outputs;
-  for (const auto& [id, output] : running.outputs)
-    outputs.push_back({{"name", output.name}, {"program", names_of(running, output.initial)}});
+  for (const auto& [id, output] : running.outputs) {
+    std::vector<Id> heard;
+    for (std::size_t level = 0; level < output.sound.size(); ++level)
+      heard.push_back(sound_on(running, output, initial_sources(output), level));
+    std::erase(heard, Id{});
+    outputs.push_back({{"name", output.name},
+                       {"program", names_of(running, output.initial)},
+                       {"heard", names_of(running, heard)}});
+  }
   return outputs;
 }
 
@@ -125,9 +133,20 @@ void check_removals(const Show& running, const Show& next, const DeskClient& des
               removal_refusal(running, dropped, in_show->production, in_show->id, *source, how).value());
       }
     };
+    // A sound that is only followed may change its format.
+    const auto check_heard = [&](const nlohmann::json& names, std::string_view how) {
+      const std::set<Id>* removed = lookup(dropped, in_show->production);
+      for (const nlohmann::json& name : names) {
+        const Id* sound = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
+        if (sound != nullptr && removed != nullptr && removed->contains(*sound))
+          check(nlohmann::json::array({name}), how);
+      }
+    };
     for (const char* key : {"program", "sound"}) check(output[key], "on air");
+    check_heard(output["heard"], "on air");
     for (nlohmann::json& cut : output["cuts"]) {
       for (const char* key : {"cameras", "sound"}) check(cut[key], "booked");
+      check_heard(cut["heard"], "booked");
     }
     for (const char* key : {"preview", "sound_preview"}) check(output[key], "on preview");
   }

@@ -63,6 +63,17 @@ describe("sound levels", () => {
     assert.match(stdout, /Mistake: v1\/cam2\/sound is on air on world\/out1/);
   });
 
+  test("check refuses a file that drops a mix that a level follows", async () => {
+    await hears("v1/cam2/sound", "v1/mix");
+    const text = fs.readFileSync(show.file, "utf8").replace(/\{ name = "mix", [^}]*\}, /, "");
+    fs.writeFileSync(
+      `${show.folder}/next.toml`,
+      text.replace(', "v1/mix"]', "]").replace(', follow = "venue"', ""),
+    );
+    const { stdout } = show.run("check", "next.toml", "--from", "show.toml", "--desk", show.url);
+    assert.match(stdout, /Mistake: v1\/mix is on air on world\/out1/);
+  });
+
   test("each mistake is named", async () => {
     for (const [sound, cause] of [
       [["v1/voice"], /sound level 1 is L24\/48000\/2, but v1\/voice is L16\/48000\/1/],

@@ -283,6 +283,14 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
   }
   take({kNotNamed, kNotNamed, kNotNamed, kFollow});
   EXPECT_EQ(verdict("london/r1", "v2/voice"), "");
+
+  // Nor can one that a level follows.
+  EXPECT_THAT(verdict("london/r1", "v1/mix"), HasSubstr("v1/mix is on air on world/out1"));
+  EXPECT_THAT(verdict("london/r1", "v1/voice"), HasSubstr("v1/voice is on air on world/out1"));
+  EXPECT_EQ(verdict("london/r1", "v1/cam1/sound"), "");
+  take({kNotNamed, kFollow, id_of("v2/mix"), kNotNamed});
+  EXPECT_THAT(verdict("london/r1", "v1/cam1/sound"), HasSubstr("v1/cam1/sound is on air on world/out1"));
+  EXPECT_EQ(verdict("london/r1", "v1/mix"), "");
 }
 
 class WithAFallback : public SoundLevels {

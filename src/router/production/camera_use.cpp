@@ -14,6 +14,19 @@ std::vector<Id> on_levels_in_show(const Show& show, Id id, Sources sources) {
   return named_sources(std::move(sources));
 }
 
+/// The sounds that its levels carry, named or followed, and that the production would lose.
+std::vector<Id> heard_and_removed(const Show& show, Id id, const Sources& sources,
+                                  const DroppedSources& dropped) {
+  const Output* output = lookup(show.outputs, id);
+  const std::set<Id>* removed = output != nullptr ? lookup(dropped, output->production) : nullptr;
+  std::vector<Id> sounds;
+  for (std::size_t level = 0; removed != nullptr && level < output->sound.size(); ++level) {
+    const Id sound = sound_on(show, *output, sources, level);
+    if (removed->contains(sound)) sounds.push_back(sound);
+  }
+  return sounds;
+}
+
 void add_soundless_cameras(const Show& show, const Output& output, const Sources& on_air, Status& status) {
   for (std::size_t level = 0; level < output.sound.size(); ++level) {
     const SoundLevel& config = output.sound[level];
@@ -36,7 +49,10 @@ std::string find_camera_use(const Show& show, Id production, const View& view, F
       uses.emplace_back(&cut->second.cameras, uses.empty() ? "on air" : "booked");
     uses.emplace_back(&output.preview, "on preview");
     for (const auto& [sources, how] : uses) {
-      for (const Id source : on_levels_in_show(show, id, *sources)) {
+      std::vector<Id> in_use = on_levels_in_show(show, id, *sources);
+      if (sources != &output.preview)
+        std::ranges::copy(heard_and_removed(show, id, *sources, query.sources), std::back_inserter(in_use));
+      for (const Id source : in_use) {
         if (auto refusal = removal_refusal(show, query.sources, production, id, source, how)) return *refusal;
       }
     }
