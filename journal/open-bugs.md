@@ -46,7 +46,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A level flips during a reload | `sound_flaps_in_a_reload` |
 | A stray encoder | `stray_airs_in_a_pause` |
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
-| The wrong pitch | `FreeSound.KnownBug*` |
+| The wrong pitch, and a queue that passes for another rate | `FreeSound.KnownBug*`, `SoundRate.KnownBug*` |
 | A cascade's fade | `Cascade.KnownBug*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
 | Cues at twins after a jump, or a minute of silence | `TwinStream.KnownBug*` |
