@@ -57,6 +57,12 @@ export function onDroppedPress(tell) {
   tellDropped = tell;
 }
 
+/** @type {WeakSet<Element>} */
+const switches = new WeakSet();
+
+/** Whether a mouse works it by going down, and not by a click. @param {Element} element */
+export const isSwitch = (element) => switches.has(element);
+
 /**
  * A switcher acts when the button goes down. A finger that goes down may be starting a scroll, so it must tap.
  * @param {HTMLElement} element
@@ -67,6 +73,7 @@ export function onPress(element, action) {
     doublesDialogClick(event)
       ? tellDropped(element.ariaLabel ?? element.id, "it came as a dialog closed, like a double click")
       : action(event);
+  switches.add(element);
   let isMouse = false;
   element.onpointerdown = (event) => {
     isMouse = event.pointerType === "mouse";

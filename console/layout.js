@@ -3,13 +3,13 @@
 
 /** @import {Desk} from "./desk.js" */
 /** @import {Identities} from "./identities.js" */
-import { REACTION_MS } from "./controls.js";
+import { isSwitch, REACTION_MS } from "./controls.js";
 
 const CONTROLS = "#gallery button, #outputs li, dialog[open] button";
 
 /** `key` says what the control does, whatever that is called. @typedef {{key: string, label: string, isTile: boolean, dialog: Element | null, box: DOMRect}} Place */
 
-/** Stops a click or tap on the spot from which a control has just been moved. */
+/** Stops a click or tap on the spot from which a control has just been moved, and loses none in silence. */
 export class Layout {
   /** Where the controls were before each move. @type {{at: number, places: (Place & {hasMoved: boolean})[]}[]} */
   #moves = [];
@@ -37,6 +37,29 @@ export class Layout {
       true,
     );
     addEventListener("click", (event) => event.detail > 0 && guard(event, !isMouse), true);
+
+    // A browser gives no click if the button is replaced or moved while the mouse is down on it.
+    /** @type {{pressed: Element, control: Element, place: Place} | undefined} */
+    let held;
+    /** @param {MouseEvent} event */
+    const hold = ({ target, button, ctrlKey }) => {
+      const control = button === 0 && !ctrlKey ? buttonAt(target) : null;
+      const pressed = /** @type {Element} */ (target);
+      held = control && !isSwitch(control) ? { pressed, control, place: this.#placeOf(control) } : undefined;
+    };
+    /** @param {MouseEvent} event */
+    const release = (event) => {
+      const [meant, control] = [held, buttonAt(event.target)];
+      held = undefined;
+      if (!meant || !isOver(event, meant.place) || (control === meant.control && meant.pressed.isConnected))
+        return;
+      if (control && keyOf(control, this.#identities) === meant.place.key)
+        control.dispatchEvent(new MouseEvent("click", event));
+      else if (event.detail < 2) onMiss(meant.place);
+      isStopped = true;
+    };
+    addEventListener("mousedown", hold, true);
+    addEventListener("mouseup", release, true);
   }
 
   /** @param {boolean} isUnasked Whether `update` may move something that the operator has not. @param {() => void} update */
@@ -55,33 +78,42 @@ export class Layout {
       });
   }
 
-  /** @returns {Place[]} */
   #measure() {
-    return [...document.querySelectorAll(CONTROLS)].map((control) => ({
+    return [...document.querySelectorAll(CONTROLS)].map((control) => this.#placeOf(control));
+  }
+
+  /** @param {Element} control @returns {Place} */
+  #placeOf(control) {
+    return {
       key: keyOf(control, this.#identities),
       label: labelOf(control),
       isTile: control.matches(".tile"),
       dialog: control.closest("dialog"),
       box: control.getBoundingClientRect(),
-    }));
+    };
   }
 
   /** What a press was aimed at, if that is no longer there. @param {MouseEvent} event */
-  #missedBy({ target, clientX: x, clientY: y, timeStamp }) {
+  #missedBy(event) {
+    const { target, timeStamp } = event;
     const control = target instanceof Element ? target.closest(CONTROLS) : null;
     const key = control && keyOf(control, this.#identities);
     const open = document.querySelector("dialog[open]");
     for (const { at, places } of this.#moves) {
-      const under = places.filter(
-        ({ dialog, box }) =>
-          dialog === open && x >= box.left && x < box.right && y >= box.top && y < box.bottom,
-      );
+      const under = places.filter((place) => place.dialog === open && isOver(event, place));
       const meant = under.findLast(({ hasMoved }) => hasMoved);
       if (meant && timeStamp - at < REACTION_MS && !under.some((place) => place.key === key)) return meant;
     }
     return undefined;
   }
 }
+
+/** @param {EventTarget | null} target */
+const buttonAt = (target) => (target instanceof Element ? target.closest("button") : null);
+
+/** @param {MouseEvent} event @param {Place} place */
+const isOver = ({ clientX: x, clientY: y }, { box }) =>
+  x >= box.left && x < box.right && y >= box.top && y < box.bottom;
 
 /** @param {Element} control */
 const labelOf = (control) => control.ariaLabel ?? control.textContent ?? "";

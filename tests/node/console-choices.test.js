@@ -311,6 +311,45 @@ describe("a press acts on what the operator chose", () => {
     await anna.says("#log", "the outputs have just moved");
   });
 
+  test("a click on Salvo counts, though the button is made anew while the mouse is down", async () => {
+    await anna.press("2", "ArrowDown", "3", "s");
+    await anna.row("world/out1").getByText("Salvo").hover();
+    await anna.page.mouse.down();
+    await reloadShow({ last: ["out5"] });
+    await anna.row("world/out5").waitFor({ state: "attached" });
+    await anna.page.mouse.up();
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam2"], "world/out2": ["v1/cam3"] }]);
+  });
+
+  for (const [what, outputs] of Object.entries({
+    greyed: ["out1", "out2", "out4", "out3"],
+    "moved away": ["out3", "out2", "out1", "out4"],
+  })) {
+    test(`a click on a Salvo button that is ${what} while the mouse is down leaves no part of the salvo for Take`, async () => {
+      await anna.press("2", "ArrowDown", "3", "s");
+      await anna.row("world/out1").getByText("Salvo").hover();
+      await anna.page.mouse.down();
+      await stopClock();
+      await reloadShow({ outputs });
+      await anna.page.waitForSelector(`#outputs li:nth-child(3)[aria-label='world/${outputs[2]}']`);
+      await anna.page.mouse.up();
+      await anna.press(" ");
+      assert.deepEqual(await anna.takes(), []);
+      await anna.says("#log", "just moved");
+    });
+  }
+
+  test("a double click on Salvo counts once, though its first click makes the button anew", async () => {
+    await anna.row("world/out1").getByText("Salvo").click();
+    await anna.page.mouse.down({ clickCount: 2 });
+    await reloadShow({ last: ["out5"] });
+    await anna.row("world/out5").waitFor({ state: "attached" });
+    await anna.page.mouse.up({ clickCount: 2 });
+    await anna.press("ArrowDown", "s");
+    await anna.says("#take", "Salvo of 2");
+  });
+
   test("a change of page moves no tile unawares, though the pages are read again with it", async () => {
     await openOwnPage(["v1/cam3"]);
     await stopClock();
