@@ -101,10 +101,23 @@ export function button(text, action, properties = {}) {
 }
 
 /**
- * For a button whose press must be refused, since a take may follow it. One that is `disabled` gets no click.
+ * For a button whose press must be refused, since a take may follow it. One that is `disabled` gets no click,
+ * and loses the focus.
  * @param {boolean} isGreyed
  */
 export const greyed = (isGreyed) => ({ ariaDisabled: String(isGreyed) });
+
+/**
+ * A button that is greyed while there is an objection. A press then does nothing but tell it.
+ * @param {string} objection
+ * @param {string} text
+ * @param {(event: MouseEvent) => unknown} action
+ * @param {Partial<HTMLButtonElement>} properties
+ */
+export function buttonUnless(objection, text, action, properties = {}) {
+  const refuse = () => tellDropped(properties.ariaLabel ?? text, objection);
+  return button(text, objection ? refuse : action, { ...properties, ...greyed(Boolean(objection)) });
+}
 
 /** Not the browser's own `confirm`, which would stop the page, and so its pictures and its socket. @param {string} question @returns {Promise<boolean>} */
 export function ask(question) {

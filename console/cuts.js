@@ -3,7 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
 /** @import {Answer, Changes, Cut, LoggedCut, Moment} from "./types.js" */
-import { button, RowOrder } from "./controls.js";
+import { buttonUnless, RowOrder } from "./controls.js";
 import { byId, make, refill, setText, styled } from "./dom.js";
 import { dateOf, describeCut, splitName } from "./names.js";
 
@@ -63,7 +63,7 @@ export class CutList {
 
   /** The outputs of a salvo are one booking, and are cancelled as one. */
   #listBookings() {
-    const { outputs, mayCut } = this.#switcher;
+    const { outputs } = this.#switcher;
     /** @type {Map<string, {booking: Cut, changes: Changes, what: string}>} */
     const byCommand = new Map();
     for (const { name, bookings } of outputs) {
@@ -80,15 +80,15 @@ export class CutList {
     }
     const all = [...byCommand.values()].sort((a, b) => a.booking.frame - b.booking.frame);
     this.#bookingOrder.follow(all.map(({ booking }) => `${booking.sequence} ${booking.sender}`));
-    const disabled = !mayCut || this.#bookingOrder.hasShifted;
+    const objection = this.#switcher.objectionTo(this.#bookingOrder, "bookings");
     byId("booked").hidden = all.length === 0;
     setText("booked-count", String(all.length));
-    refill(byId("bookings"), [all, disabled, this.#today], () =>
+    refill(byId("bookings"), [all, objection, this.#today], () =>
       all.map(({ booking, changes, what }) =>
         make(
           "li",
           {},
-          button("Cancel", () => this.#switcher.cancel(booking, changes, what), { disabled }),
+          buttonUnless(objection, "Cancel", () => this.#switcher.cancel(booking, changes, what)),
           make("time", {}, this.#desk.timeOf(booking)),
           styled("note", ` by ${booking.operator}`),
           make("div", {}, what),

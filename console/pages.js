@@ -2,7 +2,7 @@
 
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
-import { button, REACTION_MS } from "./controls.js";
+import { button, greyed, REACTION_MS } from "./controls.js";
 import { byId, refill, setText } from "./dom.js";
 import { search, splitName } from "./names.js";
 import { PageEditor, TILES_PER_PAGE } from "./page-editor.js";
@@ -50,7 +50,8 @@ export class Pages {
     byId("new-page").onclick = () => this.#editor.open("", [], this.#query.value);
     byId("edit-page").onclick = () => {
       const page = this.#own.find(({ name }) => PERSONAL + name === this.#page?.key);
-      if (page) this.#editor.open(page.name, page.cameras, this.#query.value);
+      if (page && !this.#found) this.#editor.open(page.name, page.cameras, this.#query.value);
+      else switcher.refuse("Edit", "the tiles are not a page of your own");
     };
   }
 
@@ -112,7 +113,7 @@ export class Pages {
         }),
       );
     });
-    byId("edit-page", HTMLButtonElement).disabled = !shown?.startsWith(PERSONAL);
+    Object.assign(byId("edit-page"), greyed(!shown?.startsWith(PERSONAL)));
     byId("pages").dataset.lack = this.#personal.areMissing ? "Your own pages cannot be read just now." : "";
     setText("found", found ? `${this.cameras.length} of ${found.length}` : "");
     byId("tiles").dataset.empty = found ? "No camera has all of those words." : "Choose a page of cameras.";

@@ -3,7 +3,7 @@
 /** @import {BookingDialog} from "./booking.js" */
 /** @import {Switcher} from "./switcher.js" */
 /** @import {Salvo} from "./types.js" */
-import { button, RowOrder } from "./controls.js";
+import { buttonUnless, RowOrder } from "./controls.js";
 import { byId, make, refill } from "./dom.js";
 import { describeEach, splitName } from "./names.js";
 
@@ -21,14 +21,14 @@ export class Salvos {
   }
 
   update() {
-    const { production, mayCut } = this.#switcher;
+    const { production } = this.#switcher;
     const salvos = production?.salvos ?? [];
     byId("open-salvos").hidden = salvos.length === 0;
     if (!this.#dialog.open) return;
     // A reload that changes what a salvo cuts is as much a surprise as one that moves its row.
     this.#order.follow(salvos.map((salvo) => JSON.stringify(salvo)));
-    const disabled = !mayCut || this.#order.hasShifted;
-    refill(byId("salvo-list"), [salvos, disabled], () => salvos.map((salvo) => this.#row(salvo, disabled)));
+    const objection = this.#switcher.objectionTo(this.#order, "salvos");
+    refill(byId("salvo-list"), [salvos, objection], () => salvos.map((salvo) => this.#row(salvo, objection)));
   }
 
   open() {
@@ -38,18 +38,19 @@ export class Salvos {
     this.update();
   }
 
-  /** @param {Salvo} salvo @param {boolean} disabled */
-  #row(salvo, disabled) {
+  /** @param {Salvo} salvo @param {string} objection */
+  #row(salvo, objection) {
     const { name, ...cuts } = salvo;
     /** @param {string} text @param {(pressedAt: number) => unknown} action */
     const choice = (text, action) =>
-      button(
+      buttonUnless(
+        objection,
         text,
         ({ timeStamp }) => {
           this.#dialog.close();
           action(timeStamp);
         },
-        { disabled, className: text.toLowerCase(), ariaLabel: `${text} ${name}` },
+        { className: text.toLowerCase(), ariaLabel: `${text} ${name}` },
       );
     return make(
       "li",

@@ -1,3 +1,4 @@
+/** @import {RowOrder} from "./controls.js" */
 /** @import {Desk} from "./desk.js" */
 /** @import {Answer, Changes, Cut, Cuts, Output, Production, Salvo, Shot, Show} from "./types.js" */
 import { Choices } from "./choices.js";
@@ -85,6 +86,12 @@ export class Switcher {
 
   get mayCut() {
     return this.#isGranted(this.chosen.production);
+  }
+
+  /** Why a button in a list may not be pressed, or nothing. @param {RowOrder} order @param {string} rows */
+  objectionTo(order, rows) {
+    if (!this.mayCut) return "you may not cut this production";
+    return order.hasShifted ? `the ${rows} have just moved` : "";
   }
 
   /** Those that the production may cut to. */

@@ -350,6 +350,38 @@ describe("a press acts on what the operator chose", () => {
     await anna.says("#take", "Salvo of 2");
   });
 
+  test("a tap on a greyed Edit, Fire or Cancel says why it does nothing", async () => {
+    await useTouch();
+    await reloadShow({ salvos: ["cam1", "cam2"] });
+    await anna.page.waitForSelector("#open-salvos");
+    // The buttons beside the pages may have moved.
+    await sleep(1100);
+    await anna.page.locator("#edit-page").tap({ force: true });
+    await anna.says("#refusal", "not a page of your own");
+
+    await stopClock();
+    const { frame } = (await show.call("/v1/clock")).body;
+    const book = (/** @type {number} */ ahead) =>
+      show.call("/v1/takes", { changes: { "world/out4": ["v1/cam1"] }, frame: frame + ahead });
+    await book(9000);
+    await anna.page.waitForSelector("#bookings button");
+    await book(8000);
+    await anna.page.locator("#bookings button:is(:disabled, [aria-disabled=true])").first().tap({ force: true });
+    await anna.says("#refusal", "the bookings have just moved");
+    for (const ahead of [8000, 9000]) {
+      const { body } = await show.call("/v1/cancels", { production: "world", frame: frame + ahead });
+      assert.equal(body.result, "ack");
+    }
+
+    await anna.press("n");
+    await anna.says("#salvo-list", "cam2");
+    await reloadShow({ salvos: ["cam1", "cam3"] });
+    await anna.says("#salvo-list", "cam3");
+    await anna.page.locator(".fire").first().tap({ force: true });
+    await anna.says("#refusal", "the salvos have just moved");
+    assert.deepEqual(await anna.takes(), []);
+  });
+
   test("a change of page moves no tile unawares, though the pages are read again with it", async () => {
     await openOwnPage(["v1/cam3"]);
     await stopClock();
