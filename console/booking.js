@@ -3,6 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
 /** @import {Cuts} from "./types.js" */
+import { greyed } from "./controls.js";
 import { byId, make, refill, setText } from "./dom.js";
 import { describeEach } from "./names.js";
 
@@ -42,14 +43,15 @@ export class BookingDialog {
     const identified = this.#desk.identities.toIds(cuts);
     this.#identified = identified;
     const [timecode, date] = ["booking-timecode", "booking-date"].map((id) => byId(id, HTMLInputElement));
-    const confirm = byId("confirm-booking", HTMLButtonElement);
-    [timecode.value, date.value, confirm.disabled] = ["", "", false];
+    const confirm = Object.assign(byId("confirm-booking"), greyed(false));
+    [timecode.value, date.value] = ["", ""];
     timecode.placeholder = `HH:MM:SS${this.#desk.now?.timecode[8] ?? ":"}FF`;
     setText("booking-refusal", "");
     const book = async (/** @type {Event} */ event) => {
       // It stays open until the answer, so that a slip can be put right.
       event.preventDefault();
-      confirm.disabled = true;
+      if (confirm.ariaDisabled === "true") return;
+      Object.assign(confirm, greyed(true));
       const moment = { timecode: withColons(timecode.value.trim()), date: date.value || undefined };
       const isAwaited = () => this.#dialog.open && this.#dialog.onsubmit === book;
       const named = this.#desk.identities.toNames(identified);
@@ -60,7 +62,7 @@ export class BookingDialog {
         this.#switcher.onAnswer(`book ${describeEach(cuts).join(", ")}`, answer);
       if (isAway) return;
       // After an unknown outcome, a second try could book it twice.
-      confirm.disabled = result !== "refused";
+      Object.assign(confirm, greyed(result !== "refused"));
       if (result === "ack") this.#dialog.close();
       else setText("booking-refusal", `${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`);
     };

@@ -3,6 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {PersonalPages} from "./personal.js" */
 /** @import {Switcher} from "./switcher.js" */
+import { greyed } from "./controls.js";
 import { byId, make, refill, setText, styled } from "./dom.js";
 import { search, splitName } from "./names.js";
 import { isGone } from "./personal.js";
@@ -47,6 +48,7 @@ export class PageEditor {
     this.#dialog.onsubmit = async (event) => {
       // It stays open until the page is safe, so that a failure loses none of the work.
       event.preventDefault();
+      if (this.#press) return;
       this.#waitFor(event);
       await this.#submit(event);
       if (this.#press === event) this.#waitFor(undefined);
@@ -106,10 +108,8 @@ export class PageEditor {
       isTaken(this.#personal.all, this.#name.value.trim(), this.#draft) ? TAKEN : "",
     );
     setText("page-count", `${picked.size} of at most ${TILES_PER_PAGE}, in the order that you tick them`);
-    const isWaiting = Boolean(this.#press);
-    byId("save-page", HTMLButtonElement).disabled =
-      isWaiting || picked.size === 0 || picked.size > TILES_PER_PAGE;
-    byId("delete-page", HTMLButtonElement).disabled = isWaiting;
+    byId("save-page", HTMLButtonElement).disabled = picked.size === 0 || picked.size > TILES_PER_PAGE;
+    for (const id of ["save-page", "delete-page"]) Object.assign(byId(id), greyed(Boolean(this.#press)));
   }
 
   /** A second press would take the first one's save for another tab's. @param {Event | undefined} press */
@@ -123,7 +123,8 @@ export class PageEditor {
     const draft = this.#draft;
     const { oldName, saved } = draft;
     const kept = event.submitter?.id === "save-page" ? this.#name.value.trim() : "";
-    const edits = { ...(oldName && { [oldName]: [] }), ...(kept && { [kept]: [...draft.picked] }) };
+    const cameras = [...draft.picked];
+    const edits = { ...(oldName && { [oldName]: [] }), ...(kept && { [kept]: cameras }) };
     const isWaiting = () => this.#dialog.open && this.#press === event;
     /** @param {"refused" | "unknown"} result @param {string} reason */
     const fail = (result, reason) =>
@@ -150,7 +151,12 @@ export class PageEditor {
     // An operator who has left the dialog may be cutting by now, or editing another page.
     if (!isWaiting()) return;
     this.onSaved(kept);
-    this.#dialog.close();
+    const isAsSaved =
+      this.#name.value.trim() === kept && String([...draft.picked]) === String(this.#present(cameras));
+    if (!kept || isAsSaved) return this.#dialog.close();
+    this.#draft = { ...draft, oldName: kept, saved: cameras };
+    byId("delete-page").hidden = false;
+    setText("page-refusal", "Saved as it was at your press. Press again to save what you have changed since.");
   }
 
   /** @param {string[]} cameras */

@@ -427,6 +427,39 @@ describe("a press acts on what the operator chose", () => {
     assert.equal(await anna.page.isVisible("#page-editor"), false);
   });
 
+  test("what is ticked while Save waits stays in the editor, and a second press saves it", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.getByRole("checkbox", { name: "v1/cam3" }).check();
+    await anna.page.route(
+      "**/v1/page-edits",
+      async (route) => {
+        await anna.page.getByRole("checkbox", { name: "v1/cam4" }).check();
+        await route.continue();
+      },
+      { times: 1 },
+    );
+    await anna.page.click("#save-page");
+    await anna.page.waitForFunction(() =>
+      document.querySelector("#page-editor:not([open]), #page-refusal:not(:empty)"),
+    );
+    if (await anna.page.isVisible("#page-editor")) await anna.page.click("#save-page");
+    await anna.page.waitForSelector("#page-editor", { state: "hidden" });
+    const pages = await savedPages();
+    await savePages({ Own: [] });
+    assert.deepEqual(pages, { Own: ["v1/cam1", "v1/cam3", "v1/cam4"] });
+  });
+
+  test("Save keeps the keyboard's focus through a save that fails", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.route("**/v1/page-edits", (route) => sleep(100).then(() => route.abort()));
+    await anna.page.click("#save-page");
+    await anna.says("#page-refusal", "may not be saved");
+    await savePages({ Own: [] });
+    assert.equal(await anna.page.evaluate(() => document.activeElement?.id), "save-page");
+  });
+
   test("a click for a tile that more cameras have pushed aside cuts nothing", async () => {
     await anna.press("1");
     await actOnChange("tiles", ".tile:nth-child(2)", " ");
