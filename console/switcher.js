@@ -8,6 +8,8 @@ import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
 const PATIENCE_MS = 1000;
+/** Events tell of a preview within this time of its answer. The schedule keeps one that is replaced for longer. */
+const PREVIEW_TOLD_MS = 500;
 
 /**
  * One operator's choices, and the commands that follow from them. It knows nothing of the page. Only the
@@ -31,8 +33,8 @@ export class Switcher {
   #missed = { at: -Infinity, reason: "" };
   /** How many bookings of the armed salvo await their answer. */
   #salvoBookings = 0;
-  /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
-  #previewed = new Set();
+  /** By the output's id: when events will have told of this tab's last preview. @type {Map<string, {toldAt: number}>} */
+  #sentPreviews = new Map();
   #desk;
 
   /** @param {Desk} desk */
@@ -298,13 +300,7 @@ export class Switcher {
         this.#dropVoidPreviews();
         continue;
       }
-      const [name, shot] = [this.#ids.toNames(id), this.#ids.toNames(preview.shot)];
-      const there = this.#desk.outputs.get(name)?.preview ?? [];
-      // What has replaced a camera while the timecode was typed is another console's, even under this name.
-      this.#withdraw(
-        name,
-        shot.map((camera, layer) => ((there[layer] ?? camera) === camera ? camera : null)),
-      );
+      this.#withdraw(this.#ids.toNames(id), this.#ids.toNames(preview.shot));
       if (since) this.#preview({ [id]: since });
     }
     return this.#withHolders(answer, cuts.changes);
@@ -398,13 +394,13 @@ export class Switcher {
     const output = this.#desk.outputs.get(name);
     if (!output || !dropped.some(Boolean)) return;
     const [id, operator] = [this.#ids.toIds(name), this.#desk.grant?.operator ?? ""];
-    const setters = output.previewed_by?.split(" + ") ?? [];
-    // A clear from a sender that has no preview there clears everyone's.
-    const stands =
-      this.#previewed.has(id) &&
-      setters.includes(operator) &&
-      dropped.some((camera, layer) => camera && camera === output.preview[layer]);
-    if (stands || setters.every((setter) => setter === operator)) this.#preview({ [id]: [] });
+    // What has replaced a camera is another console's, even under this operator's name.
+    const standing = dropped.map((camera, layer) => (camera === output.preview[layer] ? camera : null));
+    const stands = standing.some(Boolean) && output.previewed_by?.split(" + ").includes(operator);
+    const isUntold = performance.now() < (this.#sentPreviews.get(id)?.toldAt ?? -Infinity);
+    // A clear from a sender that has no preview there clears everyone's, and a reload makes this a new sender.
+    if (stands && !isUntold) this.#desk.command("preview", { changes: { [name]: standing } });
+    if (stands || isUntold) this.#preview({ [id]: [] });
   }
 
   /**
@@ -444,13 +440,14 @@ export class Switcher {
   /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
   async #preview(identified) {
     const changes = this.#ids.toNames(identified);
+    const sent = { toldAt: Infinity };
     for (const [id, shot] of Object.entries(identified)) {
-      if (shot.length > 0) this.#previewed.add(id);
-      else this.#previewed.delete(id);
+      if (shot.length > 0) this.#sentPreviews.set(id, sent);
+      else this.#sentPreviews.delete(id);
     }
     const answer = await this.#desk.command("preview", { changes });
+    sent.toldAt = answer.result === "ack" ? performance.now() + PREVIEW_TOLD_MS : -Infinity;
     if (answer.result === "ack") return;
-    for (const id of Object.keys(identified)) this.#previewed.delete(id);
     // A take does not need the schedule to have the preview, so one whose outcome is unknown stands.
     if (answer.result === "refused") this.#previews.drop((id, { shot }) => identified[id] === shot);
     this.onAnswer(`preview ${describe(changes)}`, this.#withHolders(answer, changes));
