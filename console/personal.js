@@ -45,7 +45,7 @@ export class PersonalPages {
 
   /** The pages as they are now, whatever another tab has done. It throws the cause if they cannot be read. */
   reread() {
-    return this.#adopt(this.#desk.get("/v1/pages"));
+    return this.#adopt(this.#desk.get("/v1/pages?versioned=1"));
   }
 
   /**

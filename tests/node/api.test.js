@@ -158,12 +158,14 @@ describe("the desk's API", () => {
 
   test("an operator's pages are saved and read", async () => {
     const pages = { "Goals é": ["v1/cam2", "v1/cam1"] };
-    const { body } = await show.call("/v1/page-edits", { pages });
-    assert.deepEqual(body.pages, pages);
-    assert.deepEqual((await show.call("/v1/pages")).body, body);
+    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body, { pages });
+    assert.deepEqual((await show.call("/v1/pages")).body, { pages });
 
+    const { body } = await show.call("/v1/pages?versioned=1");
     const byId = { pages: body.ids, version: body.version };
-    assert.deepEqual((await show.call("/v1/page-edits", byId)).body.pages, pages);
+    const saved = (await show.call("/v1/page-edits", byId)).body;
+    assert.deepEqual(saved.pages, pages);
+    assert.deepEqual((await show.call("/v1/pages?versioned=1")).body, saved);
     assert.equal((await show.call("/v1/page-edits", byId)).status, 409);
     assert.equal((await show.call("/v1/page-edits", { pages, version: "x" })).status, 400);
   });

@@ -389,7 +389,7 @@ describe("a press acts on what the operator chose", () => {
       const { json } = Response.prototype;
       Response.prototype.json = async function () {
         const answer = await json.call(this);
-        if (this.url.endsWith("/v1/pages"))
+        if (this.url.includes("/v1/pages"))
           /** @type {HTMLElement} */ (document.querySelector("#pages button:last-child")).click();
         return answer;
       };
@@ -518,7 +518,7 @@ describe("a press acts on what the operator chose", () => {
     await reloadShow({ venues: { v3: `camera = [${list(["a", "b"])}]` } });
     await openOwnPage(["v1/cam1", "v3/a"]);
     await anna.press("1");
-    await anna.page.route("**/v1/pages", (route) => route.abort());
+    await anna.page.route("**/v1/pages*", (route) => route.abort());
     await reloadShow({ venues: { v3: `camera = [${list(["a=b"])}]` } });
     await anna.page.waitForSelector(".tile.gone");
     await anna.press("2", " ");

@@ -157,7 +157,7 @@ Json report_answer(const Show& show, bool is_take, const Answer& answer) {
   return report;
 }
 
-Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book) {
+Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool is_versioned) {
   Json names = Json::object();
   Json ids = Json::object();
   for (const auto& [name, cameras] : book.pages()) {
@@ -167,6 +167,7 @@ Json report_pages(const Show& show, const TokenScope& scope, const PageBook& boo
       ids[name].push_back(is_seen ? Json(id_text(id)) : Json());
     }
   }
+  if (!is_versioned) return {{"pages", std::move(names)}};
   return {{"pages", std::move(names)},
           {"ids", std::move(ids)},
           {"version", fmt::format("{:016x}", book.digest())}};
