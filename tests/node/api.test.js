@@ -280,6 +280,16 @@ describe("the desk's API", () => {
     assert.match((await show.take("world/out3", ["v1/cam5"])).error, /no camera/);
   });
 
+  test("nor is it a mistake to a desk that has started since its press", async () => {
+    const name = { sender: "late", sequence: 3, pressed_frame: await frameNow() };
+    await show.stop("london/desk");
+    show.start("london/desk");
+    await show.live();
+    assert.equal((await show.take("world/out3", ["v1/cam5"], name)).result, "unknown");
+    const fresh = { ...name, sequence: 4, pressed_frame: (await frameNow()) + 1 };
+    assert.match((await show.take("world/out3", ["v1/cam5"], fresh)).error, /no camera/);
+  });
+
   test("commands on one socket keep their order under any senders", async () => {
     const { send, events } = await show.open("/v1/commands");
     const name = { sender: "rundown", sequence: 1 };

@@ -7,14 +7,18 @@ namespace {
 
 /// Names mean what they did at the press, so a dated command is read by the file that was then in use. A
 /// retry is owed its first answer, so for one that the present file cannot read, the frame of the reload
-/// counts too.
+/// counts too. If it was pressed before the desk started, the file that could read it may be gone. It is then
+/// given with no action, which the desk calls `unknown`.
 Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::string_view type,
                           const Json& body) {
   const std::optional<FrameNumber> now = desk.snapshot().frame();
+  const auto frame_at = [&](const Show& show, MonoTime time) {
+    return show.rate.frame_at(desk.best_time() - (desk.now() - time));
+  };
   std::optional<Press> retry;
   for (auto at = desk.former_shows().size(); at-- > 0;) {
     const DeskHandle::FormerShow& former = desk.former_shows()[at];
-    const FrameNumber last_frame = former.show->rate.frame_at(desk.best_time() - (desk.now() - former.ended));
+    const FrameNumber last_frame = frame_at(*former.show, former.ended);
     try {
       Press press = read_press(*former.show, grant, type, body, now);
       if (!press.pressed_frame) break;
@@ -26,8 +30,12 @@ Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::strin
   }
   try {
     return read_press(*desk.show(), grant, type, body, now);
-  } catch (const ApiError&) {
+  } catch (const ApiError& error) {
     if (retry) return *std::move(retry);
+    if (error.status != 400) throw;
+    Press unread = read_name_and_date(*desk.show(), grant, body);
+    if (unread.sequence && unread.pressed_frame.value_or(kForever) <= frame_at(*desk.show(), desk.started()))
+      return unread;
     throw;
   }
 }

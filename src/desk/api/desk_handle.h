@@ -44,6 +44,8 @@ class DeskHandle {
   const ShowPtr& show() const { return show_; }
   /// Newest first.
   const std::deque<FormerShow>& former_shows() const { return former_shows_; }
+  /// It knows no show file from before then.
+  MonoTime started() const { return started_; }
   Snapshot snapshot() const;
   /// Show time, or the host's until the clock has locked.
   ShowTime best_time() const { return snapshot().time.value_or(clock_.wall()); }
@@ -66,6 +68,7 @@ class DeskHandle {
   Desk& desk_;
   const Platform& clock_;
   ServiceThread& thread_;
+  MonoTime started_ = clock_.now();
   ShowPtr show_;
   std::deque<FormerShow> former_shows_;
   std::map<Id, MonoTime> followed_until_;

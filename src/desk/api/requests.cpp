@@ -394,15 +394,20 @@ Json parse_object(std::string_view text) {
 
 namespace {
 
-Press read_command(const Show& show, const Grant& grant, std::string_view type, const Json& body,
-                   std::optional<FrameNumber> now) {
-  Fields fields(body, "");
+Press read_name_and_date(const Show& show, const Grant& grant, Fields& fields) {
   Press press{.operator_name = grant.name, .sender = full_sender(grant, fields)};
   if (!press.sender.starts_with(grant.name + "/")) {
     throw ApiError(403, "forbidden", fmt::format("sender: {} is not one of {}'s", press.sender, grant.name));
   }
   press.sequence = fields.integer("sequence", kMaxJsonInteger);
   press.pressed_frame = read_frame(show, fields, "pressed_frame");
+  return press;
+}
+
+Press read_command(const Show& show, const Grant& grant, std::string_view type, const Json& body,
+                   std::optional<FrameNumber> now) {
+  Fields fields(body, "");
+  Press press = read_name_and_date(show, grant, fields);
   // A retry repeats its press, and so means the same day by a timecode.
   press.action =
       read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
@@ -455,6 +460,11 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
     refuse_hidden_names(show, grant, body);
     throw;
   }
+}
+
+Press read_name_and_date(const Show& show, const Grant& grant, const Json& body) {
+  Fields fields(body, "");
+  return read_name_and_date(show, grant, fields);
 }
 
 Json id_in(std::string_view text) {
