@@ -90,6 +90,7 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   if (!may_be_retry && age < -kMaxPressAhead) return answer_here(Result::kRefused, Reason::kPressedInFuture);
   if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
 
+  const bool predates_connection = press.pressed_frame && now - age + kPressError < press.connected;
   std::string token_hash = std::move(press.token_hash);
   Command command = make_command(now, std::move(press), key);
   if (!is_well_formed(command)) return answer_here(Result::kRefused, Reason::kMalformed);
@@ -97,13 +98,15 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
       std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
     last_takes_.push_back({key, now});
   const std::uint64_t turn = command.order.turn;
-  const bool is_known_retry = may_be_retry && is_retry(key);
+  // A first try may have been lost with an earlier connection.
+  const bool counts_as_retry = may_be_retry && (is_retry(key) || (predates_connection && !is_in_turn(command)));
+  if (may_be_retry && key.dated == 0) undated_.push_back({command.order.connection, hash_of_sender(key.id.sender)});
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
   command.order.after = order_.waited_for_by(turn);
   // It is no newer than what its connection has sent since, so retries count as a connection of their own. A
   // live take has its patience for that.
-  if (is_known_retry && (command.is_booking() || !std::holds_alternative<Take>(command.action)))
+  if (counts_as_retry && (command.is_booking() || !std::holds_alternative<Take>(command.action)))
     command.order.connection = 0 - command.order.connection;
   InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
                                          kFirstRetry, std::move(done),    std::move(token_hash)};
@@ -244,6 +247,13 @@ bool DeskCommands::is_retry(const CommandKey& key) const {
     return other.id.sequence == key.id.sequence && other == key;
   };
   return (in_hand != turns_.end() && in_hand->first == key) || std::ranges::any_of(unknown_, is_same);
+}
+
+bool DeskCommands::is_in_turn(const Command& command) const {
+  const std::uint64_t connection = command.order.connection;
+  const auto is_before = [&](const auto& flight) { return flight.second.command.order.connection == connection; };
+  return std::ranges::any_of(in_flight_, is_before) ||
+         std::ranges::count(undated_, std::pair(connection, hash_of_sender(command.id.sender))) > 0;
 }
 
 void DeskCommands::add_status(Status& status) const {

@@ -52,6 +52,9 @@ class DeskCommands {
   void finish(const Answer& answer, const Done& done);
   /// Whether this desk has an earlier try in hand, or has called one `unknown`.
   bool is_retry(const CommandKey& key) const;
+  /// Whether something shows that it is in its turn on its connection: it came before the last one's answer,
+  /// as from a queue, or its number can be compared with that of an undated one.
+  bool is_in_turn(const Command& command) const;
 
   Node& node_;
   const TokenSync& tokens_;
@@ -60,6 +63,8 @@ class DeskCommands {
       turns_;  ///< A client's retry may find its first try still here.
   /// The last that it has called `unknown`.
   boost::circular_buffer<CommandKey> unknown_{kMaxAnswers};
+  /// The connections and senders' hashes of the last commands that clients numbered, and did not date.
+  boost::circular_buffer<std::pair<std::uint64_t, std::uint64_t>> undated_{kMaxAnswers};
   CommandOrder order_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.

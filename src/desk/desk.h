@@ -37,6 +37,7 @@ struct Press {
   std::optional<MonoTime> arrived;  ///< When it reached the desk's machine. By default, now.
   std::uint64_t connection = 0;     ///< Commands with one number keep their order. Zero for none.
   std::string salvo;                ///< The name by which the client asked for its changes, if any.
+  MonoTime connected = MonoTime::min();  ///< When its connection was made, if that is known.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

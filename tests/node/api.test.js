@@ -290,6 +290,18 @@ describe("the desk's API", () => {
     assert.match((await show.take("world/out3", ["v1/cam5"], fresh)).error, /no camera/);
   });
 
+  test("a retry that is older than its socket undoes no undated command of that socket", async () => {
+    const lock = { type: "lock", output: "world/out1", sender: "panel" };
+    const pressed_frame = (await frameNow()) - 150;
+    const { send, events } = await show.open("/v1/commands");
+    send({ ...lock, locked: true });
+    await eventually(() => events.length === 2);
+    send({ ...lock, locked: false, sequence: 1, pressed_frame });
+    await eventually(() => events.length === 3);
+    show.succeed("unlock", "world/out1");
+    assert.deepEqual([events[1].result, events[2].result], ["ack", "refused"]);
+  });
+
   test("commands on one socket keep their order under any senders", async () => {
     const { send, events } = await show.open("/v1/commands");
     const name = { sender: "rundown", sequence: 1 };

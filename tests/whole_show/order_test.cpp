@@ -259,6 +259,33 @@ TEST(Dates, ARetryAfterUnknownUndoesNoUndatedCommandOfItsConnection) {
   EXPECT_EQ(studio.submit(unlock, "b").reason, Reason::kHeldUp);
 }
 
+/// An undated lock on a new connection, and then an unlock that was pressed before that was made.
+class OlderThanItsConnection : public InFlight {
+ protected:
+  Result unlock_after(Duration pause, std::optional<std::uint64_t> number_of_lock = {}) {
+    const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now());
+    studio.world.run_for(3s);
+    Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}};
+    press.sequence = number_of_lock;
+    press.connection = 1;
+    studio.desk("b").post([&](MonoTime now) { press.connected = now; });
+    studio.world.run_for(1ms);
+    send(press);
+    studio.world.run_for(pause);
+    press.action = Lock{kOutput, false};
+    press.sequence = 2;
+    press.pressed_frame = pressed;
+    send(press);
+    studio.world.run_for(1s);
+    EXPECT_EQ(answers[0].result, Result::kAck);
+    return answers[1].result;
+  }
+};
+
+TEST_F(OlderThanItsConnection, ItIsARetryAndGivesWay) { EXPECT_EQ(unlock_after(1s), Result::kRefused); }
+TEST_F(OlderThanItsConnection, ItKeepsItsTurnInAQueue) { EXPECT_EQ(unlock_after(1ms), Result::kAck); }
+TEST_F(OlderThanItsConnection, ItFollowsALowerNumberOfItsSender) { EXPECT_EQ(unlock_after(1s, 1), Result::kAck); }
+
 TEST(Dates, RetriesKeepTheirOrderAmongThemselves) {
   Studio studio(R"({ at_s = 0, for_s = 18, do = "isolate", node = "b/desk" })");
   studio.world.run_for(500ms);

@@ -76,6 +76,7 @@ void ApiContext::command(const std::string& token_hash, const Grant& grant, std:
                          const Json& body, WayIn way_in, std::function<void(Json)> done) {
   Press press = read_press_or_retry(desk_handle, grant, type, body);
   press.connection = way_in.connection;
+  press.connected = way_in.connected;
   press.token_hash = token_hash;
   desk_handle.submit(std::move(press), way_in.arrived,
                      [this, is_take = type == "take", done = std::move(done)](const Answer& answer) {

@@ -59,9 +59,13 @@ Snapshot DeskHandle::snapshot() const {
   return snapshot;
 }
 
-void DeskHandle::submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done) {
+MonoTime DeskHandle::time_of(ArrivedAt arrived) const {
   const MonoTime read = clock_.now();  // First, so that a stall between the two clocks adds to the wait.
-  press.arrived = read - (ArrivedAt::clock::now() - arrived);
+  return read - (ArrivedAt::clock::now() - arrived);
+}
+
+void DeskHandle::submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done) {
+  press.arrived = time_of(arrived);
   desk_.post([this, press = std::move(press), done = std::move(done)](MonoTime now) mutable {
     desk_.submit(now, std::move(press), [this, done = std::move(done)](const Answer& answer) {
       thread_.post([done, answer] { done(answer); });

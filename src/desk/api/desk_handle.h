@@ -41,6 +41,7 @@ class DeskHandle {
   DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread);
 
   MonoTime now() const { return clock_.now(); }
+  MonoTime time_of(ArrivedAt arrived) const;
   const ShowPtr& show() const { return show_; }
   /// Newest first.
   const std::deque<FormerShow>& former_shows() const { return former_shows_; }
