@@ -15,6 +15,10 @@ constexpr Duration kOverdueAfter = kAskEvery + kLookEvery;
 /// The link may have to be made first.
 constexpr Duration kFirstAnswerWithin = 1s;
 
+bool has_picture(const Air& air) {
+  return air.state == Air::State::kOnAir || air.state == Air::State::kSilent || air.is_partial;
+}
+
 }  // namespace
 
 AirWatch::AirWatch(Node& node) : node_(node), reach_(node, kTrueFor) {}
@@ -71,7 +75,8 @@ std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Outpu
   const NodeConfig& config = node_.show().nodes.at(receiver);
   auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
   if (!air || !twin) return std::nullopt;
-  const bool is_twin_better = twin->state < air->state && twin->state != Air::State::kUnheard;
+  const auto rank = [](const Air& each) { return std::tuple(!has_picture(each), each.state, !each.is_partial); };
+  const bool is_twin_better = rank(*twin) < rank(*air) && twin->state != Air::State::kUnheard;
   return air->state == Air::State::kUnheard || is_twin_better ? twin : air;
 }
 
@@ -83,6 +88,7 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
   };
   const bool has_viewers = !std::ranges::all_of(output.deliveries, is_return);
   Air worst;
+  bool is_seen = false;
   std::map<Air::State, std::vector<std::string>> receivers;
   for (const Delivery& delivery : output.deliveries) {
     if (has_viewers && is_return(delivery)) continue;
@@ -90,15 +96,17 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
     if (!air) return std::nullopt;
     receivers[air->state].push_back(node_.show().name_of(delivery.receiver));
     if (air->state > worst.state) worst = *air;
+    is_seen = is_seen || has_picture(*air);
   }
   if (receivers.empty()) return Air{Air::State::kAbsent, "no receiver takes it"};
+  if (worst.state == Air::State::kAbsent) worst.is_partial = is_seen;
   if (receivers.size() == 1) return worst;
   constexpr std::array kWords{"On air at", "No report from", "Silent at", "Frozen at"};
   worst.cause =
       fmt::format("at {}: {}", fmt::join(receivers.extract(worst.state).mapped(), ", "), worst.cause);
   for (const auto& [state, names] : receivers)
     worst.cause += fmt::format(". {} {}", kWords.at(static_cast<std::size_t>(state)), fmt::join(names, ", "));
-  worst.is_partial = receivers.contains(Air::State::kOnAir) || receivers.contains(Air::State::kSilent);
+  worst.is_partial = worst.is_partial || receivers.contains(Air::State::kOnAir) || receivers.contains(Air::State::kSilent);
   return worst;
 }
 
@@ -106,7 +114,7 @@ Id AirWatch::best_receiver(MonoTime now, const Output& output) const {
   const auto rank = [&](const Delivery& delivery) {
     const auto air = air_at(now, delivery.receiver, output);
     return std::tuple(node_.show().is_at_venue(delivery.receiver),
-                      air && (air->state == Air::State::kAbsent || air->state == Air::State::kUnheard),
+                      air && !has_picture(*air) && air->state != Air::State::kFrozen,
                       node_.show().nodes.at(delivery.receiver).site != node_.self().site);
   };
   return std::ranges::min_element(output.deliveries, {}, rank)->receiver;

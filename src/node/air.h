@@ -18,7 +18,7 @@ struct Air {
   State state = State::kOnAir;
   std::string cause;
   FrameNumber frozen_on = 0;  ///< The frame that is being repeated, if that is known.
-  /// A desk's finding: viewers at another receiver fare better, and have the picture.
+  /// Viewers at another receiver or destination fare better, and have the picture.
   bool is_partial = false;
 
   bool operator==(const Air&) const = default;

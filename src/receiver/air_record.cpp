@@ -38,13 +38,17 @@ Air judge_outlet(const Status& outlet, const std::string& name) {
   const bool is_unsent = std::ranges::any_of(outlet.metrics, [&](const Metric& metric) {
     return metric.name == "rtp_out_packets_total" && metric.value == 0 && metric.labels.at("output") == name;
   });
-  std::optional<bool> is_off;  // At every destination.
+  int senders = 0;
+  int off = 0;
   for (const Metric& metric : outlet.metrics) {
-    if (metric.name == "rtp_out_switched_off" && metric.labels.at("output") == name)
-      is_off = is_off.value_or(true) && metric.value > 0;
+    if (metric.name != "rtp_out_switched_off" || metric.labels.at("output") != name) continue;
+    ++senders;
+    off += metric.value > 0 ? 1 : 0;
   }
-  if (is_off.value_or(false)) return {kAbsent, "a control system has switched its sender off"};
+  if (off > 0 && off == senders) return {kAbsent, "a control system has switched its sender off"};
   Air air;
+  if (off > 0)
+    air = {kAbsent, fmt::format("a control system has switched off {} of its {} senders", off, senders), 0, true};
   for (const Alarm& alarm : outlet.alarms) {
     if (alarm.subject != name) continue;
     if (alarm.kind == "rtp_out_refused" || (alarm.kind == "rtp_out_setup" && is_unsent))
@@ -81,14 +85,18 @@ Air AirRecord::judge(MonoTime now, const Show& show, const Output& output, const
                          picture->last_miss != PlayoutResult::kLeftToTwin;
     return {repeats ? kFrozen : kAbsent, cause_of(picture->last_miss), repeats ? picture->last_played : 0};
   }
-  if (Air air = judge_outlet(outlet, output.name); air.state != kOnAir) return air;
+  // What only some viewers lack must not hide what all do.
+  Air air = judge_outlet(outlet, output.name);
+  if (air.state != kOnAir && !air.is_partial) return air;
   for (const Id id : output.flows()) {
     const OutputFlow& flow = show.output_flows.at(id);
     const Recent* sound = lookup(flows_, id);
     if (flow.essence != Essence::kSound || sound == nullptr) continue;
-    const std::string cause =
-        sound->is_failing() ? cause_of(sound->last_miss) : judge_outlet(outlet, show.name_of(id)).cause;
-    if (!cause.empty()) return {kSilent, fmt::format("sound {}: {}", flow.level + 1, cause)};
+    const Air own =
+        sound->is_failing() ? Air{kSilent, cause_of(sound->last_miss)} : judge_outlet(outlet, show.name_of(id));
+    if (own.state == kOnAir || (own.is_partial && air.is_partial)) continue;
+    air = {kSilent, fmt::format("sound {}: {}", flow.level + 1, own.cause), 0, own.is_partial};
+    if (!air.is_partial) return air;
   }
   // One level alone may well fall silent, as a commentator's does.
   const auto is_silent = [&](const SoundLevel& level) {
@@ -97,7 +105,7 @@ Air AirRecord::judge(MonoTime now, const Show& show, const Output& output, const
   };
   if (!output.sound.empty() && std::ranges::all_of(output.sound, is_silent))
     return {kSilent, "every sound level carries only silence"};
-  return {};
+  return air;
 }
 
 }  // namespace framelock

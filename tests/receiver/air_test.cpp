@@ -64,15 +64,17 @@ TEST_F(AirOfAReceiver, IncludesWhatBecameOfTheFramesOnTheWayOut) {
   EXPECT_EQ(with("rtp_out_setup", kOutput, 9), kOnAir);  // Only its SDP file is lacking.
 }
 
-TEST_F(AirOfAReceiver, KnownBugTellsOfOneDestinationThatIsSwitchedOff) {
+TEST_F(AirOfAReceiver, TellsOfOneDestinationThatIsSwitchedOff) {
   hand_on(PlayoutResult::kPicture, 50);
   const auto with_second = [&](double is_off) {
     return air({}, {{{"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.1:5004"}}, 1},
                      {"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.2:5004"}}, is_off}},
                     {}});
   };
-  ASSERT_NE(with_second(1), Air{});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(with_second(0), Air{}), "with_second");
+  EXPECT_EQ(with_second(1).state, kAbsent);
+  EXPECT_FALSE(with_second(1).is_partial);
+  EXPECT_EQ(with_second(0).state, kAbsent);
+  EXPECT_TRUE(with_second(0).is_partial);
 }
 
 TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
@@ -121,6 +123,20 @@ TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {
   hear("london/receiver2", kFrozen);
   EXPECT_EQ(state_after(400ms), kFrozen);
   EXPECT_EQ(state_after(400ms), kUnheard);
+}
+
+TEST(AirOfTwins, IsThatOfOneWithADestinationOffAndNotOfOneThatIsFrozen) {
+  Rig rig(replaced(
+      small_show(), R"({ address = "10.2.1.100:7000" })",
+      R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.102:7000", twin_of = "receiver" }])"));
+  AirWatch watch(rig.start("london/desk"));
+  const MonoTime now = rig.machine("london/desk").now();
+  watch.watch(now, id_of("world"));
+  const Air in_part{kAbsent, "one is off", 0, true};
+  for (const auto& [name, air] : {std::pair("london/receiver", Air{kFrozen}), {"london/receiver2", in_part}})
+    watch.on_report(now, {id_of(name), Topic::kAir, encode(AirReport{now, {{id_of(kOutput), air}}})});
+  watch.poll(now);
+  EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)), in_part);
 }
 
 /// A desk in Madrid watches an output that London makes and hands on.
