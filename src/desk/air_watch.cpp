@@ -75,7 +75,9 @@ std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Outpu
   const NodeConfig& config = node_.show().nodes.at(receiver);
   auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
   if (!air || !twin) return std::nullopt;
-  const auto rank = [](const Air& each) { return std::tuple(!has_picture(each), each.state, !each.is_partial); };
+  const auto rank = [](const Air& each) {
+    return std::tuple(!has_picture(each), each.state, !each.is_partial);
+  };
   const bool is_twin_better = rank(*twin) < rank(*air) && twin->state != Air::State::kUnheard;
   return air->state == Air::State::kUnheard || is_twin_better ? twin : air;
 }
@@ -106,7 +108,8 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
       fmt::format("at {}: {}", fmt::join(receivers.extract(worst.state).mapped(), ", "), worst.cause);
   for (const auto& [state, names] : receivers)
     worst.cause += fmt::format(". {} {}", kWords.at(static_cast<std::size_t>(state)), fmt::join(names, ", "));
-  worst.is_partial = worst.is_partial || receivers.contains(Air::State::kOnAir) || receivers.contains(Air::State::kSilent);
+  worst.is_partial =
+      worst.is_partial || receivers.contains(Air::State::kOnAir) || receivers.contains(Air::State::kSilent);
   return worst;
 }
 

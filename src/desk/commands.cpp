@@ -99,8 +99,10 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
     last_takes_.push_back({key, now});
   const std::uint64_t turn = command.order.turn;
   // A first try may have been lost with an earlier connection.
-  const bool counts_as_retry = may_be_retry && (is_retry(key) || (predates_connection && !is_in_turn(command)));
-  if (may_be_retry && key.dated == 0) undated_.push_back({command.order.connection, hash_of_sender(key.id.sender)});
+  const bool counts_as_retry =
+      may_be_retry && (is_retry(key) || (predates_connection && !is_in_turn(command)));
+  if (may_be_retry && key.dated == 0)
+    undated_.push_back({command.order.connection, hash_of_sender(key.id.sender)});
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
   command.order.after = order_.waited_for_by(turn);
@@ -251,7 +253,9 @@ bool DeskCommands::is_retry(const CommandKey& key) const {
 
 bool DeskCommands::is_in_turn(const Command& command) const {
   const std::uint64_t connection = command.order.connection;
-  const auto is_before = [&](const auto& flight) { return flight.second.command.order.connection == connection; };
+  const auto is_before = [&](const auto& flight) {
+    return flight.second.command.order.connection == connection;
+  };
   return std::ranges::any_of(in_flight_, is_before) ||
          std::ranges::count(undated_, std::pair(connection, hash_of_sender(command.id.sender))) > 0;
 }

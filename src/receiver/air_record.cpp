@@ -48,7 +48,8 @@ Air judge_outlet(const Status& outlet, const std::string& name) {
   if (off > 0 && off == senders) return {kAbsent, "a control system has switched its sender off"};
   Air air;
   if (off > 0)
-    air = {kAbsent, fmt::format("a control system has switched off {} of its {} senders", off, senders), 0, true};
+    air = {kAbsent, fmt::format("a control system has switched off {} of its {} senders", off, senders), 0,
+           true};
   for (const Alarm& alarm : outlet.alarms) {
     if (alarm.subject != name) continue;
     if (alarm.kind == "rtp_out_refused" || (alarm.kind == "rtp_out_setup" && is_unsent))
@@ -92,8 +93,8 @@ Air AirRecord::judge(MonoTime now, const Show& show, const Output& output, const
     const OutputFlow& flow = show.output_flows.at(id);
     const Recent* sound = lookup(flows_, id);
     if (flow.essence != Essence::kSound || sound == nullptr) continue;
-    const Air own =
-        sound->is_failing() ? Air{kSilent, cause_of(sound->last_miss)} : judge_outlet(outlet, show.name_of(id));
+    const Air own = sound->is_failing() ? Air{kSilent, cause_of(sound->last_miss)}
+                                        : judge_outlet(outlet, show.name_of(id));
     if (own.state == kOnAir || (own.is_partial && air.is_partial)) continue;
     air = {kSilent, fmt::format("sound {}: {}", flow.level + 1, own.cause), 0, own.is_partial};
     if (!air.is_partial) return air;

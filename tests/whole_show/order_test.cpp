@@ -284,7 +284,9 @@ class OlderThanItsConnection : public InFlight {
 
 TEST_F(OlderThanItsConnection, ItIsARetryAndGivesWay) { EXPECT_EQ(unlock_after(1s), Result::kRefused); }
 TEST_F(OlderThanItsConnection, ItKeepsItsTurnInAQueue) { EXPECT_EQ(unlock_after(1ms), Result::kAck); }
-TEST_F(OlderThanItsConnection, ItFollowsALowerNumberOfItsSender) { EXPECT_EQ(unlock_after(1s, 1), Result::kAck); }
+TEST_F(OlderThanItsConnection, ItFollowsALowerNumberOfItsSender) {
+  EXPECT_EQ(unlock_after(1s, 1), Result::kAck);
+}
 
 TEST(Dates, RetriesKeepTheirOrderAmongThemselves) {
   Studio studio(R"({ at_s = 0, for_s = 18, do = "isolate", node = "b/desk" })");
