@@ -237,11 +237,14 @@ ShowTime earliest_start(const Fact& stall) {
 }
 
 /// A router's own word for an outage takes over from witnesses that died with it. Its word for an earlier one
-/// shows that it was back in between.
+/// shows that it was back in between, as does a receiver's word for an earlier start.
 bool continues(const Episode& episode, const Fact& fact) {
-  const auto is_own_word = [](const FactPtr& earlier) { return earlier->kind == kNodeWasDown; };
-  const bool takes_over = fact.kind == kNodeWasDown && std::ranges::none_of(episode.facts, is_own_word);
-  return fact.start <= episode.end + (takes_over ? kLastWord : kLeastPause);
+  const bool is_said_again = (fact.kind == kNodeWasDown || fact.kind == kOutputStarting) &&
+                             std::ranges::any_of(episode.facts, [&](const FactPtr& earlier) {
+                               return earlier->kind == fact.kind && earlier->witness == fact.witness;
+                             });
+  if (is_said_again) return fact.start <= episode.end;
+  return fact.start <= episode.end + (fact.kind == kNodeWasDown ? kLastWord : kLeastPause);
 }
 
 Episode episode_of(const Fact& fact, const Jury& jury) {
@@ -266,6 +269,10 @@ bool is_covered_stall(const Fact& fact) {
 
 bool may_overcount(const Fact& fact) {
   return fact.kind == "repeats" && !fact.context.teams.empty() && fact.end - fact.start > kLook;
+}
+
+bool Episode::is_a_blackout() const {
+  return std::ranges::count(facts, std::string(kNodeWasDown), &Fact::kind) > 0;
 }
 
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <optional>
 #include <set>
 
 namespace framelock {
@@ -71,8 +72,10 @@ std::set<std::string> places_of(const Episode& episode) {
   }
 }
 
-/// Whether like troubles that began at once can have one cause. Paths that one cut takes return together.
+/// Whether like troubles that began at once can have one cause. Routers that one power cut takes are down
+/// together, and paths that one cut takes also return together.
 bool may_be_one(const Episode& first, const Episode& later) {
+  if (first.is_a_blackout() && later.is_a_blackout()) return later.start <= first.end;
   const auto is_cut = [](const Episode& episode) {
     return std::ranges::all_of(episode.facts, [](const FactPtr& fact) { return fact->kind == "path_down"; });
   };
@@ -85,8 +88,7 @@ class Detective {
   explicit Detective(const Episodes& episodes) : episodes_(episodes) {
     const Episode* before = nullptr;
     for (const Episode& episode : episodes.all()) {
-      if (std::ranges::count(episode.facts, std::string(kNodeWasDown), &Fact::kind) > 0)
-        blackouts_.push_back(&episode);
+      if (episode.is_a_blackout()) blackouts_.push_back(&episode);
       if (before != nullptr && before->key() == episode.key()) continue;
       before = &episode;
       for (const std::string& thing : episode.things) {
@@ -125,7 +127,23 @@ class Detective {
           std::tie(best, best_likelihood) = std::pair(cause, likelihood);
       }
     }
-    return best == nullptr && effect.trouble == kCrash ? blackout_behind(effect) : best;
+    if (effect.trouble != kCrash || (best != nullptr && best->things == effect.things)) return best;
+    const Episode* blackout = blackout_behind(effect);
+    return blackout != nullptr && (best == nullptr || outlasts_a_blackout(*best)) ? blackout : best;
+  }
+
+  /// Whether it is of a desk or a twin that stayed down after the routers, and so the viewers, were back.
+  bool outlasts_a_blackout(const Episode& outage) const {
+    if (outage.trouble != kNode) return false;
+    std::optional<ShowTime> back;
+    for (const Episode* blackout : blackouts_) {
+      if (is_at_once(blackout->start, outage.start))
+        back = std::max(back.value_or(blackout->end), blackout->end);
+    }
+    if (!back || outage.end <= *back + kAtOnce) return false;
+    const Role role = outage.facts.front()->context.role;
+    return role == Role::kDesk ||
+           (role == Role::kReceiver && !episodes_.stops_a_team(outage, *back + kAtOnce));
   }
 
  private:
@@ -258,18 +276,19 @@ std::vector<Story> find_stories(const Episodes& episodes) {
       is_effect[at] = true;
       together.union_set(at, static_cast<std::size_t>(cause - all.data()));
     } else if (!all[at].is_a_start()) {
+      const char* when = detective.outlasts_a_blackout(all[at]) ? " afterwards" : "";
       for (const std::string& place : places_of(all[at]))
-        starts[{all[at].trouble, place}].emplace(all[at].start, at);
+        starts[{all[at].trouble, place + when}].emplace(all[at].start, at);
     }
   }
   for (const auto& [place, alike] : starts) {
     std::vector<std::size_t> firsts;  // Of each fault that began at this moment.
     ShowTime end;
     for (const auto& [start, at] : alike) {
-      if (!firsts.empty() && !is_at_once(all[firsts.front()].start, start) &&
-          !(is_a_mistake(place.first) && start <= end))
-        firsts.clear();
       const Episode& episode = all[at];
+      if (!is_a_mistake(place.first) || start > end)
+        std::erase_if(firsts,
+                      [&](std::size_t first) { return !is_at_once(all[first].start, episode.start); });
       end = std::max(end, episode.end);
       const auto same =
           std::ranges::find_if(firsts, [&](std::size_t first) { return may_be_one(all[first], episode); });

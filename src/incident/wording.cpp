@@ -255,13 +255,22 @@ class Writer {
       }
       if (role == Role::kDesk) incident_.remedy += " Outputs stay on air meanwhile.";
     }
-    if (fact_.kind == kNodeWasDown) {
-      incident_.cause = fmt::format(
-          "{} ended with no orderly stop, as in a power cut. The start is when they last noted that they "
-          "ran.",
-          in_words(things_));
-      incident_.remedy = kind_.remedy;
+    write_blackout();
+  }
+
+  /// Only routers say that they lost their power. Other nodes may be missed besides.
+  void write_blackout() {
+    Causes routers;
+    std::ranges::copy_if(causes_, std::back_inserter(routers), &Episode::is_a_blackout);
+    if (routers.empty()) return;
+    const std::string ended =
+        fmt::format("{} ended with no orderly stop, as in a power cut.", in_words(things_of(routers)));
+    if (fact_.kind != kNodeWasDown) {
+      incident_.cause += ' ' + ended;
+      return;
     }
+    incident_.cause = ended + " The start is when they last noted that they ran.";
+    incident_.remedy = kind_.remedy;
   }
 
   void protect(const Team& team, Role role, ShowTime time) {

@@ -1,5 +1,9 @@
+#include <fmt/core.h>
+#include <gtest/gtest-spi.h>
+
 #include <regex>
 
+#include "incident/context.h"
 #include "incident/incident_log.h"
 #include "incident/scene.h"
 #include "incident/wording.h"
@@ -622,6 +626,70 @@ TEST_F(TwoFaults, TheTimeOnAirBetweenTwoPowerCutsIsNotLost) {
   const std::vector<Incident> incidents = Incidents(facts, kDawn + 100s).find({}).incidents;
   ASSERT_EQ(incidents.size(), 2);
   for (const Incident& each : incidents) EXPECT_EQ(cost_in_words(each), "about 600 frames on 3 outputs");
+}
+
+TEST_F(TwoFaults, PowerCutsInQuickSuccessionCountNoFrameTwice) {
+  for (Duration on_air = 1200ms; on_air < 5s; on_air += 100ms) {
+    for (const Duration off : {1s, 2s, 5s}) {
+      Facts facts;
+      const auto add = [&](Fact fact) { facts.push_back(std::make_shared<const Fact>(std::move(fact))); };
+      for (const std::uint64_t run : {2, 3}) {
+        const ShowTime start = kDawn + (run == 2 ? 0s : off + on_air);
+        // Their last pulses differ.
+        for (const auto& [name, error] :
+             {std::pair("london/r1", -300ms), {"london/r2", 0ms}, {"london/r3", 0ms}})
+          add(own_outage(*show, show->nodes.at(id_of(name)), run, start - 500ms + error,
+                         start + off + error / 3));
+        Fact starting{.id = {id_of("london/receiver"), run, 2},
+                      .witness = "london/receiver",
+                      .kind = kOutputStarting,
+                      .subject = "world/out1",
+                      .about = kOutputStarting,
+                      .start = start + off,
+                      .end = start + off + 500ms};
+        starting.context = context_of(*show, show->nodes.at(starting.id.node), starting);
+        add(starting);
+      }
+      SCOPED_TRACE(fmt::format("{} ms off, {} ms on", to_ms(off), to_ms(on_air)));
+      const std::vector<Incident> incidents = Incidents(facts, kDawn + 100s).find({}).incidents;
+      ASSERT_EQ(incidents.size(), 2);
+      for (const Incident& each : incidents)
+        ASSERT_NEAR(each.costs.at("world/out1").frames, 50 * to_seconds(off + 500ms), 10);
+    }
+  }
+}
+
+TEST_F(TwoFaults, ADeskThatIsLateDoesNotProlongAShortPowerCut) {
+  crash(all_but({"london/desk"}), 20, 24);
+  crash({"london/desk"}, 20, 36);
+  miss({"v1"}, {"london/desk"}, 24, 36);
+  const std::vector<Incident> incidents = at(100);
+  ASSERT_THAT(titles(100), ElementsAre("All routers down: london", "Desk down: london/desk"));
+  EXPECT_EQ(incidents[0].end, kDawn + 24s);
+  for (const FactPtr& fact : incidents[1].facts) EXPECT_EQ(fact->subject, "london/desk");
+}
+
+TEST_F(OneFault, APowerCutIsNamedThoughItsReceiverIsMissedAfterwards) {
+  crash(all_but({"london/receiver"}), 20, 24);
+  crash({"london/receiver"}, 20, 36);
+  miss({"london/r1", "london/r2", "london/r3"}, {"london/receiver"}, 24, 36);
+  EXPECT_THAT(only(100).cause, HasSubstr("london/r3 ended with no orderly stop, as in a power cut"));
+}
+
+TEST_F(OneFault, KnownBugAnOutageBeginsNoSoonerThanItsNodeWasLastHeard) {
+  miss(all_but({"london/r3", "v1"}), {"london/r3"}, 20, 40);
+  ASSERT_EQ(only(100).start, kDawn + 20s);
+  // An idle link last heard it 2 s before the others did.
+  raise("v1", 22, 40, {"peer_down", "london/r3", "It is down.", "", 4s});
+  const ShowTime start = only(100).start;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start, kDawn + 20s), "start");
+}
+
+TEST_F(TwoFaults, KnownBugASecondFaultThatComesSoonAfterIsAnIncidentOfItsOwn) {
+  kill({"london/r3"}, 20, 40);
+  kill({"london/desk"}, 24, 80);
+  const std::size_t told = at(100).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 2), "told");
 }
 
 TEST_F(OneFault, APowerCutTakesInAReceiverThatIsBackBeforeRoutersReportIt) {
