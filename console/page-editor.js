@@ -156,7 +156,10 @@ export class PageEditor {
     if (!kept || isAsSaved) return this.#dialog.close();
     this.#draft = { ...draft, oldName: kept, saved: cameras };
     byId("delete-page").hidden = false;
-    setText("page-refusal", "Saved as it was at your press. Press again to save what you have changed since.");
+    setText(
+      "page-refusal",
+      "Saved as it was at your press. Press again to save what you have changed since.",
+    );
   }
 
   /** @param {string[]} cameras */

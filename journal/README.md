@@ -174,6 +174,7 @@ The last column names what a later entry has replaced.
 | [data-and-field-bits](bug-data-and-field-bits.md) | Data went by its field bits, whatever the picture was. |
 | [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
 | [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
+| [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
 | [dead-hub-runs-a-second-schedule](bug-dead-hub-runs-a-second-schedule.md) | A hub that came back from a power cut ran a production that had moved. |
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
@@ -236,6 +237,7 @@ The last column names what a later entry has replaced.
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
@@ -254,6 +256,8 @@ The last column names what a later entry has replaced.
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
+| [retry-at-a-restarted-desk](bug-retry-at-a-restarted-desk.md) | A retry of a take that had aired got 400 from a restarted desk. |
+| [retry-on-a-new-socket](bug-retry-on-a-new-socket.md) | A retry on a new socket undid a newer lock. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
@@ -267,6 +271,7 @@ The last column names what a later entry has replaced.
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
+| [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
 | [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
@@ -293,6 +298,7 @@ The last column names what a later entry has replaced.
 | [two-desks-fight-over-a-lamp](bug-two-desks-fight-over-a-lamp.md) | Two desks fought over the lamp of a camera on air. |
 | [two-old-day-files-pass-for-whole](bug-two-old-day-files-pass-for-whole.md) | Two old day files passed for a whole log. |
 | [two-path-cuts-told-as-one](bug-two-path-cuts-told-as-one.md) | Two cuts of paths were one incident. |
+| [two-power-cuts-cost-twice](bug-two-power-cuts-cost-twice.md) | Two power cuts 3 s apart were told with overlapping times. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
@@ -311,11 +317,13 @@ The last column names what a later entry has replaced.
 | [console-booked-salvo](bug-console-booked-salvo.md) | A booked salvo aired early. |
 | [console-booking-aftermath](bug-console-booking-aftermath.md) | A booking cleared another console's preview, or brought back a removed camera. |
 | [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
+| [console-click-lost](bug-console-click-lost.md) | A click on Salvo was lost, and Take cut half of the salvo. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
 | [console-double-save](bug-console-double-save.md) | A double click on Save said "Not saved" of a saved page. |
 | [console-editor-names](bug-console-editor-names.md) | The page editor saved by name. |
 | [console-fallback-hidden](bug-console-fallback-hidden.md) | A fallback was out of sight. |
+| [console-greyed-in-silence](bug-console-greyed-in-silence.md) | A tap on a greyed Cancel, Fire or Edit said nothing. |
 | [console-greyed-tap](bug-console-greyed-tap.md) | A tap on a greyed button vanished, and Take cut wrongly. |
 | [console-menu-keys](bug-console-menu-keys.md) | Down changed the production. |
 | [console-moved-keys](bug-console-moved-keys.md) | A key pressed a tile or row that had just moved. |
@@ -333,5 +341,7 @@ The last column names what a later entry has replaced.
 | [console-sound-cuts](bug-console-sound-cuts.md) | Cuts of sound were listed as cuts of the picture. |
 | [console-space-after-dialog](bug-console-space-after-dialog.md) | Space did nothing after a dialog, and said nothing. |
 | [console-stale-layer](bug-console-stale-layer.md) | Use aired a layer that nobody had lined up. |
+| [console-ticks-during-a-save](bug-console-ticks-during-a-save.md) | What was ticked while Save waited was lost. |
+| [console-two-under-one-name](bug-console-two-under-one-name.md) | A console cleared the preview of another under its operator's name. |
 | [console-unknown-program](bug-console-unknown-program.md) | A desk with no routers broke the rows. |
 | [console-venue-page](bug-console-venue-page.md) | The tiles went blank when a venue was added. |

@@ -6,4 +6,4 @@
 
 **Fix.** Where another operator has a preview, a tab clears only if it has previewed there since it was loaded, and that preview still stands.
 
-**Test.** "choosing a layer after a reload of the page", in `console-choices.test.js`. **Cost.** What the tab previewed before its reload then stays on preview.
+**Test.** "choosing a layer after a reload of the page", in `console-choices.test.js`. [A later fix](bug-console-two-under-one-name.md) replaced this rule.

@@ -8,4 +8,4 @@
 | A JPEG destination that was added on air had other sequence numbers | It began from its first frame's count of packets | It takes the numbers and waiting frames of another of its level | `LiveDestinations.OneThatIsAdded*` |
 | An output whose sender was switched off read as on air | Only faults of sending were judged | It is off air once every destination is off | `console-truth` |
 
-**Cost.** One more metric for each destination. An output with one of several destinations off still reads as on air.
+**Cost.** One more metric for each destination.

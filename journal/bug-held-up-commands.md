@@ -19,4 +19,5 @@ A patience for every command was set aside: it would refuse a rundown that takes
 
 An undated take that the network holds up whole has the same bytes, and the same arrival, as a fresh one. A test in `stale-takes.test.js` shows it, and is
 expected to fail. And if several segments wait on one connection of a stopped desk, [only the newest has a stamp](dating-a-press.md), so all are dated from
-the stop. `pressed_frame` is the cure for each.
+the stop. The count of segments does not help: an old take and a fresh one in two segments leave the same bytes, count and stamp as two old takes
+whose last byte was held up. `pressed_frame` is the cure for each.

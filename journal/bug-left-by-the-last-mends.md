@@ -12,6 +12,3 @@
 | Coarse timestamps repeated 100 frames of 400 at twin gateways. It was 245 before the last mend. | `TwinNumberer::advance` rounds with no hysteresis, so two pictures share a number. | No |
 | A jump of 120 to 200 ms froze a free camera for 3 s at twin gateways. | The old cadence is kept through a slip's notice. | No |
 | A woken replica lacked 2 or 3 frames when the other stopped 0.11 s later. | A gateway sends to it again only once it is heard. | [Yes](bug-cameras-sent-to-a-dead-router.md). The mend stays, since its bug cost frames at one fault. |
-| A click on Salvo was lost, and Take cut half the salvo. | `refill` replaces the button between the mouse's down and up. | No |
-| A camera that was ticked while Save waited was lost. After a conflict, Enter did nothing. | The boxes stay live while Save is disabled, and a disabled button loses the focus. | Partly |
-| A desk that was 12 s late made a 5 s power cut last 16 s. | Not traced. | No |

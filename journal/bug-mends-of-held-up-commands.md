@@ -23,4 +23,4 @@ The second mend for retries gave them no connection at all, so of two that were 
 **Cost.** Two entries in the store for each cancel, for 30 s, and a few more numbers for each output. A desk keeps its last 6,000 `unknown` commands.
 
 **Left.** A retry whose first try the desk never saw, behind an undated lock, preview or cancel by frame from another sender on that socket, has the same bytes as a later command
-that was held up. It undoes that command. Both readings were built, and each aired something wrong. `retry_at_the_same_desk_undoes_a_lock` shows it. Date every command.
+that was held up. It undoes that command. Both readings were built, and each aired something wrong. [The socket's age](bug-retry-on-a-new-socket.md) now tells most of them apart. `retry_at_the_same_desk_undoes_a_lock` shows it. Date every command.

@@ -14,4 +14,4 @@
 Tidying in empty ticks would also end old answers, but it would make a quiet production write to its disks, and send views, for 30 s after each command.
 
 **Cost.** A command and a kept answer each gain a few bytes. A client that changes `pressed_frame` or `patience_ms` between tries, against the manual, is now refused.
-A desk that has restarted since the reload still answers 400 to the old name.
+A desk that has restarted since [answers `unknown`](bug-retry-at-a-restarted-desk.md) to the old name.

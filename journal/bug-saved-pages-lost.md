@@ -34,4 +34,5 @@ deleted pages back. A book therefore remembers the version of the old file that 
 **Cost.** Each two linked routers exchange a question and an answer each way, once a second. After a start with a router down, pages wait 2 s.
 Earlier releases take a file of format 2 for a damaged one.
 
-**Left.** A hub that missed an edit, and is then alone, shows the page as it was before. Two edits of the same page through the API still end with the later.
+**Left.** A hub that missed an edit, and is then alone, shows the page as it was before. It has heard just what it would have if the other hub had died
+with no edit made, and then it must answer. Two edits of the same page through the API still end with the later.

@@ -32,11 +32,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
-| A retry gets 400 | `retry_is_a_mistake_after_a_desk_restart` |
 | A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
-| A lost click on Salvo, and ticks during a save | None |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two consoles under one name | None. It was found by reading |
+| Two consoles under one name | "the very same camera" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A breakaway moves to another level | `Breakaway.KnownBug*`, `Verdict.KnownBug*` |
 | A reload removes a booked or locked output | None |
@@ -92,9 +90,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| One silent level, and one destination that is off | `AirOfSound.KnownBug*`, `AirOfAReceiver.KnownBug*` |
-| An incident's start, and a second fault | None |
-| A power cut's incident lasts too long | None |
+| One silent level | `AirOfSound.KnownBug*` |
+| An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |

@@ -366,7 +366,10 @@ describe("a press acts on what the operator chose", () => {
     await book(9000);
     await anna.page.waitForSelector("#bookings button");
     await book(8000);
-    await anna.page.locator("#bookings button:is(:disabled, [aria-disabled=true])").first().tap({ force: true });
+    await anna.page
+      .locator("#bookings button:is(:disabled, [aria-disabled=true])")
+      .first()
+      .tap({ force: true });
     await anna.says("#refusal", "the bookings have just moved");
     for (const ahead of [8000, 9000]) {
       const { body } = await show.call("/v1/cancels", { production: "world", frame: frame + ahead });

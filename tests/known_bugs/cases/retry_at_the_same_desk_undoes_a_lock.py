@@ -1,4 +1,4 @@
-"""A dated, numbered unlock and preview are lost with their connection. On a new socket to the same desk, 3 s later, a newer undated lock
+"""A dated, numbered unlock and preview are lost with their connection. On an older socket to the same desk, 3 s later, a newer undated lock
 and preview are acknowledged, and then the client retries the old two. They should give way. On out0 the newer have no number;
 on out1 they are numbered, under a second sender. --control sends the retries on a socket of their own."""
 import time
@@ -9,10 +9,10 @@ from twins_rig import Nodes
 
 with Nodes(small_text()) as show:
     show.bring_up(*NAMES)
+    link = CommandSocket(show.token)
     time.sleep(1.5)
     pressed = show.api("/v1/clock")["frame"]
     time.sleep(3)
-    link = CommandSocket(show.token)
     for place, output in enumerate(("p/out0", "p/out1")):
         for number, (newer, older) in enumerate((
                 ({"type": "lock", "output": output, "locked": True}, {"locked": False}),

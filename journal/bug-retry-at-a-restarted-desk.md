@@ -1,0 +1,9 @@
+# A retry of a take that had aired got 400 from a restarted desk
+
+**Found by** the record of clients under faults. A reload had removed the camera, and 400 says that nothing changed.
+
+**Cause.** A desk reads a retry by its earlier show files, and a restart loses them.
+
+**Fix.** A numbered command that the desk cannot read, and that was pressed before it started, is `unknown`.
+
+**Test.** "a desk that has started since its press" in `tests/node/api.test.js`. **Cost.** A real mistake in such a command is not named.
