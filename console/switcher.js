@@ -33,13 +33,18 @@ export class Switcher {
   #missed = { at: -Infinity, reason: "" };
   /** How many bookings of the armed salvo await their answer. */
   #salvoBookings = 0;
-  /** By the output's id: when events will have told of this tab's last preview. @type {Map<string, {toldAt: number}>} */
+  /** By the output's id: this tab's last preview, until an event tells of it, or should have. @type {Map<string, {shots: Changes, toldAt: number}>} */
   #sentPreviews = new Map();
   #desk;
 
   /** @param {Desk} desk */
   constructor(desk) {
     this.#desk = desk;
+    desk.onOutput = ({ name, preview }) => {
+      const [id, told] = [this.#ids.toIds(name), this.#ids.toIds(preview)];
+      const sent = this.#sentPreviews.get(id)?.shots[id];
+      if (sent?.every((camera, layer) => !camera || camera === told[layer])) this.#sentPreviews.delete(id);
+    };
   }
 
   /** The names, whether or not the show still has them. */
@@ -440,7 +445,7 @@ export class Switcher {
   /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
   async #preview(identified) {
     const changes = this.#ids.toNames(identified);
-    const sent = { toldAt: Infinity };
+    const sent = { shots: identified, toldAt: Infinity };
     for (const [id, shot] of Object.entries(identified)) {
       if (shot.length > 0) this.#sentPreviews.set(id, sent);
       else this.#sentPreviews.delete(id);
