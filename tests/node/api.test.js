@@ -291,15 +291,17 @@ describe("the desk's API", () => {
   });
 
   test("a retry that is older than its socket undoes no undated command of that socket", async () => {
-    const lock = { type: "lock", output: "world/out1", sender: "panel" };
-    const pressed_frame = (await frameNow()) - 150;
+    const lock = { type: "lock", output: "world/out3", sender: "retrier" };
+    const pressed_frame = await frameNow();
+    await eventually(async () => (await frameNow()) > pressed_frame + 65);
     const { send, events } = await show.open("/v1/commands");
     send({ ...lock, locked: true });
     await eventually(() => events.length === 2);
     send({ ...lock, locked: false, sequence: 1, pressed_frame });
     await eventually(() => events.length === 3);
-    show.succeed("unlock", "world/out1");
+    show.succeed("unlock", "world/out3");
     assert.deepEqual([events[1].result, events[2].result], ["ack", "refused"]);
+    assert.match(events[2].reason, /held up/);
   });
 
   test("commands on one socket keep their order under any senders", async () => {
