@@ -33,10 +33,10 @@ struct Press {
   Duration patience = kUsualPatience;
   Id production{};
   Action action;
-  std::string token_hash;           ///< Under which it came in. A panel has none.
-  std::optional<MonoTime> arrived;  ///< When it reached the desk's machine. By default, now.
-  std::uint64_t connection = 0;     ///< Commands with one number keep their order. Zero for none.
-  std::string salvo;                ///< The name by which the client asked for its changes, if any.
+  std::string token_hash;                ///< Under which it came in. A panel has none.
+  std::optional<MonoTime> arrived;       ///< When it reached the desk's machine. By default, now.
+  std::uint64_t connection = 0;          ///< Commands with one number keep their order. Zero for none.
+  std::string salvo;                     ///< The name by which the client asked for its changes, if any.
   MonoTime connected = MonoTime::min();  ///< When its connection was made, if that is known.
 };
 
