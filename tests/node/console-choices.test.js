@@ -311,6 +311,80 @@ describe("a press acts on what the operator chose", () => {
     await anna.says("#log", "the outputs have just moved");
   });
 
+  test("a click on Salvo counts, though the button is made anew while the mouse is down", async () => {
+    await anna.press("2", "ArrowDown", "3", "s");
+    await anna.row("world/out1").getByText("Salvo").hover();
+    await anna.page.mouse.down();
+    await reloadShow({ last: ["out5"] });
+    await anna.row("world/out5").waitFor({ state: "attached" });
+    await anna.page.mouse.up();
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam2"], "world/out2": ["v1/cam3"] }]);
+  });
+
+  for (const [what, outputs] of Object.entries({
+    greyed: ["out1", "out2", "out4", "out3"],
+    "moved away": ["out3", "out2", "out1", "out4"],
+  })) {
+    test(`a click on a Salvo button that is ${what} while the mouse is down leaves no part of the salvo for Take`, async () => {
+      await anna.press("2", "ArrowDown", "3", "s");
+      await anna.row("world/out1").getByText("Salvo").hover();
+      await anna.page.mouse.down();
+      await stopClock();
+      await reloadShow({ outputs });
+      await anna.page.waitForSelector(`#outputs li:nth-child(3)[aria-label='world/${outputs[2]}']`);
+      await anna.page.mouse.up();
+      await anna.press(" ");
+      assert.deepEqual(await anna.takes(), []);
+      await anna.says("#log", "just moved");
+    });
+  }
+
+  test("a double click on Salvo counts once, though its first click makes the button anew", async () => {
+    await anna.row("world/out1").getByText("Salvo").click();
+    await anna.page.mouse.down({ clickCount: 2 });
+    await reloadShow({ last: ["out5"] });
+    await anna.row("world/out5").waitFor({ state: "attached" });
+    await anna.page.mouse.up({ clickCount: 2 });
+    await anna.press("ArrowDown", "s");
+    await anna.says("#take", "Salvo of 2");
+  });
+
+  test("a tap on a greyed Edit, Fire or Cancel says why it does nothing", async () => {
+    await useTouch();
+    await reloadShow({ salvos: ["cam1", "cam2"] });
+    await anna.page.waitForSelector("#open-salvos");
+    // The buttons beside the pages may have moved.
+    await sleep(1100);
+    await anna.page.locator("#edit-page").tap({ force: true });
+    await anna.says("#refusal", "not a page of your own");
+
+    await stopClock();
+    const { frame } = (await show.call("/v1/clock")).body;
+    const book = (/** @type {number} */ ahead) =>
+      show.call("/v1/takes", { changes: { "world/out4": ["v1/cam1"] }, frame: frame + ahead });
+    await book(9000);
+    await anna.page.waitForSelector("#bookings button");
+    await book(8000);
+    await anna.page
+      .locator("#bookings button:is(:disabled, [aria-disabled=true])")
+      .first()
+      .tap({ force: true });
+    await anna.says("#refusal", "the bookings have just moved");
+    for (const ahead of [8000, 9000]) {
+      const { body } = await show.call("/v1/cancels", { production: "world", frame: frame + ahead });
+      assert.equal(body.result, "ack");
+    }
+
+    await anna.press("n");
+    await anna.says("#salvo-list", "cam2");
+    await reloadShow({ salvos: ["cam1", "cam3"] });
+    await anna.says("#salvo-list", "cam3");
+    await anna.page.locator(".fire").first().tap({ force: true });
+    await anna.says("#refusal", "the salvos have just moved");
+    assert.deepEqual(await anna.takes(), []);
+  });
+
   test("a change of page moves no tile unawares, though the pages are read again with it", async () => {
     await openOwnPage(["v1/cam3"]);
     await stopClock();
@@ -318,7 +392,7 @@ describe("a press acts on what the operator chose", () => {
       const { json } = Response.prototype;
       Response.prototype.json = async function () {
         const answer = await json.call(this);
-        if (this.url.endsWith("/v1/pages"))
+        if (this.url.includes("/v1/pages"))
           /** @type {HTMLElement} */ (document.querySelector("#pages button:last-child")).click();
         return answer;
       };
@@ -354,6 +428,39 @@ describe("a press acts on what the operator chose", () => {
     await savePages({ Own: [] });
     assert.deepEqual(pages, { Own: ["v1/cam1", "v1/cam3"] });
     assert.equal(await anna.page.isVisible("#page-editor"), false);
+  });
+
+  test("what is ticked while Save waits stays in the editor, and a second press saves it", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.getByRole("checkbox", { name: "v1/cam3" }).check();
+    await anna.page.route(
+      "**/v1/page-edits",
+      async (route) => {
+        await anna.page.getByRole("checkbox", { name: "v1/cam4" }).check();
+        await route.continue();
+      },
+      { times: 1 },
+    );
+    await anna.page.click("#save-page");
+    await anna.page.waitForFunction(() =>
+      document.querySelector("#page-editor:not([open]), #page-refusal:not(:empty)"),
+    );
+    if (await anna.page.isVisible("#page-editor")) await anna.page.click("#save-page");
+    await anna.page.waitForSelector("#page-editor", { state: "hidden" });
+    const pages = await savedPages();
+    await savePages({ Own: [] });
+    assert.deepEqual(pages, { Own: ["v1/cam1", "v1/cam3", "v1/cam4"] });
+  });
+
+  test("Save keeps the keyboard's focus through a save that fails", async () => {
+    await openOwnPage(["v1/cam1"]);
+    await anna.page.click("#edit-page");
+    await anna.page.route("**/v1/page-edits", (route) => sleep(100).then(() => route.abort()));
+    await anna.page.click("#save-page");
+    await anna.says("#page-refusal", "may not be saved");
+    await savePages({ Own: [] });
+    assert.equal(await anna.page.evaluate(() => document.activeElement?.id), "save-page");
   });
 
   test("a click for a tile that more cameras have pushed aside cuts nothing", async () => {
@@ -414,7 +521,7 @@ describe("a press acts on what the operator chose", () => {
     await reloadShow({ venues: { v3: `camera = [${list(["a", "b"])}]` } });
     await openOwnPage(["v1/cam1", "v3/a"]);
     await anna.press("1");
-    await anna.page.route("**/v1/pages", (route) => route.abort());
+    await anna.page.route("**/v1/pages*", (route) => route.abort());
     await reloadShow({ venues: { v3: `camera = [${list(["a=b"])}]` } });
     await anna.page.waitForSelector(".tile.gone");
     await anna.press("2", " ");
@@ -529,6 +636,36 @@ describe("a press acts on what the operator chose", () => {
     const { preview } = await show.output("world/split");
     show.succeed("unlock", "world/split", "--force");
     assert.equal(preview[1], "v1/cam2");
+  });
+
+  /** Anna drops her preview of the split screen's first layer, after a second console of hers has previewed. @param {(string | null)[]} shot */
+  async function previewLeftOf(shot) {
+    await show.call("/v1/previews", { changes: { "world/split": [] }, sender: `clear${Date.now()}` });
+    await choose("world/split");
+    await anna.press("3");
+    await isPreviewed("world/split", "v1/cam3", null);
+    // As a new sender, the tab stands where it would once the schedule has forgotten a replaced preview.
+    await anna.reload();
+    await show.call("/v1/previews", { changes: { "world/split": shot }, sender: "second" }, tokens.anna);
+    // The lock is decided after whatever a key sends, and is told after the second console's preview.
+    await anna.press("l");
+    await anna.says("#holder", "anna");
+    await anna.press("0", "l");
+    await anna.says("#log", "so your preview is empty now");
+    await eventually(async () => !(await show.output("world/split")).locked_by);
+    return (await show.output("world/split")).preview;
+  }
+
+  test("a console that drops its preview leaves that of another under the same name", async () => {
+    assert.deepEqual(await previewLeftOf(["v1/cam2", null]), ["v1/cam2", null]);
+  });
+
+  test("a console that drops its layer leaves the other layer of one under the same name", async () => {
+    assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
+  });
+
+  test("it leaves the other console's preview of the very same camera", { todo: true }, async () => {
+    assert.deepEqual(await previewLeftOf(["v1/cam3", null]), ["v1/cam3", null]);
   });
 
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
