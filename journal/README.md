@@ -180,8 +180,8 @@ The last column names what a later entry has replaced.
 | [data-and-field-bits](bug-data-and-field-bits.md) | Data went by its field bits, whatever the picture was. |
 | [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
 | [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
-| [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
 | [dead-hub-runs-a-second-schedule](bug-dead-hub-runs-a-second-schedule.md) | A hub that came back from a power cut ran a production that had moved. |
+| [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
@@ -261,6 +261,7 @@ The last column names what a later entry has replaced.
 | [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
+| [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
@@ -276,9 +277,9 @@ The last column names what a later entry has replaced.
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
-| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [retry-at-a-restarted-desk](bug-retry-at-a-restarted-desk.md) | A retry of a take that had aired got 400 from a restarted desk. |
 | [retry-on-a-new-socket](bug-retry-on-a-new-socket.md) | A retry on a new socket undid a newer lock. |
+| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
@@ -293,11 +294,6 @@ The last column names what a later entry has replaced.
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
-| [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
-| [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
-| [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
-| [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
-| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
