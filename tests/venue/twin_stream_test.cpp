@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <map>
 #include <random>
 #include <set>
 
@@ -17,12 +19,13 @@ constexpr std::array kRates{Rate{50, 1}, Rate{60'000, 1001}, Rate{24'000, 1001}}
 
 class Twins {
  public:
-  Twins(Rate rate, Essence essence, Timing timing) : rate_(rate), essence_(essence), timing_(timing) {
+  Twins(Rate rate, Essence essence, Timing timing, bool reorders = false)
+      : rate_(rate), essence_(essence), timing_(timing), reorders_(reorders) {
     for (const int twin : {0, 1}) start(twin);
   }
 
   void start(int twin) {
-    gateways_.at(twin) = std::make_unique<Gateway>(rate_, essence_, timing_);
+    gateways_.at(twin) = std::make_unique<Gateway>(rate_, essence_, timing_, reorders_);
     tell(now_);
   }
   void kill(int twin) {
@@ -52,8 +55,8 @@ class Twins {
 
  private:
   struct Gateway {
-    Gateway(Rate rate, Essence essence, Timing timing)
-        : numberer(rate, timing, 0s, false, rtp::kTicksPerSecond, essence == Essence::kData),
+    Gateway(Rate rate, Essence essence, Timing timing, bool reorders)
+        : numberer(rate, timing, 0s, reorders, rtp::kTicksPerSecond, essence == Essence::kData),
           stream(rate, essence) {}
     rtp::Numberer numberer;
     TwinStream stream;
@@ -82,6 +85,7 @@ class Twins {
   Rate rate_;
   Essence essence_;
   Timing timing_;
+  bool reorders_;
   ShowTime now_ = instant(0);
   std::array<std::unique_ptr<Gateway>, 2> gateways_;
   std::array<std::uint32_t, 2> told_{};
@@ -172,6 +176,43 @@ TEST(TwinStream, TimestampsThatWanderAcrossTheGridDoNotFlap) {
       breaks += std::exchange(last, *sent.begin()) + step != *sent.begin() && picture > 100 ? 1 : 0;
     }
     EXPECT_LE(breaks, 1) << step;
+  }
+}
+
+TEST(TwinStream, PicturesAreBackAtTheirInstantsWithinFourFramesOfAJump) {
+  for (const Rate rate : kRates) {
+    for (const double jump : {-13.0, -8.0, -3.4, -2.0, 2.0, 3.4, 8.0, 13.0}) {
+      Twins twins(rate, Essence::kPicture, Timing::kArrival);
+      for (int frame = 1; frame < 400; ++frame) {
+        const auto sent = twins.send(frame, frame < 100 ? 0 : jump);
+        SCOPED_TRACE(testing::Message() << jump << " periods, frame " << frame);
+        if (frame > 104) {
+          ASSERT_EQ(sent, std::set<FrameNumber>{frame});
+        }
+        ASSERT_LE(sent.size(), 1U);
+        ASSERT_TRUE(sent.empty() || *sent.begin() <= frame + 1);
+      }
+    }
+  }
+}
+
+/// H.264 sends each picture that B-frames refer to ahead of them.
+TEST(TwinStream, PicturesThatComeOutOfTurnEachHaveANumberOfTheirOwn) {
+  for (const double drift : {-500e-6, 0.0, 500e-6}) {
+    Twins twins({}, Essence::kPicture, Timing::kArrival, true);
+    std::map<int, FrameNumber> shifts;
+    for (int turn = 3; turn < 6000; ++turn) {
+      if (turn == 3000) twins.kill(0);
+      const int picture = turn + (turn % 3 == 0 ? 2 : -1);
+      const auto sent = twins.send(turn * (1 + drift), picture - turn * (1 + drift));
+      if (turn < 50) continue;
+      ASSERT_EQ(sent.size(), 1U) << drift << ", turn " << turn;
+      shifts[picture] = *sent.begin() - picture;
+    }
+    FrameNumber slips = 0;
+    FrameNumber last = shifts.begin()->second;
+    for (const auto& [picture, shift] : shifts) slips += std::abs(shift - std::exchange(last, shift));
+    EXPECT_NEAR(static_cast<double>(slips), std::abs(drift) * 6000, drift == 0 ? 0 : 1) << drift;
   }
 }
 
