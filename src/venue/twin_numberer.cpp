@@ -22,8 +22,6 @@ constexpr Duration kUnsure = 5ms;
 constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
 constexpr Duration kSlipStays = 2 * kFit;
-/// A cadence's grid moves to the timestamps only after this many steady steps in a row.
-constexpr int kSteadyRun = 3;
 
 double ticks_in_period(Rate rate) {
   return kTicksPerSecond * static_cast<double>(rate.seconds) / static_cast<double>(rate.frames);
@@ -39,6 +37,9 @@ ShowTime captured_on_grid(const Cadence& cadence, const Sighting& picture, ShowT
 }
 
 }  // namespace
+
+TwinNumberer::TwinNumberer(Rate rate, Essence essence)
+    : rate_(rate), essence_(essence), stamps_(ticks_in_period(rate)) {}
 
 void TwinNumberer::lead_alone(const Sighting& picture) {
   cadence_ = {picture.timestamp, picture.frame};
@@ -58,7 +59,8 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   if (moved && has_stepped(*moved, picture, *captured)) moved.reset();
   cadence_ = moved.value_or(Cadence{picture.timestamp, guess});
   if (!moved) drifted_from_.reset();
-  const bool has_new_grid = follow_stamps(*cadence_, picture.timestamp);
+  note_stamp(picture.timestamp);
+  const bool has_new_grid = follow_stamps(*cadence_);
   const bool slips = announce_slip(*cadence_, captured_on_grid(*cadence_, picture, *captured));
   return {settle(picture, cadence_->frame()), slips || has_new_grid || !moved};
 }
@@ -67,6 +69,7 @@ TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, std::option
                                             const std::optional<Cadence>& leads) {
   if (is_odd(picture)) return {place_odd(picture, leads)};
   drifted_from_.reset();
+  note_stamp(picture.timestamp);
   // However late this gateway hears, it keeps the cadence, for when it must take the lead.
   cadence_ = advance(leads, picture, picture.frame, kMaxDelay);
   if (!cadence_ && std::abs(shift_) > 1) shift_ = 0;
@@ -119,16 +122,20 @@ std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& caden
   return moved;
 }
 
-/// A steady stream takes the grid with it, or it would flap between two points as its timestamps wander. A
-/// cue or a wrong timestamp does not. Returns whether the grid has moved so far that the twin must hear.
-bool TwinNumberer::follow_stamps(Cadence& cadence, std::uint32_t timestamp) {
+void TwinNumberer::note_stamp(std::uint32_t timestamp) {
   const double period = ticks_in_period(rate_);
   const double step = ticks_between(std::exchange(last_timestamp_, timestamp), timestamp);
-  // Cues may come at any time, so that they are whole periods apart tells nothing.
-  const double periods = essence_ == Essence::kData ? 1 : std::round(step / period);
-  steady_ = std::abs(step - periods * period) < period / 4 ? std::min(steady_ + 1, kSteadyRun) : 0;
-  return steady_ == kSteadyRun &&
-         std::abs(ticks_between(std::exchange(cadence.timestamp, timestamp), timestamp)) > period / 4;
+  // Cues may come at any time, so only data that comes with every frame tells where its grid lies.
+  if (essence_ == Essence::kData && std::abs(step - period) >= period / 4) stamps_.clear();
+  stamps_.add(timestamp);
+}
+
+/// A stream takes the grid with it, or it would flap between two points. Returns whether the grid has moved
+/// so far that the twin must hear.
+bool TwinNumberer::follow_stamps(Cadence& cadence) const {
+  const std::int32_t ticks = stamps_.ticks_to_middle(cadence.timestamp);
+  cadence.timestamp += static_cast<std::uint32_t>(ticks);
+  return std::abs(ticks) > ticks_in_period(rate_) / 8;
 }
 
 /// It goes by where the camera will be once the notice is over.

@@ -3,6 +3,7 @@
 
 #include "show/show.h"
 #include "venue/pairing.h"
+#include "venue/stamp_spread.h"
 
 namespace framelock {
 
@@ -18,7 +19,7 @@ class TwinNumberer {
     bool has_decided = false;  ///< On a slip or a new cadence, of which the twin must hear at once.
   };
 
-  explicit TwinNumberer(Rate rate, Essence essence = Essence::kPicture) : rate_(rate), essence_(essence) {}
+  explicit TwinNumberer(Rate rate, Essence essence = Essence::kPicture);
 
   /// Takes up an earlier cadence, unless it has one.
   void resume(const std::optional<Cadence>& cadence) { cadence_ = cadence_ ? cadence_ : cadence; }
@@ -36,7 +37,8 @@ class TwinNumberer {
   std::optional<Cadence> advance(const std::optional<Cadence>& cadence, const Sighting& picture,
                                  FrameNumber guess, Duration reach) const;
   bool has_stepped(const Cadence& cadence, const Sighting& picture, ShowTime captured) const;
-  bool follow_stamps(Cadence& cadence, std::uint32_t timestamp);
+  void note_stamp(std::uint32_t timestamp);
+  bool follow_stamps(Cadence& cadence) const;
   bool announce_slip(Cadence& cadence, ShowTime captured);
   std::optional<FrameNumber> place_odd(const Sighting& picture, const std::optional<Cadence>& cadence) const;
   std::optional<FrameNumber> if_it_fits(const Sighting& picture, FrameNumber frame) const;
@@ -44,11 +46,11 @@ class TwinNumberer {
 
   Rate rate_;
   Essence essence_;
+  StampSpread stamps_;
+  std::uint32_t last_timestamp_ = 0;
   std::optional<Cadence> cadence_;
   /// While it leads: an earlier picture since the last slip, and how many periods that was from its frame.
   std::optional<std::pair<FrameNumber, double>> drifted_from_;
-  std::uint32_t last_timestamp_ = 0;
-  int steady_ = 0;           ///< Steady steps in a row, up to a limit.
   double last_periods_ = 0;  ///< The same of the last picture.
   FrameNumber shift_ = 0;    ///< The last picture's number by the cadence, less this gateway's own.
 };

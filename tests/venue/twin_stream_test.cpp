@@ -196,6 +196,26 @@ TEST(TwinStream, PicturesAreBackAtTheirInstantsWithinFourFramesOfAJump) {
   }
 }
 
+/// A PC's clock ticks 64 times a second.
+TEST(TwinStream, EvenPicturesWithCoarseTimestampsKeepStep) {
+  for (const Rate rate : {Rate{25, 1}, Rate{30'000, 1001}, Rate{50, 1}, Rate{60, 1}}) {
+    for (int phase = 0; phase < 20; ++phase) {
+      Twins twins(rate, Essence::kPicture, Timing::kArrival);
+      FrameNumber last = 0;
+      for (int picture = 1; picture < 1000; ++picture) {
+        if (picture == 700) twins.kill(0);
+        const double instant = picture + phase / 20.0;
+        const auto sent = twins.send(instant, -std::fmod(instant + phase, rate.per_second() / 64));
+        if (picture < 400) continue;
+        SCOPED_TRACE(testing::Message() << rate.frames << " fps, phase " << phase << ", picture " << picture);
+        ASSERT_EQ(sent.size(), 1U);
+        ASSERT_NEAR(static_cast<double>(*sent.begin()), instant, 1.2);
+        ASSERT_TRUE(std::exchange(last, *sent.begin()) + 1 == *sent.begin() || picture == 400);
+      }
+    }
+  }
+}
+
 /// H.264 sends each picture that B-frames refer to ahead of them.
 TEST(TwinStream, PicturesThatComeOutOfTurnEachHaveANumberOfTheirOwn) {
   for (const double drift : {-500e-6, 0.0, 500e-6}) {
