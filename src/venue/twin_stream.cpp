@@ -30,10 +30,13 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   const std::scoped_lock lock(mutex_);
   standing_ = standing;
   twins_.reset();
+  twin_leads_next_cue_ = false;
   if (twins == nullptr || standing.is_gone || is_wild(*twins)) return;
-  if (essence_ == Essence::kData && twins->cadence) {
-    const bool is_between_cues = twins->receipts == Receipts{};
-    if (twins->leads || is_between_cues) hear_cue_cadence(*twins->cadence);
+  if (essence_ == Essence::kData) {
+    // Only a lead that has yet to begin has no term.
+    twin_leads_next_cue_ = twins->leads && twins->term == LeadTerm{};
+    const bool is_between_cues = twin_leads_next_cue_ || (twins->cadence && twins->receipts == Receipts{});
+    if (twins->cadence && (twins->leads || is_between_cues)) hear_cue_cadence(*twins->cadence);
     if (is_between_cues) return;
   }
   twins_ = *twins;
@@ -61,6 +64,13 @@ std::optional<Cadence> TwinStream::cue_cadence_for(const Sighting& sighting) con
   if (!has_cue_cadence(sighting.arrival) || !sighting.captured) return std::nullopt;
   const double ticks = static_cast<std::int32_t>(sighting.timestamp - cue_cadence_->timestamp);
   return std::abs(ticks) <= to_seconds(kCueCadenceLife) * kVideoTicksPerSecond ? cue_cadence_ : std::nullopt;
+}
+
+/// The second gateway takes the lead of a cue if the first has missed the last. The first must leave it that,
+/// unless they will still have a cadence by which to agree.
+bool TwinStream::leads_next_cue(ShowTime now) const {
+  return essence_ == Essence::kData && !standing_.is_first &&
+         now - unreported_since_.value_or(now) >= kFirstsTurn && !has_cue_cadence(now + 4 * kMaxDelay);
 }
 
 bool TwinStream::has_news(ShowTime now) const {
@@ -120,7 +130,8 @@ void TwinStream::settle_lead(ShowTime now, bool is_free) {
   const bool has_twin_followed = twins_ && twins_->term.claimed != 0;
   // A free stream's timing rests on both twins' arrivals. A cue can wait neither for that nor for the twin.
   const bool is_measured = twins_ || !is_free || now - run_.began >= kTimeToHear;
-  const bool is_ready = essence_ == Essence::kData || (is_measured && !has_twin_followed);
+  const bool is_ready =
+      essence_ == Essence::kData ? !twin_leads_next_cue_ : is_measured && !has_twin_followed;
   const ShowTime began = essence_ == Essence::kData ? std::min(run_.began, *unreported_since_) : run_.began;
   if (standing_.is_gone || has_followed || now - began >= kFirstsTurn || (standing_.is_first && is_ready))
     claim(now, 0s);
@@ -235,8 +246,9 @@ bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Byte
 std::optional<TwinReport> TwinStream::report(ShowTime now) const {
   const std::scoped_lock lock(mutex_);
   if (std::chrono::abs(now - seen_at_) > kStreamLife) {
-    if (!has_cue_cadence(now)) return std::nullopt;
-    return TwinReport{.revision = revision_, .cadence = cue_cadence_};
+    const auto cadence = has_cue_cadence(now) ? cue_cadence_ : std::nullopt;
+    if (!cadence && !leads_next_cue(now)) return std::nullopt;
+    return TwinReport{.revision = revision_, .leads = leads_next_cue(now), .cadence = cadence};
   }
   return TwinReport{
       revision_,        ssrc_, run_.term, run_.leads, run_.tie, run_.numberer.cadence(), run_.course,

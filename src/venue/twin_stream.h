@@ -43,7 +43,8 @@ class TwinStream final : public Pairing {
 
   /// `twins` is null if the twin does not have the stream.
   void hear(const TwinStanding& standing, const TwinReport* twins);
-  /// Empty if the stream has ended. Between cues it has only their cadence, for a twin that has missed that.
+  /// Empty if the stream has ended. Between cues it has only their cadence, and whether it will lead the
+  /// next.
   std::optional<TwinReport> report(ShowTime now) const;
   /// Whether the twin cannot be counted on for its part of each frame.
   bool twin_falls_short() const;
@@ -77,6 +78,7 @@ class TwinStream final : public Pairing {
   void hear_cue_cadence(const Cadence& twins);
   std::optional<Cadence> cue_cadence_for(const Sighting& sighting) const;
   bool has_cue_cadence(ShowTime now) const;
+  bool leads_next_cue(ShowTime now) const;
   std::optional<ClockTie> quicker_tie(const Sighting& sighting);
   ShowTime captured_by(const ClockTie& tie, std::uint32_t timestamp) const;
   const TwinReport* leads_report(ShowTime now) const;
@@ -99,6 +101,7 @@ class TwinStream final : public Pairing {
   std::optional<ShowTime> unreported_since_;
   /// Of data: the latest that either twin has decided on.
   std::optional<Cadence> cue_cadence_;
+  bool twin_leads_next_cue_ = false;
 
   ShowTime seen_at_;
   std::uint32_t ssrc_ = 0;

@@ -141,11 +141,27 @@ TEST(TwinStream, KnownBugTheFirstCueAfterAJumpIsSentAtItsInstant) {
   }
 }
 
-TEST(TwinStream, KnownBugACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard) {
-  Twins twins({}, Essence::kData, Timing::kArrival);
-  ASSERT_EQ(twins.send(50).size(), 1U);
-  ASSERT_EQ(twins.send(2000.3, 0, 0).size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(twins.send(4000.52).size(), 1U), "");
+TEST(TwinStream, ACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard) {
+  for (const double next : {3040.52, 3100.52, 4000.52, 20'000.52}) {
+    Twins twins({}, Essence::kData, Timing::kArrival);
+    ASSERT_EQ(twins.send(50).size(), 1U);
+    ASSERT_EQ(twins.send(2000.3, 0, 0).size(), 1U);
+    EXPECT_EQ(twins.send(next).size(), 1U) << next;
+    EXPECT_EQ(twins.send(next + 4000).size(), 1U) << next;
+  }
+}
+
+TEST(TwinStream, EachRareCueIsSentOnceWhileEitherIsDownAndAfterItReturns) {
+  for (int step = 0; step < 40; ++step) {
+    Twins twins({}, Essence::kData, Timing::kArrival);
+    double instant = step / 40.0;
+    for (const int twin : {0, 1, 1, 0, 0}) {
+      twins.kill(twin);
+      ASSERT_EQ(twins.send(instant += 4000).size(), 1U) << step;
+      twins.start(twin);
+      ASSERT_EQ(twins.send(instant += 4000).size(), 1U) << step;
+    }
+  }
 }
 
 TEST(TwinStream, ATimestampThatIsHalfAPeriodOutMovesNoOtherPicture) {
