@@ -9,8 +9,6 @@
 | A reload that undid a camera's rename was refused while the start waited. | Routers that wait do not say what is on air, and `why_not_yet` takes that for doubt. | No |
 | A production that was added again, on another venue, waited for an order and then froze on its old camera. The first script for that bug showed it. | A lock now keeps a removed schedule, and the only order brings it back. | [Yes](bug-rename-drops-locks.md). The mend stays, since its bug dropped locks in silence. |
 | A twin receiver's pause of 0.8 s switched an NMOS output off. | Within a second, `to_verdict` ranks a booking that was made on stale state over one that was refused on time. | Yes. The mend stays, since its bug needed only a twin that was down. |
-| Coarse timestamps repeated 100 frames of 400 at twin gateways. It was 245 before the last mend. | `TwinNumberer::advance` rounds with no hysteresis, so two pictures share a number. | No |
-| A jump of 120 to 200 ms froze a free camera for 3 s at twin gateways. | The old cadence is kept through a slip's notice. | No |
 | A woken replica lacked 2 or 3 frames when the other stopped 0.11 s later. | A gateway sends to it again only once it is heard. | [Yes](bug-cameras-sent-to-a-dead-router.md). The mend stays, since its bug cost frames at one fault. |
 | A click on Salvo was lost, and Take cut half the salvo. | `refill` replaces the button between the mouse's down and up. | No |
 | A camera that was ticked while Save waited was lost. After a conflict, Enter did nothing. | The boxes stay live while Save is disabled, and a disabled button loses the focus. | Partly |

@@ -16,6 +16,4 @@ wrong guess, `TwinStream.TimestampsThatWanderAcrossTheGridDoNotFlap`.
 
 **Cost.** A cue between two frames may be 1.2 periods from its instant: half from the grid, and 0.7 that the grid may drift before it slips.
 
-**Left.** Only the lead renews a cadence. If the first gateway misses a cue, and the next comes over a minute after the last that it heard,
-both take the lead and may number it differently. A follower cannot simply renew it too, since its copy would outrank one that bears a slip.
-`TwinStream.KnownBugACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard` shows it.
+**Left, and since mended.** [Coarse timestamps](bug-coarse-stamps-at-twin-gateways.md), and [a cue that both twins led](bug-both-twins-led-a-rare-cue.md).

@@ -53,7 +53,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | The wrong pitch | `FreeSound.KnownBug*` |
 | A cascade's fade | `Cascade.KnownBug*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
-| Cues at twins after a jump, or a minute of silence | `TwinStream.KnownBug*` |
+| Cues at twins after a jump | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's twin, and its formats | `hand_off_dark_when_its_twin_dies`, `HandOff.KnownBug*` |
@@ -64,7 +64,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
-| Uneven timestamps at twin gateways | `coarse_stamps_stutter_at_twin_gateways`, `twin_gateways_freeze_after_a_small_jump` |
+| Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |

@@ -149,6 +149,23 @@ TEST(Numberer, KnownBugAStampThatIsASecondOutAirsAtNoOtherInstant) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_with(-1s), kToday), "frame_with");
 }
 
+/// A PC's clock ticks 64 times a second.
+TEST(Numberer, KnownBugEvenPicturesWithCoarseTimestampsKeepStep) {
+  const auto breaks_at = [](Duration phase) {
+    Numberer numberer(kRate, Timing::kArrival, 0s);
+    int breaks = 0;
+    FrameNumber last = 0;
+    for (int count = 0; count < 500; ++count) {
+      const auto timestamp = static_cast<std::uint32_t>(count * 64 / 50 * 90'000 / 64);
+      const auto frame = numberer.number(timestamp, {}, kRate.capture(kToday + count) + phase).frame;
+      breaks += std::exchange(last, frame.value_or(0)) + 1 != frame && count > 200 ? 1 : 0;
+    }
+    return breaks;
+  };
+  ASSERT_EQ(breaks_at(5ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(breaks_at(16ms), 0), "breaks_at");
+}
+
 TEST(Numberer, ASenderThatIsStarvedOfCpuKeepsItsInstants) {
   Numberer numberer(kRate, Timing::kArrival, 0s);
   std::mt19937 random(7);
