@@ -45,6 +45,9 @@ The runs of series 2 and the marked ones of 5 also failed some of checks 1, 4 an
 The first 0.2 s of a burst is now the fullest moment, with 621,000 packets in a tenth of a second where calm has 380,000. Those are the [backlogs](goal.md#backlogs-at-the-start-of-a-burst)
 of its first takes. The two repeats in series 4 fell there. One machine that plays every node still has little to spare.
 
+A woken replica's wait (`woken_replica_waits_for_its_venue`) cannot be mended at the gateway. A paused router and a dead one look alike until it wakes, and the frames that it needs within
+a round trip must have left before then, which is the load that this mend removed. It could fetch them from the replica in another hub, if that is nearer than the venue. That was not tried.
+
 ## Wrong guesses
 - **That the receiver's budget held back the far replica,** which it may now limit. With routers that ignored every allowance, the short drill had 10†, 65 and 29 repeats on seed 1, and 217†, 150 and 86 on seed 2.
 - **That the simulator would show it.** Packets cost it no time, so nine seeds passed at full rate. It showed the cause once packets were counted by their destination.

@@ -70,7 +70,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A receiver that is held up | `Output.KnownBug*` |
 | No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
 | Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
-| A take as late as the delay | `ColdCuts.KnownBug*` |
+| A take as late as the delay, and a late fallback | `ColdCuts.KnownBug*`, `Fallback.KnownBug*` |
 
 | clocks | test |
 | --- | --- |
@@ -108,13 +108,12 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
-| A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat |
+| A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
-| A repeat with a replica dead and 1% loss in runs of 30 | One seed of 200 still has it, on `loss-in-runs` |
-| A fallback two frames late | One seed of 200 still has it, on the drill of `dead-sources` 2004625 |
-| Cold cuts that take over 220 ms | One seed of 60 still has one, of 464 ms: `cold-cuts` 18 at 0.5 Mbit/s |
+| A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [now pass](failing-seeds.md#sweeps-for-300), with no mend |
+| Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 

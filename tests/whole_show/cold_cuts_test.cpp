@@ -94,6 +94,14 @@ TEST(ColdCuts, KnownBugAllGainWithRoutersInThreeHubs) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 700ms), "slowest");
 }
 
+/// Busy operators now and then press so many by chance, and they pass for a burst.
+TEST(ColdCuts, KnownBugAllGainWhenThirteenComeWithinAThirdOfASecond) {
+  ColdShow show{.max_cut_ms = 1100};
+  ASSERT_LT(show.played().verdict.cut.max, 400ms);
+  show.events = R"({ at_s = 4, for_s = 0.33, do = "burst", switches = 13 })";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(show.played().verdict.cut.max, 400ms), "max");
+}
+
 /// The request takes 30 ms to the other replica's hub, and 30 from there, even if its best path is lost.
 TEST(ColdCuts, DoNotWaitForTheSlowestPathOfAnotherHub) {
   spdlog::set_level(spdlog::level::off);

@@ -1,5 +1,8 @@
 // A source dies under an output that has a fallback.
 #include "schedule/fallback.h"
+
+#include <gtest/gtest-spi.h>
+
 #include "whole_show/studio.h"
 
 namespace framelock::sim {
@@ -85,6 +88,28 @@ void expect_while_shed(const std::string& fallback, const std::string& chosen) {
 TEST(Fallback, PassesOverACameraThatIsShed) { expect_while_shed(R"("v1/cam4", "bars")", "still/bars"); }
 
 TEST(Fallback, GoesToACameraThatIsShedForWantOfAnother) { expect_while_shed(R"("v1/cam4")", "v1/cam4"); }
+
+/// A router may choose a camera before it hears that the venue has shed it.
+TEST(Fallback, KnownBugIsAsQuickThoughItsVenueIsSqueezedJustThen) {
+  const auto repeats = [](double dies_at_s) {
+    Guarded studio(R"("v1/cam4", "bars")",
+                   off(2, dies_at_s) +
+                       R"({ at_s = 1.5, for_s = 3, do = "limit", site = "v1", mbps = 30, one_way = true })",
+                   {"v1/cam2"}, 40);
+    const ShowTime start = studio.world.now();
+    studio.world.run_for(2500ms);
+    // Those until the fallback, and none that the squeeze costs afterwards.
+    const auto& rows = studio.handed_on().rows;
+    const auto first =
+        std::ranges::find_if(rows, [&](const auto& row) { return row.at >= start && !row.picture; });
+    return std::find_if(first, rows.end(), [](const auto& row) { return row.picture; }) - first;
+  };
+  const std::ptrdiff_t usual = repeats(0.8) + 1;
+  ASSERT_LE(repeats(0.1), usual);
+  std::ptrdiff_t most = 0;
+  for (int step = 0; step < 15 && most <= usual + 1; ++step) most = repeats(0.46 - step * 0.02);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, usual + 1), "most");
+}
 
 TEST(Fallback, IsOneCutOnOneFrameOfBothReplicasAndStaysWhenTheCameraReturns) {
   Guarded studio(R"("v1/cam4")", off(2, 1, 3));

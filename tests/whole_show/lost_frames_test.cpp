@@ -53,6 +53,29 @@ TEST(KnownBug, ASlowRouterCostsNoFrameWhereEveryRoutersPortHasJitter) {
                                       .fault = R"(do = "delay", extra_ms = 40)"});
 }
 
+/// The standby sends each small frame as four copies. About two seeds in five lose a frame.
+TEST(KnownBug, ASlowRouterCostsNoFrameAtAPortForFiveCopiesWithAStandbyInAnotherHub) {
+  spdlog::set_level(spdlog::level::off);
+  const auto repeats = [](int port_mbps, int seed) {
+    return play(drill::parse_drill(fmt::format(R"(
+        seed = {}
+        duration_s = 2.2
+        video = {{ mbps = 10 }}
+        venue = [{{ name = "v1", cameras = 4 }}]
+        hub = [{{ name = "a", routers = 1 }}, {{ name = "b", routers = 1 }}, {{ name = "c", routers = 1 }}]
+        production = [{{ name = "world", outputs = 4 }}]
+        operators = {{ count = 6, per_minute = 600, preview_share = 0.8 }}
+        event = [{{ at_s = 0, do = "limit", node = "a/receiver", mbps = {}, queue_ms = 20 }},
+                 {{ at_s = 1, for_s = 0.8, do = "delay", node = "a/r1", extra_ms = 90 }}])",
+                                               seed, port_mbps)))
+        .verdict.repeats;
+  };
+  ASSERT_EQ(repeats(1000, 1), 0);
+  std::int64_t lost = 0;
+  for (int seed = 1; seed <= 30 && lost == 0; ++seed) lost = repeats(200, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
 TEST(KnownBug, ARoutersDeathCostsNoFrameWhereNoCoreIsSpare) {
   expect_to_lose_frames_only_to_both(
       {.standing = R"(do = "slow_threads", node = "a", extra_us = 145)", .fault = R"(do = "kill")"});
