@@ -80,3 +80,36 @@ Seeds are from 5,000,001, and the builds are from before, between and after the 
 | `shared-cameras` | 2,800 | `far-hubs`, `sick-storm` | 1,000 each |
 | `dead-sources` | 2,400 | `slices` | about 700 |
 | `gray-storm`, `storm` | 400 each | `leases`; `overload` | 300; 200 |
+
+## Sweeps for 3.0.0
+Fresh seeds are from 9,100,001. No run had a wrong frame, sound or row. The aim of 1,000 runs of each kind was not reached, for want of cores.
+
+| what | at `9bda472d` | with the mends of twin gateways' numbering |
+| --- | --- | --- |
+| `jittery-lan` | seeds 1 to 200 pass | 200 fresh pass |
+| `loss-in-runs` | seeds 1 to 200 pass, 95 among them, with no mend | 200 fresh pass |
+| `sick-routers` | **175 fails,** of 1 to 200, with one repeat | **3 of 200 fresh fail:** 9100120, 9100121 and 9100135, with 3, 8 and 1 repeats |
+| `single`, `gray`, `sick-machines` | 20 each pass | 300 each pass |
+| the other twelve kinds | 20 each pass | 200 each pass |
+
+**`sick-routers`.** All four fail within 0.25 s of the first replica's becoming 90 ms slow. In 175, the standby in another hub caught up at 2.5 frames a period, each as several copies,
+and the receiver's port dropped 167 packets. It was too far away to be asked again. The other three were not traced, but pass with a port ten times as wide.
+`KnownBug.ASlowRouterCostsNoFrameAtAPortForFiveCopiesWithAStandbyInAnotherHub` shows it.
+
+The commit "Try pacing a standby's catch-up by its copies" held a standby to five copies a period.
+
+| | without | with |
+| --- | --- | --- |
+| that test's scene, with a port for five copies | 9 seeds of 30 pass | 18 |
+| for six | 91 of 100 | 96 |
+| `sick-routers` 175 and the three above | fail | pass |
+| 100 fresh seeds of each of twelve kinds | | all pass |
+
+It was taken out again. It does not pace a frame that is one batch, a test of the standby's peak rate passed with it and without, and it was not run at full rate.
+
+**`cold-cuts` 18 at 0.5 Mbit/s** has a cut of 464 ms. Thirteen takes fell within 375 ms by chance, and a burst's takes [fetch no backlog](cold-cuts.md#what-is-left).
+`ColdCuts.KnownBugAllGainWhenThirteenComeWithinAThirdOfASecond` shows it.
+
+**The drill of `dead-sources` 2004625** failed one seed of 300, in a build with that pacing, by a late fallback just after the squeeze began. `Fallback.KnownBugIsAsQuickThoughItsVenueIsSqueezedJustThen` forces such a race.
+
+**One of three hubs 400 ms slower.** In 80 runs, no replica in a healthy hub lacked a frame. The 40 that slowed the second hub were not clean: 38 failed on late acknowledgements, which was not traced.
