@@ -5,6 +5,4 @@
 
 | how it showed | cause | caused by a mend |
 | --- | --- | --- |
-| Coarse timestamps repeated 100 frames of 400 at twin gateways. It was 245 before the last mend. | `TwinNumberer::advance` rounds with no hysteresis, so two pictures share a number. | No |
-| A jump of 120 to 200 ms froze a free camera for 3 s at twin gateways. | The old cadence is kept through a slip's notice. | No |
 | A woken replica lacked 2 or 3 frames when the other stopped 0.11 s later. | A gateway sends to it again only once it is heard. | [Yes](bug-cameras-sent-to-a-dead-router.md). The mend stays, since its bug cost frames at one fault. |
