@@ -159,6 +159,7 @@ The last column names what a later entry has replaced.
 | [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |
 | [an-output-leaves-with-its-bookings](bug-an-output-leaves-with-its-bookings.md) | An output that was renamed off air lost its bookings and lock. |
 | [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
+| [both-twins-led-a-rare-cue](bug-both-twins-led-a-rare-cue.md) | Both twins led a rare cue, and it aired twice. |
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [cameras-sent-to-a-dead-router](bug-cameras-sent-to-a-dead-router.md) | A dead router's cameras filled the machine. |
@@ -166,6 +167,7 @@ The last column names what a later entry has replaced.
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
 | [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
+| [coarse-stamps-at-twin-gateways](bug-coarse-stamps-at-twin-gateways.md) | Coarse timestamps stuttered at twin gateways. |
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
 | [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
@@ -298,6 +300,7 @@ The last column names what a later entry has replaced.
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
+| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps froze a camera at twin gateways. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
@@ -311,9 +314,6 @@ The last column names what a later entry has replaced.
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
 | [twin-cadence-added-up-its-rounding](bug-twin-cadence-added-up-its-rounding.md) | Twin gateways aired cues twice, and pictures at wrong instants. |
-| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps froze a camera at twin gateways. |
-| [coarse-stamps-at-twin-gateways](bug-coarse-stamps-at-twin-gateways.md) | Coarse timestamps stuttered at twin gateways. |
-| [both-twins-led-a-rare-cue](bug-both-twins-led-a-rare-cue.md) | Both twins led a rare cue, and it aired twice. |
 | [twins-dropped-cues-after-a-jump](bug-twins-dropped-cues-after-a-jump.md) | Twin gateways dropped every cue for 3 s after a jump in the timestamps. |
 | [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
