@@ -309,6 +309,7 @@ The last column names what a later entry has replaced.
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
+| [the-manual-disagreed-with-itself](bug-the-manual-disagreed-with-itself.md) | The manual disagreed with itself. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
 | [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |

@@ -69,7 +69,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | clocks | test |
 | --- | --- |
 | A show that began on a wrong time | `KnownBug.AShowThatBegan*` |
-| A start behind a queue, and its mirror | `KnownBug.ANodeWith*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| A start behind a queue, and its mirror | `KnownBug.ANodeWithAWrongHostStarts*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| A slow lock | `KnownBug.ANodeWithAWrongHostOn*` |
 | A lead of over 500 ms | `Budget.KnownBug*` |
 
 | NMOS, panels and tally | test |

@@ -476,6 +476,17 @@ TEST(KnownBug, ANodeWhoseHostIsOutByJustWhatItsRouteHasGrownLocksTrue) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
 }
 
+TEST(KnownBug, ANodeWithAWrongHostOnAMuchLongerRouteLocksWithinThreeSeconds) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .extra = 100ms});
+  rig.start("v1");
+  const Duration wait = rig.lock();
+  ASSERT_LT(wait, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 3s), "wait");
+}
+
 TEST(HostClock, StepsOfTheTimekeepersHostsMoveShowTimeOnlyGently) {
   for (const Duration step : {-1000ms, 45ms}) {
     ClockRig rig;
