@@ -267,6 +267,7 @@ The last column names what a later entry has replaced.
 | [searched-tiles-moved](bug-searched-tiles-moved.md) | The tiles of a search moved unguarded. |
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
+| [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "media/essence.h"
+#include "rtp/ancillary.h"
 #include "rtp/data_feed.h"
 #include "rtp/media_clock.h"
 #include "rtp/sound_feed.h"
@@ -57,6 +59,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
     feeds_.clear();  // All that they have learnt is dated in the old time.
     last_frame_ = used_until_ = 0;
     used_.clear();
+    carried_.clear();
   }
   timebase_ = timebase;
   if (!is_named(leg == 0 ? setting_.sender : setting_.second_leg.value().sender, from)) {
@@ -89,6 +92,7 @@ MonoTime Input::due(const Sender& sender, const Feed& feed) const {
 
 MonoTime Input::due() const {
   MonoTime next = aligner_ ? aligner_->due() : kNever;
+  if (!carried_.empty()) next = std::min(next, carried_until_);
   for (const auto& [sender, feed] : feeds_) next = std::min(next, due(sender, *feed));
   return next;
 }
@@ -99,6 +103,7 @@ MonoTime Input::poll(MonoTime now) {
   for (auto& [sender, feed] : feeds_) {
     if (due(sender, *feed) <= now) feed->give_up();
   }
+  if (carried_until_ <= now) air_carried();
   return due();
 }
 
@@ -227,6 +232,39 @@ void Input::air(const Picture& picture, bool slipped) {
     ++counters_.dropped_frames["left_to_twin"];
     return;
   }
+  use_ == Use::kData ? air_data(picture) : hand_on(picture);
+}
+
+/// Two timestamps fall on one frame when a fast camera slips, or a cue is stamped between frames. A picture
+/// can be spared then, but a cue cannot.
+void Input::air_data(const Picture& data) {
+  if (data.frame > last_frame_ + 1) air_carried();
+  if (data.frame < last_frame_) return hand_on(data);
+  Buffer both = carried_;
+  append(both, data.bytes);
+  both = ancillary::join(ancillary::split(both));
+  if (ancillary::split(both).size() > ancillary::kMaxPayloads) {
+    ++counters_.dropped_frames["number_used"];
+    both.assign(data.bytes.begin(), data.bytes.end());
+  }
+  if (data.frame > last_frame_) {
+    carried_.clear();
+    hand_on({data.frame, both, data.packets, data.timestamp});
+  } else if (both.size() > kEmptyData.size()) {
+    if (carried_.empty()) carried_until_ = now_ + rate_.period() * 3 / 2;
+    carried_ = std::move(both);
+  }
+}
+
+void Input::air_carried() {
+  const Buffer carried = std::exchange(carried_, {});
+  const std::optional<Sender>& holder = lock_.holder();
+  if (!carried.empty() && holder &&
+      pairing_->admit(timebase_.show(now_), holder->ssrc, last_frame_ + 1, carried))
+    hand_on({last_frame_ + 1, carried, {}, last_timestamp_});
+}
+
+void Input::hand_on(const Picture& picture) {
   // A decoder needs every frame of H.264, and puts them in order itself.
   if (is_used(picture.frame) && !is_h264()) {
     ++counters_.dropped_frames["number_used"];

@@ -77,6 +77,9 @@ class Input final : Feed::Owner {
   SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) override;
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
+  void hand_on(const Picture& picture);
+  void air_data(const Picture& data);
+  void air_carried();
   void merge(std::size_t leg, const Address& from, const Packet& packet);
   Duration wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
@@ -122,6 +125,8 @@ class Input final : Feed::Owner {
   FrameNumber used_until_ = 0;
   std::set<FrameNumber> used_;  ///< Above that.
   std::uint32_t last_timestamp_ = 0;
+  Buffer carried_;  ///< Data for `last_frame_` that came after that had left. It goes with the next frame.
+  MonoTime carried_until_ = kNever;  ///< Then it goes alone.
   std::optional<std::uint32_t> picture_timestamp_;
   std::size_t last_bytes_ = 0;
   Duration latency_{};

@@ -310,6 +310,49 @@ TEST_F(DataIn, KnownBugTheFirstCueLongAfterAMarkerAirs) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
 }
 
+TEST_F(DataIn, ASecondTimestampInAFrameGoesWithTheNextFrameOrElseAlone) {
+  const Buffer caption = unnumbered(data_of(1, 73, 5));
+  const Buffer cue = unnumbered(data_of(1, 20, 6));
+  for (FrameNumber frame = first; frame < first + 6; ++frame) {
+    send(frame, packets(frame, {caption}));
+    if (frame == first + 2 || frame == first + 5)
+      send(frame, packer.frame({cue}, timestamp_of(kNtsc, frame) + 450));
+  }
+  EXPECT_EQ(input.poll(now + 2 * kNtsc.period()), kNever);
+  const std::map<FrameNumber, Buffer> expected{
+      {first, caption},     {first + 1, caption},
+      {first + 2, caption}, {first + 3, ancillary::join(std::vector<Bytes>{cue, caption})},
+      {first + 4, caption}, {first + 5, caption},
+      {first + 6, cue}};
+  EXPECT_EQ(grains, expected);
+}
+
+TEST_F(DataIn, KnownBugASecondTimestampInAFrameAirsWithThatFrame) {
+  for (const FrameNumber frame : {first, first + 1}) send(frame, packets(frame, {data_of(1, 73, 5)}));
+  send(first + 1, packer.frame({data_of(2, 73, 5)}, timestamp_of(kNtsc, first + 1) + 450));
+  input.poll(now + 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
+}
+
+TEST_F(DataIn, AFastInsertersSlipLosesNothingAndKeepsTheOrder) {
+  input.change("v1/cam1/data", {.format = AncillaryFormat{}, .timing = Timing::kArrival});
+  constexpr int kSent = 3000;
+  for (int index = 0; index < kSent; ++index) {
+    now = Timebase{}.mono(kNtsc.capture(first + index) - index * 8us);
+    input.receive(now, {.locked = true}, kEncoder, packets(index, {data_of(1, 2, index % 1024)})[0]);
+    input.poll(now + 2ms);
+  }
+  ASSERT_EQ(grains.size(), kSent - 1);
+  Buffer aired;
+  Buffer sent;
+  for (const auto& [frame, grain] : grains) append(aired, Bytes(grain).subspan(kEmptyData.size()));
+  for (int index = 0; index < kSent; ++index) {
+    const Buffer payload = data_of(1, 2, index % 1024);
+    append(sent, Bytes(payload).subspan(kEmptyData.size()));
+  }
+  EXPECT_TRUE(aired == sent);
+}
+
 TEST_F(DataIn, ASecondFieldWithItsFramesTimestampNeedsNoFirst) {
   input.change("v1/cam1/data", {.format = AncillaryFormat{2}});
   const Buffer cue = of_field(1, unnumbered(data_of(2, 20)));
