@@ -140,6 +140,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |

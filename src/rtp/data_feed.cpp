@@ -94,6 +94,11 @@ void DataFeed::close() {
   drop("format");
 }
 
+std::uint32_t picture_stamp_lead(const RtpInput& picture, const RtpInput& data) {
+  if (picture.timing != data.timing || data.timing == Timing::kArrival) return 0;
+  return static_cast<std::uint32_t>(std::llround(to_seconds(picture.offset - data.offset) * kTicksPerSecond));
+}
+
 std::optional<FrameNumber> PictureClock::number(Rate rate, const Sighting& data,
                                                 const std::optional<Cadence>& twins) const {
   constexpr Duration kNear = 200ms;

@@ -41,6 +41,10 @@ class DataFeed final : public Feed {
   boost::circular_buffer<std::uint32_t> closed_{kRememberedFrames};
 };
 
+/// The ticks by which a picture's timestamp is after that of data for the same instant, by their `offset_ms`.
+/// Under `arrival` that key tells of the way in, and not of the timestamps.
+std::uint32_t picture_stamp_lead(const RtpInput& picture, const RtpInput& data);
+
 /// Numbers a camera's data by its pictures, which have the same timestamps (ST 2110-40). Left to itself, the
 /// data of a camera that runs free could fall on the frame next to its picture's.
 class PictureClock {

@@ -13,6 +13,7 @@
 #include "proxy/proxies.h"
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
+#include "rtp/level_output.h"
 #include "rtp/streams.h"
 #include "show/shows.h"
 
@@ -122,6 +123,31 @@ class LiveGateways : public testing::Test {
   std::optional<rtp::Ingest> ingest_;
   std::list<Child> senders_;
 };
+
+TEST_F(LiveGateways, DataAirsByItsOwnOffsetThoughItsPicturesHaveAnother) {
+  const std::array at{patch_.port(), patch_.port()};
+  start_venue(
+      camera("late", at[0], rtp::kJpeg.to_string(),
+             fmt::format("offset_ms = 100\ndata = {{ rtp = \"{}\", offset_ms = 0 }}", at[1].to_string())));
+  const Rate rate{kFps};
+  const UdpSocket encoder(Address{}, {});
+  const auto send = [&](const Batch& batch) { return encoder.send(batch); };
+  rtp::Output pictures("pictures", rtp::kJpeg, {at[0]}, rate, rtp::kMaxPacketBytes, send);
+  rtp::DataOutput data("data", at[1], rate, send, {}, false);
+  const Buffer picture = rtp::noise_picture(rtp::kJpeg, 1, 3000);
+  // Only every fourth frame has data, so its number tells where it belongs.
+  FrameNumber frame = 0;
+  ASSERT_TRUE(eventually([&] {
+    const FrameNumber present = rate.frame_at(true_time()) - 1;
+    if (std::exchange(frame, present) == present) return false;
+    pictures.play({}, frame, false, std::array{Bytes(picture)}, {}, 100ms);
+    for (MonoTime due; due != kNever;) due = pictures.poll(due);
+    if (frame % 4 == 0 && !venue_.frames("v1/late").empty()) data.play({}, frame, {});
+    data.poll({});
+    return venue_.frames("v1/late/data").size() >= 3;
+  }));
+  for (const auto& [aired, grain] : venue_.frames("v1/late/data")) EXPECT_EQ(aired % 4, 0);
+}
 
 TEST_F(LiveGateways, ProxiesHaveTheirFramesNumbersAndAreMadeOnlyWhileWatched) {
   const std::array at{patch_.port(), patch_.port(), patch_.port(), patch_.port()};
