@@ -140,6 +140,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |

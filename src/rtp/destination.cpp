@@ -29,14 +29,16 @@ Destination::Destination(const Show& show, Id receiver, RtpOutput setting)
   }
 }
 
-void Destination::rename(const RtpOutput& setting) {
+void Destination::take_up(const RtpOutput& setting, bool has_twin) {
   setting_ = setting;
   picture_ ? picture_->rename(setting.name) : level_->rename(setting.name);
+  if (has_twin && data() != nullptr) data()->become_twin();
 }
 
 void Destination::number_as(const Destination& other) {
-  if (picture_ && setting_.format == other.setting_.format && origins_.size() == other.origins_.size())
-    picture_->number_as(other.picture_.value());
+  if (setting_.format != other.setting_.format || origins_.size() != other.origins_.size()) return;
+  if (picture_) picture_->number_as(other.picture_.value());
+  if (data() != nullptr) data()->number_as(*other.data());
 }
 
 /// Each is bound to its origin, so that the SDP's source filter stays true.

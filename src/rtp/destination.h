@@ -17,7 +17,7 @@ class Destination {
 
   const RtpOutput& setting() const { return setting_; }
   /// Takes up a setting that sends the same, with no break in the stream.
-  void rename(const RtpOutput& setting);
+  void take_up(const RtpOutput& setting, bool has_twin);
   /// Before its first frame: takes up the sequence numbers of another destination of its level.
   void number_as(const Destination& other);
   /// By layer.
@@ -41,6 +41,8 @@ class Destination {
     SenderReport report;
   };
 
+  /// Null for a picture or a sound.
+  DataOutput* data() const { return dynamic_cast<DataOutput*>(level_.get()); }
   bool is_switched_off(const Address& to) const { return std::ranges::count(setting_.switched_off, to) > 0; }
   bool send(const Batch& batch);
   void send_reports(FrameNumber frame) const;

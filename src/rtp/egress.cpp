@@ -70,7 +70,7 @@ class Sender final : public ServiceLoop {
         const auto [entry, is_new] = kept.try_emplace(key, show(), self(), setting);
         Destination& stream = entry->second;
         if (is_new) added.push_back(key);
-        stream.rename(setting);
+        stream.take_up(setting, show().nodes.at(self()).has_twin());
         const bool is_shared = std::ranges::count(delivery->rtp, setting.sdp, &RtpOutput::sdp) > 1;
         stream.set_session(is_shared ? output.first_name : "");
         sessions[{id, setting.sdp}].streams.push_back(&stream);

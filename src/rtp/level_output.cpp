@@ -96,6 +96,17 @@ void SoundOutput::pack(MonoTime start, FrameNumber frame, Bytes samples) {
   held_.erase(held_.begin(), held_.begin() + (std::min(sample, end) - held_from) * sample_bytes_);
 }
 
+void DataOutput::become_twin() {
+  is_twin_ = true;
+  extra_packets_ = 0;
+}
+
+void DataOutput::number_as(const DataOutput& other) {
+  if (is_twin_) return;
+  is_twin_ = other.is_twin_;
+  extra_packets_ = other.extra_packets_;
+}
+
 void DataOutput::pack(MonoTime start, FrameNumber frame, Bytes grain) {
   const std::size_t least = is_twin_ ? ancillary::kMaxPayloads : 1;
   auto sequence = static_cast<std::uint32_t>(frame * fields_ * least + extra_packets_);

@@ -83,6 +83,11 @@ class DataOutput final : public LevelOutput {
         fields_(format.fields),
         is_twin_(is_twin) {}
 
+  /// Its receiver has been given a twin. It keeps to that numbering if the twin is removed again.
+  void become_twin();
+  /// Before its first frame: goes on from the sequence numbers of another of its level.
+  void number_as(const DataOutput& other);
+
  private:
   void pack(MonoTime start, FrameNumber frame, Bytes grain) override;
 
