@@ -1,10 +1,12 @@
 #include "rtp/egress.h"
 
+#include <fmt/core.h>
+
 #include <deque>
-#include <fstream>
 
 #include "rtp/destination.h"
 #include "rtp/sdp.h"
+#include "rtp/sdp_file.h"
 #include "show/load.h"
 
 namespace framelock::rtp {
@@ -13,19 +15,9 @@ namespace {
 /// For each stream. A thread that has been held up for longer skips to the present.
 constexpr std::size_t kMaxWaitingFrames = 2;
 
-/// A reader never sees half a file. Throws std::system_error.
-void replace_file(const std::filesystem::path& file, const std::string& text, Id writer) {
-  std::filesystem::create_directories(file.parent_path());
-  // Twins on one machine write the same file.
-  const std::filesystem::path draft =
-      file.string() + "." + std::to_string(static_cast<std::uint32_t>(writer));
-  checked((std::ofstream(draft) << text << std::flush) ? 0 : -1, "cannot write " + file.string());
-  std::filesystem::rename(draft, file);
-}
-
 class Sender final : public ServiceLoop {
  public:
-  using ServiceLoop::ServiceLoop;
+  Sender(const Setup& setup, Service& service) : ServiceLoop(setup, service) { disk_.start(); }
 
   void post(const Playout& playout) {
     const Level flow(playout.output, playout.essence, playout.level);
@@ -49,7 +41,7 @@ class Sender final : public ServiceLoop {
   /// The streams of one output that are in one SDP file.
   struct Session {
     std::vector<Destination*> streams;
-    std::string sdp;  ///< As it was last written.
+    SdpFile file;
     std::string error;
   };
   using Sessions = std::map<std::pair<Id, std::filesystem::path>, Session>;
@@ -77,7 +69,7 @@ class Sender final : public ServiceLoop {
       }
     }
     for (auto& [key, session] : sessions) {
-      if (const Session* const old = lookup(sessions_, key)) session.sdp = old->sdp;
+      if (Session* const old = lookup(sessions_, key)) session.file = std::move(old->file);
       set_up(key.first, session);
     }
     sessions_ = std::move(sessions);
@@ -97,29 +89,23 @@ class Sender final : public ServiceLoop {
     waiting_ = std::move(waiting);
   }
 
-  /// Opens what needs it, and writes the SDP file if that has changed.
-  void set_up(Id id, Session& session) const {
+  /// Opens what needs it, and has the SDP file written if that has changed.
+  void set_up(Id id, Session& session) {
     session.error.clear();
-    const auto attempt = [&](const auto& step) {
+    std::vector<Origin> origins;
+    for (Destination* const stream : session.streams) {
       try {
-        step();
+        stream->open();
       } catch (const std::system_error& error) {
         session.error = error.what();
       }
-    };
-    std::vector<Origin> origins;
-    for (Destination* const stream : session.streams) {
-      attempt([&] { stream->open(); });
       origins.insert(origins.end(), stream->origins().begin(), stream->origins().end());
     }
     if (!session.error.empty()) return;
     const framelock::Output& output = show().outputs.at(id);
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
     const std::string sdp = describe(show(), output, *output.delivery_to(self()), file, origins);
-    attempt([&] {
-      if (sdp != session.sdp) replace_file(file, sdp, self());
-      session.sdp = sdp;
-    });
+    session.file.write(clock().now(), disk_, file, sdp, self());
   }
 
   MonoTime on_poll(MonoTime /*now*/) override {
@@ -155,10 +141,13 @@ class Sender final : public ServiceLoop {
 
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, session] : sessions_) {
-      if (!session.error.empty() || std::ranges::any_of(session.streams, &Destination::needs_sockets))
+      const std::string file_error = session.file.error(now);
+      if (!session.error.empty() || !file_error.empty() ||
+          std::ranges::any_of(session.streams, &Destination::needs_sockets))
         set_up(key.first, session);
       const std::string& name = session.streams.front()->setting().name;
-      if (!session.error.empty()) status.alarm("rtp_out_setup", name, name + ": " + session.error);
+      const std::string& error = session.error.empty() ? file_error : session.error;
+      if (!error.empty()) status.alarm("rtp_out_setup", name, fmt::format("{}: {}", name, error));
     }
     for (const auto& [key, stream] : streams_) {
       const std::size_t first = status.metrics.size();
@@ -180,6 +169,7 @@ class Sender final : public ServiceLoop {
     }
   }
 
+  ServiceThread disk_;
   std::map<Key, Destination> streams_;
   Sessions sessions_;
   std::array<Buffer, kMaxLayers> copies_;

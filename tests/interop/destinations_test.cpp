@@ -1,4 +1,7 @@
 // Several destinations of one output, as devices on their addresses see them.
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "interop/patch.h"
 #include "rtp/egress.h"
 #include "rtp/streams.h"
@@ -24,11 +27,43 @@ class LiveDestinations : public testing::Test {
                       patch_.folder / "show.toml");
   }
 
+  ShowPtr data_show(const std::string& entries, bool has_twin) const {
+    return parse_show(
+        fmt::format(R"(name = "s"
+      video.fps = 10
+      {}{}camera = {{ name = "a", rtp = "10.1.1.1:5004", format = "jpeg 640x360" }}
+      [[hub]]
+      name = "far"
+      receiver = [{{ address = "10.2.2.1:7000" }}, {}]
+      [[production]]
+      name = "world"
+      deliver = "far"
+      [[production.output]]
+      name = "out1"
+      data.rtp = [{}])",
+                    hub_text("hub", 1), venue_text(1, 0),
+                    has_twin ? R"({ address = "10.2.2.2:7000", twin_of = "receiver" })" : "", entries),
+        patch_.folder / "show.toml");
+  }
+
+  /// Plays until both devices have a frame. Returns whether they have the same number for it.
+  bool end_alike(const std::function<void()>& play_one) {
+    ends_ = {};
+    return eventually([&] {
+             play_one();
+             return !ends_[1].empty() && ends_[0].contains(ends_[1].rbegin()->first);
+           }) &&
+           ends_[0].at(ends_[1].rbegin()->first) == ends_[1].rbegin()->second;
+  }
+
   /// Plays a frame, and notes the sequence number of each frame's last packet.
-  void play(rtp::Egress& egress, const Buffer& picture) {
+  void play(rtp::Egress& egress, const Buffer& picture) { play({&egress}, picture, Essence::kPicture); }
+  void play(const std::vector<rtp::Egress*>& receivers, const Buffer& picture, Essence essence) {
     const auto grain = std::make_shared<Grain>(
         Grain{.bytes = picture.size(), .symbol_bytes = picture.size(), .symbols = {picture.data()}});
-    egress.hand_on({id_of("world/out1"), ++frame_, false, {grain}, real_platform().now()});
+    ++frame_;
+    for (rtp::Egress* const egress : receivers)
+      egress->hand_on({id_of("world/out1"), frame_, false, {grain}, real_platform().now(), essence});
     std::this_thread::sleep_for(100ms);
     for (std::size_t device = 0; device < devices_.size(); ++device) {
       const auto note = [&](const Batch& batch, Duration /*age*/) {
@@ -67,6 +102,56 @@ TEST_F(LiveDestinations, OneThatIsAddedOnAirHasTheSequenceNumbersOfTheRest) {
   }));
   const auto [timestamp, sequence] = *ends_[1].rbegin();
   EXPECT_EQ(ends_[0].at(timestamp), sequence);
+}
+
+TEST_F(LiveDestinations, DataHasTheSequenceNumbersOfATwinThatIsAddedOnAir) {
+  const Buffer nothing(8);
+  rtp::Egress first(
+      {data_show(fmt::format(R"({{ to = "{}" }})", to_[0].to_string()), false), id_of("far/receiver")});
+  ASSERT_TRUE(eventually([&] {
+    play({&first}, nothing, Essence::kData);
+    return !ends_[0].empty();
+  }));
+  const ShowPtr paired = data_show(
+      fmt::format(R"({{ to = "{}", twin.to = "{}" }})", to_[0].to_string(), to_[1].to_string()), true);
+  first.reload(paired);
+  rtp::Egress second({paired, id_of("far/receiver2")});
+  EXPECT_TRUE(end_alike([&] { play({&first, &second}, nothing, Essence::kData); }));
+}
+
+TEST_F(LiveDestinations, DataThatIsAddedOnAirHasTheSequenceNumbersOfTheRest) {
+  const Buffer two_payloads(16);
+  const std::string one = fmt::format(R"({{ to = "{}" }},)", to_[0].to_string());
+  rtp::Egress egress({data_show(one, false), id_of("far/receiver")});
+  const auto play_one = [&] { play({&egress}, two_payloads, Essence::kData); };
+  ASSERT_TRUE(eventually([&] {
+    play_one();
+    return !ends_[0].empty();
+  }));
+  egress.reload(data_show(one + fmt::format(R"({{ to = "{}" }})", to_[1].to_string()), false));
+  EXPECT_TRUE(end_alike(play_one));
+}
+
+TEST_F(LiveDestinations, NoPictureWaitsForAnSdpFile) {
+  const Id receiver = id_of("hub/receiver");
+  // The file is first written under this name, and to open a pipe hangs until it has a reader.
+  const std::string draft = patch_.folder / fmt::format("out.sdp.{}", static_cast<std::uint32_t>(receiver));
+  ASSERT_EQ(mkfifo(draft.c_str(), 0600), 0);
+  Descriptor reader;
+  rtp::Egress egress(
+      {show(fmt::format(R"({{ to = "{}", sdp = "out.sdp" }})", to_[0].to_string())), receiver});
+  const auto has_alarm = [&] {
+    Status status;
+    egress.report(status);
+    return std::ranges::count(status.alarms, "rtp_out_setup", &Alarm::kind) > 0;
+  };
+  const Buffer picture = rtp::noise_picture(rtp::kJpeg, 1, 3000);
+  EXPECT_TRUE(eventually([&] {
+    play(egress, picture);
+    return !ends_[0].empty() && has_alarm();
+  }));
+  reader = Descriptor(open(draft.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  EXPECT_TRUE(eventually([&] { return exists(patch_.folder / "out.sdp") && !has_alarm(); }));
 }
 
 TEST_F(LiveDestinations, TwoSourcesOfOneGroupAreTwoStreams) {
