@@ -143,6 +143,7 @@ The last column names what a later entry has replaced.
 | [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
+| [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |

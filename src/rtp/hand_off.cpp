@@ -69,6 +69,7 @@ void add_picture(HandOffLeg& leg, const std::string& medium, const std::string& 
   }
   leg.has_picture = true;
   leg.is_interlaced = !field(medium, R"(; (interlace)\b)").empty();
+  leg.is_narrow_rgb = parameter(medium, "sampling") == "RGB" && parameter(medium, "RANGE") != "FULL";
   leg.colorimetry = parameter(medium, "colorimetry");
   leg.transfer = parameter(medium, "TCS");
 }
@@ -98,6 +99,10 @@ std::string aac_layout(const HandOffLeg::Track& track) {
   return layouts.contains(track.format.channels) ? layouts.at(track.format.channels) : "";
 }
 
+/// AAC has a number for a few layouts, and spells out the rest in a program config element. ffmpeg's ADTS has
+/// that in the first frame alone, and its LATM repeats it, for a decoder that joins later.
+bool needs_latm(const HandOffLeg::Track& track) { return track.format.channels > 5 && !track.is_5_1; }
+
 /// ffmpeg passes on neither the scan nor all of the colours that the SDP file states.
 std::string picture_filter(const HandOffLeg& leg) {
   const bool is_wide = leg.colorimetry == "BT2020" || leg.colorimetry == "BT2100";
@@ -107,6 +112,8 @@ std::string picture_filter(const HandOffLeg& leg) {
                                : is_wide              ? "bt2020-10"
                                                       : primaries;
   std::string filter = leg.is_interlaced ? "setfield=tff,scale=interl=1" : "scale=interl=0";
+  // ffmpeg takes all RGB for full range.
+  if (leg.is_narrow_rgb) filter.insert(0, fmt::format("lutrgb=r={0}:g={0}:b={0},", "(val-16)*255/219+0.5"));
   if (leg.colorimetry.empty()) return filter;
   return filter + fmt::format(
                       ":in_color_matrix={0}:out_color_matrix={0}:out_range=tv,format=yuv420p,"
@@ -208,6 +215,7 @@ HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, co
   std::string open_url = url;
   std::vector<std::string> options;
   if (!fits_mpeg_ts) options.emplace_back("cluster_time_limit=100");
+  if (fits_mpeg_ts && std::ranges::any_of(leg.tracks, needs_latm)) options.emplace_back("mpegts_flags=latm");
   if (const std::string passphrase = take_passphrase(open_url); !passphrase.empty())
     options.push_back("passphrase=" + std::regex_replace(passphrase, std::regex(R"([\\':= ])"), R"(\$&)"));
   add({"-fpre", preset_file, open_url});

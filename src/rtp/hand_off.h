@@ -22,6 +22,7 @@ struct HandOffLeg {
   bool has_picture = false;
   std::vector<Track> tracks;
   bool is_interlaced = false;
+  bool is_narrow_rgb = false;
   std::string colorimetry;  ///< As ST 2110-20 names it. Empty if it is not stated.
   std::string transfer;
 };

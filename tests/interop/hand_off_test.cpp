@@ -11,6 +11,7 @@
 #include "interop/srt_unit.h"
 #include "io/child.h"
 #include "io/udp.h"
+#include "rtp/hand_off.h"
 #include "rtp/sdp.h"
 #include "show/shows.h"
 
@@ -113,6 +114,33 @@ TEST_F(LiveHandOff, AnOutputWithNoSoundGoesOnFromTheFirstTwinAlone) {
 TEST_F(LiveHandOff, EightChannelsArriveOnceFromTheSecondTwinAlone) {
   ASSERT_EQ(hand_off(8, 1), "0,video\n1,audio\n");
   EXPECT_THAT(levels(8), testing::Each(testing::DoubleNear(0.25, 0.07)));
+}
+
+TEST_F(LiveHandOff, ADecoderThatJoinsLaterGetsEveryChannel) {
+  ASSERT_EQ(hand_off(8, 0), "0,video\n1,audio\n");
+  const std::size_t missed = std::filesystem::file_size(stream_) / 4 / 188 * 188;
+  EXPECT_GT(output_of(fmt::format("tail -c +{} {} | ffmpeg -v quiet -f mpegts -i - -vn -f s16le -",
+                                  missed + 1, stream_))
+                .size(),
+            8U * 2 * kSampleRate / 4);
+}
+
+TEST_F(LiveHandOff, WhiteAndBlackOfRgbKeepTheirLevels) {
+  for (const auto& [range, black, white] : {std::tuple("", 16, 235), {"; RANGE=FULL", 0, 255}}) {
+    const auto legs = rtp::read_hand_off(
+        fmt::format("v=0\nm=video 6104 RTP/AVP 96\nc=IN IP4 127.0.0.1\na=rtpmap:96 raw/90000\n"
+                    "a=fmtp:96 sampling=RGB; depth=8; colorimetry=BT709{}\n",
+                    range),
+        {});
+    const auto words = rtp::hand_off_command(legs.at(0), {}, "1M", "far.ts", "preset").words;
+    const auto file = patch_.folder.write(
+        "rgb", std::string(24, static_cast<char>(black)) + std::string(24, static_cast<char>(white)));
+    const std::string planes = output_of(
+        fmt::format("ffmpeg -nostdin -v error -f rawvideo -pix_fmt rgb24 -s 4x4 -i {} -vf '{}' -f rawvideo -",
+                    file.string(), *(std::ranges::find(words, "-vf") + 1)));
+    EXPECT_EQ(static_cast<std::uint8_t>(planes.at(0)), 16) << range;
+    EXPECT_EQ(static_cast<std::uint8_t>(planes.at(15)), 235) << range;
+  }
 }
 
 TEST_F(LiveHandOff, EndsAnFfmpegThatHasLostItsInputAndStillWaitsForACall) {
