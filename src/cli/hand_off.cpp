@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -145,7 +146,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
   std::filesystem::file_time_type read_at;
   for (;;) {
     if (!still_describes(options, listen, leg, read_at)) {
-      fmt::print(stderr, "{} has changed\n", options.sdp.string());
+      spdlog::info("{} has changed", options.sdp.string());
       ffmpeg.stop(kTimeToHangUp);
       break;
     }
@@ -157,8 +158,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
     const int quiet_looks = progress.look();
     if (quiet_looks > kMostQuietLooks) throw std::runtime_error("the streams have stopped");
     if (other && other->is_alone_alive(quiet_looks)) {
-      fmt::print(stderr, "the leg to {} has stopped, and its twin has not\n",
-                 leg.first_stream.value().to_string());
+      spdlog::warn("the leg to {} has stopped, and its twin has not", leg.first_stream.value().to_string());
       // It takes two signals to end ffmpeg's wait for input. If it were killed, the far end would wait for
       // it.
       ffmpeg.signal(SIGINT);
