@@ -270,6 +270,7 @@ The last column names what a later entry has replaced.
 | [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
 | [searched-tiles-moved](bug-searched-tiles-moved.md) | The tiles of a search moved unguarded. |
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
+| [second-leg-alone-is-deaf](bug-second-leg-alone-is-deaf.md) | Switching off a first leg by NMOS took a camera off air. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |

@@ -80,7 +80,7 @@ std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
   std::map<std::string, std::string> conflicts;
   std::vector<std::pair<const Stream*, RtpInput>> legs;
   for (const Stream& stream : streams) {
-    const RtpInput input = as_taken_by(show.nodes.at(self), input_of(show, stream));
+    const RtpInput& input = input_of(show, stream);
     if (!input.listen.is_set()) continue;
     if (input.second_leg && input.sender.has_value() != input.second_leg->sender.has_value())
       conflicts[stream.key] = "a source must be given for both legs, or for neither";
@@ -189,6 +189,8 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
                       const Connections& connections) {
   const std::vector<Id> receivers = show.nodes.at(self).with_twin();
   for (const Stream& stream : streams) {
+    if (!stream.is_sender())
+      input_of(show, stream) = as_taken_by(show.nodes.at(self), input_of(show, stream));
     const Connection* const connection = lookup(connections, stream.key);
     if (connection == nullptr) continue;
     if (!stream.is_sender()) connect_input(input_of(show, stream), stream, *connection, machine);
@@ -197,6 +199,8 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
                      connection->is_on(leg));
     }
   }
+  // It is for first legs, which now have it. A second leg that is left alone takes the first's place.
+  show.nodes.at(self).rtp_bind.reset();
   return show;
 }
 

@@ -588,6 +588,23 @@ TEST_F(NmosInput, KeepsItsConnectedLegWhenTheFileAddsOneThatCannotGoWithIt) {
   EXPECT_THAT(alarms_of(node_), ElementsAre(HasSubstr("one leg has been switched off")));
 }
 
+TEST_F(NmosInput, ASecondLegThatIsLeftAloneIsNotBoundToTheFirstsNetwork) {
+  std::string text = replaced(kPlant, R"(rtp = "0.0.0.0:5010")", R"(rtp = "0.0.0.0:5010"
+second_leg.rtp = "0.0.0.0:5012")");
+  text = replaced(text, "address = \"10.1.1.1:7000\"\n", "");
+  text = replaced(
+      text, R"(nmos.listen = "10.1.1.1:8090")",
+      R"(gateway = [{ address = "10.1.1.1:7000", nmos.listen = "10.1.1.1:8090", rtp_bind = "10.8.0.1" }])");
+  PlantNode node("v1/g1", text);
+  const auto bound = [&] { return as_taken_by(node.bay.node(), taken(node, "v1/small")).listen.to_string(); };
+  EXPECT_EQ(bound(), "10.8.0.1:5010");
+  for (const bool is_first_on : {false, true}) {
+    ASSERT_EQ(node.connect("v1/small", with_legs({{{"rtp_enabled", is_first_on}}, Json::object()})).status,
+              200);
+    EXPECT_EQ(bound(), is_first_on ? "10.8.0.1:5010" : "0.0.0.0:5012");
+  }
+}
+
 TEST_F(NmosInput, AWildcardHasTheAddressOfItsNetworkAndIsNotTiedToIt) {
   EXPECT_EQ(node_.get(node_.path("v1/small", "active"))["transport_params"][0]["interface_ip"], "10.8.0.1");
   node_.connect("v1/small", one_leg({{"destination_port", 6000}}));
