@@ -168,10 +168,10 @@ class Reader final : public ServiceLoop {
 
   std::optional<FrameNumber> agree(Key key, const Sighting& picture) {
     Stream* const data = lookup(streams_, Key(key.first, Use::kData));
+    if (data == nullptr) return streams_.at(key).pairing->number(picture);
     const Stream* const pictures = lookup(streams_, Key(key.first, Use::kPicture));
-    const std::uint32_t lead = data != nullptr && pictures != nullptr
-                                   ? picture_stamp_lead(pictures->input->setting(), data->input->setting())
-                                   : 0;
+    const std::uint32_t lead =
+        pictures != nullptr ? picture_stamp_lead(pictures->input->setting(), data->input->setting()) : 0;
     std::optional<FrameNumber> frame;
     if (key.second == Use::kData) {
       Sighting as_picture = picture;
@@ -180,7 +180,7 @@ class Reader final : public ServiceLoop {
                                     pictures != nullptr ? pictures->pairing->twins_cadence() : std::nullopt);
     }
     if (!frame) frame = streams_.at(key).pairing->number(picture);
-    if (frame && data != nullptr && key.second == Use::kPicture) {
+    if (frame && key.second == Use::kPicture) {
       data->pictures.note(picture.timestamp, *frame);
       data->input->note_picture(picture.timestamp - lead);
     }
