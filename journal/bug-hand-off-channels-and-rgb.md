@@ -8,3 +8,5 @@ The clients' test found both.
 | White arrived as 218, and black as 30. | ffmpeg takes all RGB for full range, so narrow RGB was squeezed twice. | It is widened first. | `LiveHandOff.WhiteAndBlackOfRgbKeepTheirLevels` |
 
 **Cost.** All the tracks of such a stream are LATM, stereo too. Narrow RGB loses what is above white or below black.
+
+**Left.** [Other sizes go as Matroska](hand-off-channels.md), whose header is sent once. `HandOff.KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined` shows the choice.

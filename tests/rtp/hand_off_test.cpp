@@ -89,6 +89,12 @@ TEST(HandOff, WhatItCannotSendIsRefusedByName) {
   EXPECT_THAT([] { read_hand_off("", {}); }, ThrowsMessage<InputError>(HasSubstr("no picture and no sound")));
 }
 
+TEST(HandOff, KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined) {
+  const HandOffLeg leg = read_hand_off("v=0\r\n" + sound("L24/48000/12", "127.0.0.1"), {}).at(0);
+  const auto words = hand_off_command(leg, {}, "1M", "far.ts", "preset").words;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(words, Contains("mpegts")), "mpegts");
+}
+
 TEST(HandOff, KnownBugTakesEveryFormatThatAnOutputSends) {
   ASSERT_NO_THROW(picture("sampling=RGB; depth=8"));
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(picture("sampling=RGB; depth=10")), "raw RGB of 10 bits");
