@@ -140,6 +140,10 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
+| [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
+| [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
+| [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
@@ -265,6 +269,8 @@ The last column names what a later entry has replaced.
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
 | [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
+| [panel-cuts-through-a-protect](bug-panel-cuts-through-a-protect.md) | A panel cut an output that another at its address had protected. |
+| [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
@@ -289,7 +295,9 @@ The last column names what a later entry has replaced.
 | [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
 | [searched-tiles-moved](bug-searched-tiles-moved.md) | The tiles of a search moved unguarded. |
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
+| [second-leg-alone-is-deaf](bug-second-leg-alone-is-deaf.md) | Switching off a first leg by NMOS took a camera off air. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
+| [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stayed dark while a production was down. |

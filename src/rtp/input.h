@@ -64,6 +64,7 @@ class Input final : Feed::Owner {
   using Alarms = std::vector<std::pair<std::string_view, std::string>>;
 
   MonoTime now() const override { return now_; }
+  Duration held_for() const override { return held_for_; }
   const Timebase& timebase() const override { return timebase_; }
   std::uint32_t frame_timestamp() const override;
   bool is_held_by(const Sender& sender) const override { return sender == lock_.holder(); }
@@ -76,6 +77,9 @@ class Input final : Feed::Owner {
   SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) override;
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
+  void hand_on(const Picture& picture);
+  void air_data(const Picture& data);
+  void air_carried();
   void merge(std::size_t leg, const Address& from, const Packet& packet);
   Duration wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
@@ -111,6 +115,7 @@ class Input final : Feed::Owner {
   Sender first_heard_;  ///< Until there is a holder, any other counts as a second sender.
 
   MonoTime now_;
+  Duration held_for_{};
   Timebase timebase_;
   MonoTime junk_at_ = MonoTime::min();
   MonoTime stranger_at_ = MonoTime::min();
@@ -120,6 +125,8 @@ class Input final : Feed::Owner {
   FrameNumber used_until_ = 0;
   std::set<FrameNumber> used_;  ///< Above that.
   std::uint32_t last_timestamp_ = 0;
+  Buffer carried_;  ///< Data for `last_frame_` that came after that had left. It goes with the next frame.
+  MonoTime carried_until_ = kNever;  ///< Then it goes alone.
   std::optional<std::uint32_t> picture_timestamp_;
   std::size_t last_bytes_ = 0;
   Duration latency_{};
