@@ -29,11 +29,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
-| A retry gets 400 | `retry_is_a_mistake_after_a_desk_restart` |
 | A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
-| A lost click on Salvo, and ticks during a save | None |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two consoles under one name | None. It was found by reading |
+| Two consoles under one name | "the very same camera" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
@@ -49,7 +47,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | The wrong pitch, and a queue that passes for another rate | `FreeSound.KnownBug*`, `SoundRate.KnownBug*` |
 | A cascade's fade | `Cascade.KnownBug*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
-| Cues at twins after a jump, or a minute of silence | `TwinStream.KnownBug*` |
+| Cues at twins after a jump | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's formats | `HandOff.KnownBug*` |
@@ -60,18 +58,19 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
-| Uneven timestamps at twin gateways | `coarse_stamps_stutter_at_twin_gateways`, `twin_gateways_freeze_after_a_small_jump` |
+| Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
 | No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
 | Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
-| A take as late as the delay | `ColdCuts.KnownBug*` |
+| A take as late as the delay, and a late fallback | `ColdCuts.KnownBug*`, `Fallback.KnownBug*` |
 
 | clocks | test |
 | --- | --- |
 | A show that began on a wrong time | `KnownBug.AShowThatBegan*` |
-| A start behind a queue, and its mirror | `KnownBug.ANodeWith*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| A start behind a queue, and its mirror | `KnownBug.ANodeWithAWrongHostStarts*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| A slow lock | `KnownBug.ANodeWithAWrongHostOn*` |
 | A lead of over 500 ms | `Budget.KnownBug*` |
 
 | NMOS, panels and tally | test |
@@ -86,9 +85,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| One silent level, and one destination that is off | `AirOfSound.KnownBug*`, `AirOfAReceiver.KnownBug*` |
-| An incident's start, and a second fault | None |
-| A power cut's incident lasts too long | None |
+| One silent level | `AirOfSound.KnownBug*` |
+| An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
@@ -102,13 +100,12 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
-| A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat |
+| A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
-| A repeat with a replica dead and 1% loss in runs of 30 | One seed of 200 still has it, on `loss-in-runs` |
-| A fallback two frames late | One seed of 200 still has it, on the drill of `dead-sources` 2004625 |
-| Cold cuts that take over 220 ms | One seed of 60 still has one, of 464 ms: `cold-cuts` 18 at 0.5 Mbit/s |
+| A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [now pass](failing-seeds.md#sweeps-for-300), with no mend |
+| Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 

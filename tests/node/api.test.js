@@ -158,12 +158,14 @@ describe("the desk's API", () => {
 
   test("an operator's pages are saved and read", async () => {
     const pages = { "Goals é": ["v1/cam2", "v1/cam1"] };
-    const { body } = await show.call("/v1/page-edits", { pages });
-    assert.deepEqual(body.pages, pages);
-    assert.deepEqual((await show.call("/v1/pages")).body, body);
+    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body, { pages });
+    assert.deepEqual((await show.call("/v1/pages")).body, { pages });
 
+    const { body } = await show.call("/v1/pages?versioned=1");
     const byId = { pages: body.ids, version: body.version };
-    assert.deepEqual((await show.call("/v1/page-edits", byId)).body.pages, pages);
+    const saved = (await show.call("/v1/page-edits", byId)).body;
+    assert.deepEqual(saved.pages, pages);
+    assert.deepEqual((await show.call("/v1/pages?versioned=1")).body, saved);
     assert.equal((await show.call("/v1/page-edits", byId)).status, 409);
     assert.equal((await show.call("/v1/page-edits", { pages, version: "x" })).status, 400);
   });
@@ -276,6 +278,30 @@ describe("the desk's API", () => {
     assert.match((await show.take("world/out3", ["v1/cam5"], name)).result, /ack|unknown/);
     assert.equal(first.result, "ack");
     assert.match((await show.take("world/out3", ["v1/cam5"])).error, /no camera/);
+  });
+
+  test("nor is it a mistake to a desk that has started since its press", async () => {
+    const name = { sender: "late", sequence: 3, pressed_frame: await frameNow() };
+    await show.stop("london/desk");
+    show.start("london/desk");
+    await show.live();
+    assert.equal((await show.take("world/out3", ["v1/cam5"], name)).result, "unknown");
+    const fresh = { ...name, sequence: 4, pressed_frame: (await frameNow()) + 1 };
+    assert.match((await show.take("world/out3", ["v1/cam5"], fresh)).error, /no camera/);
+  });
+
+  test("a retry that is older than its socket undoes no undated command of that socket", async () => {
+    const lock = { type: "lock", output: "world/out3", sender: "retrier" };
+    const pressed_frame = await frameNow();
+    await eventually(async () => (await frameNow()) > pressed_frame + 65);
+    const { send, events } = await show.open("/v1/commands");
+    send({ ...lock, locked: true });
+    await eventually(() => events.length === 2);
+    send({ ...lock, locked: false, sequence: 1, pressed_frame });
+    await eventually(() => events.length === 3);
+    show.succeed("unlock", "world/out3");
+    assert.deepEqual([events[1].result, events[2].result], ["ack", "refused"]);
+    assert.match(events[2].reason, /held up/);
   });
 
   test("commands on one socket keep their order under any senders", async () => {
