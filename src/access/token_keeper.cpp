@@ -45,16 +45,18 @@ TokenKeeper::TokenKeeper(Node& node, TokenSync& sync) : node_(node), sync_(sync)
     if (const auto cause = save_trouble_.get(); !cause->empty())
       status.alarm("tokens_unsaved", config_.name, *cause);
   });
-  thread_.every(kCheckPeriod, [this] {
+  reader_.every(kCheckPeriod, [this] {
     if (auto tokens = read_if_changed())
       node_.post([&sync = sync_, read = std::move(*tokens)](MonoTime /*now*/) { sync.learn(read); });
-    save_if_changed();
   });
-  thread_.start();
+  saver_.every(kCheckPeriod, [this] { save_if_changed(); });
+  reader_.start();
+  saver_.start();
 }
 
 TokenKeeper::~TokenKeeper() {
-  thread_.stop();
+  reader_.stop();
+  saver_.stop();
   save_if_changed();
 }
 

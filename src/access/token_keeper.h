@@ -5,9 +5,9 @@
 
 namespace framelock {
 
-/// A node's tokens and its disk: it follows the token file, and saves what the node learns. It has a thread
-/// of its own, so that a slow disk holds up no take. Construct it before the node's threads start, and
-/// destroy it after they stop.
+/// A node's tokens and its disk: it follows the token file, and saves what the node learns. Each of the two
+/// has a thread of its own, so that a slow disk holds up no take, and a store that hangs no withdrawal.
+/// Construct it before the node's threads start, and destroy it after they stop.
 class TokenKeeper {
  public:
   TokenKeeper(Node& node, TokenSync& sync);
@@ -27,7 +27,8 @@ class TokenKeeper {
   std::shared_ptr<const std::set<std::string>> noted_;
   Latest<std::string> read_trouble_;
   Latest<std::string> save_trouble_;
-  ServiceThread thread_;
+  ServiceThread reader_;
+  ServiceThread saver_;
 };
 
 }  // namespace framelock
