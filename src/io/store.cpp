@@ -15,6 +15,8 @@ namespace framelock {
 namespace {
 
 constexpr Duration kRetryWait = 200ms;
+/// A disk that hangs gives no error. A save that has taken this long counts as failing.
+constexpr Duration kHungAfter = 3s;
 
 /// Two processes on one disk would each count it as theirs. The kernel drops the lock when its holder dies.
 Descriptor lock_directory(const std::filesystem::path& directory) {
@@ -106,10 +108,12 @@ void SqliteStore::run(const std::stop_token& stop) {
 
 void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
   const std::deque<Waiting> saves = waiting_;  // All that are waiting share one sync.
-  lock.unlock();
   const MonoTime began = platform_.now();
+  syncing_since_ = began;
+  lock.unlock();
   const std::string failure = write(saves);
   lock.lock();
+  syncing_since_.reset();
   if (std::exchange(failure_, failure) != failure && !failure.empty()) {
     spdlog::error("{}: {}", path_.string(), failure);
   }
@@ -164,6 +168,10 @@ void SqliteStore::add_status(Status& status) const {
         fmt::format("Saving fails ({}), and is being tried again. Until it works, answers rest on the "
                     "other two disks, and no other router can rejoin.",
                     failure_));
+  } else if (syncing_since_ && platform_.now() - *syncing_since_ >= kHungAfter) {
+    status.alarm("store_failing", path_.string(),
+                 "A save has not ended, so the disk may have hung. Until it ends, answers rest on the other "
+                 "two disks.");
   }
 }
 

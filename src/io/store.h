@@ -57,6 +57,7 @@ class SqliteStore final : public schedule::Store {
   std::uint64_t syncs_ = 0;
   std::uint64_t failures_ = 0;
   Duration last_sync_{};
+  std::optional<MonoTime> syncing_since_;
   std::string corruption_;  ///< What this process found wrong with a file.
 
   std::optional<AsRunStore> as_run_;  ///< Opened after any migration.

@@ -208,6 +208,38 @@ TEST_F(StoreTest, AFullDiskRaisesAnAlarmAndIsTriedAgain) {
   EXPECT_THAT(alarms(), IsEmpty());
 }
 
+/// Its syncs last until the test ends them, and its clock moves only when the test says.
+struct HungDisk final : Platform {
+  MonoTime now() const override { return MonoTime(uptime.load()); }
+  ShowTime wall() const override { return {}; }
+  void before_sync() const override {
+    is_syncing = true;
+    is_syncing.notify_all();
+    is_back.wait(false);
+  }
+
+  std::atomic<Duration> uptime{};
+  mutable std::atomic<bool> is_syncing = false;
+  std::atomic<bool> is_back = false;
+};
+
+TEST_F(StoreTest, ASaveThatDoesNotEndRaisesAnAlarmUntilItDoes) {
+  HungDisk disk;
+  store.emplace(directory, disk, Show());
+  auto saved = begin_save(kWorld, save_of(1, true));
+  disk.is_syncing.wait(false);
+  disk.uptime = 1s;
+  EXPECT_THAT(alarms(), IsEmpty());
+  disk.uptime = 3s;
+  EXPECT_THAT(alarms(), ElementsAre("store_failing"));
+  disk.is_back = true;
+  disk.is_back.notify_all();
+  saved.get();
+  disk.uptime = 1min;
+  EXPECT_THAT(alarms(), IsEmpty());
+  store.reset();
+}
+
 TEST_F(StoreTest, AWriteThatTheKernelCutsShortIsTriedAgainWhole) {
   save(kWorld, save_of(1, true));
   std::optional<FileSizeLimit> limit(100'000);
