@@ -44,6 +44,7 @@ AsRunLog::AsRunLog(Node& node, schedule::Store& store)
       inventory_(node, store),
       unsaved_(node, store, inventory_),
       coverage_(node, store),
+      provenance_(node, store, coverage_.seals().searches()),
       backfill_(node, disk_, inventory_, coverage_, std::bind_front(&AsRunLog::summarize, this)),
       first_sights_(node, store, std::bind_front(&AsRunLog::read, this),
                     std::bind_front(&AsRunLog::add, this)) {}
@@ -59,6 +60,12 @@ void AsRunLog::on_show() {
   });
   std::erase_if(rows_ahead_, [&](const auto& each) { return !followers_.contains(each.first); });
   coverage_.on_show();
+  provenance_.on_show(*show_);
+}
+
+void AsRunLog::add_status(Status& status) const {
+  backfill_.add_status(status);
+  provenance_.add_status(status);
 }
 
 void AsRunLog::close() {
@@ -68,6 +75,7 @@ void AsRunLog::close() {
 
 void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
                       bool is_joined, FrameNumber confirmed) {
+  provenance_.follow(production.id, ledger, is_joined);
   AsRunFollower::Scene scene{node_.self().id, show_,     former_show_.get(), production,
                              ledger,          is_joined, confirmed};
   if (node_.timebase().locked)
@@ -111,15 +119,16 @@ MonoTime AsRunLog::poll(MonoTime now) {
   coverage_.gaps().save(unsaved_.in_memory_only());
   inventory_.poll(now);
   coverage_.poll(now);
-  ask_unheard_routers(now);
+  ask_routers(now);
   expire(now);
   return backfill_.poll(now);
 }
 
-/// It asks for nothing, since all that it needs is the claims.
-void AsRunLog::ask_unheard_routers(MonoTime now) {
+void AsRunLog::ask_routers(MonoTime now) {
   if (now < next_asking_) return;
   next_asking_ = now + kAskEvery;
+  provenance_.ask(now, coverage_.peers());
+  // Of these it needs only the claims.
   for (const Id router : coverage_.unheard())
     node_.send(now, router, Topic::kAsRun, AsRunMessage{.what = SummaryQuery()}, Haste::kRoutine);
 }
@@ -189,10 +198,11 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
     };
   };
   if (const auto* query = std::get_if<AsRunQuery>(&body->what)) {
-    read(*query, answer());
+    if (provenance_.may_answer(message.from)) read(*query, answer());
   } else if (const auto* summary = std::get_if<SummaryQuery>(&body->what)) {
-    summarize(summary->until, answer());
+    if (provenance_.may_answer(message.from)) summarize(summary->until, answer());
   } else {
+    if (const auto* page = std::get_if<AsRunPage>(&body->what)) provenance_.hear(page->entries);
     coverage_.hear(message.from, body->claims);
     backfill_.on_reply(message.from, *std::move(body));
   }

@@ -3,6 +3,7 @@
 #include "router/as_run_backfill.h"
 #include "router/as_run_first_sights.h"
 #include "router/as_run_follower.h"
+#include "router/as_run_provenance.h"
 #include "router/as_run_rows_ahead.h"
 #include "router/as_run_unsaved.h"
 
@@ -24,7 +25,7 @@ class AsRunLog {
   MonoTime poll(MonoTime now);
   /// The router stops in good order, and follows no more.
   void close();
-  void add_status(Status& status) const { backfill_.add_status(status); }
+  void add_status(Status& status) const;
 
  private:
   void add(const AsRun& row);
@@ -37,7 +38,7 @@ class AsRunLog {
   void survey(MonoTime now);
   void take_surveyed_day(const HourSummaries& hours);
   void find_sealed_cuts();
-  void ask_unheard_routers(MonoTime now);
+  void ask_routers(MonoTime now);
   void expire(MonoTime now);
   /// Any thread may call it.
   void reply(Id asker, const AsRunMessage& message);
@@ -47,6 +48,7 @@ class AsRunLog {
   AsRunInventory inventory_;
   UnsavedRows unsaved_;
   AsRunCoverage coverage_;
+  AsRunProvenance provenance_;
   AsRunBackfill backfill_;
   FirstSights first_sights_;
   ShowPtr show_;
