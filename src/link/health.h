@@ -48,6 +48,7 @@ struct LinkHealth {
   std::array<PathHealth, kMaxPaths + 1> paths{};  ///< Indexed by Path. Peers in one site use only kLan.
   /// A node answers probes from its start, but drops all media until its clock has locked.
   bool has_time = false;
+  bool has_other_show = false;  ///< It is up, and has said that it runs another show file.
 };
 
 }  // namespace framelock

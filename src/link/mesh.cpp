@@ -146,7 +146,11 @@ const LinkHealth& Mesh::health(MonoTime now, Id id) {
   static constexpr LinkHealth kNoLink;
   Peer* peer = find(id);
   if (peer == nullptr) return kNoLink;
-  if (std::exchange(peer->health_at, now) != now) peer->health = peer->measure(now);
+  if (std::exchange(peer->health_at, now) != now) {
+    peer->health = peer->measure(now);
+    peer->health.has_other_show =
+        peer->health.up && peer->main_run(now)->show_digest.value_or(show_->digest) != show_->digest;
+  }
   return peer->health;
 }
 

@@ -32,6 +32,18 @@ std::vector<Id> heard(const Show& show, Id output, const Switch& cut) {
   return sounds;
 }
 
+/// Null if the show file has dropped the output, or has another of that name.
+const Output* config_of(const Scene& scene, Id id, const OutputState& output) {
+  const Output* config = lookup(scene.show->outputs, id);
+  return config != nullptr && config->initial.size() == output.layers() ? config : nullptr;
+}
+
+/// Only a replica's show file has a say in what airs.
+bool is_replica(const Scene& scene, Id id, const OutputState& output) {
+  const Output* config = config_of(scene, id, output);
+  return config != nullptr && std::ranges::count(config->replicas, scene.self) > 0;
+}
+
 /// What the output has on air at that frame.
 AsRun row_at(const Scene& scene, Id id, FrameNumber frame) {
   const OutputState& output = scene.ledger.state.outputs.at(id);
@@ -46,6 +58,7 @@ AsRun row_at(const Scene& scene, Id id, FrameNumber frame) {
                                         : NameOfTheDay{sound, std::string(kSilenceName)});
     ++row.sound_levels;
   }
+  row.is_rebuilt = scene.do_files_differ && !is_replica(scene, id, output);
   return row;
 }
 
@@ -54,18 +67,6 @@ AsRun notice_at(const Scene& scene, Id output, FrameNumber frame, AsRun::Cause c
   notice.cause = cause;
   notice.time += cause == AsRun::Cause::kRestart ? 1ns : 2ns;
   return notice;
-}
-
-/// Null if the show file has dropped the output, or has another of that name.
-const Output* config_of(const Scene& scene, Id id, const OutputState& output) {
-  const Output* config = lookup(scene.show->outputs, id);
-  return config != nullptr && config->initial.size() == output.layers() ? config : nullptr;
-}
-
-/// Only a replica's show file has a say in what airs.
-bool is_replica(const Scene& scene, Id id, const OutputState& output) {
-  const Output* config = config_of(scene, id, output);
-  return config != nullptr && std::ranges::count(config->replicas, scene.self) > 0;
 }
 
 }  // namespace
@@ -179,7 +180,7 @@ void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
                                : AsRun::Cause::kTake;
       row.operator_name = cut.operator_name;
       row.id = cut.id;
-      row.is_rebuilt = rows.has_gap || at->first < recent;
+      row.is_rebuilt |= rows.has_gap || at->first < recent;
     }
   }
 }

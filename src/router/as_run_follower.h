@@ -19,6 +19,7 @@ class AsRunFollower {
     /// It follows no further, since a row that is wrong would be copied to the other routers.
     FrameNumber confirmed = schedule::kNoTick;
     std::optional<FrameNumber> leaving;  ///< The next frame to go to air, if the router has show time.
+    bool do_files_differ = false;        ///< Another of the three routers runs another show file.
   };
   struct Rows {
     std::vector<AsRun> certain;

@@ -80,6 +80,9 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
                              ledger,          is_joined, confirmed};
   if (node_.timebase().locked)
     scene.leaving = production.first_due_from(show_->rate, node_.timebase().show(now));
+  scene.do_files_differ = std::ranges::any_of(production.routers, [&](Id router) {
+    return router != scene.self && node_.link(now, router).has_other_show;
+  });
   AsRunFollower::Rows rows = followers_[production.id].follow(scene);
   if (rows.is_first_start) {
     coverage_.begin(production, show_->rate.capture(ledger.first));

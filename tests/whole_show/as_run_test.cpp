@@ -279,6 +279,24 @@ TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
   EXPECT_EQ(last_heard(), "v1/cam1/sound");
 }
 
+TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
+  Studio studio;
+  reload(studio, with_initial_sound(studio, "v1/cam3"));
+  Show edited = *with_initial_sound(studio, "v1/cam4");
+  ++edited.digest;
+  const ShowPtr next = std::make_shared<const Show>(std::move(edited));
+  for (const Id replica : next->outputs.at(kOutput).replicas)
+    studio.cluster.machine(replica).node()->reload(next);
+  studio.world.run_for(1s);
+  studio.press(Take{to(2)});
+  studio.world.run_for(1s);
+  EXPECT_EQ(fetch(studio, {}).cuts.back().sounds().back().name, "v1/cam4/sound");
+  reload(studio, next);
+  studio.world.run_for(40s);
+  for (const std::string& router : kRouters)
+    EXPECT_EQ(log_of(studio, router).rbegin()->second.sounds().back().name, "v1/cam4/sound") << router;
+}
+
 TEST(AsRunLog, AnOutputThatWasNeverCutGetsANoticeOfARestartOnAnotherSound) {
   Studio studio("", "", 0.1, 2);
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, studio.show);
