@@ -297,6 +297,14 @@ TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
     EXPECT_EQ(log_of(studio, router).rbegin()->second.sounds().back().name, "v1/cam4/sound") << router;
 }
 
+TEST(AsRunCsv, ANameThatReadsAsADateOrATimeOfDayStaysText) {
+  for (const std::string name :
+       {"7 Jan", "MARCH1", "Sept-2", "1 december 2027", "Jan 7, 2027", "7 pm", "9:30AM"})
+    EXPECT_EQ(csv_cell(name), "\"'" + name + '"');
+  for (const std::string name : {"Jan", "May", "pm", "janet2", "v1/cam1", "7 Jane"})
+    EXPECT_EQ(csv_cell(name), '"' + name + '"');
+}
+
 TEST(AsRunLog, AnOutputThatWasNeverCutGetsANoticeOfARestartOnAnotherSound) {
   Studio studio("", "", 0.1, 2);
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, studio.show);

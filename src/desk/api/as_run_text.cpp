@@ -35,11 +35,31 @@ std::string json_origin(const AsRun& row) {
 
 Duration since_1970_utc(const AsRun& cut) { return cut.time.time_since_epoch() - tai_ahead_of_utc(); }
 
+/// A month, whole or cut short, or a half of the day.
+bool is_word_of_a_date(std::string_view word) {
+  constexpr std::array kMonths{"january", "february", "march",     "april",   "may",      "june",
+                               "july",    "august",   "september", "october", "november", "december"};
+  const auto begins_so = [&](std::string_view month) { return boost::istarts_with(month, word); };
+  return (word.size() >= 3 && std::ranges::any_of(kMonths, begins_so)) || boost::iequals(word, "am") ||
+         boost::iequals(word, "pm");
+}
+
+/// Such as "007", "1e5", "1/2", "7 Jan" or "9:30 pm".
+bool is_number_or_date(std::string_view text) {
+  constexpr std::string_view kFigures = "0123456789 .,:/+-%$()";
+  if (text.find_first_of("0123456789") == std::string_view::npos) return false;
+  for (std::size_t at = text.find_first_not_of(kFigures); at != std::string_view::npos;) {
+    const std::size_t end = text.find_first_of(kFigures, at);
+    const std::string_view word = text.substr(at, end - at);
+    if (word.find_first_not_of("eE") != std::string_view::npos && !is_word_of_a_date(word)) return false;
+    at = text.find_first_not_of(kFigures, end);
+  }
+  return true;
+}
+
 bool would_not_stay_text(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  const bool is_figures = text.find_first_of("0123456789") != std::string_view::npos &&
-                          text.find_first_not_of("0123456789 .,:/+-%$()eE") == std::string_view::npos;
-  return text.find_first_of("=+-@\t\r") == 0 || is_figures || boost::iequals(text, "true") ||
+  return text.find_first_of("=+-@\t\r") == 0 || is_number_or_date(text) || boost::iequals(text, "true") ||
          boost::iequals(text, "false");
 }
 
