@@ -141,19 +141,25 @@ The last column names what a later entry has replaced.
 | bugs | |
 | --- | --- |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
+| [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |
+| [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
 | [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
+| [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
 | [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
+| [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
+| [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
 | [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |
 | [an-output-leaves-with-its-bookings](bug-an-output-leaves-with-its-bookings.md) | An output that was renamed off air lost its bookings and lock. |
 | [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
+| [both-twins-led-a-rare-cue](bug-both-twins-led-a-rare-cue.md) | Both twins led a rare cue, and it aired twice. |
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [cameras-sent-to-a-dead-router](bug-cameras-sent-to-a-dead-router.md) | A dead router's cameras filled the machine. |
@@ -161,6 +167,7 @@ The last column names what a later entry has replaced.
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
 | [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
+| [coarse-stamps-at-twin-gateways](bug-coarse-stamps-at-twin-gateways.md) | Coarse timestamps stuttered at twin gateways. |
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
 | [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
@@ -176,6 +183,7 @@ The last column names what a later entry has replaced.
 | [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
 | [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
 | [dead-hub-runs-a-second-schedule](bug-dead-hub-runs-a-second-schedule.md) | A hub that came back from a power cut ran a production that had moved. |
+| [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
@@ -206,6 +214,7 @@ The last column names what a later entry has replaced.
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
+| [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
 | [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md) | The last cuts before a stop were only in memory. |
 | [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
 | [last-row-after-a-move](bug-last-row-after-a-move.md) | After a move, the log's last row named a camera that was not on air. |
@@ -222,6 +231,8 @@ The last column names what a later entry has replaced.
 | [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
 | [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
+| [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
+| [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
 | [new-folder-lost-with-the-power](bug-new-folder-lost-with-the-power.md) | A new store's folder could be lost with the power. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
@@ -244,12 +255,15 @@ The last column names what a later entry has replaced.
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
+| [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
+| [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
@@ -257,6 +271,7 @@ The last column names what a later entry has replaced.
 | [preview-stuck-after-a-wind-back](bug-preview-stuck-after-a-wind-back.md) | A preview was stuck after a wind-back. |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
+| [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
 | [rename-drops-locks](bug-rename-drops-locks.md) | A renamed production lost its locks with no order. |
 | [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
@@ -264,6 +279,9 @@ The last column names what a later entry has replaced.
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
+| [retry-at-a-restarted-desk](bug-retry-at-a-restarted-desk.md) | A retry of a take that had aired got 400 from a restarted desk. |
+| [retry-on-a-new-socket](bug-retry-on-a-new-socket.md) | A retry on a new socket undid a newer lock. |
+| [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
@@ -274,12 +292,15 @@ The last column names what a later entry has replaced.
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
+| [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stayed dark while a production was down. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
+| [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
+| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps froze a camera at twin gateways. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
@@ -297,17 +318,9 @@ The last column names what a later entry has replaced.
 | [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
 | [two-desks-fight-over-a-lamp](bug-two-desks-fight-over-a-lamp.md) | Two desks fought over the lamp of a camera on air. |
-| [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stayed dark while a production was down. |
 | [two-old-day-files-pass-for-whole](bug-two-old-day-files-pass-for-whole.md) | Two old day files passed for a whole log. |
-| [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
-| [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
-| [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
-| [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
-| [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
-| [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
-| [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
-| [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
 | [two-path-cuts-told-as-one](bug-two-path-cuts-told-as-one.md) | Two cuts of paths were one incident. |
+| [two-power-cuts-cost-twice](bug-two-power-cuts-cost-twice.md) | Two power cuts 3 s apart were told with overlapping times. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
@@ -317,6 +330,7 @@ The last column names what a later entry has replaced.
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |
+| [waiting-start-refuses-its-cure](bug-waiting-start-refuses-its-cure.md) | A start that waited refused the reload that cured it. |
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
 | [wind-back-undoes-a-booking](bug-wind-back-undoes-a-booking.md) | A wind-back undid bookings that had aired. |
 | [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |
@@ -327,11 +341,13 @@ The last column names what a later entry has replaced.
 | [console-booked-salvo](bug-console-booked-salvo.md) | A booked salvo aired early. |
 | [console-booking-aftermath](bug-console-booking-aftermath.md) | A booking cleared another console's preview, or brought back a removed camera. |
 | [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
+| [console-click-lost](bug-console-click-lost.md) | A click on Salvo was lost, and Take cut half of the salvo. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
 | [console-double-save](bug-console-double-save.md) | A double click on Save said "Not saved" of a saved page. |
 | [console-editor-names](bug-console-editor-names.md) | The page editor saved by name. |
 | [console-fallback-hidden](bug-console-fallback-hidden.md) | A fallback was out of sight. |
+| [console-greyed-in-silence](bug-console-greyed-in-silence.md) | A tap on a greyed Cancel, Fire or Edit said nothing. |
 | [console-greyed-tap](bug-console-greyed-tap.md) | A tap on a greyed button vanished, and Take cut wrongly. |
 | [console-menu-keys](bug-console-menu-keys.md) | Down changed the production. |
 | [console-moved-keys](bug-console-moved-keys.md) | A key pressed a tile or row that had just moved. |
@@ -349,5 +365,7 @@ The last column names what a later entry has replaced.
 | [console-sound-cuts](bug-console-sound-cuts.md) | Cuts of sound were listed as cuts of the picture. |
 | [console-space-after-dialog](bug-console-space-after-dialog.md) | Space did nothing after a dialog, and said nothing. |
 | [console-stale-layer](bug-console-stale-layer.md) | Use aired a layer that nobody had lined up. |
+| [console-ticks-during-a-save](bug-console-ticks-during-a-save.md) | What was ticked while Save waited was lost. |
+| [console-two-under-one-name](bug-console-two-under-one-name.md) | A console cleared the preview of another under its operator's name. |
 | [console-unknown-program](bug-console-unknown-program.md) | A desk with no routers broke the rows. |
 | [console-venue-page](bug-console-venue-page.md) | The tiles went blank when a venue was added. |

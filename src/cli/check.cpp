@@ -98,11 +98,19 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
 
 void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
   const DroppedSources dropped = sources_dropped(running, next);
-  if (dropped.empty()) return;
+  const auto stays = [&](const auto& output) { return next.outputs.contains(output.first); };
+  if (dropped.empty() && std::ranges::all_of(running.outputs, stays)) return;
   std::set<Id> unseen = productions_losing(running, dropped);
   for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
     const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
-    if (in_show == nullptr || !next.outputs.contains(in_show->id)) continue;
+    if (in_show == nullptr) continue;
+    if (!next.outputs.contains(in_show->id)) {
+      if (output["locked_by"].is_string() || !output["bookings"].empty()) {
+        findings.warnings.push_back(
+            fmt::format("{} has a lock or bookings, which go with it when it is removed.", in_show->name));
+      }
+      continue;
+    }
     if (output.value("live", true)) unseen.erase(in_show->production);
     std::map<std::string, Id> lost;
     for (const Id loser : {in_show->production, in_show->id}) {

@@ -45,10 +45,23 @@ bool is_router_in(const Show& show, Id id) {
   return node != nullptr && node->role == Role::kRouter;
 }
 
+std::set<Id> receivers_leaving_their_routers(const Show& show, const Show& next) {
+  std::set<Id> receivers;
+  for (const auto& [id, output] : show.outputs) {
+    const Production* successor = lookup(next.productions, output.production);
+    if (successor != nullptr && successor->routers == show.productions.at(output.production).routers)
+      continue;
+    for (const Delivery& delivery : output.deliveries) receivers.insert(delivery.receiver);
+  }
+  return receivers;
+}
+
 }  // namespace
 
-RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, MonoTime now, Done done)
+RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Patience patience, MonoTime now,
+                               Done done)
     : node_(node),
+      file_of_(std::move(file_of)),
       patience_(patience),
       done_(std::move(done)),
       number_(node.host().random()),
@@ -56,6 +69,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
       follows_(node.self().key() != kRootKey),
       query_{sources_dropped(node.show(), next)},
       old_heard_at_(now),
+      receiver_stayed_at_(now),
       old_on_air_at_(now),
       next_try_(now),
       expires_(patience == Patience::kBrief ? now + kTimeout : kNever) {
@@ -89,6 +103,7 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
         old_routers_.insert(production.routers.begin(), production.routers.end());
     }
     routers_.insert(old_routers_.begin(), old_routers_.end());
+    if (!follows_) receivers_ = receivers_leaving_their_routers(show, next);
   }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
@@ -96,9 +111,11 @@ RoutersInquiry::RoutersInquiry(Node& node, const Show& next, Patience patience, 
 
 void RoutersInquiry::on_reply(MonoTime now, Id router, const CameraUseMessage& reply) {
   if (reply.number != number_ || !routers_.contains(router)) return;
-  const auto& uses = std::get<CameraUses>(reply.what);
-  replies_[router] = {uses, reply.show_digest};
-  if (reply.show_digest == node_.show().digest && !uses.empty()) old_on_air_at_ = now;
+  Reply& heard = replies_[router] = {std::get<CameraUses>(reply.what), reply.show_digest};
+  for (const auto& [id, production] : node_.show().productions) {
+    if (auto entry = heard.uses.extract(off_air_key(id))) heard.off_air[id] = std::move(entry.mapped());
+  }
+  if (reply.show_digest == node_.show().digest && !heard.uses.empty()) old_on_air_at_ = now;
   if (reply.show_digest != next_digest_ && old_routers_.contains(router)) old_heard_at_ = now;
 }
 
@@ -113,13 +130,30 @@ bool RoutersInquiry::runs_next(Id production, bool is_last_look) const {
          (is_last_look && on_next == 1 && heard.size() == 1 && heard.front()->uses.contains(production));
 }
 
+/// They have left once all run the new file, apart from any that have been silent for a while.
+void RoutersInquiry::watch_receivers(MonoTime now) {
+  std::size_t on_next = 0;
+  for (const Id receiver : receivers_) {
+    const auto file = file_of_(now, receiver);
+    if (file == next_digest_) {
+      ++on_next;
+    } else if (file) {
+      receiver_stayed_at_ = now;
+    }
+  }
+  have_receivers_left_ =
+      on_next > 0 && (on_next == receivers_.size() || now >= receiver_stayed_at_ + kTimeout);
+}
+
 /// Its old routers may be off, or held on the old file by a crash. Spares that merely have the new file prove
 /// nothing, so two must be on air on it. Routers that this file lacks may have begun afresh, unseen by the
-/// old ones. So they count only once none of those is left on another file.
+/// old ones. So they count only once none of those is left on another file, or nothing airs what those
+/// decide.
 bool RoutersInquiry::is_on_air_elsewhere(MonoTime now, Id production) const {
   const bool are_old_gone = !old_routers_.contains(node_.self().id) && now >= old_heard_at_ + kTimeout;
+  const bool do_strangers_count = are_old_gone || have_receivers_left_;
   const auto airs_it = [&](Id router) {
-    if (!are_old_gone && !is_router_in(node_.show(), router)) return false;
+    if (!do_strangers_count && !is_router_in(node_.show(), router)) return false;
     const Reply* reply = lookup(replies_, router);
     return reply != nullptr && reply->show_digest == next_digest_ && reply->uses.contains(production);
   };
@@ -150,11 +184,27 @@ RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   return word;
 }
 
+/// For when no router on air objects. It is nothing if the routers do not say. Off air it takes two, since an
+/// acknowledged command may be on only two of the three disks.
+std::optional<std::string> RoutersInquiry::use_in(Id production) const {
+  const auto airs_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
+  if (std::ranges::any_of(replies_, airs_it)) return "";
+  int consents = 0;
+  for (const auto& [router, reply] : replies_) {
+    const std::string* use = lookup(reply.off_air, production);
+    if (use == nullptr) continue;
+    if (!use->empty() && reply.show_digest != next_digest_) return *use;
+    ++consents;
+  }
+  return consents >= 2 ? std::optional<std::string>("") : std::nullopt;
+}
+
 std::string RoutersInquiry::why_not_yet() const {
   if (a_dropped_source_.empty()) return "";
   for (const Id production : productions_) {
-    const auto speaks_for_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
-    if (follows_ ? runs_next(production, true) : std::ranges::any_of(replies_, speaks_for_it)) continue;
+    const std::optional<std::string> use = follows_ ? std::nullopt : use_in(production);
+    if (use && !use->empty()) return *use;
+    if (follows_ ? runs_next(production, true) : use.has_value()) continue;
     return fmt::format("it drops {}, and the routers of {} {}", a_dropped_source_,
                        node_.show().name_of(production),
                        follows_ ? "have not taken it yet" : "do not say whether that is on air");
@@ -164,6 +214,11 @@ std::string RoutersInquiry::why_not_yet() const {
 
 /// It waits for every router, since one that has dropped a camera already has nothing to say of it.
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
+  watch_receivers(now);
+  // A router that is starting has links, but answers nothing until it has chosen its own file.
+  for (const Id router : old_routers_) {
+    if (file_of_(now, router).value_or(next_digest_) != next_digest_) old_heard_at_ = now;
+  }
   const bool is_brief = patience_ == Patience::kBrief;
   const bool waits_to_follow = !is_brief || (follows_ && !a_dropped_source_.empty() && !routers_.empty());
   const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
@@ -173,8 +228,10 @@ std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
     return std::nullopt;
   }
   if (now < next_try_) return next_try_;
+  const Attention attention = is_brief ? Attention::kActive : Attention::kSteady;
+  for (const Id receiver : receivers_) node_.keep(now, receiver, attention);
   for (const Id router : routers_) {
-    node_.keep(now, router, is_brief ? Attention::kActive : Attention::kSteady);
+    node_.keep(now, router, attention);
     node_.send(now, router, Topic::kCameraUse, CameraUseMessage{number_, query_});
   }
   return next_try_ = now + (is_brief ? kRetry : kSlowRetry);

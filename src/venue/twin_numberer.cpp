@@ -16,12 +16,12 @@ constexpr Duration kFit = 200ms;
 constexpr double kSlipPeriods = 0.7;
 /// One that drifts fast is given its notice sooner, so as to be no further out than this when it slips.
 constexpr double kFurthestPeriods = 0.75;
+/// Drift never takes a camera a period from its frames. This allows for what its arrivals leave unsure.
+constexpr Duration kUnsure = 5ms;
 /// More than this is a change in the camera's way, and will not go on.
 constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
 constexpr Duration kSlipStays = 2 * kFit;
-/// A cadence's grid moves to the timestamps only after this many steady steps in a row.
-constexpr int kSteadyRun = 3;
 
 double ticks_in_period(Rate rate) {
   return kTicksPerSecond * static_cast<double>(rate.seconds) / static_cast<double>(rate.frames);
@@ -31,7 +31,15 @@ double ticks_between(std::uint32_t from, std::uint32_t to) { return static_cast<
 
 bool is_odd(const Sighting& picture) { return !picture.captured && picture.has_stamps; }
 
+/// When a picture with the cadence's own timestamp would have been captured.
+ShowTime captured_on_grid(const Cadence& cadence, const Sighting& picture, ShowTime captured) {
+  return captured - from_seconds(ticks_between(cadence.timestamp, picture.timestamp) / kTicksPerSecond);
+}
+
 }  // namespace
+
+TwinNumberer::TwinNumberer(Rate rate, Essence essence)
+    : rate_(rate), essence_(essence), stamps_(ticks_in_period(rate)) {}
 
 void TwinNumberer::lead_alone(const Sighting& picture) {
   cadence_ = {picture.timestamp, picture.frame};
@@ -47,22 +55,35 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   }
   const FrameNumber nearest = rate_.frame_at(*captured + rate_.period() / 2);
   const FrameNumber guess = captured == picture.captured ? picture.frame : nearest;
-  const auto moved = advance(cadence_, picture, guess, kFit);
+  auto moved = advance(cadence_, picture, guess, kFit);
+  if (moved && has_stepped(*moved, picture, *captured)) moved.reset();
   cadence_ = moved.value_or(Cadence{picture.timestamp, guess});
   if (!moved) drifted_from_.reset();
-  const bool has_new_grid = follow_stamps(*cadence_, picture.timestamp);
-  const double off_grid = ticks_between(cadence_->timestamp, picture.timestamp) / kTicksPerSecond;
-  const bool slips = announce_slip(*cadence_, *captured - from_seconds(off_grid));
+  note_stamp(picture.timestamp);
+  const bool has_new_grid = follow_stamps(*cadence_);
+  const bool slips = announce_slip(*cadence_, captured_on_grid(*cadence_, picture, *captured));
   return {settle(picture, cadence_->frame()), slips || has_new_grid || !moved};
 }
 
-TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::optional<Cadence>& leads) {
+TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, std::optional<ShowTime> captured,
+                                            const std::optional<Cadence>& leads) {
   if (is_odd(picture)) return {place_odd(picture, leads)};
   drifted_from_.reset();
+  note_stamp(picture.timestamp);
   // However late this gateway hears, it keeps the cadence, for when it must take the lead.
   cadence_ = advance(leads, picture, picture.frame, kMaxDelay);
   if (!cadence_ && std::abs(shift_) > 1) shift_ = 0;
-  return {settle(picture, cadence_ ? cadence_->frame() : picture.frame + shift_)};
+  const auto frame = settle(picture, cadence_ ? cadence_->frame() : picture.frame + shift_);
+  // The lead is replacing such a cadence with no notice.
+  if (cadence_ && captured && has_stepped(*cadence_, picture, *captured)) return {};
+  return {frame};
+}
+
+/// Whether the source's timestamps, or its latency at both twins, have moved further than drift could take
+/// them. Twins may differ on that for a moment, in which a cue would air twice, so data waits for a slip.
+bool TwinNumberer::has_stepped(const Cadence& cadence, const Sighting& picture, ShowTime captured) const {
+  const Duration out_by = captured_on_grid(cadence, picture, captured) - rate_.capture(cadence.frame());
+  return essence_ != Essence::kData && std::chrono::abs(out_by) > rate_.period() + kUnsure;
 }
 
 /// An odd timestamp decides nothing. Its picture may have been held up, and then keeps its place by the
@@ -70,7 +91,7 @@ TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::
 std::optional<FrameNumber> TwinNumberer::place_odd(const Sighting& picture,
                                                    const std::optional<Cadence>& cadence) const {
   const auto moved = advance(cadence, picture, picture.frame, kMaxDelay);
-  const bool is_wild = !moved || moved->frame() > picture.frame + rate_.frames_in(kFit);
+  const bool is_wild = !moved || moved->frame() > picture.frame + 1;
   return if_it_fits(picture, is_wild ? picture.frame + shift_ : moved->frame());
 }
 
@@ -101,16 +122,20 @@ std::optional<Cadence> TwinNumberer::advance(const std::optional<Cadence>& caden
   return moved;
 }
 
-/// A steady stream takes the grid with it, or it would flap between two points as its timestamps wander. A
-/// cue or a wrong timestamp does not. Returns whether the grid has moved so far that the twin must hear.
-bool TwinNumberer::follow_stamps(Cadence& cadence, std::uint32_t timestamp) {
+void TwinNumberer::note_stamp(std::uint32_t timestamp) {
   const double period = ticks_in_period(rate_);
   const double step = ticks_between(std::exchange(last_timestamp_, timestamp), timestamp);
-  // Cues may come at any time, so that they are whole periods apart tells nothing.
-  const double periods = essence_ == Essence::kData ? 1 : std::round(step / period);
-  steady_ = std::abs(step - periods * period) < period / 4 ? std::min(steady_ + 1, kSteadyRun) : 0;
-  return steady_ == kSteadyRun &&
-         std::abs(ticks_between(std::exchange(cadence.timestamp, timestamp), timestamp)) > period / 4;
+  // Cues may come at any time, so only data that comes with every frame tells where its grid lies.
+  if (essence_ == Essence::kData && std::abs(step - period) >= period / 4) stamps_.clear();
+  stamps_.add(timestamp);
+}
+
+/// A stream takes the grid with it, or it would flap between two points. Returns whether the grid has moved
+/// so far that the twin must hear.
+bool TwinNumberer::follow_stamps(Cadence& cadence) const {
+  const std::int32_t ticks = stamps_.ticks_to_middle(cadence.timestamp);
+  cadence.timestamp += static_cast<std::uint32_t>(ticks);
+  return std::abs(ticks) > ticks_in_period(rate_) / 8;
 }
 
 /// It goes by where the camera will be once the notice is over.

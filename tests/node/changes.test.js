@@ -78,3 +78,24 @@ describe("a camera that is on air", () => {
     assert.deepEqual([await raising("show_refused"), await raising("camera_removed")], [[], []]);
   });
 });
+
+describe("an output that is locked", () => {
+  const show = new Show();
+  /** @param {number} outputs */
+  const write = (outputs) =>
+    show.write({ productions: `[[production]]\nname = "world"\noutputs = ${outputs}` });
+
+  before(() => write(2).up());
+  after(() => show.down());
+
+  test("is named by check, before a reload removes it", async () => {
+    const lock = { output: "world/out2", locked: true };
+    await eventually(async () => (await show.call("/v1/locks", lock)).body.result === "ack");
+    await eventually(async () => (await show.output("world/out2")).locked_by);
+    fs.copyFileSync(show.file, `${show.folder}/running.toml`);
+    write(1);
+    const { status, stdout } = show.run("check", "show.toml", "--from", "running.toml");
+    assert.match(stdout, /world\/out2 has a lock or bookings, which go with it/);
+    assert.equal(status, 0);
+  });
+});

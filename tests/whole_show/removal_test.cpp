@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "studio.h"
 
 namespace framelock::sim {
@@ -146,6 +148,16 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
 
   take(away, "away/out1", "v1/cam2");
   EXPECT_EQ(verdict(studio, "a/r2", next), "");
+}
+
+TEST(OutputRemoval, KnownBugANodeHasAWordToSayOfItsBookings) {
+  Studio studio;
+  const auto next = edited(studio);
+  next->outputs.erase(kOutput);
+  const FrameNumber later = studio.leaving_in(1h);
+  ASSERT_EQ(studio.press(Take{to(2), later, later, true}).result, Result::kAck);
+  studio.world.run_for(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdict(studio, "a/r1", next), HasSubstr("booking")), "booking");
 }
 
 TEST(CameraRemoval, SilenceIsNoConsent) {
