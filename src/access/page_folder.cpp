@@ -6,6 +6,7 @@
 #include "access/token_file.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
+#include "show/setting.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -36,8 +37,9 @@ std::optional<Book> unseal(const Buffer& bytes, std::uint64_t seed) {
   return sealed->second;
 }
 
+/// Pages are no secret, and a backup may not have kept their files' modes.
 PageBook read_book(const fs::path& file) {
-  const std::string text = read_private_file(file);
+  const std::string text = read_text_file(file);
   const Buffer bytes(text.begin(), text.end());
   if (auto book = unseal<PageBook>(bytes, kFormat2Seed)) return *std::move(book);
   const auto old = unseal<Format1Book>(bytes, kFormat1Seed);

@@ -273,6 +273,19 @@ TEST(PageBook, RemembersOnlyTheLatestDeletions) {
   EXPECT_EQ(book.entries.size(), kMaxDeletedPages + 1);
 }
 
+TEST_F(PagesOfAnOperator, OutlastABackupThatDidNotKeepFileModes) {
+  edit({kGoals}, "carla");
+  const std::string file = PageFolder::file_of("carla");
+  for (const std::string& router : all_routers()) {
+    std::error_code has_none;
+    fs::permissions(folder(router) / file, fs::perms::others_read, fs::perm_options::add, has_none);
+    restart(router);
+  }
+  run(3s);
+  edit({kBenches}, "carla");
+  EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kBoth);
+}
+
 TEST_F(PagesOfAnOperator, ReplaceADamagedFileAtTheNextStart) {
   edit({kGoals}, "../carla");
   const std::string file = PageFolder::file_of("../carla");
