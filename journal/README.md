@@ -149,6 +149,7 @@ The last column names what a later entry has replaced.
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
 | [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
 | [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
+| [a-spares-rehearsal-enters-the-log](bug-a-spares-rehearsal-enters-the-log.md) | A spare's rehearsal entered the real as-run log. |
 | [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
@@ -173,6 +174,7 @@ The last column names what a later entry has replaced.
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
 | [crashed-gateway-after-a-move](bug-crashed-gateway-after-a-move.md) | A crashed gateway stayed dark after the routers had moved. |
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
+| [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
@@ -211,6 +213,7 @@ The last column names what a later entry has replaced.
 | [history-of-a-hidden-receiver](bug-history-of-a-hidden-receiver.md) | `/v1/history` showed a receiver that the token may not see. |
 | [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
+| [hung-disk-raises-no-alarm](bug-hung-disk-raises-no-alarm.md) | A disk that hung raised no alarm. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
@@ -264,6 +267,7 @@ The last column names what a later entry has replaced.
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
 | [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
+| [pages-vanish-with-file-modes](bug-pages-vanish-with-file-modes.md) | Pages vanished from a store whose file modes had changed. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
@@ -310,6 +314,7 @@ The last column names what a later entry has replaced.
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
+| [third-router-logs-its-own-sound](bug-third-router-logs-its-own-sound.md) | The third router logged a sound that never aired. |
 | [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
@@ -369,3 +374,4 @@ The last column names what a later entry has replaced.
 | [console-two-under-one-name](bug-console-two-under-one-name.md) | A console cleared the preview of another under its operator's name. |
 | [console-unknown-program](bug-console-unknown-program.md) | A desk with no routers broke the rows. |
 | [console-venue-page](bug-console-venue-page.md) | The tiles went blank when a venue was added. |
+| [withdrawal-waits-for-the-store](bug-withdrawal-waits-for-the-store.md) | A withdrawn token went on cutting while the desk's store hung. |

@@ -10,6 +10,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
+| A spare's pages, and its cuts before it joins | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |

@@ -273,6 +273,20 @@ TEST(PageBook, RemembersOnlyTheLatestDeletions) {
   EXPECT_EQ(book.entries.size(), kMaxDeletedPages + 1);
 }
 
+/// A known fault, which journal/bug-a-spares-rehearsal-enters-the-log.md explains.
+TEST_F(PagesOfAnOperator, KnownBugAreNotReplacedByThoseOfASparesRehearsal) {
+  edit({kGoals}, "carla");
+  const std::string file = PageFolder::file_of("carla");
+  PageBook rehearsed = PageFolder(folder("london/r3")).read(file);
+  auto& [version, cameras] = rehearsed.entries.at("Goals");
+  ++version;
+  cameras = kBenches.begin()->second;
+  PageFolder(folder("london/r3")).write(file, rehearsed);
+  restart("london/r3");
+  run(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kGoals), "kGoals");
+}
+
 TEST_F(PagesOfAnOperator, OutlastABackupThatDidNotKeepFileModes) {
   edit({kGoals}, "carla");
   const std::string file = PageFolder::file_of("carla");
