@@ -155,6 +155,7 @@ The last column names what a later entry has replaced.
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
 | [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
+| [added-again-puts-the-log-in-doubt](bug-added-again-puts-the-log-in-doubt.md) | A production that was added again put its log in doubt. |
 | [aired-cut-on-hung-disks](bug-aired-cut-on-hung-disks.md) | A change that aired left no row. |
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
 | [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |

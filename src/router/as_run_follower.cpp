@@ -82,7 +82,7 @@ AsRunFollower::Rows AsRunFollower::follow(const Scene& scene) {
   }
   if (scene.is_joined && generation_ != ledger.generation) {
     add_restart(scene, rows);
-    rows.is_first_start = ledger.state.outputs.empty();
+    rows.is_first_start = ledger.state.outputs.empty() && generation_ == schedule::Generation{};
   }
   if (!scene.is_joined && logged_ == 0) {
     unsaved_ = scene.show->rate.frame_from(ledger.state.rate.capture(ledger.next));

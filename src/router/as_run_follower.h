@@ -28,7 +28,7 @@ class AsRunFollower {
     std::vector<AsRun> first_sights;
     std::optional<AsRunProgress> progress;  ///< If it has changed.
     bool has_gap = false;                   ///< The schedule may have forgotten cuts that it never saw.
-    bool is_first_start = false;            ///< The production has begun from nothing.
+    bool is_first_start = false;  ///< The production has begun from nothing, on a disk that never had it.
   };
 
   /// What has happened since the last call.

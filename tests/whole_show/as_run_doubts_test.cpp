@@ -476,6 +476,18 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   expect_whole(studio, 1);
 }
 
+TEST_F(PastProduction, ThatIsAddedAgainIsNotMissedWhileTheOtherRoutersAreOff) {
+  for (const Id router : studio.show->productions.at(kHome).routers)
+    kill(studio, studio.show->name_of(router));
+  for (const ShowPtr& show : {without, studio.show}) {
+    for (const Id router : early.routers) studio.cluster.machine(router).node()->reload(show);
+    studio.world.run_for(5s);
+  }
+  const AsRunResult log = fetch(studio, {{.productions = {"early"}}}, true);
+  EXPECT_THAT(log.missing, IsEmpty());
+  EXPECT_EQ(log.cuts.at(0).operator_name, "anna");
+}
+
 TEST_F(PastProduction, IsNotMissedInASearchForAnotherProductionsOutput) {
   kill_its_routers();
   expect_doubted(studio, "early");
