@@ -19,6 +19,7 @@ class AsRunFollower {
     /// It follows no further, since a row that is wrong would be copied to the other routers.
     FrameNumber confirmed = schedule::kNoTick;
     std::optional<FrameNumber> leaving;  ///< The next frame to go to air, if the router has show time.
+    bool do_files_differ = false;        ///< Another of the three routers runs another show file.
   };
   struct Rows {
     std::vector<AsRun> certain;
@@ -27,7 +28,7 @@ class AsRunFollower {
     std::vector<AsRun> first_sights;
     std::optional<AsRunProgress> progress;  ///< If it has changed.
     bool has_gap = false;                   ///< The schedule may have forgotten cuts that it never saw.
-    bool is_first_start = false;            ///< The production has begun from nothing.
+    bool is_first_start = false;  ///< The production has begun from nothing, on a disk that never had it.
   };
 
   /// What has happened since the last call.

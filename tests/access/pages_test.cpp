@@ -273,6 +273,33 @@ TEST(PageBook, RemembersOnlyTheLatestDeletions) {
   EXPECT_EQ(book.entries.size(), kMaxDeletedPages + 1);
 }
 
+/// A known fault, which journal/bug-a-spares-rehearsal-enters-the-log.md explains.
+TEST_F(PagesOfAnOperator, KnownBugAreNotReplacedByThoseOfASparesRehearsal) {
+  edit({kGoals}, "carla");
+  const std::string file = PageFolder::file_of("carla");
+  PageBook rehearsed = PageFolder(folder("london/r3")).read(file);
+  auto& [version, cameras] = rehearsed.entries.at("Goals");
+  ++version;
+  cameras = kBenches.begin()->second;
+  PageFolder(folder("london/r3")).write(file, rehearsed);
+  restart("london/r3");
+  run(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kGoals), "kGoals");
+}
+
+TEST_F(PagesOfAnOperator, OutlastABackupThatDidNotKeepFileModes) {
+  edit({kGoals}, "carla");
+  const std::string file = PageFolder::file_of("carla");
+  for (const std::string& router : all_routers()) {
+    std::error_code has_none;
+    fs::permissions(folder(router) / file, fs::perms::others_read, fs::perm_options::add, has_none);
+    restart(router);
+  }
+  run(3s);
+  edit({kBenches}, "carla");
+  EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kBoth);
+}
+
 TEST_F(PagesOfAnOperator, ReplaceADamagedFileAtTheNextStart) {
   edit({kGoals}, "../carla");
   const std::string file = PageFolder::file_of("../carla");
