@@ -25,8 +25,6 @@ export class Desk {
   onShow = () => {};
   /** A cut has gone on air. It may be told more than once. @type {(output: Output, cut: Cut) => void} */
   onAired = () => {};
-  /** An event has told of an output. @type {(output: Output) => void} */
-  onOutput = () => {};
   /** @type {(cause: string) => void} */
   onDenied = () => {};
 
@@ -263,6 +261,5 @@ export class Desk {
     const past = before?.live ? before.cuts.filter(({ frame }) => frame < output.cuts[0]?.frame) : [];
     if (output.live) for (const cut of [...past, output.cuts[0]]) this.onAired(output, cut);
     this.outputs.set(output.name, { ...output, cuts: [...past.slice(-PAST_CUTS_KEPT), ...output.cuts] });
-    this.onOutput(output);
   }
 }

@@ -8,8 +8,6 @@ import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
 const PATIENCE_MS = 1000;
-/** Events tell of a preview within this time of its answer. The schedule keeps one that is replaced for longer. */
-const PREVIEW_TOLD_MS = 500;
 
 /**
  * One operator's choices, and the commands that follow from them. It knows nothing of the page. Only the
@@ -33,18 +31,13 @@ export class Switcher {
   #missed = { at: -Infinity, reason: "" };
   /** How many bookings of the armed salvo await their answer. */
   #salvoBookings = 0;
-  /** By the output's id: this tab's last preview, until an event tells of it, or should have. @type {Map<string, {shots: Changes, toldAt: number}>} */
-  #sentPreviews = new Map();
+  /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
+  #previewed = new Set();
   #desk;
 
   /** @param {Desk} desk */
   constructor(desk) {
     this.#desk = desk;
-    desk.onOutput = ({ name, preview }) => {
-      const [id, told] = [this.#ids.toIds(name), this.#ids.toIds(preview)];
-      const sent = this.#sentPreviews.get(id)?.shots[id];
-      if (sent?.every((camera, layer) => !camera || camera === told[layer])) this.#sentPreviews.delete(id);
-    };
   }
 
   /** The names, whether or not the show still has them. */
@@ -305,7 +298,13 @@ export class Switcher {
         this.#dropVoidPreviews();
         continue;
       }
-      this.#withdraw(this.#ids.toNames(id), this.#ids.toNames(preview.shot));
+      const [name, shot] = [this.#ids.toNames(id), this.#ids.toNames(preview.shot)];
+      const there = this.#desk.outputs.get(name)?.preview ?? [];
+      // What has replaced a camera while the timecode was typed is another console's, even under this name.
+      this.#withdraw(
+        name,
+        shot.map((camera, layer) => ((there[layer] ?? camera) === camera ? camera : null)),
+      );
       if (since) this.#preview({ [id]: since });
     }
     return this.#withHolders(answer, cuts.changes);
@@ -399,13 +398,13 @@ export class Switcher {
     const output = this.#desk.outputs.get(name);
     if (!output || !dropped.some(Boolean)) return;
     const [id, operator] = [this.#ids.toIds(name), this.#desk.grant?.operator ?? ""];
-    // What has replaced a camera is another console's, even under this operator's name.
-    const standing = dropped.map((camera, layer) => (camera === output.preview[layer] ? camera : null));
-    const stands = standing.some(Boolean) && output.previewed_by?.split(" + ").includes(operator);
-    const isUntold = performance.now() < (this.#sentPreviews.get(id)?.toldAt ?? -Infinity);
-    // A clear from a sender that has no preview there clears everyone's, and a reload makes this a new sender.
-    if (stands && !isUntold) this.#desk.command("preview", { changes: { [name]: standing } });
-    if (stands || isUntold) this.#preview({ [id]: [] });
+    const setters = output.previewed_by?.split(" + ") ?? [];
+    // A clear from a sender that has no preview there clears everyone's.
+    const stands =
+      this.#previewed.has(id) &&
+      setters.includes(operator) &&
+      dropped.some((camera, layer) => camera && camera === output.preview[layer]);
+    if (stands || setters.every((setter) => setter === operator)) this.#preview({ [id]: [] });
   }
 
   /**
@@ -445,14 +444,13 @@ export class Switcher {
   /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
   async #preview(identified) {
     const changes = this.#ids.toNames(identified);
-    const sent = { shots: identified, toldAt: Infinity };
     for (const [id, shot] of Object.entries(identified)) {
-      if (shot.length > 0) this.#sentPreviews.set(id, sent);
-      else this.#sentPreviews.delete(id);
+      if (shot.length > 0) this.#previewed.add(id);
+      else this.#previewed.delete(id);
     }
     const answer = await this.#desk.command("preview", { changes });
-    sent.toldAt = answer.result === "ack" ? performance.now() + PREVIEW_TOLD_MS : -Infinity;
     if (answer.result === "ack") return;
+    for (const id of Object.keys(identified)) this.#previewed.delete(id);
     // A take does not need the schedule to have the preview, so one whose outcome is unknown stands.
     if (answer.result === "refused") this.#previews.drop((id, { shot }) => identified[id] === shot);
     this.onAnswer(`preview ${describe(changes)}`, this.#withHolders(answer, changes));

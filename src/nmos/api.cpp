@@ -25,8 +25,7 @@ Json sent_json(const std::vector<SentStream>& streams) {
   for (const SentStream& sent : streams)
     list.push_back({{"to", sent.to.to_string()},
                     {"from", sent.from ? sent.from->ip_string() : ""},
-                    {"name", sent.name},
-                    {"order", time_text(sent.order)}});
+                    {"name", sent.name}});
   return list;
 }
 
@@ -206,7 +205,6 @@ std::vector<SentStream> read_sent(std::string_view text, Id receiver) {
     streams.push_back({Address::parse(sent.at("to").get<std::string>()).value(),
                        Address::parse_ip(sent.at("from").get<std::string>()), receiver,
                        sent.at("name").get<std::string>()});
-    if (sent.contains("order")) streams.back().order = ShowTime(read_time(sent["order"]));
   }
   return streams;
 }

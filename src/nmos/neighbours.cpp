@@ -9,6 +9,8 @@ namespace framelock::nmos {
 namespace {
 
 constexpr Duration kLongestWait = 500ms;
+/// A dead machine must not hold up each of many connections.
+constexpr Duration kPassOverTime = 5s;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ std::vector<SentStream> Neighbours::ask(const Show& show, Id self) {
       return read_sent(http::fetch(remote, {"GET", kSentPath}, kLongestWait).body, node->id);
     } catch (const std::exception&) {
       if (const MonoTime now = platform_.now(); now - start >= kLongestWait)
-        *passed_over_until = now + pass_over_;
+        *passed_over_until = now + kPassOverTime;
       return std::vector<SentStream>();
     }
   };

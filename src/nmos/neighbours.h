@@ -1,4 +1,4 @@
-// Asks the other receivers of a hub what they send, so that no two keep one address.
+// Asks the other receivers of a hub what they send, so that a connection cannot take an address of theirs.
 #pragma once
 
 #include "io/platform.h"
@@ -8,8 +8,7 @@ namespace framelock::nmos {
 
 class Neighbours {
  public:
-  /// One that has kept it waiting is not asked again for `pass_over`.
-  Neighbours(const Platform& platform, Duration pass_over) : platform_(platform), pass_over_(pass_over) {}
+  explicit Neighbours(const Platform& platform) : platform_(platform) {}
 
   /// Waits for their answers. One that gives none counts as sending nothing, so that a control system can
   /// put another receiver in the place of a dead one.
@@ -17,7 +16,6 @@ class Neighbours {
 
  private:
   const Platform& platform_;
-  Duration pass_over_;
   std::map<Id, MonoTime> passed_over_until_;
 };
 

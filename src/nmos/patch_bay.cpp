@@ -181,32 +181,9 @@ void PatchBay::settle() {
   connect();
 }
 
-void PatchBay::give_way_to(std::span<const SentStream> elsewhere) {
-  if (elsewhere.empty()) return;
-  bool has_given_way = false;
-  const auto clashes = conflicts_in(active_, elsewhere);
-  for (const Stream& stream : streams_) {
-    if (!clashes.contains(stream.key)) continue;
-    const ShowTime order = active(stream).order;
-    std::vector<SentStream> later;
-    std::ranges::copy_if(elsewhere, std::back_inserter(later),
-                         [&](const SentStream& sent) { return sent.order > order; });
-    const auto conflicts = conflicts_in(active_, later);
-    if (!active_.contains(stream.key) || !conflicts.contains(stream.key)) continue;
-    give_way(stream, conflicts.at(stream.key), later);
-    // This is no loss to one twin's show file, so the other's whole copy must not bring it back.
-    active_.at(stream.key).order = order + 1ns;
-    has_given_way = true;
-  }
-  if (!has_given_way) return;
-  settle();
-  save();
-}
-
 /// One leg is enough, if the other can then stay. One that is as the file has it was not connected, so it
 /// goes first.
-void PatchBay::give_way(const Stream& stream, const std::string& cause,
-                        std::span<const SentStream> elsewhere) {
+void PatchBay::give_way(const Stream& stream, const std::string& cause) {
   if (!is_scheduled(stream.key)) staged_.erase(stream.key);
   Connection& connection = active_.at(stream.key);
   connection.gave_way = cause;
@@ -215,7 +192,7 @@ void PatchBay::give_way(const Stream& stream, const std::string& cause,
     const std::size_t first = connection.legs[0] == stream.legs[0] ? 0 : 1;
     for (const std::size_t leg : {first, 1 - first}) {
       connection.legs[leg].is_enabled = false;
-      if (!conflicts_in(active_, elsewhere).contains(stream.key)) return;
+      if (!conflicts_in(active_).contains(stream.key)) return;
       connection.legs[leg].is_enabled = true;
     }
   }
@@ -258,10 +235,10 @@ Record PatchBay::record_of(const Connections& active, const Batch& staged,
 std::vector<SentStream> PatchBay::sent() const {
   Batch scheduled = staged_;
   std::erase_if(scheduled, [](const auto& entry) { return !entry.second.activation.is_scheduled(); });
-  std::vector<SentStream> sent = sent_by(*connected_, self_, streams_, active_);
+  std::vector<SentStream> sent = sent_by(*connected_, self_);
   if (scheduled.empty()) return sent;
   const Show later = with_connections(*file_, self_, machine_, streams_, with(scheduled));
-  std::ranges::copy(sent_by(later, self_, streams_), std::back_inserter(sent));
+  std::ranges::copy(sent_by(later, self_), std::back_inserter(sent));
   return sent;
 }
 

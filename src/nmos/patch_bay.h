@@ -31,9 +31,6 @@ class PatchBay {
 
   /// What this receiver and its twin send, or are scheduled to.
   std::vector<SentStream> sent() const;
-  bool has_connections() const { return !active_.empty(); }
-  /// Switches off each connection whose address a later request has given to another receiver.
-  void give_way_to(std::span<const SentStream> elsewhere);
 
   struct Patch {
     std::string id;
@@ -95,7 +92,7 @@ class PatchBay {
   /// Of the activations that are made in `merged`, but were not by both twins, calls off the first that
   /// breaks a rule there.
   bool refuse_one_of(const PatchBay& merged, Record& told);
-  void give_way(const Stream& stream, const std::string& cause, std::span<const SentStream> elsewhere = {});
+  void give_way(const Stream& stream, const std::string& cause);
   void settle();
   void connect();
   Record record_of(const Connections& active, const Batch& staged, const CalledOffs& called_off) const;

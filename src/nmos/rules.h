@@ -13,9 +13,7 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
                       const Connections& connections);
 
 /// What a receiver and its twin send in that show.
-/// Its own leg of a connection in `made` has that connection's order.
-std::vector<SentStream> sent_by(const Show& connected, Id self, std::span<const Stream> streams,
-                                const Connections& made = {});
+std::vector<SentStream> sent_by(const Show& connected, Id receiver);
 
 /// Why streams cannot be as they are in that show, by Stream::key. Each of two that collide has an entry.
 /// `elsewhere` is what other receivers have said that they send.

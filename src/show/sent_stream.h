@@ -12,7 +12,6 @@ struct SentStream {
   Id receiver{};
   std::string name;  ///< "world/out1/sound1", or "layer 2 of world/out1".
   std::filesystem::path sdp;
-  ShowTime order{};  ///< Of the control system's request that put it there, if a receiver has told that.
 };
 
 SentStream sent_stream(const RtpOutput& rtp, std::size_t layer, Id receiver);

@@ -353,23 +353,6 @@ TEST_F(NmosSender, CannotTakeAnAddressThatAnotherReceiverHasOrIsToHave) {
   EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.1.1.4"))).status, 200);
 }
 
-TEST_F(NmosSender, OfTwoReceiversAtOneAddressTheEarlierGivesWayAndItsTwinFollows) {
-  PlantNode red("h/red");
-  PlantNode blue("h/blue");
-  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
-  blue.bay.follow(red.bay.record());
-  node_.now += 1s;
-  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
-  node_.bay.give_way_to(read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red")));
-  red.bay.give_way_to(read_sent(node_.ask({"GET", kSentPath}).body, id_of("h/receiver")));
-  red.bay.follow(blue.bay.record());
-  blue.bay.follow(red.disk);
-  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
-  EXPECT_EQ(sent_to(red, "safe/out1"), "off");
-  EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
-  EXPECT_THAT(alarms_of(blue), ElementsAre(HasSubstr("h/receiver already sends world/out1")));
-}
-
 TEST(NmosTwins, AConnectionStaysWhenItsSourceIsWrittenInForANewTwin) {
   const std::string twins = replaced(kPlant, "10.8.0.5", "10.8.0.1");
   const std::string alone = replaced(

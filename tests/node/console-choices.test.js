@@ -638,36 +638,6 @@ describe("a press acts on what the operator chose", () => {
     assert.equal(preview[1], "v1/cam2");
   });
 
-  /** Anna drops her preview of the split screen's first layer, after a second console of hers has previewed. @param {(string | null)[]} shot */
-  async function previewLeftOf(shot) {
-    await show.call("/v1/previews", { changes: { "world/split": [] }, sender: `clear${Date.now()}` });
-    await choose("world/split");
-    await anna.press("3");
-    await isPreviewed("world/split", "v1/cam3", null);
-    // As a new sender, the tab stands where it would once the schedule has forgotten a replaced preview.
-    await anna.reload();
-    await show.call("/v1/previews", { changes: { "world/split": shot }, sender: "second" }, tokens.anna);
-    // The lock is decided after whatever a key sends, and is told after the second console's preview.
-    await anna.press("l");
-    await anna.says("#holder", "anna");
-    await anna.press("0", "l");
-    await anna.says("#log", "so your preview is empty now");
-    await eventually(async () => !(await show.output("world/split")).locked_by);
-    return (await show.output("world/split")).preview;
-  }
-
-  test("a console that drops its preview leaves that of another under the same name", async () => {
-    assert.deepEqual(await previewLeftOf(["v1/cam2", null]), ["v1/cam2", null]);
-  });
-
-  test("a console that drops its layer leaves the other layer of one under the same name", async () => {
-    assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
-  });
-
-  test("it leaves the other console's preview of the very same camera", { todo: true }, async () => {
-    assert.deepEqual(await previewLeftOf(["v1/cam3", null]), ["v1/cam3", null]);
-  });
-
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");
     await isPreviewed("world/out3", "v1/cam1");
