@@ -53,7 +53,8 @@ export class Layout {
       held = undefined;
       if (!meant || !isOver(event, meant.place) || (control === meant.control && meant.pressed.isConnected))
         return;
-      if (control && keyOf(control, this.#identities) === meant.place.key)
+      // A new button may look the same and do something else.
+      if (control === meant.control && keyOf(control, this.#identities) === meant.place.key)
         control.dispatchEvent(new MouseEvent("click", event));
       else if (event.detail < 2) onMiss(meant.place);
       isStopped = true;

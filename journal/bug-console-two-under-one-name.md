@@ -1,12 +1,11 @@
-# A console cleared the preview of another under its operator's name
+# A console clears the preview of another under its operator's name
 
 **Found by** reading [an earlier fix](bug-console-cleared-anothers-preview.md).
 
-**Cause.** A clear from a sender with no preview clears everyone's. A tab sent one whenever all that stood was under its operator's name.
+**Cause.** A clear from a sender with no preview clears everyone's. A tab sends one whenever all that stands is under its operator's name.
 
-**Fix.** A tab clears only a camera that it has dropped and that still stands, or a preview that events have yet to tell of. It first previews that camera again,
-so that the clear is its own sender's and touches no other layer.
+**Tried.** In `994f9d63` and `14042dd7` a tab first previewed the dropped camera again, so that its clear was its own sender's. But it went by its own view, which is late.
+The test of the console showed that it then wiped another operator's newer preview, from 80 ms away, and with no race on a split screen. That is worse, so both were taken out.
+A real fix needs the sender in a router's view, and so a new wire format.
 
-**Tests.** The two "under the same name" in `tests/node/console-choices.test.js`. **Cost.** One more command for each clear.
-
-**Left.** If both preview the same camera, neither can tell whose stands. A router's view names the operator and not the sender, so that needs a new wire format.
+**Tests.** The two "under the same name" in `tests/node/console-choices.test.js` are expected to fail.

@@ -9,4 +9,7 @@ The clients' test found both.
 
 **Cost.** All the tracks of such a stream are LATM, stereo too. Narrow RGB loses what is above white or below black.
 
-**Left.** [Other sizes go as Matroska](hand-off-channels.md), whose header is sent once. `HandOff.KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined` shows the choice.
+**A wrong guess.** At first 16 channels went as LATM too. The test of the media played noise that swelled, a frame passed LATM's 8,191 bytes, and ffmpeg ended, 3 times of 3.
+Eight channels can never pass it. `HandOff.SixteenChannelsDoNotGoAsLatm*` holds that.
+
+**Left.** So 16 channels can still be joined only at the start. [Other sizes go as Matroska](hand-off-channels.md), whose header is sent once. `HandOff.KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined` shows the choice.

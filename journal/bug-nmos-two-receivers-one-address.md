@@ -11,6 +11,9 @@ it would refuse an address that another had just left, and miss one that it had 
 to a spare. Two that are asked at one moment may both agree. Other hubs are not asked, since their control networks are mostly apart.
 The case `two_receivers_one_address` now shows the first of these.
 
+**Tried.** In `25ab5d7b` each receiver also asked the others twice a second, and the earlier of two connections was switched off. The test of the connectors then showed a twin
+that woke with old news getting a sound neighbour switched off for good, 4 times of 10, and a booking that fell due going dark. A dark output is worse than two streams, so it was taken out.
+
 **Test.** `NmosSender.CannotTakeAnAddressThatAnotherReceiverHas*`, and `LiveNmosNeighbours.*` on real processes.
 
 **Cost.** A request to each other receiver for each change. One that is silent holds up a change by half a second, once in five seconds.

@@ -1,16 +1,11 @@
-# Green lamps that two desks share stayed dark while a production was down
+# Green lamps that two desks share stay dark while a production is down
 
-**Known** as the cost of [the last mend](bug-two-desks-fight-over-a-lamp.md). A camera on a running production's preview stayed dark for as long as another production of its venue was down.
+**Known** as the cost of [an earlier mend](bug-two-desks-fight-over-a-lamp.md). A camera on a running production's preview stays dark for as long as another production of its venue is down.
 
-**Cause.** Each desk feared that the other still heard that production, and neither asked.
+**Cause.** Each desk fears that the other still hears that production, and has that camera on air.
 
-**Fix.** A desk that is in such doubt gathers status each second, and reads the other desks' `view_live`. Once all that share the lamps have lost the production, it sends green.
-It still does not repeat dark, since the other may have left a lamp red by a later view.
+**Tried.** In `d2292bc6` a desk in such doubt asked the other each second, and sent green once that had lost the production too. The test of the console then paused the other
+desk for 1.5 s. Its one answer of "not live" was stale at once, and a camera that was on air showed green for up to 0.9 s, 13 times of 18. That is worse than a dark lamp, so it was taken out.
+Waiting for more answers would only lengthen the pause that it takes. Any answer is old by the time that it is used.
 
-**Test.** `panel-truth.test.js`, "it lights green lamps again".
-
-**Cost.** A round of status each second while it lasts, as for an open engineer's page. If the production returns to the other desk alone, and takes a camera that is
-on preview here, that lamp can go green and red by turns for up to 3 s.
-
-**Still open.** A desk that does not answer may be dead, or beyond the same break as the production, and still reach the lamps. Nothing that this desk hears tells
-the two apart, and in the second case green would hide a camera on air. So it stays dark, as [at twin gateways](bug-tally-in-doubt.md#what-cannot-be-mended). The case `green_lamp_dark_with_a_desk_down` shows it.
+**Test.** The case `green_lamp_dark_with_two_desks` is expected to fail.

@@ -32,7 +32,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two consoles under one name | "the very same camera" in `console-choices.test.js` |
+| Two consoles under one name | "under the same name" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
@@ -51,7 +51,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Cues at twins after a jump | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's formats | `HandOff.KnownBug*` |
+| The hand-off's formats, and its ffmpeg's stall | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls` |
 
 | lost and late frames | test |
 | --- | --- |
@@ -82,7 +82,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
-| Green lamps that two desks share | `green_lamp_dark_with_a_desk_down` |
+| Green lamps that two desks share | `green_lamp_dark_with_two_desks` |
 
 | status and security | test |
 | --- | --- |

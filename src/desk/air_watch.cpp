@@ -76,7 +76,8 @@ std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Outpu
   auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
   if (!air || !twin) return std::nullopt;
   const auto rank = [](const Air& each) {
-    return std::tuple(!has_picture(each), each.state, !each.is_partial);
+    const bool is_wholly_silent = each.state == Air::State::kSilent && !each.is_partial;
+    return std::tuple(!has_picture(each), is_wholly_silent, each.state, !each.is_partial);
   };
   const bool is_twin_better = rank(*twin) < rank(*air) && twin->state != Air::State::kUnheard;
   return air->state == Air::State::kUnheard || is_twin_better ? twin : air;

@@ -101,7 +101,12 @@ std::string aac_layout(const HandOffLeg::Track& track) {
 
 /// AAC has a number for a few layouts, and spells out the rest in a program config element. ffmpeg's ADTS has
 /// that in the first frame alone, and its LATM repeats it, for a decoder that joins later.
-bool needs_latm(const HandOffLeg::Track& track) { return track.format.channels > 5 && !track.is_5_1; }
+/// But a loud frame of 16 channels is too large for LATM, and ends ffmpeg.
+bool is_for_latm(const std::vector<HandOffLeg::Track>& tracks) {
+  const auto needs_it = [](const auto& track) { return track.format.channels > 5 && !track.is_5_1; };
+  const auto fits_it = [](const auto& track) { return track.format.channels <= 8; };
+  return std::ranges::any_of(tracks, needs_it) && std::ranges::all_of(tracks, fits_it);
+}
 
 /// ffmpeg passes on neither the scan nor all of the colours that the SDP file states.
 std::string picture_filter(const HandOffLeg& leg) {
@@ -215,7 +220,7 @@ HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, co
   std::string open_url = url;
   std::vector<std::string> options;
   if (!fits_mpeg_ts) options.emplace_back("cluster_time_limit=100");
-  if (fits_mpeg_ts && std::ranges::any_of(leg.tracks, needs_latm)) options.emplace_back("mpegts_flags=latm");
+  if (fits_mpeg_ts && is_for_latm(leg.tracks)) options.emplace_back("mpegts_flags=latm");
   if (const std::string passphrase = take_passphrase(open_url); !passphrase.empty())
     options.push_back("passphrase=" + std::regex_replace(passphrase, std::regex(R"([\\':= ])"), R"(\$&)"));
   add({"-fpre", preset_file, open_url});

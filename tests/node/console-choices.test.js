@@ -311,15 +311,18 @@ describe("a press acts on what the operator chose", () => {
     await anna.says("#log", "the outputs have just moved");
   });
 
-  test("a click on Salvo counts, though the button is made anew while the mouse is down", async () => {
-    await anna.press("2", "ArrowDown", "3", "s");
-    await anna.row("world/out1").getByText("Salvo").hover();
+  test("a click on a button that is made anew while the mouse is down is refused, since it may now do something else", async () => {
+    await anna.row("world/out1").getByText("Lock", { exact: true }).hover();
     await anna.page.mouse.down();
-    await reloadShow({ last: ["out5"] });
-    await anna.row("world/out5").waitFor({ state: "attached" });
+    await show.call("/v1/locks", { output: "world/out1", locked: true }, tokens.anna);
+    await anna.row("world/out1").getByRole("button", { name: "Lock", pressed: true }).waitFor();
     await anna.page.mouse.up();
-    await anna.press(" ");
-    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam2"], "world/out2": ["v1/cam3"] }]);
+    try {
+      await anna.says("#log", "just moved");
+      assert.equal((await show.output("world/out1")).locked_by, "anna");
+    } finally {
+      show.succeed("unlock", "world/out1", "--force");
+    }
   });
 
   for (const [what, outputs] of Object.entries({
@@ -637,6 +640,40 @@ describe("a press acts on what the operator chose", () => {
     show.succeed("unlock", "world/split", "--force");
     assert.equal(preview[1], "v1/cam2");
   });
+
+  /** Anna drops her preview of the split screen's first layer, after a second console of hers has previewed. @param {(string | null)[]} shot */
+  async function previewLeftOf(shot) {
+    await show.call("/v1/previews", { changes: { "world/split": [] }, sender: `clear${Date.now()}` });
+    await choose("world/split");
+    await anna.press("3");
+    await isPreviewed("world/split", "v1/cam3", null);
+    // As a new sender, the tab stands where it would once the schedule has forgotten a replaced preview.
+    await anna.reload();
+    await show.call("/v1/previews", { changes: { "world/split": shot }, sender: "second" }, tokens.anna);
+    // The lock is decided after whatever a key sends, and is told after the second console's preview.
+    await anna.press("l");
+    await anna.says("#holder", "anna");
+    await anna.press("0", "l");
+    await anna.says("#log", "so your preview is empty now");
+    await eventually(async () => !(await show.output("world/split")).locked_by);
+    return (await show.output("world/split")).preview;
+  }
+
+  test(
+    "a console that drops its preview leaves that of another under the same name",
+    { todo: true },
+    async () => {
+      assert.deepEqual(await previewLeftOf(["v1/cam2", null]), ["v1/cam2", null]);
+    },
+  );
+
+  test(
+    "a console that drops its layer leaves the other layer of one under the same name",
+    { todo: true },
+    async () => {
+      assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
+    },
+  );
 
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");

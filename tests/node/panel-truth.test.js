@@ -200,20 +200,6 @@ describe("panels and lamps are told the truth", () => {
     await eventually(async () => (await lampIsSent(2, RED, 2)).every(({ colour }) => colour === RED));
   });
 
-  test("it lights green lamps again once the other desk says that it has lost that production too", async () => {
-    show.roles.set("paris/desk", "desk");
-    show.start("paris/desk");
-    try {
-      await lampIsSent(0, GREEN, 2);
-      await eventually(() => show.run("preview", "world/out", "v1/dead").status === 0);
-      await lampIsSent(4, GREEN, 2);
-    } finally {
-      await show.stop("paris/desk");
-      show.roles.delete("paris/desk");
-    }
-    await eventually(async () => (await lampIsSent(2, RED, 2)).every(({ colour }) => colour === RED));
-  });
-
   test("a desk on a fast host that reloads before it locks reads later commands by the new file", async () => {
     await show.stop("london/desk");
     for (const name of ROUTERS) show.signal(name, "SIGSTOP");

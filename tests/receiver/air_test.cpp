@@ -125,7 +125,7 @@ TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {
   EXPECT_EQ(state_after(400ms), kUnheard);
 }
 
-TEST(AirOfTwins, IsThatOfOneWithADestinationOffAndNotOfOneThatIsFrozen) {
+TEST(AirOfTwins, IsThatOfOneWithADestinationOffAndNotOfOneThatIsFrozenOrSilent) {
   Rig rig(replaced(
       small_show(), R"({ address = "10.2.1.100:7000" })",
       R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.102:7000", twin_of = "receiver" }])"));
@@ -133,10 +133,14 @@ TEST(AirOfTwins, IsThatOfOneWithADestinationOffAndNotOfOneThatIsFrozen) {
   const MonoTime now = rig.machine("london/desk").now();
   watch.watch(now, id_of("world"));
   const Air in_part{kAbsent, "one is off", 0, true};
-  for (const auto& [name, air] : {std::pair("london/receiver", Air{kFrozen}), {"london/receiver2", in_part}})
-    watch.on_report(now, {id_of(name), Topic::kAir, encode(AirReport{now, {{id_of(kOutput), air}}})});
-  watch.poll(now);
-  EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)), in_part);
+  MonoTime at = now;
+  for (const Air& worse : {Air{kFrozen}, Air{kSilent}}) {
+    at += 200ms;
+    for (const auto& [name, air] : {std::pair("london/receiver", worse), {"london/receiver2", in_part}})
+      watch.on_report(at, {id_of(name), Topic::kAir, encode(AirReport{at, {{id_of(kOutput), air}}})});
+    watch.poll(at);
+    EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)), in_part);
+  }
 }
 
 /// A desk in Madrid watches an output that London makes and hands on.

@@ -89,6 +89,16 @@ TEST(HandOff, WhatItCannotSendIsRefusedByName) {
   EXPECT_THAT([] { read_hand_off("", {}); }, ThrowsMessage<InputError>(HasSubstr("no picture and no sound")));
 }
 
+TEST(HandOff, SixteenChannelsDoNotGoAsLatmWhoseFramesAreTooSmall) {
+  const auto preset_for = [](const std::string& sounds) {
+    return hand_off_command(read_hand_off("v=0\r\n" + sounds, {}).at(0), {}, "1M", "far.ts", "preset").preset;
+  };
+  const std::string eight = sound("L24/48000/8", "127.0.0.1");
+  EXPECT_THAT(preset_for(eight), testing::HasSubstr("latm"));
+  EXPECT_THAT(preset_for(eight + sound("L24/48000/16", "127.0.0.1")),
+              testing::Not(testing::HasSubstr("latm")));
+}
+
 TEST(HandOff, KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined) {
   const HandOffLeg leg = read_hand_off("v=0\r\n" + sound("L24/48000/12", "127.0.0.1"), {}).at(0);
   const auto words = hand_off_command(leg, {}, "1M", "far.ts", "preset").words;

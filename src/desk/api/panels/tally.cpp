@@ -1,7 +1,5 @@
 #include "desk/api/panels/tally.h"
 
-#include "wire/codec.h"
-
 namespace framelock {
 namespace {
 
@@ -9,28 +7,13 @@ constexpr Duration kUpdatePeriod = 10ms;
 constexpr Duration kRefreshPeriod = 1s;
 /// A desk that starts hears of its productions one by one. One that it has not heard by then is down.
 constexpr Duration kAllHeardWithin = 2s;
-constexpr Duration kAskEvery = 1s;
-/// From the question. It covers this round of status and the next, which take a second each if a node is
-/// down.
-constexpr Duration kAnswersStand = 3s;
 
-std::vector<Id> other_desks_of(const Show& show, Id self, const Address& lamps) {
-  std::vector<Id> desks;
-  for (const auto& [id, node] : show.nodes) {
-    if (id != self && node.role == Role::kDesk &&
-        std::ranges::count(node.api.tally, lamps, &TallyConfig::to) > 0)
-      desks.push_back(id);
-  }
-  return desks;
-}
-
-std::set<std::string> live_productions(const Status& desk) {
-  std::set<std::string> live;
-  for (const Metric& metric : desk.metrics) {
-    const std::string* production = lookup(metric.labels, std::string("production"));
-    if (metric.name == "view_live" && metric.value != 0 && production != nullptr) live.insert(*production);
-  }
-  return live;
+bool has_second_desk(const Show& show, const Address& lamps) {
+  const auto works_them = [&](const auto& node) {
+    return node.second.role == Role::kDesk &&
+           std::ranges::count(node.second.api.tally, lamps, &TallyConfig::to) > 0;
+  };
+  return std::ranges::count_if(show.nodes, works_them) > 1;
 }
 
 /// The cameras that this production could put on air, at first hand or through a cascade.
@@ -67,34 +50,10 @@ void Tally::update() {
       has_news |= listener.lookout.has_news(snapshot, show.productions.at(production));
     }
     // A cut upstream changes the lamps only when it has come through the cascade, which no lookout sees.
-    if (has_news || listener.has_cascade || listener.is_starting || listener.is_in_doubt)
-      tell_changes(snapshot, config, listener);
-    if (listener.is_in_doubt) ask_other_desks(snapshot.taken);
+    if (has_news || listener.has_cascade || listener.is_starting) tell_changes(snapshot, config, listener);
     sender_->send(config.to,
                   listener.displays.refresh(context_.desk_handle.now(), kRefreshPeriod, show, api.cameras));
   }
-}
-
-void Tally::ask_other_desks(MonoTime now) {
-  if (now < next_ask_) return;
-  next_ask_ = kNever;
-  context_.desk_handle.gather_status([this, now](const std::shared_ptr<const Statuses>& statuses) {
-    next_ask_ = now + kAskEvery;
-    answers_lapse_ = now + kAnswersStand;
-    live_at_.clear();
-    for (const auto& [id, bytes] : *statuses) {
-      const NodeConfig* node = lookup(context_.desk_handle.show()->nodes, id);
-      if (node == nullptr || node->role != Role::kDesk) continue;
-      if (const auto status = decode<Status>(bytes)) live_at_[id] = live_productions(*status);
-    }
-  });
-}
-
-bool Tally::have_lost(const std::vector<Id>& desks, const std::string& production, MonoTime now) const {
-  return now < answers_lapse_ && std::ranges::all_of(desks, [&](Id desk) {
-           const std::set<std::string>* live = lookup(live_at_, desk);
-           return live != nullptr && !live->contains(production);
-         });
 }
 
 /// While a production is not live its lamps stay as they were, since the camera may well still be on air. But
@@ -105,20 +64,15 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   bool has_heard_all = true;
   std::size_t live = 0;
   Routing last_heard;
-  const std::vector<Id> others = other_desks_of(show, context_.self_id, config.to);
-  std::set<Id> shared;     // Another desk may have left these lit, for a production that is not live here.
-  std::set<Id> contested;  // It may still hear that production, and so know them to be on air.
+  std::set<Id> contested;  // Another desk may know these to be on air.
   for (const Id production : listener.productions) {
     const Watched* watched = lookup(*snapshot.views, production);
     has_heard_all = has_heard_all && watched != nullptr && watched->view->changed != 0;
     if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, last_heard);
     live += snapshot.is_live(production) ? 1 : 0;
-    if (snapshot.is_live(production) || others.empty()) continue;
-    add_cameras_of(show, production, shared);
-    if (!have_lost(others, show.name_of(production), snapshot.taken))
+    if (!snapshot.is_live(production) && has_second_desk(show, config.to))
       add_cameras_of(show, production, contested);
   }
-  listener.is_in_doubt = !shared.empty();
   if (live > 0 && !listener.first_heard) listener.first_heard = snapshot.taken;
   listener.is_starting =
       !has_heard_all && (!listener.first_heard || snapshot.taken < *listener.first_heard + kAllHeardWithin);
@@ -132,7 +86,7 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
     confirmed = lit_sources(show, config.productions, last_heard, *snapshot.time);
   }
   const auto is_sure = [&](Id source, Lamp lamp) {
-    if (lamp != Lamp::kRed && (lamp == Lamp::kGreen ? contested : shared).contains(source)) return false;
+    if (lamp != Lamp::kRed && contested.contains(source)) return false;
     // A desk that has just started must not put out lamps of which it knows nothing yet.
     if (lamp == Lamp::kOff) return has_heard_all && (live > 0 || listener.productions.empty());
     const Lamp* by_the_live = lookup(confirmed, source);

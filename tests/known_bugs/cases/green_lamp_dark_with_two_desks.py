@@ -1,6 +1,6 @@
-"""Two desks share lamps. One production's routers are down, and so is the second desk. A camera is put on the other production's preview.
+"""Two desks share lamps. One production's routers are down. A camera is put on the other production's preview.
 
-Its lamp should be green. --control starts the second desk.
+Its lamp should be green. --control gives the second desk no lamps.
 """
 import time
 
@@ -10,11 +10,10 @@ from sound_rig import control
 from twins_rig import HUB, Nodes, place, venue_keys
 
 LAMPS = [{"to": at(TALLY)}]
-with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=LAMPS), tally=LAMPS)) as show, Lamps() as lamps:
+with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=[] if CONTROL else LAMPS), tally=LAMPS)) as show, Lamps() as lamps:
     for name in ("v", *HUB):
         show.start(name)
-    if CONTROL:
-        show.spawn([show.binary, "desk", "show.toml", "g/desk"], "g-desk.log")
+    show.spawn([show.binary, "desk", "show.toml", "g/desk"], "g-desk.log")
     control("v/cam1 is red", "", wait_for(lambda: lamps.now().get(0) == "red", 20))
     command(show, "preview", "p/out", "v/cam2")
     time.sleep(5)
