@@ -20,9 +20,43 @@ constexpr std::string_view kLeft = ".left";
 
 std::string full_path(const fs::path& path) { return fs::weakly_canonical(fs::absolute(path)).string(); }
 
-std::string digest_of(const fs::path& path) {
-  const std::string text = full_path(path);
+std::string digest_of_text(const std::string& text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+std::string digest_of(const fs::path& path) { return digest_of_text(full_path(path)); }
+
+fs::path note_of(const fs::path& notes, const fs::path& store, std::string_view ending) {
+  return notes / digest_of(store).append(ending);
+}
+
+/// The folders of notes that speak of this show: its file's, those of a link that leads there, and last
+/// those of every file with the show's name.
+std::vector<fs::path> folders_of_notes(const fs::path& show_file, const Show& show) {
+  const fs::path root = RunningShow::notes_folder(show_file);
+  std::vector<fs::path> folders{root / digest_of(show_file)};
+  if (const std::string given = fs::absolute(show_file).lexically_normal(); given != full_path(show_file))
+    folders.push_back(root / digest_of_text(given + '\n' + show.name));
+  folders.push_back(root / digest_of_text('\n' + show.name));
+  return folders;
+}
+
+enum class Standing : std::uint8_t { kNew, kCurrent, kAbandoned };
+
+Standing standing_in(std::span<const fs::path> folders, const fs::path& store) {
+  const auto uses = [&](const fs::path& notes) { return fs::exists(note_of(notes, store, kInUse)); };
+  const auto has_left = [&](const fs::path& notes) {
+    return fs::exists(note_of(notes, store, kLeft)) && !uses(notes);
+  };
+  if (std::ranges::any_of(folders, has_left)) return Standing::kAbandoned;
+  return std::ranges::any_of(folders, uses) ? Standing::kCurrent : Standing::kNew;
+}
+
+/// The name counts only for a store that is new to the file. So a rehearsal from another file of that name
+/// never holds up the show's own next start.
+Standing standing_of(const fs::path& store, std::span<const fs::path> folders) {
+  const Standing by_file = standing_in(folders.first(folders.size() - 1), store);
+  return by_file != Standing::kNew ? by_file : standing_in(folders.last(1), store);
 }
 
 std::set<std::string> digests_of_stores(const Show& show) {
@@ -34,9 +68,9 @@ std::set<std::string> digests_of_stores(const Show& show) {
 }
 
 /// Notes the stores that the show no longer names as left. Returns those that have a file of schedules.
-std::vector<fs::path> leave_stores(const fs::path& notes, const Show& show) {
+std::set<fs::path> leave_stores(const fs::path& notes, const Show& show) {
   const std::set<std::string> named = digests_of_stores(show);
-  std::vector<fs::path> stores;
+  std::set<fs::path> stores;
   std::error_code raced;  // The machine's other routers do the same.
   for (const fs::path& note : std::set<fs::path>(fs::directory_iterator(notes), {})) {
     if (named.contains(note.stem().string()) || (note.extension() != kInUse && note.extension() != kLeft))
@@ -44,7 +78,7 @@ std::vector<fs::path> leave_stores(const fs::path& notes, const Show& show) {
     const fs::path left = fs::path(note).replace_extension(kLeft);
     fs::rename(note, left, raced);
     if (fs::path store = read_text_file(left); fs::exists(store / "schedule.db"))
-      stores.push_back(std::move(store));
+      stores.insert(std::move(store));
   }
   return stores;
 }
@@ -89,15 +123,15 @@ std::set<fs::path> places_of_stores(const fs::path& show_file, const NodeConfig&
   return places;
 }
 
-std::vector<fs::path> unnoted_stores(const fs::path& show_file, const Show& show, const NodeConfig& router,
-                                     const fs::path& scratch) {
+std::set<fs::path> unnoted_stores(const fs::path& show_file, const Show& show, const NodeConfig& router,
+                                  const fs::path& scratch) {
   const std::set<std::string> named = digests_of_stores(show);
-  std::vector<fs::path> stores;
+  std::set<fs::path> stores;
   for (const fs::path& store : places_of_stores(show_file, router)) {
     std::error_code unreadable;
     if (!fs::exists(store / "schedule.db", unreadable) || named.contains(digest_of(store))) continue;
     const auto contents = contents_of(store, scratch);
-    if (contents && !contents->contains(last_productions_key())) stores.push_back(store);
+    if (contents && !contents->contains(last_productions_key())) stores.insert(store);
   }
   return stores;
 }
@@ -111,7 +145,7 @@ Progress progress_of(const schedule::Stored& stored) {
 }
 
 /// The show's productions that may have run while one of these stores was in use, and how far they came.
-std::map<Id, Progress> productions_known(const std::vector<fs::path>& stores, const Show& show,
+std::map<Id, Progress> productions_known(const std::set<fs::path>& stores, const Show& show,
                                          const fs::path& scratch) {
   // It may be any of them, under an old name or the key of an older format.
   const auto is_stray = [&](const auto& entry) {
@@ -129,35 +163,39 @@ std::map<Id, Progress> productions_known(const std::vector<fs::path>& stores, co
   return known;
 }
 
+void note_in_use(const std::vector<fs::path>& folders, const fs::path& store) try {
+  for (const fs::path& notes : folders) {
+    if (!fs::exists(note_of(notes, store, kInUse)))
+      write_private_file(note_of(notes, store, kInUse), full_path(store));
+    fs::remove(note_of(notes, store, kLeft));
+  }
+} catch (const std::exception& error) {
+  spdlog::warn("this router may not notice if its store is moved: {}", error.what());
+}
+
 }  // namespace
 
 void note_store_moves(const fs::path& show_file, const Show& show, const NodeConfig& router,
                       schedule::Store& store) try {
-  const fs::path notes = RunningShow::notes_folder(show_file) / digest_of(show_file);
-  fs::create_directories(notes);
-  const fs::path in_use = notes / digest_of(router.store).append(kInUse);
-  const fs::path left = fs::path(in_use).replace_extension(kLeft);
-  std::vector<fs::path> others = leave_stores(notes, show);
-  if (fs::exists(in_use)) return;
+  const std::vector<fs::path> folders = folders_of_notes(show_file, show);
+  std::set<fs::path> others;
+  for (const fs::path& notes : folders) {
+    if (fs::exists(notes)) others.merge(leave_stores(notes, show));
+  }
+  const Standing standing = standing_of(router.store, folders);
+  if (standing == Standing::kCurrent) return note_in_use(folders, router.store);
   const fs::path scratch = router.store / "left-store.tmp";
   // A store that has just been migrated is where the release left it.
   if (store.load(last_productions_key()).snapshot.empty())
-    std::ranges::copy(unnoted_stores(show_file, show, router, scratch), std::back_inserter(others));
+    others.merge(unnoted_stores(show_file, show, router, scratch));
   for (const auto& [id, furthest] : productions_known(others, show, scratch)) {
     // A copy in a new place is as good as the store, unless that has run on since.
     const schedule::Stored stored = store.load(id);
-    if (fs::exists(left) || stored.snapshot.empty() || progress_of(stored) < furthest)
+    if (standing == Standing::kAbandoned || stored.snapshot.empty() || progress_of(stored) < furthest)
       store.set_custody(id, schedule::Custody::kElsewhere);
   }
   // Only once the marks are on disk.
-  store.save(kReservedId, {}, [in_use, left, path = full_path(router.store)] {
-    try {
-      write_private_file(in_use, path);
-      fs::remove(left);
-    } catch (const std::exception& error) {
-      spdlog::warn("this router may not notice if its store is moved: {}", error.what());
-    }
-  });
+  store.save(kReservedId, {}, [folders, path = router.store] { note_in_use(folders, path); });
 } catch (const std::exception& error) {
   spdlog::warn("this router cannot tell whether its store has moved: {}", error.what());
 }

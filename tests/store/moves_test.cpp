@@ -26,7 +26,7 @@ class Moves : public testing::Test {
     router.role = Role::kRouter;
     router.store = scratch / folder;
     store.emplace(router.store, real_platform(), show);
-    note_store_moves(scratch / "show.toml", show, router, *store);
+    note_store_moves(scratch / file, show, router, *store);
     Custodian(*store, kRouter).on_show(show, {});
     return store->load(kProduction).custody;
   }
@@ -36,6 +36,7 @@ class Moves : public testing::Test {
   }
 
   Scratch scratch;
+  std::string file = "show.toml";
   Show show;
   std::optional<SqliteStore> store;
 };
@@ -48,6 +49,56 @@ TEST_F(Moves, AnEmptyStoreInPlaceOfAUsedOneIsNoFirstStart) {
   join();
   EXPECT_EQ(start("new"), Custody::kKept);
   EXPECT_EQ(start("old"), Custody::kElsewhere) << "it has ended, and must not come back by itself";
+}
+
+TEST_F(Moves, AreSeenThroughALinkThatIsPointedAtAnotherFile) {
+  const auto start_on = [&](const std::string& day) {
+    scratch.write(day + ".toml", "");
+    std::filesystem::remove(scratch / file);
+    std::filesystem::create_symlink(day + ".toml", scratch / file);
+    const Custody custody = start(day);
+    join();
+    return custody;
+  };
+  EXPECT_EQ(start_on("day1"), Custody::kKept);
+  EXPECT_EQ(start_on("day2"), Custody::kElsewhere);
+  EXPECT_EQ(start_on("day2"), Custody::kKept);
+  EXPECT_EQ(start_on("day1"), Custody::kElsewhere);
+  show.name = "another";
+  EXPECT_EQ(start_on("day3"), Custody::kKept);
+}
+
+TEST_F(Moves, AreSeenFromAnotherFileOfTheSameShow) {
+  start("old");
+  join();
+  file = "day2.toml";
+  EXPECT_EQ(start("old"), Custody::kKept);
+  file = "day3.toml";
+  EXPECT_EQ(start("new"), Custody::kElsewhere);
+  join();
+  file = "day4.toml";
+  EXPECT_EQ(start("new"), Custody::kKept);
+  file = "day5.toml";
+  EXPECT_EQ(start("old"), Custody::kElsewhere);
+}
+
+TEST_F(Moves, ARehearsalFromAnotherFileHoldsUpNoStartOfTheShow) {
+  start("real");
+  join();
+  file = "rehearsal.toml";
+  start("rehearsal");
+  join();
+  file = "show.toml";
+  EXPECT_EQ(start("real"), Custody::kKept);
+}
+
+TEST_F(Moves, TwoShowsInOneFolderNeedNoOrder) {
+  for (const std::string name : {"cup", "league", "cup", "league"}) {
+    show.name = name;
+    file = name + ".toml";
+    EXPECT_EQ(start(name), Custody::kKept) << name;
+    join();
+  }
 }
 
 TEST_F(Moves, AStoreThatIsCopiedOrEmptiedByHandNeedsNoOrder) {
