@@ -13,6 +13,7 @@
 #include "drill/record/instruments.h"
 #include "io/historian.h"
 #include "io/metrics_server.h"
+#include "io/patient_saver.h"
 #include "io/process_host.h"
 #include "io/store.h"
 #include "io/store_moves.h"
@@ -34,6 +35,10 @@
 
 namespace framelock {
 namespace {
+
+/// How long a new show waits to be saved before it is used. A sound disk thus has it before any take needs
+/// it.
+constexpr Duration kSavePatience = 1s;
 
 struct NodeOptions {
   std::filesystem::path show_file;
@@ -116,7 +121,9 @@ class NodeProcess {
       failures_.post(std::move(failure));
       kill(getpid(), SIGTERM);
     });
+    running_.save_with(saver_of("The last good show file"));
     running_.note_started();
+    saver_.wait(kSavePatience);
     spdlog::info("{} has started", config_.name);
     await_routers(node);
     prepare(*running_.show());
@@ -135,10 +142,13 @@ class NodeProcess {
     host_.stop();
     historian.stop();
     for (const auto& failure : failures_.take()) end_by(failure);
+    saver_.finish();
     running_.note_stopped();
   }
 
  private:
+  FileSaver saver_of(const std::string& what) { return std::bind_front(&PatientSaver::save, &saver_, what); }
+
   /// Empty until the node has locked.
   std::optional<ShowTime> time_on_air(const Node& node) const {
     const Timebase timebase = *node.shared_timebase().get();
@@ -178,8 +188,9 @@ class NodeProcess {
 
   void use_new_show(Node& node) {
     prepare(*running_.show());
-    node.reload(running_.show());
     numbered_ = numbers_.apply(running_.show());
+    saver_.wait(kSavePatience);
+    node.reload(running_.show());
     nmos_ ? nmos_->reload(numbered_) : reload_services(numbered_);
     spdlog::info("the new show file is in use");
   }
@@ -207,6 +218,8 @@ class NodeProcess {
                    fmt::format("{} has taken step {} of 3 in replacing its secret.", config_.name,
                                bundle.spare_is_next ? 1 : 2));
     }
+    if (const std::string trouble = saver_.trouble(); !trouble.empty())
+      status.alarm("show_unsaved", config_.name, trouble + ". It is being tried again.");
     host_.report(status);
     for (const rtp::Service* service : services_) service->report(status);
     if (nmos_) nmos_->report(status);
@@ -221,7 +234,8 @@ class NodeProcess {
   Keyring keyring_;
   drill::Instruments instruments_;
   ProcessHost host_;
-  DestinationNumbers numbers_{config_.id, notes_folder()};
+  PatientSaver saver_;
+  DestinationNumbers numbers_{config_.id, notes_folder(), saver_of("The numbers of destinations")};
   ShowPtr numbered_ = numbers_.apply(running_.show());  ///< For RTP and NMOS.
   std::vector<rtp::Service*> services_;
   std::optional<nmos::Server> nmos_;

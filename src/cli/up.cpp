@@ -64,7 +64,11 @@ class LocalShow {
 
   ~LocalShow() {
     for (auto& [id, child] : children_) child.signal(SIGTERM);
-    for (auto& [id, child] : children_) child.stop();
+    for (auto& [id, child] : children_) {
+      if (child.status()) continue;
+      // It is no crash if a slow disk kept a node from ending in time.
+      if (child.stop() == 128 + SIGKILL) RunningShow::note_stopped(file_, show_->name_of(id));
+    }
   }
 
   /// Starts each node that is not running. One that could not run would only fail again. That ends a show
@@ -152,7 +156,7 @@ class LocalShow {
   void follow_routers() {
     // Routers that cannot start on the last good file take the other by themselves.
     const auto gave_way = [&](const std::string& name) {
-      return RunningShow::runs(file_, name, refused_text_);
+      return RunningShow::has_copy(file_, name, refused_text_);
     };
     if (!refused_text_.empty() && holds_for_most_routers(*show_, gave_way)) {
       next_ = RunningShow::last_good(file_);

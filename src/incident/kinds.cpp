@@ -77,6 +77,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Free space, or lower `as_run_days`."},
     {"incidents_unsaved", kDisk, kWitness, kNotice, "Incidents are not saved at {}",
      "Free space, or let the node write to its store."},
+    {"show_unsaved", kDisk, kWitness, kNotice, "The show file in use is not saved at {}",
+     "Free space, or mend the disk. Leave the show file as it is until then."},
     {"tokens_unsaved", kDisk, kWitness, kNotice, "Tokens are not saved at {}",
      "Free space, or let the node write to its store."},
     {"nmos_connection", kSetup, kSubject, kAtRisk, "{} is not as it was connected",

@@ -1,7 +1,6 @@
 #include "show/destination_numbers.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <sstream>
 
@@ -76,8 +75,7 @@ ShowPtr DestinationNumbers::apply(const ShowPtr& show) {
   const std::filesystem::path file =
       folder_ / fmt::format("{:08x}-{:08x}.destinations", static_cast<std::uint32_t>(id_of(show->name)),
                             static_cast<std::uint32_t>(twins.front()));
-  const std::string saved = text_in(file);
-  const std::vector<Entry> earlier = read_entries(last_.value_or(saved));
+  const std::vector<Entry> earlier = read_entries(last_ ? *last_ : text_in(file));
 
   auto numbered = std::make_shared<Show>(*show);
   std::string text;
@@ -96,11 +94,9 @@ ShowPtr DestinationNumbers::apply(const ShowPtr& show) {
   }
 
   last_ = text;
-  try {
-    if (text != saved) write_private_file(file, text);
-  } catch (const InputError& error) {
-    spdlog::warn("destinations may have other SDP files and NMOS ids after a restart: {}", error.what());
-  }
+  saver_([file, text] {
+    if (text != text_in(file)) write_private_file(file, text);
+  });
   return numbered;
 }
 

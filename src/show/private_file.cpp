@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -84,6 +85,10 @@ std::string read_private_file(const fs::path& file) {
 }
 
 void write_private_file(const fs::path& file, std::string_view text) { write_for(kUnchanged, file, text); }
+
+void save_at_once(const std::function<void()>& save) try { save(); } catch (const std::exception& error) {
+  spdlog::warn("{}", error.what());
+}
 
 void write_secret_file(const fs::path& file, std::string_view text) {
   write_for(geteuid() == 0 ? owner_of(fs::absolute(file)) : kUnchanged, file, text);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -16,8 +17,13 @@ void sync_folders_above(const std::filesystem::path& file);
 /// Replaces the file in one step, with mode 0600. Folders that it has to make get mode 0700.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 
-/// The same, but under sudo the file and any new folder go to whoever owns that place, so that nodes can
-/// still read them.
+/// Runs a save, now or later. The save throws if it fails.
+using FileSaver = std::function<void(std::function<void()> save)>;
+/// A saver that tries once, and logs a failure.
+void save_at_once(const std::function<void()>& save);
+
+/// As `write_private_file`, but under sudo the file and any new folder go to whoever owns that place, so that
+/// nodes can still read them.
 void write_secret_file(const std::filesystem::path& file, std::string_view text);
 
 }  // namespace framelock

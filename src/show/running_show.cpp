@@ -31,12 +31,25 @@ std::string text_in(const fs::path& file) {
   }
 }
 
-/// A full disk must not take a node off the air.
-void try_to_save(const fs::path& file, std::string_view text) {
-  try {
-    if (text_in(file) != text) write_private_file(file, text);
-  } catch (const std::exception& error) {
-    spdlog::warn("this node may not be able to restart on its last good show file: {}", error.what());
+void save_note(const fs::path& file, std::string_view text) {
+  if (text_in(file) != text) write_private_file(file, text);
+}
+
+fs::path mark_of(fs::path place, std::string_view text) { return place += "." + digest_of(text); }
+
+std::vector<fs::path> marks_at(const fs::path& place) {
+  std::vector<fs::path> marks;
+  std::error_code unreadable;
+  for (const fs::path& file : fs::directory_iterator(place.parent_path(), unreadable)) {
+    if (file.stem() == place.filename()) marks.push_back(file);
+  }
+  return marks;
+}
+
+void remove_marks(const fs::path& place, const fs::path& but = {}) {
+  std::error_code ignored;
+  for (const fs::path& mark : marks_at(place)) {
+    if (mark != but) fs::remove(mark, ignored);
   }
 }
 
@@ -116,6 +129,7 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
   const Show& to = *next.show;
   const NodeConfig* was = node_in(from);
   const NodeConfig* self = node_in(to);
+  if (has_unsaved(next.text)) return;
   if (self == nullptr && follows_crash())
     throw InputError(fmt::format("{} is no longer in the show, and must be stopped", given_name_));
   if (was == nullptr || self == nullptr || (last.text == next.text && last.hosts == next.hosts)) return;
@@ -160,7 +174,8 @@ RunningShow::Reading RunningShow::parse(std::string text, Hosts hosts) const {
 }
 
 RunningShow::Reading RunningShow::read_file() const {
-  return parse(read_text_file(file_), Hosts(names_, read(Note::kHosts)));
+  return parse(read_text_file(file_),
+               Hosts(names_, running_.hosts.empty() ? read(Note::kHosts) : running_.hosts));
 }
 
 RunningShow::Reading RunningShow::read_copy() const try {
@@ -252,7 +267,8 @@ void RunningShow::take(Reading next) {
 }
 
 void RunningShow::note_refusal(fs::path file, std::string_view node, std::string_view cause) {
-  RunningShow(Unread{}, std::move(file), node).save(Note::kRefusal, cause);
+  const RunningShow notes(Unread{}, std::move(file), node);
+  save_at_once([&] { save_note(notes.place_of(Note::kRefusal, node), cause); });
 }
 
 void RunningShow::adopt_refusal() {
@@ -269,20 +285,55 @@ bool RunningShow::has_crashed(fs::path file, std::string_view node) {
   return RunningShow(Unread{}, std::move(file), node).follows_crash();
 }
 
+bool RunningShow::follows_crash() const {
+  return !read(Note::kRunning).empty() || !marks_at(place_of(Note::kUnsaved, given_name_)).empty();
+}
+
+bool RunningShow::has_unsaved(std::string_view text) const {
+  std::error_code unreadable;
+  return fs::exists(mark_of(place_of(Note::kUnsaved, given_name_), text), unreadable);
+}
+
 bool RunningShow::runs(fs::path file, std::string_view node, std::string_view text) {
+  const RunningShow notes(Unread{}, std::move(file), node);
+  const bool is_copy_current = marks_at(notes.place_of(Note::kUnsaved, node)).empty();
+  return is_copy_current ? notes.read(Note::kCopy) == text : notes.has_unsaved(text);
+}
+
+bool RunningShow::has_copy(fs::path file, std::string_view node, std::string_view text) {
   return RunningShow(Unread{}, std::move(file), node).read(Note::kCopy) == text;
 }
 
 void RunningShow::note_started() {
   last_show_ = nullptr;
   last_resort_ = {};
-  if (!running_.hosts.empty()) save(Note::kHosts, running_.hosts);
-  save(Note::kCopy, running_.text);
-  save(Note::kId, text_of(id_.value()));
-  save(Note::kRunning, std::to_string(getpid()));
+  std::vector<std::pair<fs::path, std::string>> notes;
+  const auto add = [&](Note note, const std::string& text) {
+    for (const fs::path& place : places_of(note)) notes.emplace_back(place, text);
+  };
+  if (!running_.hosts.empty()) add(Note::kHosts, running_.hosts);
+  add(Note::kCopy, running_.text);
+  add(Note::kId, text_of(id_.value()));
+  add(Note::kRunning, std::to_string(getpid()));
+  saver_([notes, places = places_of(Note::kUnsaved), text = running_.text] {
+    for (const fs::path& place : places) {
+      const fs::path mark = mark_of(place, text);
+      if (!fs::exists(mark)) write_private_file(mark, "");
+      remove_marks(place, mark);
+    }
+    for (const auto& [place, note] : notes) save_note(place, note);
+    for (const fs::path& place : places) remove_marks(place);
+  });
 }
 
-void RunningShow::note_stopped() const { forget(Note::kRunning); }
+void RunningShow::note_stopped() const {
+  forget(Note::kRunning);
+  for (const fs::path& place : places_of(Note::kUnsaved)) remove_marks(place);
+}
+
+void RunningShow::note_stopped(fs::path file, std::string_view node) {
+  RunningShow(Unread{}, std::move(file), node).note_stopped();
+}
 
 /// systemd names the one folder where a unit may write. The show's own `stores` may be the line that is
 /// broken.
@@ -292,7 +343,7 @@ fs::path RunningShow::notes_folder(const fs::path& file) {
 }
 
 fs::path RunningShow::place_of(Note note, std::string_view name) const {
-  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts"};
+  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts", ".unsaved"};
   return notes_folder(file_) /
          (digest_of(fs::absolute(file_).lexically_normal().string() + "\n" + std::string(name)) +
           kExtensions.at(static_cast<std::size_t>(note)));
@@ -303,10 +354,6 @@ std::set<fs::path> RunningShow::places_of(Note note) const {
 }
 
 std::string RunningShow::read(Note note) const { return text_in(place_of(note, given_name_)); }
-
-void RunningShow::save(Note note, std::string_view text) const {
-  for (const fs::path& place : places_of(note)) try_to_save(place, text);
-}
 
 void RunningShow::forget(Note note) const {
   std::error_code ignored;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "show/hosts.h"
+#include "show/private_file.h"
 #include "show/reload.h"
 
 namespace framelock {
@@ -40,17 +41,18 @@ class RunningShow {
   bool give_way();
 
   /// Whether the node's last process ended without `note_stopped`. Ask before `note_started`.
-  bool follows_crash() const { return !read(Note::kRunning).empty(); }
+  bool follows_crash() const;
 
   /// For whoever runs the nodes, and has refused the file for all of them. Each then calls `adopt_refusal`.
   static void note_refusal(std::filesystem::path file, std::string_view node, std::string_view cause);
   void adopt_refusal();
 
-  /// For whoever runs the nodes too: whether that process has come up, whether a node's last one crashed, and
-  /// whether a node runs that text.
+  /// For whoever runs the nodes too: whether that process has come up, whether a node's last one crashed,
+  /// whether a node runs that text, and whether that is its copy yet.
   static bool has_started(std::filesystem::path file, std::string_view node, pid_t process);
   static bool has_crashed(std::filesystem::path file, std::string_view node);
   static bool runs(std::filesystem::path file, std::string_view node, std::string_view text);
+  static bool has_copy(std::filesystem::path file, std::string_view node, std::string_view text);
   /// The copies that nodes on this machine keep of the file, oldest first.
   static std::vector<ShowPtr> copies_of(const std::filesystem::path& file);
   /// The newest of them. Null if there is none.
@@ -60,12 +62,16 @@ class RunningShow {
   bool reload(std::optional<ShowTime> now, const Ask& ask);
   /// Likewise for the show that was put off, once the routers run it.
   bool follow(std::optional<ShowTime> now);
+  /// What saves each show that the node runs from now on.
+  void save_with(FileSaver saver) { saver_ = std::move(saver); }
   /// The node is running on this show, which makes it the last good one.
   void note_started();
   /// The one folder where a node may write, whatever its show file says.
   static std::filesystem::path notes_folder(const std::filesystem::path& file);
   /// A person has stopped the node, so its next start may take a file that is not allowed on air.
   void note_stopped() const;
+  /// The same, for a node that was too slow to say so itself.
+  static void note_stopped(std::filesystem::path file, std::string_view node);
 
  private:
   /// What is kept on disk for the next start.
@@ -75,6 +81,9 @@ class RunningShow {
     kId,       ///< The node's, which outlasts its name.
     kRunning,  ///< The process's id. It is left behind by a crash.
     kHosts,    ///< The addresses of its host names.
+    /// An empty file, which fits on a full disk, with the digest of the text that the node runs as a further
+    /// ending. It is there until the other notes are of that text too.
+    kUnsaved,
   };
 
   struct Unread {};
@@ -103,13 +112,15 @@ class RunningShow {
   /// The node may next be started under the name that it was given, or under its present one.
   std::set<std::filesystem::path> places_of(Note note) const;
   std::string read(Note note) const;
-  void save(Note note, std::string_view text) const;
+  /// Whether the node took that text into use, and has yet to make it its copy.
+  bool has_unsaved(std::string_view text) const;
   void forget(Note note) const;
   void refuse(std::string_view cause);
 
   std::filesystem::path file_;
   std::string given_name_;
   NameService names_;
+  FileSaver saver_ = save_at_once;
   std::optional<Id> id_;  ///< Empty until a show is found that has the node.
   ShowPtr last_show_;
   Reading running_;

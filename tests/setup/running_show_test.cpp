@@ -1,6 +1,9 @@
 #include "show/running_show.h"
 
 #include <gtest/gtest-spi.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "show/secrets.h"
 #include "show/shows.h"
@@ -276,6 +279,49 @@ TEST_F(LastGoodFile, TellsWhichProcessHasComeUpOnWhichText) {
   routers_say = {"it is on air"};
   EXPECT_FALSE(reload(replaced(first, "cameras = 4", "cameras = 3")));
   EXPECT_TRUE(RunningShow::runs(file, "v1", first));
+}
+
+/// While it lasts, this process can make files but put nothing in them.
+class FullDisk {
+ public:
+  FullDisk() {
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit none{0, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &none);
+  }
+  ~FullDisk() {
+    setrlimit(RLIMIT_FSIZE, &before_);
+    static_cast<void>(std::signal(SIGXFSZ, handler_));
+  }
+
+ private:
+  sighandler_t handler_ = std::signal(SIGXFSZ, SIG_IGN);
+  rlimit before_{};
+};
+
+TEST_F(LastGoodFile, DoesNotUndoAReloadThatAFullDiskCouldNotSave) {
+  const std::string second = replaced(first, "cameras = 4", "cameras = 3");
+  scratch.write("show.toml", second);
+  {
+    const FullDisk full;
+    running->reload(std::nullopt, ask);
+  }
+  EXPECT_TRUE(RunningShow::runs(file, "v1", second));
+  EXPECT_FALSE(RunningShow::runs(file, "v1", first));
+  routers_say = {"no router answers"};
+  restart();
+  expect_running(second, "");
+}
+
+TEST_F(LastGoodFile, KnowsOfACrashAfterAStartOnAFullDisk) {
+  running->note_stopped();
+  {
+    const FullDisk full;
+    restart();
+  }
+  EXPECT_TRUE(RunningShow::has_crashed(file, "v1"));
+  running->note_stopped();
+  EXPECT_FALSE(RunningShow::has_crashed(file, "v1"));
 }
 
 TEST_F(LastGoodFile, CanBeFoundWithoutANodesName) {

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "io/descriptor.h"
+#include "show/running_show.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -39,6 +40,24 @@ class LiveUp : public testing::Test {
     scratch.write("show.toml", text);
     run_command({program, "secrets", show});
     up->signal(SIGHUP);
+  }
+  /// Where the nodes keep those notes, once all have started.
+  std::vector<std::filesystem::path> notes(const std::string& ending) const {
+    std::vector<std::filesystem::path> files;
+    for (const std::filesystem::path& file :
+         std::filesystem::directory_iterator(RunningShow::notes_folder(show))) {
+      if (file.extension() == ending) files.push_back(file);
+    }
+    return files;
+  }
+  bool have_all_started() const {
+    const ShowPtr nodes = load_show(show);
+    return std::ranges::all_of(nodes->node_order,
+                               [&](Id id) { return logs(nodes->name_of(id) + " has started"); }) &&
+           eventually([&] { return notes(".running").size() == nodes->nodes.size(); });
+  }
+  bool has_alarm(std::string_view kind) const {
+    return run_command({program, "status", "--show", show}).output.find(kind) != std::string::npos;
   }
   /// And starts `up` again, with an empty log.
   void cut_power() {
@@ -161,6 +180,42 @@ TEST_F(LiveUp, StopsTheGatewayOfADroppedVenueOnlyOnceTheRoutersAgree) {
     up->signal(SIGHUP);
     return !gateway_runs();
   })) << log();
+}
+
+TEST_F(LiveUp, SavesAReloadOnceTheDiskLetsItAndHasAnAlarmUntilThen) {
+  ASSERT_TRUE(have_all_started());
+  const auto copies = notes(".toml");
+  for (const auto& copy : copies) {
+    std::filesystem::remove(copy);
+    std::filesystem::create_directory(copy);
+  }
+  const std::string next = read_text_file(show) + "# Edited.\n";
+  reload(next);
+  EXPECT_TRUE(eventually([&] { return has_alarm("show_unsaved"); }));
+  for (const auto& copy : copies) std::filesystem::remove(copy);
+  EXPECT_TRUE(eventually([&] { return RunningShow::has_copy(show, "v1", next); }));
+  EXPECT_TRUE(eventually([&] { return !has_alarm("show_unsaved"); }));
+}
+
+TEST_F(LiveUp, ReloadsOnAHungDiskAndTakesCtrlCThereForNoCrash) {
+  ASSERT_TRUE(have_all_started());
+  // The gateway's save hangs, since nobody else can open a file that this process has leased.
+  Descriptor lease;
+  for (const auto& note : notes(".running")) {
+    if (!RunningShow::has_started(show, "v1", std::stoi(read_text_file(note)))) continue;
+    const auto copy = std::filesystem::path(note).replace_extension(".toml");
+    lease = Descriptor(open(copy.c_str(), O_RDWR | O_CLOEXEC));
+    fcntl(lease.get(), F_SETSIG, SIGURG);  // Which is ignored.
+    ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
+  }
+  reload(read_text_file(show) + "# Edited.\n");
+  // The kernel ends a lease after 45 s.
+  EXPECT_TRUE(eventually(
+      [&] { return log().find("[v1] [info] the new show file is in use") != std::string::npos; }, 30s))
+      << log();
+  up->signal(SIGINT);
+  EXPECT_EQ(up->wait(60s), 0);
+  EXPECT_FALSE(RunningShow::has_crashed(show, "v1"));
 }
 
 TEST_F(LiveUp, StartsTheNodesOfTheLastGoodFileAfterAPowerCut) {

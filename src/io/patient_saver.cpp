@@ -1,0 +1,67 @@
+#include "io/patient_saver.h"
+
+#include <algorithm>
+
+namespace framelock {
+namespace {
+
+constexpr Duration kRetry = 200ms;
+constexpr Duration kHung = 5s;
+
+std::string failure_of(const PatientSaver::Save& save) try {
+  save();
+  return "";
+} catch (const std::exception& error) {
+  return error.what();
+}
+
+}  // namespace
+
+void PatientSaver::save(const std::string& what, Save save) {
+  const std::scoped_lock lock(mutex_);
+  Waiting& waiting = waiting_[what];
+  waiting.save = std::make_shared<const Save>(std::move(save));
+  waiting.is_tried = false;
+  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  changed_.notify_all();
+}
+
+void PatientSaver::wait(Duration patience) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, patience, [this] { return are_all_tried(); });
+}
+
+std::string PatientSaver::trouble() const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [what, waiting] : waiting_) {
+    if (!waiting.failure.empty()) return what + " cannot be saved: " + waiting.failure;
+    if (Clock::now() > waiting.since + kHung) return what + " cannot be saved: the disk does not answer";
+  }
+  return "";
+}
+
+bool PatientSaver::are_all_tried() const {
+  return std::ranges::all_of(waiting_, [](const auto& entry) { return entry.second.is_tried; });
+}
+
+void PatientSaver::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  for (bool is_last_round = false; !is_last_round;) {
+    const auto has_news = [this] { return !are_all_tried(); };
+    waiting_.empty() ? changed_.wait(lock, stop, has_news) : changed_.wait_for(lock, stop, kRetry, has_news);
+    is_last_round = stop.stop_requested();
+    for (auto entry = waiting_.begin(); entry != waiting_.end();) {
+      Waiting& waiting = entry->second;
+      const auto save = waiting.save;
+      lock.unlock();
+      std::string failure = failure_of(*save);
+      lock.lock();
+      waiting.failure = std::move(failure);
+      waiting.is_tried = waiting.save == save;
+      entry = waiting.is_tried && waiting.failure.empty() ? waiting_.erase(entry) : std::next(entry);
+    }
+    changed_.notify_all();
+  }
+}
+
+}  // namespace framelock

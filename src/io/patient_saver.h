@@ -1,0 +1,49 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "time/time.h"
+
+namespace framelock {
+
+/// Saves small files on a thread of its own, so that a hung disk holds nobody up. It tries again until each
+/// is saved.
+class PatientSaver {
+ public:
+  /// It throws if it fails.
+  using Save = std::function<void()>;
+
+  /// Replaces any save of `what` that has yet to succeed.
+  void save(const std::string& what, Save save);
+  /// Returns once every save has been tried, or after `patience`.
+  void wait(Duration patience);
+  /// Tries once more what is left, and ends the thread. So does the destructor.
+  void finish() { thread_ = {}; }
+  /// What is not saved, and why. Empty while the disk keeps up. Any thread may ask.
+  std::string trouble() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Waiting {
+    std::shared_ptr<const Save> save;
+    Clock::time_point since = Clock::now();
+    bool is_tried = false;
+    std::string failure;
+  };
+
+  bool are_all_tried() const;
+  void run(const std::stop_token& stop);
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::map<std::string, Waiting> waiting_;
+  std::jthread thread_;  ///< Started by the first save.
+};
+
+}  // namespace framelock
