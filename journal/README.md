@@ -221,6 +221,7 @@ The last column names what a later entry has replaced.
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
 | [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
+| [linked-show-file-loses-its-stores](bug-linked-show-file-loses-its-stores.md) | A linked or renamed show file lost the guard on its stores. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
 | [log-without-a-reader](bug-log-without-a-reader.md) | A log that had lost its reader ended the show. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
@@ -270,6 +271,7 @@ The last column names what a later entry has replaced.
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
 | [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
+| [reload-on-a-bad-disk](bug-reload-on-a-bad-disk.md) | A power cut undid a reload on a full disk, and a hung disk held one up. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
 | [rename-drops-locks](bug-rename-drops-locks.md) | A renamed production lost its locks with no order. |
 | [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
@@ -304,6 +306,7 @@ The last column names what a later entry has replaced.
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
+| [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |

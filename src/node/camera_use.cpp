@@ -107,6 +107,7 @@ RoutersInquiry::RoutersInquiry(Node& node, FileOf file_of, const Show& next, Pat
   }
   routers_.erase(node.self().id);
   if (patience == Patience::kUntilTaken) query_ = {};
+  own_use_ = node.let_go(now, query_);
 }
 
 void RoutersInquiry::on_reply(MonoTime now, Id router, const CameraUseMessage& reply) {
@@ -180,7 +181,7 @@ RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   const auto has_begun = [&](const auto& lineup) { return is_on_air_elsewhere(now, lineup.first); };
   if (!has_lasting_part_ && is_old_over && std::ranges::any_of(new_lineups_, has_begun))
     return {.is_taken = true};
-  if (is_last_look) word.refusal = why_not_yet();
+  if (is_last_look) word.refusal = own_use_.empty() ? why_not_yet() : own_use_;
   return word;
 }
 
@@ -212,6 +213,12 @@ std::string RoutersInquiry::why_not_yet() const {
   return "";
 }
 
+/// A query for no source ends the one before.
+void RoutersInquiry::keep_sources(MonoTime now) {
+  node_.let_go(now, {});
+  for (const Id router : routers_) node_.send(now, router, Topic::kCameraUse, CameraUseMessage{number_, {}});
+}
+
 /// It waits for every router, since one that has dropped a camera already has nothing to say of it.
 std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   watch_receivers(now);
@@ -224,6 +231,7 @@ std::optional<MonoTime> RoutersInquiry::poll(MonoTime now) {
   const bool is_last_look = now >= expires_ || (!waits_to_follow && replies_.size() == routers_.size());
   if (const RoutersWord said = word(now, is_last_look);
       is_last_look || said.is_taken || !said.refusal.empty()) {
+    if (!said.refusal.empty()) keep_sources(now);
     done_(said);
     return std::nullopt;
   }

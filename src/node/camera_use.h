@@ -57,6 +57,7 @@ class RoutersInquiry {
   RoutersWord word(MonoTime now, bool is_last_look) const;
   std::optional<std::string> use_in(Id production) const;
   std::string why_not_yet() const;
+  void keep_sources(MonoTime now);
 
   Node& node_;
   FileOf file_of_;
@@ -67,6 +68,7 @@ class RoutersInquiry {
   bool follows_;  ///< It is told only of its own sources, so it cannot judge the file.
   CameraUseQuery query_;
   std::string a_dropped_source_;
+  std::string own_use_;            ///< What the asker has against the file, if it is a router.
   std::set<Id> productions_;       ///< Whose routers it asks.
   bool needs_each_ = false;        ///< They all lose sources, so the word of one is not enough.
   bool has_lasting_part_ = false;  ///< One of its productions is in both files.

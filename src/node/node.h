@@ -17,6 +17,8 @@
 
 namespace framelock {
 
+struct CameraUseQuery;
+
 struct NodeSetup {
   ShowPtr show;
   Id self{};
@@ -78,6 +80,10 @@ class Node : public Actor {
   void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
     send_bytes(now, to, topic, encode(body), haste);
   }
+
+  /// For its own inquiry, on the control thread. A router says why the query's sources must stay, or else
+  /// refuses commands for them until its next query or show.
+  virtual std::string let_go(MonoTime /*now*/, const CameraUseQuery& /*query*/) { return {}; }
 
  protected:
   /// Called before anything else, and after each reload.

@@ -136,11 +136,31 @@ bool Productions::answer_camera_use(MonoTime now, const Message& message) {
       });
     }
   }
-  CameraUses uses;
-  for (const auto& [id, member] : members_) member->add_camera_use(now, *query, uses);
+  // Long enough for the asker to hear the third router, and to save the file.
+  constexpr Duration kLetGoFor = 3s;
+  CameraUses uses = find_uses(now, asker, *query, now + kLetGoFor);
   node_.send(now, message.from, Topic::kCameraUse,
              CameraUseMessage{body->number, std::move(uses), node_.show().digest});
   return true;
+}
+
+CameraUses Productions::find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query,
+                                  MonoTime until) {
+  CameraUses uses;
+  for (const auto& [id, member] : members_) member->add_camera_use(now, query, uses);
+  if (asker.role != Role::kRouter) return uses;
+  const bool is_free = std::ranges::all_of(uses, [](const auto& use) { return use.second.empty(); });
+  for (const auto& [id, member] : members_)
+    member->let_go(asker.id, is_free ? query : CameraUseQuery{}, until);
+  return uses;
+}
+
+std::string Productions::let_go(MonoTime now, const CameraUseQuery& query) {
+  // What it holds off air may be out of date.
+  for (const auto& [id, use] : find_uses(now, node_.self(), query, kNever)) {
+    if (members_.contains(id) && !use.empty()) return use;
+  }
+  return {};
 }
 
 void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "node/camera_use.h"
 #include "node/node.h"
 #include "router/as_run_log.h"
 #include "router/custodian.h"
@@ -31,6 +32,7 @@ class Productions {
   /// Throws Replaced when the process must exit.
   MonoTime on_poll(MonoTime now);
   void on_status(MonoTime now, Status& status);
+  std::string let_go(MonoTime now, const CameraUseQuery& query);
   void close() { as_run_.close(); }
 
   /// By production, as of the last poll. `outputs` is never null.
@@ -41,6 +43,8 @@ class Productions {
  private:
   bool on_report(MonoTime now, const Message& message);
   bool answer_camera_use(MonoTime now, const Message& message);
+  /// If there are none, a router that asks may count on that until the time given.
+  CameraUses find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query, MonoTime until);
 
   Node& node_;
   CameraOutlook& outlook_;

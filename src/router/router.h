@@ -25,6 +25,9 @@ class Router final : public Node, private CameraOutlook {
   TokenSync& tokens() { return tokens_; }
   /// Notes on its disk that it has stopped in good order. Its threads must have ended.
   void close() { productions_.close(); }
+  std::string let_go(MonoTime now, const CameraUseQuery& query) override {
+    return productions_.let_go(now, query);
+  }
   /// Is given what desks ask about operators' pages. Set it before the node runs.
   std::function<void(const Message&)> on_pages = [](const Message& /*message*/) {};
 

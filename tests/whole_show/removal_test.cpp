@@ -62,6 +62,46 @@ TEST(CameraRemoval, IsRefusedEverywhereUntilNothingShowsIt) {
   EXPECT_EQ(verdict(studio, "a/r1", 2), "");
 }
 
+TEST(CameraRemoval, RefusesATakeBetweenTheRoutersConsentAndTheReload) {
+  for (const std::string router : {"a/r1", "a/r2", "a/r3"}) {
+    Studio studio;
+    ASSERT_EQ(verdict(studio, router, 4), "");
+    EXPECT_EQ(studio.press(Take{to(4)}).reason, Reason::kUnknownCamera) << router;
+    EXPECT_EQ(studio.press(Preview{to(4)}).reason, Reason::kUnknownCamera);
+    EXPECT_EQ(studio.press(Take{to(2)}).reason, Reason::kNone);
+  }
+}
+
+TEST(CameraRemoval, ThatIsRefusedOrPutBackHoldsUpNoTake) {
+  Studio studio;
+  const auto next = without(studio, 4);
+  next->cameras.erase(to(1).at(kOutput).front());
+  ASSERT_NE(verdict(studio, "a/r1", next), "");
+  EXPECT_EQ(studio.press(Take{to(4)}).reason, Reason::kNone);
+  ASSERT_EQ(verdict(studio, "a/r1", 3), "");
+  for (const std::string router : {"a/r1", "a/r2", "a/r3"}) node_of(studio, router).reload(studio.show);
+  EXPECT_EQ(studio.press(Take{to(3)}).reason, Reason::kNone);
+}
+
+TEST(CameraRemoval, AndATakeAtAboutTheSameTimeNeverBothGoThrough) {
+  std::set<bool> outcomes;
+  for (Duration lag = -20ms; lag < 200ms; lag += 10ms) {
+    Studio studio;
+    std::optional<RoutersWord> word;
+    studio.world.after(20ms + lag, [&] {
+      node_of(studio, "a/r1").ask_routers(without(studio, 4), Patience::kBrief, [&](const RoutersWord& said) {
+        word = said;
+      });
+    });
+    studio.world.run_for(20ms);
+    const bool is_taken = studio.press(Take{to(4)}).reason == Reason::kNone;
+    studio.world.run_until([&] { return word.has_value(); }, 5s);
+    EXPECT_FALSE(is_taken && word.value().refusal.empty()) << lag.count();
+    outcomes.insert(is_taken);
+  }
+  EXPECT_EQ(outcomes.size(), 2) << "the race was not met";
+}
+
 /// Until then a director may still cut to the camera, and the routers may yet refuse the file.
 TEST(CameraRemoval, WaitsAtGatewaysAndReceiversUntilTwoRoutersHaveTakenIt) {
   Studio studio;

@@ -29,7 +29,7 @@ std::string explain(schedule::Doubt doubt) {
     case schedule::Doubt::kMoved:
       return "The production has been on other routers or stores, perhaps under another name, so its "
              "switches, bookings and locks may be there. Give it those again, or order a start from whatever "
-             "these three last held.";
+             "these three last held. An as-run log and pages that are only in the other stores stay behind.";
     case schedule::Doubt::kRenamed:
       return "It came in the show file that removed a production with bookings, cuts or locks. Put that name "
              "back, or order a start on the initial cameras, without them.";
@@ -101,6 +101,7 @@ void ProductionMember::on_show() {
   usual_hops_ = schedule::usual_hops(show, *production_);
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
+  leaving_sources_.on_show();
   cut_list_expires_ = 0;
   has_accepted_losses_ = false;
   member_.on_new_file();
@@ -214,6 +215,8 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
     if (!batch.empty()) settings_offered_ = tick;
   }
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
+  leaving_sources_.forget_up_to(member_.committed());
+  leaving_sources_.judge(now_, node_.show(), id_, tick, batch);
   return batch;
 }
 
@@ -266,9 +269,10 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 void ProductionMember::add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const {
   if (!on_time(now) && query.sources.empty()) return;
   const ScheduleState& state = member_.state();
-  uses[on_time(now) ? id_ : off_air_key(id_)] =
-      find_camera_use(node_.show(), id_, view_of(state, member_.committed()),
-                      (on_time(now) ? leaving(now) : to_come(state)) - 1, query);
+  std::string& use = uses[on_time(now) ? id_ : off_air_key(id_)];
+  use = find_camera_use(node_.show(), id_, view_of(state, member_.committed()),
+                        (on_time(now) ? leaving(now) : to_come(state)) - 1, query);
+  if (use.empty()) use = leaving_sources_.find_use(node_.show(), id_, member_.committed(), query);
 }
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {

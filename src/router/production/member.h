@@ -5,6 +5,7 @@
 #include "router/production/commands.h"
 #include "router/production/fallbacks.h"
 #include "router/production/leasing.h"
+#include "router/production/leaving_sources.h"
 #include "router/production/losses.h"
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
@@ -41,6 +42,9 @@ class ProductionMember {
   MonoTime poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start);
   /// Adds this production, if its schedule is running or the query names a source.
   void add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const;
+  void let_go(Id asker, CameraUseQuery query, MonoTime until) {
+    leaving_sources_.let_go(asker, std::move(query), until);
+  }
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
@@ -73,6 +77,7 @@ class ProductionMember {
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;
   PendingCommands commands_;
+  LeavingSources leaving_sources_;
   Fallbacks fallbacks_;
   Watchers watchers_;
   TallyWatchers tally_watchers_{node_, id_};
