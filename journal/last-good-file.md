@@ -26,3 +26,9 @@ A crash does not count if the copy's stores or hosts have moved: see [bug-held-o
 A change that only asks for this node's restart, as for a new address, is allowed on air, so that restart takes the new file.
 
 The copy is not in the show's `stores`, since that may be the line that is broken. It is in the folder that systemd gives the unit, or else beside the show file.
+
+## Left: a slow start
+
+After a power cut with an edit that drops a source, every node asks for 2 s, since none answers until it has chosen its file. The cold start then waits 1.5 s for a dead spare.
+Pictures came back in 4.3 to 4.5 s in six starts, and in 2.5 s without the edit. No fix has been tried: each wait guards against a second schedule.
+`slow_start_with_an_edit_and_a_dead_spare` is expected to fail.

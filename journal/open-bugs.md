@@ -7,6 +7,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
 | An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
+| Such an edit and a dead spare slow a start | `slow_start_with_an_edit_and_a_dead_spare` |
 | Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
