@@ -63,6 +63,9 @@ std::uint32_t fingerprint_of(const Press& press) {
         (take->not_before != 0 || take->not_after != kForever || press.patience != kUsualPatience))
       details = encode(std::array{take->not_before, take->not_after, press.patience.count()});
   }
+  // A cancel may name no output, and an answer names no production.
+  if (std::holds_alternative<Cancel>(action) || std::holds_alternative<CancelAt>(action))
+    details = encode(press.production);
   details.insert(details.end(), press.salvo.begin(), press.salvo.end());
   return fingerprint_of(press.operator_name, std::move(action),
                         details.empty() ? 0 : XXH32(details.data(), details.size(), 0));
