@@ -123,18 +123,24 @@ void DeskCommands::number(MonoTime now, Press& press) {
   if (press.sequence) return;
   // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
   const bool is_locked = node_.timebase().locked;
+  const bool is_sure = is_locked && node_.is_time_confirmed();
   const ShowTime time = is_locked ? node_.timebase().show(now) : node_.host().wall(now);
-  std::uint64_t& last = is_locked ? last_sequence_ : last_unlocked_sequence_;
-  press.sequence = last = std::max<std::uint64_t>(last + 1, time.time_since_epoch() / 1us);
-  press.sender += (is_locked ? "@" : "#") + node_.self().name;
+  const auto by_clock = static_cast<std::uint64_t>(time.time_since_epoch() / 1us);
+  std::uint64_t& last = is_sure ? last_sequence_ : last_unsure_sequence_;
+  // Numbers that stayed ahead of a time that was put back would overtake those of the next process.
+  if (last > by_clock + kMaxPressAhead / 1us) last = 0;
+  press.sequence = last = std::max(last + 1, by_clock);
+  press.sender += (is_sure ? "@" : "#") + node_.self().name;
 }
 
-ShowTime DeskCommands::time_of(MonoTime now, const Press& press) const {
+std::pair<ShowTime, ShowTime> DeskCommands::time_of(MonoTime now, const Press& press) const {
   const Rate rate = node_.show().rate;
   const ShowTime time = node_.timebase().show(now);
-  if (!press.pressed_frame) return time - (now - press.arrived.value_or(now));
+  const ShowTime arrived = time - (now - press.arrived.value_or(now));
+  if (!press.pressed_frame) return {arrived, arrived};
   // Held to the frames that have a capture time.
-  return rate.capture(std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h)));
+  const FrameNumber frame = std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h));
+  return {rate.capture(frame), std::clamp(time, rate.capture(frame), rate.capture(frame + 1) - 1ns)};
 }
 
 Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key) {

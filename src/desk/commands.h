@@ -70,9 +70,9 @@ class DeskCommands {
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.
   MonoTime next_due_ = kNever;
   std::uint64_t last_sequence_ = 0;
-  /// By the host's clock, which may be far out. A client may retry under such a number, so it has a sender of
-  /// its own, and overtakes no later command.
-  std::uint64_t last_unlocked_sequence_ = 0;
+  /// By the host's clock or a guess at show time, which may be far out. A client may retry under such a
+  /// number, so it has a sender of its own, and overtakes no later command.
+  std::uint64_t last_unsure_sequence_ = 0;
   std::uint64_t last_turn_ = 0;
   std::uint64_t first_turn_ = 0;  ///< Tells this process's connections from any other's.
   std::map<Result, std::uint64_t> answers_;

@@ -204,6 +204,35 @@ TEST(Names, AnAnswerEndsInAQuietShowToo) {
   EXPECT_GT(studio.submit(press).frame, first.frame);
 }
 
+TEST_F(InFlight, OneNumberInTwoProductionsGetsEachItsOwnAnswer) {
+  const FrameNumber frame = studio.leaving_in(1min);
+  ASSERT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
+  for (const Id production : {kHome, id_of("wide")})
+    send({"anna", "anna", 1, {}, 1s, production, CancelAt{frame}});
+  studio.world.run_for(1s);
+  EXPECT_EQ(answers.at(0).result, Result::kAck);
+  EXPECT_EQ(answers.at(1).reason, Reason::kNoSuchBooking);
+}
+
+TEST(Names, OweNothingToAWrongClockThatBootedFirst) {
+  Studio studio(R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/desk"] },
+                   { at_s = 0, for_s = 15, do = "kill", node = ["a/r2", "a/r3", "b/desk"] },
+                   { at_s = 0.5, do = "clock_step", ms = 3600000, node = "a/r1" })");
+  studio.world.run_for(2s);
+  studio.world.run_until([&] { return studio.desk().timebase().locked; }, 12s);
+  ASSERT_TRUE(studio.desk().timebase().locked);
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
+  const CommandId early = studio.submit(press).key.id;
+  studio.world.run_for(25s);
+  Press retry = press;
+  retry.sender = early.sender;
+  retry.sequence = early.sequence;
+  ASSERT_EQ(studio.submit(retry).result, Result::kAck);
+  const Answer later = studio.submit(press);
+  EXPECT_EQ(later.result, Result::kAck);
+  EXPECT_LT(later.key.id.sequence, early.sequence);
+}
+
 TEST(Names, ADeskWithNoClockGivesEachCommandItsOwn) {
   Studio studio(R"({ at_s = 0, for_s = 1, do = "kill", node = "b/desk" })");
   studio.world.run_for(500ms);
