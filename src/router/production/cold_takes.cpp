@@ -23,27 +23,32 @@ bool is_in_one_hub(const Show& show, const Production& production) {
 }  // namespace
 
 bool ColdTakes::consider(MonoTime now, const Production& production, const CommandKey& key,
-                         const JudgedCommand& judged, Duration spread) {
+                         const JudgedCommand& judged, const Changes& changes, Duration spread) {
   const Command& command = judged.command;
   const auto* take = std::get_if<Take>(&command.action);
-  // Only one router has a fallback, and it may make no output. None knows yet what a take of a preview needs.
-  if (take == nullptr || command.replaces || takes_preview(command) || judged.unknown_camera ||
-      judged.warnings != Warnings{})
+  // Only one router has a fallback, and it may make no output.
+  if (take == nullptr || command.replaces || judged.unknown_camera || judged.warnings != Warnings{})
     return false;
   const Show& show = node_.show();
   const ShowTime time = node_.timebase().show(now);
   const Duration lead = member_.state().lead + production.slack;
-  const Duration fetch = time_to_fetch(node_, now, production, take->changes, was_slow_itself(member_, now));
+  const Duration fetch = time_to_fetch(node_, now, production, changes, was_slow_itself(member_, now));
   const FrameNumber soonest = production.first_due_from(show.rate, time + spread + fetch + lead);
   Wait wait{first_free_frame(member_.state(), command, std::max(soonest, take->not_before), take->not_after),
             judged.cold};
-  const FrameNumber without_backlog = landing(judged, member_.committed() + 1);
-  const bool gains = without_backlog > std::min(wait.first + 1, take->not_after);
+  const FrameNumber without_backlog = landing(judged, changes, member_.committed() + 1);
+  // A preview is on its way to being warm, and may change while its take waits. So that waits only if it
+  // must.
+  const bool gains = without_backlog >
+                     (takes_preview(command) ? take->not_after : std::min(wait.first + 1, take->not_after));
   if (!gains || wait.first > take->not_after) return false;
 
   wait.began = time;
+  wait.changes = changes;
+  wait.name = key;
+  if (takes_preview(command)) wait.name.fingerprint = fingerprint_of("", Take{changes}, key.fingerprint);
   wait.asked_by = production.first_due_from(show.rate, time + spread + lead + lead / 2);
-  for (const auto& change : take->changes) {
+  for (const auto& change : changes) {
     for (const Id id : named_sources(change.second)) {
       if (const Flow* flow = usable_source(show, production, id))
         wait.quickest_ways[id] = quickest_round_trip(node_, now, flow->site) / 2;
@@ -58,9 +63,15 @@ std::optional<FrameNumber> ColdTakes::backlog_of(const CommandKey& key) const {
   return wait != nullptr ? std::optional(wait->first) : std::nullopt;
 }
 
+const Changes* ColdTakes::changes_fetched_for(const CommandKey& key) const {
+  const Wait* wait = lookup(waits_, key);
+  return wait != nullptr ? &wait->changes : nullptr;
+}
+
 /// Where the machine would put it, as the state stands.
-FrameNumber ColdTakes::landing(const JudgedCommand& judged, FrameNumber from) const {
-  const auto& take = std::get<Take>(judged.command.action);
+FrameNumber ColdTakes::landing(JudgedCommand judged, const Changes& changes, FrameNumber from) const {
+  auto& take = std::get<Take>(judged.command.action);
+  take.changes = changes;
   from = std::max({from, take.not_before, first_warm_frame(member_.state(), judged)});
   return first_free_frame(member_.state(), judged.command, from, take.not_after);
 }
@@ -69,21 +80,31 @@ void ColdTakes::promise(const Production& production, const CommandKey& key, Fra
                         JudgedCommand& judged) const {
   const Wait* wait = lookup(waits_, key);
   if (wait == nullptr) return;
-  if (!wait->was_offered && is_asked_for(production, key)) judged.cold = std::min(judged.cold, wait->cold);
-  judged.cold = std::min(judged.cold, first_in_hand(production, key, tick, judged.cold).value_or(kForever));
+  FrameNumber cold = judged.cold;
+  if (!wait->was_offered && is_asked_for(production, wait->name)) cold = std::min(cold, wait->cold);
+  cold = std::min(cold, first_in_hand(production, wait->name, tick, cold).value_or(kForever));
+  if (!takes_preview(judged.command)) {
+    judged.cold = cold;
+    return;
+  }
+  for (const auto& way : wait->quickest_ways) {
+    FrameNumber& sooner = judged.sooner.try_emplace(way.first, cold).first->second;
+    sooner = std::min(sooner, cold);
+  }
 }
 
 bool ColdTakes::should_wait(const Production& production, const CommandKey& key, FrameNumber tick,
                             const JudgedCommand& judged, FrameNumber cold_if_kept) const {
   const Wait* wait = lookup(waits_, key);
-  if (wait == nullptr || wait->was_offered || first_in_hand(production, key, tick, judged.cold)) return false;
-  if (cold_if_kept > judged.cold && !is_asked_for(production, key)) return false;
+  if (wait == nullptr || wait->was_offered || first_in_hand(production, wait->name, tick, judged.cold))
+    return false;
+  if (cold_if_kept > judged.cold && !is_asked_for(production, wait->name)) return false;
   // A venue that sheds sends no backlog, and until the cut is booked its full paths carry both cameras.
   if (!judged.shed.empty()) return false;
   // A hub that gets the take late would offer it with a later frame than this router still can.
-  if (tick > wait->asked_by && is_any_hub_silent(production, key)) return false;
+  if (tick > wait->asked_by && is_any_hub_silent(production, wait->name)) return false;
   // The tick in hand is for this router's slot to be given up.
-  const FrameNumber frame = landing(judged, tick);
+  const FrameNumber frame = landing(judged, wait->changes, tick);
   const FrameNumber last = std::get<Take>(judged.command.action).not_after;
   return frame > last ? tick < last : frame > std::max(tick + 1, wait->first);
 }
@@ -92,24 +113,24 @@ void ColdTakes::note_offered(const CommandKey& key) {
   if (Wait* wait = lookup(waits_, key)) wait->was_offered = true;
 }
 
-bool ColdTakes::is_any_hub_silent(const Production& production, const CommandKey& key) const {
+bool ColdTakes::is_any_hub_silent(const Production& production, const CommandKey& name) const {
   const Show& show = node_.show();
   std::map<Id, bool> has_asked;  // By hub.
   for (int member = 0; member < schedule::kMembers; ++member) {
     if (is_replica(show, production, production.routers.at(member)))
-      has_asked[hub_of(show, production, member)] |= told_.at(member).contains(key);
+      has_asked[hub_of(show, production, member)] |= told_.at(member).contains(name);
   }
   return !std::ranges::all_of(has_asked, [](const auto& hub) { return hub.second; });
 }
 
 /// A router asks for its whole hub, so in one hub any replica's request is enough.
-bool ColdTakes::is_asked_for(const Production& production, const CommandKey& key) const {
+bool ColdTakes::is_asked_for(const Production& production, const CommandKey& name) const {
   return is_in_one_hub(node_.show(), production) &&
-         std::ranges::any_of(told_, [&](const auto& takes) { return takes.contains(key); });
+         std::ranges::any_of(told_, [&](const auto& takes) { return takes.contains(name); });
 }
 
 /// What one replica has, another in its hub can fetch within the lead, as for any warm camera.
-std::optional<FrameNumber> ColdTakes::first_in_hand(const Production& production, const CommandKey& key,
+std::optional<FrameNumber> ColdTakes::first_in_hand(const Production& production, const CommandKey& name,
                                                     FrameNumber tick, FrameNumber cold) const {
   const Show& show = node_.show();
   const auto carries = [&](const InHand& run, FrameNumber frame) {
@@ -120,7 +141,7 @@ std::optional<FrameNumber> ColdTakes::first_in_hand(const Production& production
   for (int member = 0; member < schedule::kMembers; ++member) {
     if (!is_replica(show, production, production.routers.at(member))) continue;
     const InHand*& of_hub = best[hub_of(show, production, member)];
-    const InHand* run = lookup(told_.at(member), key);
+    const InHand* run = lookup(told_.at(member), name);
     if (run != nullptr && run->end > run->first && carries(*run, std::max(tick, run->first)) &&
         (of_hub == nullptr || run->first < of_hub->first))
       of_hub = run;
@@ -150,7 +171,7 @@ InHand ColdTakes::in_hand(const Wait& wait) const {
 bool ColdTakes::poll(MonoTime now, const Production& production) {
   std::map<CommandKey, InHand> own;
   if (!waits_.empty() && is_replica(node_.show(), production, node_.self().id)) {
-    for (const auto& [key, wait] : waits_) own[key] = in_hand(wait);
+    for (const auto& [key, wait] : waits_) own[wait.name] = in_hand(wait);
   }
   const bool has_heard = std::exchange(has_heard_, false);
   if (own == told_.at(place_)) return has_heard;

@@ -46,14 +46,18 @@ class ColdTakes {
   bool has_room_for(MonoTime now, const CommandKey& key) const {
     return !is_burst(now) && waits_.size() < kMostWaiting && !waits_.contains(key);
   }
-  /// Starts a wait if a backlog would bring this take forward, and returns whether it has.
+  /// Starts a wait if a backlog would bring this take forward, and returns whether it has. `changes` are
+  /// those that it is expected to make.
   bool consider(MonoTime now, const Production& production, const CommandKey& key,
-                const JudgedCommand& judged, Duration spread);
+                const JudgedCommand& judged, const Changes& changes, Duration spread);
   void end(const CommandKey& key) { waits_.erase(key); }
   /// The first frame of the take's backlog, if it has one.
   std::optional<FrameNumber> backlog_of(const CommandKey& key) const;
+  /// What the take's backlog is fetched for, or null if it has none.
+  const Changes* changes_fetched_for(const CommandKey& key) const;
 
-  /// Lowers `judged.cold` to the first frame that can be promised in `tick`.
+  /// Lowers `judged.cold` to the first frame that can be promised in `tick`. A take of a preview may find
+  /// other cameras there by then, so for that it lowers only `judged.sooner`, of those that were fetched.
   void promise(const Production& production, const CommandKey& key, FrameNumber tick,
                JudgedCommand& judged) const;
   /// Whether to keep the take out of `tick`. `cold_if_kept` is the frame that could then still be promised.
@@ -73,16 +77,20 @@ class ColdTakes {
     FrameNumber cold = 0;      ///< As judged when it began.
     FrameNumber asked_by = 0;  ///< The tick by which every hub should have said that it has asked.
     ShowTime began;
+    Changes changes;
+    /// Under which routers tell each other of it. They may expect a take of a preview to need different
+    /// cameras.
+    CommandKey name;
     std::map<Id, Duration> quickest_ways;  ///< By source, to or from its venue.
     bool was_offered = false;
   };
 
-  FrameNumber landing(const JudgedCommand& judged, FrameNumber from) const;
+  FrameNumber landing(JudgedCommand judged, const Changes& changes, FrameNumber from) const;
   InHand in_hand(const Wait& wait) const;
-  std::optional<FrameNumber> first_in_hand(const Production& production, const CommandKey& key,
+  std::optional<FrameNumber> first_in_hand(const Production& production, const CommandKey& name,
                                            FrameNumber tick, FrameNumber cold) const;
-  bool is_any_hub_silent(const Production& production, const CommandKey& key) const;
-  bool is_asked_for(const Production& production, const CommandKey& key) const;
+  bool is_any_hub_silent(const Production& production, const CommandKey& name) const;
+  bool is_asked_for(const Production& production, const CommandKey& name) const;
 
   Node& node_;
   const CameraOutlook& outlook_;

@@ -262,12 +262,17 @@ std::vector<PendingCommands::Pending*> PendingCommands::line_up(MonoTime now, co
   return line;
 }
 
-void PendingCommands::consider_backlog(MonoTime now, const Production& production, const Pending& pending) {
+void PendingCommands::consider_backlog(MonoTime now, const Production& production, Pending& pending) {
   if (!member_.joined() || pending.offered != schedule::kNoTick ||
       has_lapsed(pending.command, member_.committed()) || !cold_takes_.has_room_for(now, pending.key))
     return;
-  standby_changed_ |= cold_takes_.consider(
-      now, production, pending.key, judge(now, production, member_.committed() + 1, pending), pending.spread);
+  const JudgedCommand judged = judge(now, production, member_.committed() + 1, pending);
+  const Changes changes = expected_changes(pending);
+  if (!cold_takes_.consider(now, production, pending.key, judged, changes, pending.spread)) return;
+  standby_changed_ = true;
+  // Until now it has named no camera to ask for.
+  if (takes_preview(pending.command))
+    pending.soonest_cold = soonest_cold_frame(node_, now, production, changes);
 }
 
 /// The desk's copy of a command may be late or lost. A batch that is going to be decided cannot be, so it is
@@ -435,8 +440,8 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
     }
   } else {
     judged.cold = cold_frame(now, now, production, pending);
-    cold_takes_.promise(production, pending.key, tick, judged);
   }
+  cold_takes_.promise(production, pending.key, tick, judged);
   for (const auto& change : changes) {
     for (const Id id : named_sources(change.second)) {
       if (show.stills.contains(id)) {
@@ -520,7 +525,8 @@ void PendingCommands::add_standby(std::map<Id, OutputCuts>& outputs) const {
                                first + member_.state().rate.frames_in(kStandbyHorizon));
     }
     const FrameNumber backlog = cold_takes_.backlog_of(pending.key).value_or(kForever);
-    for (const auto& [id, cameras] : changes_of(pending.command)) {
+    const Changes* fetched = cold_takes_.changes_fetched_for(pending.key);
+    for (const auto& [id, cameras] : fetched != nullptr ? *fetched : changes_of(pending.command)) {
       OutputCuts* output = lookup(outputs, id);
       if (output == nullptr) continue;
       for (const Id camera : named_sources(cameras)) {

@@ -65,7 +65,7 @@ class PendingCommands {
   /// The head of the queue, but for those on offer. Each comes after all that it waits for. This puts them in
   /// play, which asks for their cameras.
   std::vector<Pending*> line_up(MonoTime now, const Production& production);
-  void consider_backlog(MonoTime now, const Production& production, const Pending& pending);
+  void consider_backlog(MonoTime now, const Production& production, Pending& pending);
   bool waits_for_frames(MonoTime now, const Production& production, FrameNumber tick,
                         const Pending& pending) const;
   /// A strained router makes a slow cut, if the take accepts one.

@@ -1,0 +1,95 @@
+// A take with the usual patience lands at the slowest rate, and behind a long delay.
+#include <gtest/gtest-spi.h>
+
+#include "studio.h"
+
+namespace framelock::sim {
+namespace {
+
+struct Stage {
+  drill::Drill drill;
+  drill::Staging staging{drill};
+  World world{staging.network()};
+  drill::Record record;
+  SimCluster cluster{drill, staging, world, record};
+  ShowPtr show = staging.whole_show(staging.opening());
+  std::deque<Answer> answers;
+
+  Stage(int fps, int delay_ms, const std::string& events = "")
+      : drill(drill::parse_drill(fmt::format(R"(
+          video = {{ mbps = 0.1, fps = "{}" }}
+          venue = [{{ name = "v1", cameras = 4 }}]
+          hub = [{{ name = "a" }}]
+          network = {{ delay_ms = 40, loss = 0 }}
+          production = [{{ name = "home", outputs = 1, delay_ms = {} }}]
+          event = [{}])",
+                                             fps, delay_ms, events))) {
+    spdlog::set_level(spdlog::level::off);
+    cluster.start_events();
+    world.run_for(8s);
+  }
+
+  /// The answer is filled in when it comes.
+  const Answer& send(Action action, const std::string& name = "anna") {
+    Answer& answer = answers.emplace_back();
+    Desk* desk = cluster.desk(id_of("a/desk"));
+    const Press press{name, name, {}, show->rate.frame_at(world.now()), 1s, kHome, std::move(action)};
+    desk->post([=, &answer](MonoTime now) {
+      desk->submit(now, press, [&answer](const Answer& given) { answer = given; });
+    });
+    return answer;
+  }
+
+  const std::vector<drill::Row>& rows() const {
+    return record.streams.at({kOutput, id_of("a/receiver")}).rows;
+  }
+  void expect_no_repeat_from(FrameNumber first) const {
+    ASSERT_GT(rows().back().frame, first);
+    for (const drill::Row& row : rows()) EXPECT_TRUE(row.frame < first || row.picture) << row.frame - first;
+  }
+};
+
+const Take kOfPreview{{{kOutput, {}}}};
+
+TEST(SlowRate, ATakePressedLateInItsFrameHasAllItsPatience) {
+  Stage stage(1, 200);
+  stage.world.run_until(stage.show->rate.capture(stage.show->rate.frame_from(stage.world.now())) + 900ms);
+  const Answer& take = stage.send(Take{to(1)});
+  stage.world.run_for(3s);
+  EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
+}
+
+TEST(LongDelay, ATakeOfAFreshPreviewLandsOnItsBacklog) {
+  for (const Duration pause : {0ms, 7ms, 20ms, 100ms}) {
+    Stage stage(50, 1200);
+    stage.send(Preview{to(2)});
+    stage.world.run_for(pause);
+    const Answer& take = stage.send(kOfPreview);
+    stage.world.run_for(3s);
+    ASSERT_EQ(take.result, Result::kAck) << explain(take.reason);
+    stage.expect_no_repeat_from(take.frame);
+  }
+}
+
+TEST(LongDelay, ABacklogVouchesForNoCameraThatIsPreviewedMeanwhile) {
+  for (const Duration pause : {0ms, 15ms, 40ms, 80ms}) {
+    Stage stage(50, 1200);
+    const FrameNumber first = stage.rows().back().frame;
+    stage.send(Preview{to(2)});
+    stage.send(kOfPreview);
+    stage.world.run_for(pause);
+    stage.send(Preview{to(3)}, "ben");
+    stage.world.run_for(3s);
+    stage.expect_no_repeat_from(first);
+  }
+}
+
+TEST(LongDelay, KnownBugAColdTakeWithAWarningIsObeyed) {
+  Stage stage(50, 1200, R"({ at_s = 0, do = "camera_off", camera = "v1/cam3" })");
+  const Answer& take = stage.send(Take{to(3)});
+  stage.world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take.reason, Reason::kCameraCold), "kCameraCold");
+}
+
+}  // namespace
+}  // namespace framelock::sim
