@@ -105,8 +105,9 @@ nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json 
     // A desk that has no clock says so in its answer to the command.
     if (!clock.at("frame").is_null()) {
       const Rate rate{clock.at("rate").at("frames"), clock.at("rate").at("seconds")};
-      body["pressed_frame"] =
-          clock.at("frame").get<FrameNumber>() - rate.frames_in(std::chrono::steady_clock::now() - pressed);
+      // The desk's frame is rounded down already, so only whole periods of the wait come off it.
+      const ShowTime waited(std::chrono::steady_clock::now() - pressed);
+      body["pressed_frame"] = clock.at("frame").get<FrameNumber>() - rate.frame_at(waited);
     }
     was_sent = true;
     return json_post(target, body);

@@ -88,7 +88,7 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);
   // Routers may have to call these `unknown`. But of one that it has just numbered, the desk knows that it
   // has not aired.
-  const Duration age = node_.timebase().show(now) - time_of(now, press);
+  const Duration age = node_.timebase().show(now) - time_of(now, press).second;
   if (!may_be_retry && is_spent(press, age)) return answer_here(Result::kRefused, Reason::kTooLate);
   if (!may_be_retry && age < -kMaxPressAhead) return answer_here(Result::kRefused, Reason::kPressedInFuture);
   if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
@@ -146,7 +146,7 @@ std::pair<ShowTime, ShowTime> DeskCommands::time_of(MonoTime now, const Press& p
 Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key) {
   const Rate rate = node_.show().rate;
   const Production& production = node_.show().productions.at(press.production);
-  const ShowTime pressed = time_of(now, press);
+  const auto [pressed, pressed_by] = time_of(now, press);
   const FrameNumber leaving = production.first_due_from(rate, pressed);
   auto* take = std::get_if<Take>(&press.action);
   // Its sender's next take would be refused behind it, and it is not a cut on a frame that was on screen.
@@ -158,7 +158,7 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
     const Duration patience = std::clamp(press.patience, 0ns, kLongestPatience);
     take->not_after = take->not_before > leaving
                           ? std::min(kForever, take->not_before + rate.frame_at(ShowTime(patience)))
-                          : production.first_due_from(rate, pressed + patience + 1ns) - 1;
+                          : production.first_due_from(rate, pressed_by + patience + 1ns) - 1;
   }
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,

@@ -42,7 +42,8 @@ class DeskCommands {
 
   /// Gives a command that has no sequence number one of the desk's.
   void number(MonoTime now, Press& press);
-  ShowTime time_of(MonoTime now, const Press& press) const;
+  /// The earliest and the latest that it can have been pressed. A client's date is good only to a frame.
+  std::pair<ShowTime, ShowTime> time_of(MonoTime now, const Press& press) const;
   Command make_command(MonoTime now, Press press, const CommandKey& key);
   /// It, and a few that it waits for, in case their own packets were lost.
   std::vector<InFlight*> train_of(InFlight& flight);

@@ -1,7 +1,12 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
 import fs from "node:fs";
+import http from "node:http";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
-import { eventually, Show } from "./show.js";
+import { promisify } from "node:util";
+import { eventually, PROGRAM, Show } from "./show.js";
 
 const show = new Show();
 const PATIENT = ["--patience-ms", "20000"];
@@ -127,4 +132,18 @@ describe("the command line", () => {
     show.succeed("token", "withdraw", "Zoë");
     assertFails(["token", "withdraw", "Zoë"], 2, /has no token/);
   });
+});
+
+test("the command line takes only whole periods of its wait off the desk's frame", async (context) => {
+  let pressed;
+  // A frame lasts a minute here, so that no machine is slow enough to wait for a whole one.
+  const desk = http.createServer(async (request, response) => {
+    if (request.method === "POST") pressed = /** @type {any} */ (await json(request)).pressed_frame;
+    response.end(JSON.stringify({ frame: 1000, rate: { frames: 1, seconds: 60 } }));
+  });
+  await once(desk.listen(8084, show.ip), "listening");
+  context.after(() => desk.close());
+  const words = ["take", "p/out1", "v1/cam2", "--desk", `http://${show.ip}:8084`];
+  await promisify(execFile)(PROGRAM, words, { env: { ...process.env, FRAMELOCK_TOKEN: "any" } });
+  assert.equal(pressed, 1000);
 });
