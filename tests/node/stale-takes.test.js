@@ -155,6 +155,25 @@ for (const scheme of ["http", "https"]) {
       assert.match(JSON.parse((await once(socket, "message"))[0]).reason, /^too late/);
     });
 
+    test("keep their sender's order across connections that waited for a stopped desk", async (context) => {
+      if (scheme === "https") return context.skip("a handshake holds a request back until the desk wakes");
+      const agent = new library.Agent({ keepAlive: true });
+      context.after(() => agent.destroy());
+      const asked = library.get(`${url}/v1/clock`, { ...access, agent });
+      const { frame } = /** @type {any} */ (await json((await once(asked, "response"))[0]));
+      show.signal("london/desk", "SIGSTOP");
+      const answers = [];
+      for (const [at, way] of /** @type {const} */ ([false, agent]).entries()) {
+        const request = library.request(`${url}/v1/takes`, { ...access, method: "POST", agent: way });
+        request.end(JSON.stringify({ ...TAKE, pressed_frame: frame + 10 * at }));
+        answers.push(once(request, "response").then(([response]) => json(response)));
+        await sleep(250);
+      }
+      show.signal("london/desk", "SIGCONT");
+      const [older, newer] = /** @type {any[]} */ (await Promise.all(answers));
+      assert.ok(older.frame < newer.frame, JSON.stringify([older, newer]));
+    });
+
     test("from the command line are unknown if their answer is lost", async (context) => {
       const relay = net.createServer((near) => {
         const far = net.connect(8080, show.ip).on("error", () => {});

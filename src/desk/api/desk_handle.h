@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "desk/api/stall_queue.h"
 #include "desk/desk.h"
 #include "io/backlog.h"
 #include "io/platform.h"
@@ -65,11 +66,13 @@ class DeskHandle {
 
  private:
   void follow_show(ShowPtr show);
+  void send_on(StallQueue::Entry entry);
 
   Desk& desk_;
   const Platform& clock_;
   ServiceThread& thread_;
   MonoTime started_ = clock_.now();
+  StallQueue stall_queue_{started_};
   ShowPtr show_;
   std::deque<FormerShow> former_shows_;
   std::map<Id, MonoTime> followed_until_;

@@ -1,0 +1,15 @@
+# After a desk's stall, a sender's older command landed on its newer one
+
+**Found by** the test of clients.
+
+**How it showed.** A desk was stopped for 0.5 s. One sender gave a take on a new connection, and 250 ms later another on a kept one. The older stayed on air. A lock undid its unlock likewise.
+
+**Cause.** Turns and numbers are given in the order of reading, and a new connection must first be accepted.
+
+**Fix.** When the API's thread finds its 50 ms beat over 100 ms late, it holds what it reads for one beat. It sorts each sender's commands by number, or else by date, and never those of one connection.
+Refusing the older command was set aside, since the promise is to carry out both, and a take of the preview needs its preview first.
+
+**Tests.** `StallQueue.*`, and "across connections" in `stale-takes.test.js`. **Cost.** Commands wait 50 ms more after a stall.
+
+**Left.** Commands with neither a number nor a date stay in the order of reading, as do any after a shorter stall. Their arrivals cannot be compared: a request in two segments
+[is dated from the start of the stall](dating-a-press.md), and that was the newer take here. `StallQueue.KnownBug*` shows it.

@@ -1,0 +1,38 @@
+#include "desk/api/stall_queue.h"
+
+#include <utility>
+
+namespace framelock {
+namespace {
+
+/// Of two commands of one sender. Arrivals are not compared: several segments on one connection are all dated
+/// from the start of the stall, however late they came.
+bool is_known_to_be_older(const Press& one, const Press& other) {
+  if (one.sequence && other.sequence) return *one.sequence < *other.sequence;
+  return one.pressed_frame && other.pressed_frame && *one.pressed_frame < *other.pressed_frame;
+}
+
+}  // namespace
+
+void StallQueue::add(Entry entry) {
+  const Press& press = entry.press;
+  auto place = entries_.end();
+  for (auto at = entries_.end(); at != entries_.begin();) {
+    const Press& held = (--at)->press;
+    if (press.connection != 0 && held.connection == press.connection) break;
+    if (held.sender != press.sender) continue;
+    if (!is_known_to_be_older(press, held)) break;
+    place = at;
+  }
+  entries_.insert(place, std::move(entry));
+}
+
+std::vector<StallQueue::Entry> StallQueue::beat(MonoTime now) {
+  const bool has_gathered = std::exchange(follows_stall_, is_late(now));
+  last_beat_ = now;
+  // A thread that is always late still sends them on.
+  if (follows_stall_ && !has_gathered) return {};
+  return std::exchange(entries_, {});
+}
+
+}  // namespace framelock
