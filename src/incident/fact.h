@@ -72,8 +72,9 @@ inline constexpr std::chrono::days kFactLife{30};
 /// A witness repeats a standing fact this often. One that it has stopped repeating is over, or it is dead.
 inline constexpr Duration kFactRefresh = 5s;
 
+/// One that is dated well ahead was last repeated before the show's time was put back.
 inline bool stands_at(const Fact& fact, ShowTime now) {
-  return fact.stands && now - fact.end < 3 * kFactRefresh;
+  return fact.stands && std::chrono::abs(now - fact.end) < 3 * kFactRefresh;
 }
 
 inline ShowTime end_of(const Fact& fact, ShowTime now) {

@@ -9,6 +9,7 @@ namespace framelock {
 std::vector<AlarmLog::Line> IncidentLog::follow(ShowTime now, const Facts& facts) {
   constexpr Duration kLookBack = 1min;
   const ShowTime settled = now - kAtOnce;
+  logged_until_ = std::min(logged_until_, now);  // Its first time may have been a guess that was ahead.
   const std::set<FactId> begun = std::exchange(begun_, {});
   const auto has_begun = [&](const FactPtr& fact) { return begun.contains(fact->id); };
   // To work out a whole month each second would cost a router too much.

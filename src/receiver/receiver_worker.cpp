@@ -67,7 +67,11 @@ void ReceiverWorker::pair_up(const Show& show, Feed& feed) {
 void ReceiverWorker::on_relock() {
   // After a small step back it waits, to keep its frames in order. A long wait would be worse than a jump.
   constexpr Duration kLongestWait = 2s;
+  const ShowTime last_poll = kit_.timebase.show(last_poll_);
   for (auto& [id, feed] : feeds_) {
+    // The numbers that a step forward passes over took no time, so they are not frames that were skipped.
+    if (feed.next != 0)
+      feed.next = std::max(feed.next, feed.production->first_due_from(show_->rate, last_poll - feed.window));
     if (hand_on_time(feed) <= kit_.timebase.show_origin + kLongestWait) continue;
     feed.next = 0;
     feed.markers.clear();
@@ -124,6 +128,7 @@ ShowTime ReceiverWorker::hand_on_time(const Feed& feed) const {
 }
 
 MonoTime ReceiverWorker::on_poll(MonoTime now) {
+  last_poll_ = now;
   const ShowTime time = kit_.timebase.show(now);
   for (auto& [replica, allowances] : load_.poll(time, kit_.rate.period())) {
     shared_.allowances.post({replica, std::move(allowances)});

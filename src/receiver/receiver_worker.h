@@ -117,6 +117,7 @@ class ReceiverWorker final : public MediaWorker {
   OutputMerger merger_;
   LoadControl load_{kit_.decryptor};
   std::array<Buffer, 2> sound_parts_;  ///< Kept for their memory.
+  MonoTime last_poll_;
   ShowTime next_due_;
   ShowTime next_asking_;
   ShowTime next_keepalives_;

@@ -822,6 +822,20 @@ TEST_F(OneFault, IsLoggedOnceAsItStartsAndOnceAsItEnds) {
                           "incident ends: Venue down: v1. It lasted 90 s, and cost 200 frames on 1 output."));
 }
 
+TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStandsNoLonger) {
+  kill({"v1"}, 12, 100);
+  const auto found = Incidents(facts_at(50), kDawn - 1h).find({}).incidents;
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_TRUE(found[0].end);
+}
+
+TEST_F(OneFault, IsLoggedByAKeeperWhoseFirstTimeWasAhead) {
+  kill({"v1"}, 12, 100);
+  IncidentLog log(kDawn + 24h);
+  log.follow(kDawn, {});
+  EXPECT_EQ(log.follow(kDawn + 50s, facts_at(50)).size(), 1);
+}
+
 TEST(Kinds, CoverEveryAlarmThatANodeRaises) {
   const std::string page = read_text_file(SOURCE_DIR "/docs/alarms.md");
   const std::regex row(R"(\n\| `(\w+)` \|)");

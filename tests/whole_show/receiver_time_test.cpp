@@ -55,6 +55,19 @@ TEST(ReceiverTime, ReplaysOfFortyMinutesAgoCostNoFrame) {
   EXPECT_EQ(now.pictures(), 50);
 }
 
+TEST(ReceiverTime, AStepForwardIsNotCountedAsSkippedFrames) {
+  Stage stage(-1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"], disk = "empty" },
+                      { at_s = 0, do = "kill", node = ["a/desk", "b/desk"] },
+                      { at_s = 0.5, do = "clock_step", ms = 3600000, node = ["a/r1", "a/r2", "a/r3"] })");
+  stage.world.run_for(8s);
+  const Machine& receiver = stage.cluster.machine(id_of("b/receiver"));
+  ASSERT_GT(receiver.node()->timebase().show(receiver.now()), stage.world.now() - 1s);
+  for (const Metric& metric : receiver.node()->status(receiver.now()).metrics) {
+    if (metric.name != "output_frames_total") continue;
+    EXPECT_LE(metric.value, 10 * 50) << metric.labels.at("kind");
+  }
+}
+
 TEST(ReceiverTime, AShortPortIsStillSeenAfterTheShowsTimeHasBeenPutBack) {
   Stage stage(1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"], disk = "empty" },
                      { at_s = 0, do = "kill", node = ["a/desk", "b/desk"] },
