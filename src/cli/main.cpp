@@ -7,6 +7,20 @@
 namespace framelock {
 namespace {
 
+/// An unset variable leaves an empty word, which would pass for zero, or for an option that was left out.
+void refuse_empty_words(CLI::App& app) {
+  const CLI::Validator is_not_empty([](const std::string& word) { return word.empty() ? "it is empty" : ""; },
+                                    "");
+  for (std::vector<CLI::App*> left{&app}; !left.empty();) {
+    CLI::App* command = left.back();
+    left.pop_back();
+    for (CLI::Option* option : command->get_options()) {
+      if (option->get_items_expected_max() > 0) option->check(is_not_empty);
+    }
+    std::ranges::copy(command->get_subcommands({}), std::back_inserter(left));
+  }
+}
+
 int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("framelock"));
   CLI::App app{"A live production router for distant venues", "framelock"};
@@ -34,6 +48,7 @@ int run(int argc, char** argv) {
   add_emulator(app);
   add_simulate(app);
 
+  refuse_empty_words(app);
   app.require_subcommand(0, 1);
   try {
     app.parse(argc, argv);

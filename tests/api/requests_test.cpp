@@ -127,6 +127,18 @@ TEST_F(Requests, QueriesAreDecodedAndChecked) {
   EXPECT_THAT(error_of([] { Query("/?limt=4", {"limit"}); }), HasSubstr("limt: there is no such parameter"));
 }
 
+TEST_F(Requests, ATimeThatDoesNotExistIsRefused) {
+  const auto verdict = [](const std::string& time) {
+    return error_of([&] { Query("/?since=" + time, {"since"}).time("since"); });
+  };
+  for (const char* time : {"2028-02-29T23:59:59.5Z", "2030-01-01T00:00:00+14:00", "2030-12-31T00:00:00-12:00",
+                           "2030-06-30T23:59:60Z"})
+    EXPECT_EQ(verdict(time), "accepted") << time;
+  for (const char* time : {"2027-02-29T00:00:00Z", "2030-04-31T00:00:00Z", "2030-01-01T00:00:00+25:00",
+                           "2030-01-01T00:00:00-24:00", "2030-01-01T00:00:61Z"})
+    EXPECT_THAT(verdict(time), HasSubstr("since: ")) << time;
+}
+
 TEST_F(Requests, AnAllowanceIsSpentAndEarnedBack) {
   Authorizer guard(false);
   guard.follow({std::make_shared<Grants>(Grants{{"a", {"anna"}}, {"b", {"ben"}}})}, 0);

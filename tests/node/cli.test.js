@@ -57,6 +57,16 @@ describe("the command line", () => {
     await eventually(() => /out1 +live +\S+ +- +-/.test(show.succeed("status")));
   });
 
+  test("obeys nothing that has an empty word, as from an unset variable", () => {
+    assertFails(
+      ["take", "São Paulo/out1", "v1/cam1+v1/cam1", "--not-before", ""],
+      2,
+      /--not-before: .*empty/,
+    );
+    assertFails(["as-run", "--operator", ""], 2, /--operator: .*empty/);
+    assertFails(["incidents", "--since", ""], 2, /--since: .*empty/);
+  });
+
   test("shows a preview of one layer", async () => {
     show.succeed("preview", "São Paulo/out2", "keep+v1/cam4");
     await eventually(() => /out2 +live +\S+ +-\+v1\/cam4/.test(show.succeed("status")));

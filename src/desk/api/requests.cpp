@@ -591,6 +591,10 @@ std::optional<ShowTime> Query::time(const std::string& key) const {
   if (rest == nullptr || *rest != '\0' || fields.tm_year < 71 || fields.tm_year > 300)
     reject(key, "a time with its zone is needed, such as 2030-06-13T19:00:00Z or 2030-06-13T21:00:00+02:00");
   const std::chrono::seconds zone(fields.tm_gmtoff);
+  // strptime allows 31 days in any month, 62 seconds in a minute and 99 hours in a zone.
+  const auto day = std::chrono::year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
+  if (!day.ok() || fields.tm_sec > 60 || std::chrono::abs(zone) >= 24h)
+    reject(key, "there is no such day, time or zone");
   return ShowTime(std::chrono::seconds(timegm(&fields)) - zone + tai_ahead_of_utc() + from_seconds(fraction));
 }
 
