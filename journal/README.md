@@ -162,6 +162,7 @@ The last column names what a later entry has replaced.
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
 | [busy-show-outgrows-the-log](bug-busy-show-outgrows-the-log.md) | One full disk kept a busy show dark after a power cut. |
 | [cameras-sent-to-a-dead-router](bug-cameras-sent-to-a-dead-router.md) | A dead router's cameras filled the machine. |
+| [cancel-answered-for-another-production](bug-cancel-answered-for-another-production.md) | A cancel got another production's answer. |
 | [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
@@ -209,6 +210,7 @@ The last column names what a later entry has replaced.
 | [history-of-a-hidden-receiver](bug-history-of-a-hidden-receiver.md) | `/v1/history` showed a receiver that the token may not see. |
 | [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
+| [incidents-after-a-new-time](bug-incidents-after-a-new-time.md) | Incidents were false after the show's time was corrected. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
@@ -246,6 +248,7 @@ The last column names what a later entry has replaced.
 | [nmos-two-receivers-one-address](bug-nmos-two-receivers-one-address.md) | NMOS could give two receivers one address. |
 | [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
 | [numbers-from-a-fast-host](bug-numbers-from-a-fast-host.md) | A fast host clock made a desk's later commands look old. |
+| [numbers-from-a-guessed-time](bug-numbers-from-a-guessed-time.md) | A desk kept the numbers of a wrong clock that had booted first. |
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
@@ -257,6 +260,7 @@ The last column names what a later entry has replaced.
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
+| [order-after-a-desks-stall](bug-order-after-a-desks-stall.md) | After a desk's stall, a sender's older command landed on its newer one. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
 | [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
@@ -267,6 +271,7 @@ The last column names what a later entry has replaced.
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
 | [preview-stuck-after-a-wind-back](bug-preview-stuck-after-a-wind-back.md) | A preview was stuck after a wind-back. |
+| [preview-take-at-a-long-delay](bug-preview-take-at-a-long-delay.md) | With a delay over a second, a take of a fresh preview was refused. |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
 | [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
@@ -295,6 +300,7 @@ The last column names what a later entry has replaced.
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
+| [slips-that-passed](bug-slips-that-passed.md) | Empty options and impossible times passed for valid. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
@@ -304,6 +310,7 @@ The last column names what a later entry has replaced.
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
+| [takes-at-a-slow-rate](bug-takes-at-a-slow-rate.md) | At 1 and 2 frames a second, dated takes were refused as too late. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
