@@ -15,15 +15,16 @@ struct Stage {
   ShowPtr show = staging.whole_show(staging.opening());
   std::deque<Answer> answers;
 
-  Stage(int fps, int delay_ms, const std::string& events = "")
+  Stage(int fps, int delay_ms, const std::string& events = "", bool in_three_hubs = false)
       : drill(drill::parse_drill(fmt::format(R"(
           video = {{ mbps = 0.1, fps = "{}" }}
           venue = [{{ name = "v1", cameras = 4 }}]
-          hub = [{{ name = "a" }}]
+          hub = [{{ name = "a" }}{}]
           network = {{ delay_ms = 40, loss = 0 }}
-          production = [{{ name = "home", outputs = 1, delay_ms = {} }}]
+          production = [{{ name = "home", outputs = 1, delay_ms = {}, survive = "{}" }}]
           event = [{}])",
-                                             fps, delay_ms, events))) {
+                                             fps, in_three_hubs ? R"(, { name = "b" }, { name = "c" })" : "",
+                                             delay_ms, in_three_hubs ? "hub" : "router", events))) {
     spdlog::set_level(spdlog::level::off);
     cluster.start_events();
     world.run_for(8s);
@@ -59,9 +60,12 @@ TEST(SlowRate, ATakePressedLateInItsFrameHasAllItsPatience) {
   EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
 }
 
-TEST(LongDelay, ATakeOfAFreshPreviewLandsOnItsBacklog) {
+class LongDelayInHubs : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OneOrThree, LongDelayInHubs, testing::Bool());
+
+TEST_P(LongDelayInHubs, ATakeOfAFreshPreviewLandsOnItsBacklog) {
   for (const Duration pause : {0ms, 7ms, 20ms, 100ms}) {
-    Stage stage(50, 1200);
+    Stage stage(50, 1200, "", GetParam());
     stage.send(Preview{to(2)});
     stage.world.run_for(pause);
     const Answer& take = stage.send(kOfPreview);
@@ -71,9 +75,9 @@ TEST(LongDelay, ATakeOfAFreshPreviewLandsOnItsBacklog) {
   }
 }
 
-TEST(LongDelay, ABacklogVouchesForNoCameraThatIsPreviewedMeanwhile) {
+TEST_P(LongDelayInHubs, ABacklogVouchesForNoCameraThatIsPreviewedMeanwhile) {
   for (const Duration pause : {0ms, 15ms, 40ms, 80ms}) {
-    Stage stage(50, 1200);
+    Stage stage(50, 1200, "", GetParam());
     const FrameNumber first = stage.rows().back().frame;
     stage.send(Preview{to(2)});
     stage.send(kOfPreview);
