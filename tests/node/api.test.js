@@ -282,10 +282,14 @@ describe("the desk's API", () => {
 
   test("nor is it a mistake to a desk that has started since its press", async () => {
     const name = { sender: "late", sequence: 3, pressed_frame: await frameNow() };
+    const swapped = { ...name, sequence: 2 };
+    await show.take("world/out3", ["v1/cam1"], swapped);
     await show.stop("london/desk");
     show.start("london/desk");
     await show.live();
     assert.equal((await show.take("world/out3", ["v1/cam5"], name)).result, "unknown");
+    // To the desk, this is how a retry looks after a swap of names.
+    assert.equal((await show.take("world/out3", ["v1/cam2"], swapped)).result, "unknown");
     const fresh = { ...name, sequence: 4, pressed_frame: (await frameNow()) + 1 };
     assert.match((await show.take("world/out3", ["v1/cam5"], fresh)).error, /no camera/);
   });

@@ -5,6 +5,12 @@
 namespace framelock {
 namespace {
 
+/// Whether it may be the retry of a command that was read by a show file which this desk never had.
+bool may_predate(const DeskHandle& desk, const Press& press) {
+  const ShowTime started = desk.best_time() - (desk.now() - desk.started());
+  return press.sequence && press.pressed_frame.value_or(kForever) <= desk.show()->rate.frame_at(started);
+}
+
 /// Names mean what they did at the press, so a dated command is read by the file that was then in use. A
 /// retry is owed its first answer, so for one that the present file cannot read, the frame of the reload
 /// counts too. If it was pressed before the desk started, the file that could read it may be gone. It is then
@@ -32,10 +38,10 @@ Press read_press_or_retry(const DeskHandle& desk, const Grant& grant, std::strin
     return read_press(*desk.show(), grant, type, body, now);
   } catch (const ApiError& error) {
     if (retry) return *std::move(retry);
-    if (error.status != 400) throw;
+    // A name that has gone is outside a narrow token's sight.
+    if (error.status != 400 && error.status != 403) throw;
     Press unread = read_name_and_date(*desk.show(), grant, body);
-    if (unread.sequence && unread.pressed_frame.value_or(kForever) <= frame_at(*desk.show(), desk.started()))
-      return unread;
+    if (may_predate(desk, unread)) return unread;
     throw;
   }
 }
@@ -78,8 +84,13 @@ void ApiContext::command(const std::string& token_hash, const Grant& grant, std:
   press.connection = way_in.connection;
   press.connected = way_in.connected;
   press.token_hash = token_hash;
+  const bool may_be_misread = may_predate(desk_handle, press);
   desk_handle.submit(std::move(press), way_in.arrived,
-                     [this, is_take = type == "take", done = std::move(done)](const Answer& answer) {
+                     [this, may_be_misread, is_take = type == "take", done = std::move(done)](Answer answer) {
+                       // If its names have been swapped since, the other command under its number is its own
+                       // first try.
+                       if (may_be_misread && answer.reason == Reason::kIdReused)
+                         answer = {answer.key, Result::kUnknown, Reason::kForgotten};
                        done(report_answer(*desk_handle.show(), is_take, answer));
                      });
 }
