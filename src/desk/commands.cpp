@@ -63,6 +63,9 @@ std::uint32_t fingerprint_of(const Press& press) {
         (take->not_before != 0 || take->not_after != kForever || press.patience != kUsualPatience))
       details = encode(std::array{take->not_before, take->not_after, press.patience.count()});
   }
+  // A cancel may name no output, and an answer names no production.
+  if (std::holds_alternative<Cancel>(action) || std::holds_alternative<CancelAt>(action))
+    details = encode(press.production);
   details.insert(details.end(), press.salvo.begin(), press.salvo.end());
   return fingerprint_of(press.operator_name, std::move(action),
                         details.empty() ? 0 : XXH32(details.data(), details.size(), 0));
@@ -85,7 +88,7 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);
   // Routers may have to call these `unknown`. But of one that it has just numbered, the desk knows that it
   // has not aired.
-  const Duration age = node_.timebase().show(now) - time_of(now, press);
+  const Duration age = node_.timebase().show(now) - time_of(now, press).second;
   if (!may_be_retry && is_spent(press, age)) return answer_here(Result::kRefused, Reason::kTooLate);
   if (!may_be_retry && age < -kMaxPressAhead) return answer_here(Result::kRefused, Reason::kPressedInFuture);
   if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
@@ -120,24 +123,30 @@ void DeskCommands::number(MonoTime now, Press& press) {
   if (press.sequence) return;
   // Microseconds keep their order over a restart of the desk, and fit a JavaScript number.
   const bool is_locked = node_.timebase().locked;
+  const bool is_sure = is_locked && node_.is_time_confirmed();
   const ShowTime time = is_locked ? node_.timebase().show(now) : node_.host().wall(now);
-  std::uint64_t& last = is_locked ? last_sequence_ : last_unlocked_sequence_;
-  press.sequence = last = std::max<std::uint64_t>(last + 1, time.time_since_epoch() / 1us);
-  press.sender += (is_locked ? "@" : "#") + node_.self().name;
+  const auto by_clock = static_cast<std::uint64_t>(time.time_since_epoch() / 1us);
+  std::uint64_t& last = is_sure ? last_sequence_ : last_unsure_sequence_;
+  // Numbers that stayed ahead of a time that was put back would overtake those of the next process.
+  if (last > by_clock + kMaxPressAhead / 1us) last = 0;
+  press.sequence = last = std::max(last + 1, by_clock);
+  press.sender += (is_sure ? "@" : "#") + node_.self().name;
 }
 
-ShowTime DeskCommands::time_of(MonoTime now, const Press& press) const {
+std::pair<ShowTime, ShowTime> DeskCommands::time_of(MonoTime now, const Press& press) const {
   const Rate rate = node_.show().rate;
   const ShowTime time = node_.timebase().show(now);
-  if (!press.pressed_frame) return time - (now - press.arrived.value_or(now));
+  const ShowTime arrived = time - (now - press.arrived.value_or(now));
+  if (!press.pressed_frame) return {arrived, arrived};
   // Held to the frames that have a capture time.
-  return rate.capture(std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h)));
+  const FrameNumber frame = std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h));
+  return {rate.capture(frame), std::clamp(time, rate.capture(frame), rate.capture(frame + 1) - 1ns)};
 }
 
 Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key) {
   const Rate rate = node_.show().rate;
   const Production& production = node_.show().productions.at(press.production);
-  const ShowTime pressed = time_of(now, press);
+  const auto [pressed, pressed_by] = time_of(now, press);
   const FrameNumber leaving = production.first_due_from(rate, pressed);
   auto* take = std::get_if<Take>(&press.action);
   // Its sender's next take would be refused behind it, and it is not a cut on a frame that was on screen.
@@ -149,7 +158,7 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
     const Duration patience = std::clamp(press.patience, 0ns, kLongestPatience);
     take->not_after = take->not_before > leaving
                           ? std::min(kForever, take->not_before + rate.frame_at(ShowTime(patience)))
-                          : production.first_due_from(rate, pressed + patience + 1ns) - 1;
+                          : production.first_due_from(rate, pressed_by + patience + 1ns) - 1;
   }
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,

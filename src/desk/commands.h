@@ -42,7 +42,8 @@ class DeskCommands {
 
   /// Gives a command that has no sequence number one of the desk's.
   void number(MonoTime now, Press& press);
-  ShowTime time_of(MonoTime now, const Press& press) const;
+  /// The earliest and the latest that it can have been pressed. A client's date is good only to a frame.
+  std::pair<ShowTime, ShowTime> time_of(MonoTime now, const Press& press) const;
   Command make_command(MonoTime now, Press press, const CommandKey& key);
   /// It, and a few that it waits for, in case their own packets were lost.
   std::vector<InFlight*> train_of(InFlight& flight);
@@ -70,9 +71,9 @@ class DeskCommands {
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.
   MonoTime next_due_ = kNever;
   std::uint64_t last_sequence_ = 0;
-  /// By the host's clock, which may be far out. A client may retry under such a number, so it has a sender of
-  /// its own, and overtakes no later command.
-  std::uint64_t last_unlocked_sequence_ = 0;
+  /// By the host's clock or a guess at show time, which may be far out. A client may retry under such a
+  /// number, so it has a sender of its own, and overtakes no later command.
+  std::uint64_t last_unsure_sequence_ = 0;
   std::uint64_t last_turn_ = 0;
   std::uint64_t first_turn_ = 0;  ///< Tells this process's connections from any other's.
   std::map<Result, std::uint64_t> answers_;
