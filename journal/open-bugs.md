@@ -54,7 +54,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Cues at twins after a jump | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's formats, and its ffmpeg's stall | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls` |
+| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
 
 | lost and late frames | test |
 | --- | --- |
