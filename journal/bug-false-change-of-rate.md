@@ -4,35 +4,47 @@
 sound was silent for up to 1.3 s at a time, under an alarm that it sent 44100 samples a second.
 
 **Cause.** Packets wait behind each hole for the other leg, and that wait was counted as part of their way. Three points of such jitter can lie on
-the line of another rate. The verdict then stood until the arrivals were steady again. One step in the way, or a backlog that came at twice the pace, did the same on one leg.
+the line of another rate. The verdict then stood until the arrivals were steady again.
 
-**Fix.**
+**Fix.** A sound's rate and clock are read from when each packet really came. And for a locked sound, whose timestamps speak against it, a quick
+verdict stands only while it is seen. Its samples are kept meanwhile, so a moment's doubt loses none.
 
-- A sound's rate and clock are read from when each packet really came.
-- A locked sound is right until it has kept to another usual rate for a second. By then 44.1 kHz has strayed 80 ms, which is further than two legs may be apart.
-  Its timestamps alone judge an odd rate.
-- Another rate must fit better than 48 kHz from each slice to the next, and not only at three points.
-- A delay never makes a packet early. So a lower rate is withdrawn at the first packet that is ahead of its line, and the frames that waited are then made.
-  And a higher rate counts only once the source is ahead of where it was before.
+**Wrong guess.** True arrivals for the rate alone left a free sound with a lost frame and a false `rtp_timing`.
 
-False verdicts of the meter alone, in five simulated hours of each pattern on one leg, and the longest of them. A locked sound had as many as a free one before, and now has none.
+**Test.** `TwoLeggedSound.LossOnTheEarlyLegIsNoChangeOfRate`, and `LockedSound.AWayThatWandersCostsNoFrame`, which had lost 225 frames in a minute.
 
-| delays | before | free, now |
+**Cost.** A locked source that does change its rate, with unbroken timestamps and much jitter, may air some of the 3 s that the slow verdict takes.
+
+**Left.** On one leg, a step in the delay, a growing queue or a backlog can still raise the false alarm, and is taken at its word if the sound runs free: `SoundRate.KnownBug*`.
+A queue that grows by 88 ms a second gives a free 48 kHz sound the very arrivals and timestamps of one at 44.1 kHz, so whatever silences the one within 350 ms silences the other.
+
+## A stricter meter, tried and taken out
+
+It had four rules. A locked sound was right until it had kept to another usual rate for a second. Another rate had to fit better than 48 kHz from each slice to the next.
+A lower rate was withdrawn at the first packet that was ahead of its line. A higher rate counted only once the source was ahead of where it had been.
+
+In five simulated hours of each pattern, a free sound's false verdicts fell from 367 to 0 under steps, and from 136 to 6 behind holes. Under a queue that fills and empties
+they rose from 1,647 to 3,224, but the longest fell from 46 s to 0.4 s. A locked sound had none.
+
+It lost because true changes then aired at the wrong pitch, as the sound test showed on real processes:
+
+| on air at the wrong pitch | with those rules | without |
 | --- | --- | --- |
-| steps within 50 ms | 367, 2.0 s | 0 |
-| stalls of up to 150 ms | 4, 0.3 s | 0 |
-| packets held behind holes | 136, 3.6 s | 6, 0.05 s |
-| a random walk within 50 ms, of 6 ms a slice | 1,756, 4.7 s | 654, 0.4 s |
-| a sine within 50 ms | 3,381, 7.9 s | 3,536, 0.4 s |
-| a queue that fills to 50 ms or less, and empties | 1,647, 46 s | 3,224, 0.4 s |
+| a locked sound at 47,300 | 11.8 s, with no `rtp_rate` | 0.5 s |
+| a locked sound that changes to 47,000 | 8.2 s | 3.3 s |
+| `ffmpeg -re`, restarted at 44.1 kHz on its port and SSRC | 1.8 to 2 s | 0.3 s |
+| a change to 44.1 kHz, sent on a 10 ms tick or with a step of 3 ms | 0.5 to 1 s, since it came back on air | 0.24 to 0.42 s |
+| 88.2 or 96 kHz after a pause of 0.3 to 0.7 s | up to 444 ms | up to 364 ms, and none after a pause of 0.5 s |
 
-**Wrong guesses.** True arrivals for the rate alone left a free sound with a lost frame and a false `rtp_timing`. Asking the first slice to fit as well
-cut the walk's 654 to 194, but a third of real changes to 44.1 kHz in bursts of 1,024 samples then took over 400 ms.
+A wrong pitch is worse than silence under an alarm. Each rule that doubts a false change also doubts a true one, and the rules had been tried on true changes with little jitter only.
+`SoundRate.ALockedSound*`, `SoundRate.AHigherRate*` and `SoundRate.ALowerRate*` now guard that side.
 
-**Test.** `SoundRate.*`, `TwoLeggedSound.LossOnTheEarlyLegIsNoChangeOfRate`, and `LockedSound.AWayThatWandersCostsNoFrame`, which had lost 225 frames in a minute.
+## Two older bugs of a free sound, still open
 
-**Cost.** A source that is set as locked, and counts on at another rate with unbroken timestamps, airs for a second and not 350 ms. At an odd rate it airs until it is too late or too early.
+The sound test found both. A locked sound has neither.
 
-**Left, with no fix.** A queue that grows by 88 ms a second gives a free 48 kHz sound the very arrivals and timestamps of one at 44.1 kHz. Whatever silences the one within 350 ms
-silences the other: `SoundRate.KnownBug*`. `FreeSound.KnownBug*` is the same from the other side. Two frames after a real change, the packets are 3.5 ms late, as any jitter makes them.
-To air nothing at the wrong pitch, every free sound would have to wait 350 ms, which is more than the usual delay.
+- **The early leg comes and goes.** With legs 30 ms apart, and the early one out for 100 ms in every 500, the sound is silent from the fifth second on. By the code, `ArrivalClock` counts each late run
+  as a move but not the way back, and three moves make the timestamps useless. Cameras share that clock.
+- **The early leg fails.** With legs 25 to 45 ms apart, the sound jumps to the late leg's place after 3 s, and back at the return, each time through a silent frame. The steering cannot tell the other leg from a source that stays late.
+
+`TwoLeggedSound.KnownBug*` shows both.

@@ -48,8 +48,11 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A level flips during a reload | `sound_flaps_in_a_reload` |
 | A stray encoder | `stray_airs_in_a_pause` |
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
-| The wrong pitch, and a queue that passes for another rate | `FreeSound.KnownBug*`, `SoundRate.KnownBug*` |
+| The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
 | A cascade's fade | `Cascade.KnownBug*` |
+| Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
+| A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
+| A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
 | Cues at twins after a jump | `TwinStream.KnownBug*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "rtp/media_clock.h"
-#include "rtp/steering.h"
+#include "show/sound_format.h"
 
 namespace framelock::rtp {
 namespace {
@@ -23,22 +23,17 @@ constexpr int kRunOnceRight = 12;
 /// Jitter looks like drift over a short time, so the first seconds' gain is taken to have needed this long.
 constexpr double kLeastSeconds = 8;
 constexpr Duration kSlice = 50ms;
-constexpr std::size_t kSlices = 6;
-constexpr std::size_t kSlicesIfLocked = 20;
 /// How far a source may stray from a usual rate's pace over all the slices. At 44100 it is by then 18 ms from
 /// the show's.
 constexpr Duration kMostStray = 1500us;
 
 }  // namespace
 
-SampleRateMeter::SampleRateMeter(bool is_locked)
-    : is_locked_(is_locked), is_right_(is_locked), slices_(is_locked ? kSlicesIfLocked : kSlices) {}
-
-std::optional<int> SampleRateMeter::usual_rate_near(double rate) {
+int SampleRateMeter::nearest_usual_rate(double rate) {
   for (const int usual : kUsualRates) {
     if (usual != kSampleRate && std::abs(rate / usual - 1) < 0.02) return usual;
   }
-  return std::nullopt;
+  return static_cast<int>(std::clamp(rate, 0.0, 1e9));
 }
 
 double SampleRateMeter::gain_at(int rate, const Quickest& from, const Quickest& to) {
@@ -65,11 +60,12 @@ void SampleRateMeter::add(ShowTime now, ShowTime arrival, std::uint32_t timestam
 }
 
 void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
-  if (change_ && change_->rate < kSampleRate &&
-      gain_at(change_->rate, change_->quickest, packet) > to_seconds(kMostStray))
-    change_.reset();
   if (slices_.empty() || std::chrono::abs(now - slices_.back().began) >= kSlice) {
-    if (slices_.full()) judge_slices();
+    if (is_locked_) changed_to_.reset();
+    for (std::size_t rate = 0; slices_.full() && rate < kUsualRates.size(); ++rate) {
+      if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
+    }
+    if (changed_to_ == kSampleRate) changed_to_.reset();
     Slice slice{now, {}};
     slice.quickest.fill(packet);
     slices_.push_back(slice);
@@ -80,59 +76,17 @@ void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
   }
 }
 
-void SampleRateMeter::judge_slices() {
-  if (keeps_to(kShowsRate)) return change_.reset();
-  for (std::size_t rate = 0; rate < kUsualRates.size(); ++rate) {
-    if (!keeps_to(rate) || !fits_better_throughout(rate)) continue;
-    Change change{kUsualRates.at(rate), slices_.back().quickest.at(rate)};
-    if (change.rate > kSampleRate && is_catching_up(change.quickest)) continue;
-    for (const Slice& slice : slices_) {
-      if (gain_at(change.rate, change.quickest, slice.quickest.at(rate)) > 0)
-        change.quickest = slice.quickest.at(rate);
-    }
-    change_ = change;
-  }
-}
-
-double SampleRateMeter::gain_until(std::size_t slice, std::size_t usual_rate) const {
-  return gain_at(kUsualRates.at(usual_rate), slices_.front().quickest.at(usual_rate),
-                 slices_[slice].quickest.at(usual_rate));
-}
-
 /// The slices are taken in pairs, so that each has several bursts to choose from.
 bool SampleRateMeter::keeps_to(std::size_t usual_rate) const {
-  double least = std::numeric_limits<double>::max();
-  double most = std::numeric_limits<double>::lowest();
-  for (std::size_t slice = 0; slice < slices_.size(); slice += 2) {
-    const double gain = std::max(gain_until(slice, usual_rate), gain_until(slice + 1, usual_rate));
-    least = std::min(least, gain);
-    most = std::max(most, gain);
-  }
+  const auto gain = [&](std::size_t slice) {
+    return gain_at(kUsualRates.at(usual_rate), slices_.front().quickest.at(usual_rate),
+                   slices_[slice].quickest.at(usual_rate));
+  };
+  std::array<double, kSlices / 2> gains{};
+  for (std::size_t pair = 0; pair < gains.size(); ++pair)
+    gains.at(pair) = std::max(gain(2 * pair), gain(2 * pair + 1));
+  const auto [least, most] = std::ranges::minmax(gains);
   return most - least <= to_seconds(kMostStray);
-}
-
-/// Steps and jitter can put a few packets on any line. But somewhere between those, a source of the show's
-/// rate is nearer to its own. The first slice is left out, since the change may have come within it.
-bool SampleRateMeter::fits_better_throughout(std::size_t usual_rate) const {
-  for (std::size_t slice = 2; slice < slices_.size(); ++slice) {
-    const auto stray = [&](std::size_t rate) {
-      return std::abs(gain_until(slice, rate) - gain_until(slice - 1, rate));
-    };
-    if (stray(usual_rate) >= stray(kShowsRate)) return false;
-  }
-  return true;
-}
-
-/// What was held up may come at any pace, but never gets ahead of where the source was before.
-bool SampleRateMeter::is_catching_up(const Quickest& packet) const {
-  if (!last_) return false;
-  double gain = step(*last_, packet).gain;
-  double least = std::numeric_limits<double>::max();
-  for (std::size_t back = 0; back < std::min<std::size_t>(steps_.size(), kRunOnceRight); ++back) {
-    gain += steps_[back].gain;
-    least = std::min(least, gain);
-  }
-  return least >= -Steering::kMostHeldUp && least <= kMostGain;
 }
 
 SampleRateMeter::Step SampleRateMeter::without_jumps() const {
@@ -167,7 +121,7 @@ void SampleRateMeter::judge() {
   drift_ = std::ranges::min(drift_in(without_jumps()), drift_in(along_the_quickest()), {},
                             [](double drift) { return std::abs(drift); });
 
-  const int needed = is_right_ ? kRunOnceRight : kRun;
+  const int needed = is_right_.value_or(false) ? kRunOnceRight : kRun;
   Step run;
   int length = 0;
   for (const Step& each : steps_) {
@@ -176,13 +130,9 @@ void SampleRateMeter::judge() {
     ++length;
   }
   other_rate_.reset();
-  if (length == needed) {
-    const double rate = kSampleRate + run.gain / run.seconds;
-    other_rate_ = usual_rate_near(rate);
-    if (!other_rate_ && !is_locked_) other_rate_ = static_cast<int>(std::clamp(rate, 0.0, 1e9));
-  }
-  if (length == 0) change_.reset();
-  is_right_ = length == 0 || ((is_right_ || is_locked_) && !other_rate_);
+  if (length == needed) other_rate_ = nearest_usual_rate(kSampleRate + run.gain / run.seconds);
+  if (length == 0) changed_to_.reset();
+  is_right_ = length == 0 || (is_right_.value_or(false) && !other_rate_);
 }
 
 }  // namespace framelock::rtp

@@ -92,7 +92,8 @@ bool SoundFeed::take(Packet packet) {
   // The time that the gateway itself has held a packet says nothing of its source.
   const ShowTime arrival = now - owner_.held_for();
   time(now, {now, arrival - span_of(samples, kSampleRate), packet.timestamp, packet.ntp(ntp_extension_)});
-  if (misfits_ == 0 && meter_.is_right()) make_frames(now, packet.timestamp + samples);
+  // Timestamps that tell the time are proof enough of the rate to begin with.
+  if (misfits_ == 0 && meter_.is_right().value_or(is_locked_)) make_frames(now, packet.timestamp + samples);
   return is_new;
 }
 

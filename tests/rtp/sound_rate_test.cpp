@@ -1,10 +1,10 @@
-// However its packets are delayed, a sound of the right rate must not pass for one of another.
-#include <fmt/core.h>
+// However its packets are delayed, a sound of the right rate must air, and one of another must not.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <random>
 #include <set>
+#include <stdexcept>
 
 #include "rtp/sounds.h"
 
@@ -12,75 +12,33 @@ namespace framelock::rtp {
 namespace {
 
 using testing::Contains;
-using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::StartsWith;
 
 /// A packet's delay, by how long the fault has lasted. Both are in ms. It is asked once for each packet.
 using Way = std::function<double(double)>;
 
-class Ways {
- public:
-  explicit Ways(unsigned seed) : random_(seed) {}
-
-  Way steps() {
-    return [this, every = between(100, 1000), delay = 0.0, next = 0.0](double ms) mutable {
-      if (ms < next) return delay;
-      next = ms + between(0, 2 * every);
-      return delay = between(0, 50);
-    };
-  }
-  Way stalls() {
-    return
-        [this, chance = between(0.001, 0.01)](double) { return between(0, 1) < chance ? between(0, 45) : 0; };
-  }
-  /// Half of them catch up at twice the pace, as 96 kHz would.
-  Way backlogs() {
-    return [backlog = between(300, 480), pace = std::min(between(0.2, 0.8), 0.5)](double ms) {
-      return std::max(0.0, backlog - pace * std::fmod(ms, 5000));
-    };
-  }
-  Way wander() {
-    return [this, stride = between(0.5, 2), delay = 0.0](double) mutable {
-      return delay = std::clamp(delay + between(-stride, stride), 0.0, 50.0);
-    };
-  }
-  /// A queue that fills and empties. Many grow at about the pace of 44.1 kHz.
-  Way queues() {
-    return
-        [most = between(30, 50), pace = between(0.07, 0.1)](double ms) { return std::fmod(ms * pace, most); };
-  }
-  double between(double least, double most) { return std::uniform_real_distribution(least, most)(random_); }
-
- private:
-  std::mt19937 random_;
-};
-
 struct Outcome {
   std::set<std::string> rate_alarms;
-  FrameNumber missing = 0;
-  Duration latest{};  ///< From a frame's capture to its delivery.
+  FrameNumber missing = 0;  ///< From the first frame to the end of the fault.
 };
 
 /// The packets keep their order. With `is_lost`, the way is a second leg's, beside a first that loses some.
-Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<bool()>& is_lost = {}) {
+Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<bool(int ms)>& is_lost = {}) {
   constexpr int kQuietMs = 2000;
+  constexpr int kFaultMs = 10'000;
   Microphone microphone{.format = kMono, .packet_samples = std::int64_t{48} * packet_ms};
   SoundGateway gateway(kMono, timing);
   if (is_lost) gateway.input.change("v1/mix", {.format = kMono, .timing = timing, .second_leg = SecondLeg{}});
   std::multimap<ShowTime, std::pair<std::size_t, Buffer>> arrivals;
   ShowTime last;
-  for (int ms = -kQuietMs; ms < 10'000; ms += packet_ms) {
+  for (int ms = -kQuietMs; ms < kFaultMs + 200; ms += packet_ms) {
     const Datagram datagram = microphone.next();
     last = std::max(last, datagram.sent + from_ms(ms < 0 ? 0 : way(ms)));
-    if (is_lost && (ms < 0 || !is_lost())) arrivals.insert({datagram.sent, {0, datagram.bytes}});
+    if (is_lost && (ms < 0 || !is_lost(ms))) arrivals.insert({datagram.sent, {0, datagram.bytes}});
     arrivals.insert({last, {is_lost ? 1 : 0, datagram.bytes}});
   }
   Outcome outcome;
-  gateway.sink = [&](const Picture& sound) {
-    gateway.frames[sound.frame];
-    outcome.latest =
-        std::max(outcome.latest, gateway.timebase.show(gateway.now) - gateway.rate.capture(sound.frame));
-  };
   for (std::size_t count = 0; const auto& [arrival, packet] : arrivals) {
     gateway.now = gateway.timebase.mono(arrival);
     gateway.input.receive(gateway.now, gateway.timebase, kEncoder, packet.second, packet.first);
@@ -90,85 +48,120 @@ Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<b
       if (alarm.starts_with("rtp_rate")) outcome.rate_alarms.insert(alarm);
     }
   }
-  EXPECT_GE(gateway.frames.size(), 400U);
-  outcome.missing = gateway.missing();
+  if (gateway.frames.empty()) throw std::runtime_error("nothing aired");
+  for (FrameNumber frame = gateway.frames.begin()->first;
+       gateway.instant(frame, 0) * 1000 < kQuietMs + kFaultMs; ++frame)
+    outcome.missing += gateway.frames.contains(frame) ? 0 : 1;
   return outcome;
 }
 
-/// `--gtest_random_seed` gives other patterns.
-void for_each_seed(unsigned count, const std::function<void(Ways&, int packet_ms)>& check) {
-  const auto first = static_cast<unsigned>(GTEST_FLAG_GET(random_seed)) * count;
-  for (unsigned seed = first; seed < first + count; ++seed) {
-    SCOPED_TRACE(seed);
-    Ways ways(seed);
-    check(ways, seed % 2 == 0 ? 1 : 4);
-  }
-}
-
-TEST(SoundRate, NoDelaysSilenceALockedSound) {
-  for_each_seed(10, [](Ways& ways, int packet_ms) {
-    const Way slow_queue = [](double ms) { return std::fmod(ms * 0.012, 50); };
-    for (const Way& way : {ways.steps(), ways.stalls(), ways.wander(), ways.queues(), slow_queue}) {
-      const Outcome outcome = play(Timing::kSt2110, packet_ms, way);
-      EXPECT_THAT(outcome.rate_alarms, IsEmpty());
-      EXPECT_EQ(outcome.missing, 0);
-      EXPECT_LT(outcome.latest, 80ms);
-    }
-  });
+Way steady(double delay) {
+  return [delay](double) { return delay; };
 }
 
 TEST(SoundRate, LossOnTheEarlyLegCostsALockedSoundNothing) {
-  for_each_seed(20, [](Ways& ways, int packet_ms) {
-    const Outcome outcome = play(
-        Timing::kSt2110, packet_ms, [skew = ways.between(20, 45)](double) { return skew; },
-        [&ways, loss = ways.between(0.05, 0.45)] { return ways.between(0, 1) < loss; });
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto between = [&](double least, double most) {
+      return std::uniform_real_distribution(least, most)(random);
+    };
+    const Way way = steady(between(20, 45));
+    const Outcome outcome = play(Timing::kSt2110, seed % 2 == 0 ? 1 : 4, way,
+                                 [&, loss = between(0.05, 0.45)](int) { return between(0, 1) < loss; });
     EXPECT_THAT(outcome.rate_alarms, IsEmpty());
     EXPECT_EQ(outcome.missing, 0);
-    EXPECT_LT(outcome.latest, 80ms);
-  });
-}
-
-TEST(SoundRate, StepsStallsAndBacklogsAreNoChangeOfAFreeSoundsRate) {
-  for_each_seed(6, [](Ways& ways, int packet_ms) {
-    const Way one_step = [at = ways.between(0, 300)](double ms) { return ms < at ? 0 : 17.5; };
-    for (const Way& way : {one_step, ways.steps(), ways.stalls(), ways.backlogs()})
-      EXPECT_THAT(play(Timing::kArrival, packet_ms, way).rate_alarms, IsEmpty());
-  });
+  }
 }
 
 /// For a third of a second its packets come just as those of 44.1 kHz would.
 double like_a_lower_rate(double ms) { return std::fmod(ms, 340) * (48'000.0 / 44'100 - 1); }
 
-TEST(SoundRate, AFreeSoundThatPassedForAnotherRateIsBackWithItsFirstQuickPacket) {
+TEST(SoundRate, KnownBugAQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
   const Outcome outcome = play(Timing::kArrival, 1, like_a_lower_rate);
-  EXPECT_EQ(outcome.missing, 0);
-  EXPECT_LT(outcome.latest, 200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
 }
 
-TEST(SoundRate, KnownBugAQueueThatGrowsAtThePaceOfALowerRateRaisesNoAlarm) {
-  const Outcome outcome = play(Timing::kArrival, 1, like_a_lower_rate);
+TEST(SoundRate, KnownBugAQueueRaisesNoAlarmOverALockedSound) {
+  const Outcome outcome = play(Timing::kSt2110, 1, like_a_lower_rate);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "sends 44100 samples");
 }
 
-TEST(SoundRate, ALockedSoundThatCountsOnAtAnotherRateIsSilenced) {
-  for (const int rate : {32'000, 44'100, 96'000}) {
-    SCOPED_TRACE(rate);
-    SoundGateway gateway(kMono, Timing::kSt2110);
-    Microphone microphone{.format = kMono};
-    gateway.listen(microphone, 3s);
-    const auto count = static_cast<double>(microphone.sample);
-    const Duration lag = from_seconds(count / microphone.rate - count / rate);
-    microphone.rate = rate;
-    for (const Duration until : {4100ms, 8000ms}) {
-      gateway.frames.clear();
-      while (gateway.timebase.show(gateway.now) < kKickOff + until) {
-        const Datagram datagram = microphone.next();
-        gateway.receive(datagram.sent + lag, datagram.bytes);
-      }
-      EXPECT_THAT(gateway.alarms(), Contains(HasSubstr(fmt::format("sends {} samples", rate))));
-    }
-    EXPECT_THAT(gateway.frames, IsEmpty());
+TEST(SoundRate, KnownBugABacklogThatComesAtTwiceThePaceIsNoChangeOfRate) {
+  const Outcome outcome =
+      play(Timing::kArrival, 1, [](double ms) { return std::max(0.0, 400 - std::fmod(ms, 5000) / 2); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "sends 96000 samples");
+}
+
+TEST(SoundRate, KnownBugOneStepInTheWayIsNoChangeOfRate) {
+  std::set<std::string> alarms;
+  for (int at = 0; at < 100 && alarms.empty(); at += 10)
+    alarms.merge(play(Timing::kArrival, 4, [at](double ms) { return ms < at ? 0 : 17.5; }).rate_alarms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms, IsEmpty()), "sends 44100 samples");
+}
+
+TEST(TwoLeggedSound, KnownBugAFreeOneAirsWhileItsEarlyLegComesAndGoes) {
+  const auto is_out = [](int ms) { return ms % 500 < 100; };
+  ASSERT_EQ(play(Timing::kSt2110, 4, steady(30), is_out).missing, 0);
+  const Outcome outcome = play(Timing::kArrival, 4, steady(30), is_out);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+}
+
+TEST(TwoLeggedSound, KnownBugAFreeOneLosesNoFrameWhenItsEarlyLegFails) {
+  const auto is_out = [](int ms) { return ms > 1000 && ms < 6000; };
+  ASSERT_EQ(play(Timing::kArrival, 4, steady(15), is_out).missing, 0);
+  const Outcome outcome = play(Timing::kArrival, 4, steady(35), is_out);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+}
+
+struct Change {
+  int rate = 0;
+  Duration pause{};  ///< The timestamps leave it out.
+  Way way = steady(0);
+};
+
+/// How much is in time for a delay of 200 ms, in the 6 s after a change. It must end under `rtp_rate`.
+Duration aired_after(Timing timing, const Change& change) {
+  SoundGateway gateway(kMono, timing);
+  Microphone microphone{.format = kMono};
+  gateway.listen(microphone, 3s);
+  const auto count = static_cast<double>(microphone.sample);
+  const Duration lag = from_seconds(count / microphone.rate - count / change.rate) + change.pause;
+  microphone.rate = change.rate;
+  Duration aired{};
+  gateway.sink = [&](const Picture& sound) {
+    if (gateway.timebase.show(gateway.now) - gateway.rate.capture(sound.frame) < 200ms) aired += 20ms;
+  };
+  while (gateway.timebase.show(gateway.now) < kKickOff + 9s) {
+    const Datagram datagram = microphone.next();
+    const ShowTime sent = datagram.sent + lag;
+    gateway.receive(sent + from_ms(change.way(to_seconds(sent - kKickOff - 3s) * 1000)), datagram.bytes);
   }
+  EXPECT_THAT(gateway.alarms(), Contains(StartsWith("rtp_rate")));
+  return aired;
+}
+
+TEST(SoundRate, ALockedSoundThatCountsOnAtAnotherRateIsSilenced) {
+  for (const int rate : {32'000, 44'100, 96'000}) EXPECT_LT(aired_after(Timing::kSt2110, {rate}), 1s) << rate;
+  EXPECT_LT(aired_after(Timing::kSt2110, {47'000}), 3500ms);
+}
+
+TEST(SoundRate, AHigherRateAfterAPauseIsNoBacklog) {
+  for (const int rate : {88'200, 96'000}) {
+    for (const Duration pause : {400ms, 500ms, 600ms})
+      EXPECT_LE(aired_after(Timing::kArrival, {rate, pause}), 360ms) << rate;
+  }
+}
+
+TEST(SoundRate, ALowerRateStaysSilentThoughAPacketComesSooner) {
+  const Way way = [](double ms) { return std::fmod(ms, 1000) < 500 ? 3 : 0; };
+  EXPECT_LE(aired_after(Timing::kArrival, {.rate = 44'100, .way = way}), 360ms);
+}
+
+TEST(SoundRate, KnownBugAChangeUnderJitterIsSilencedInTime) {
+  const Way way = [](double ms) { return std::abs(std::fmod(ms, 600) - 300) / 30; };
+  const Duration aired = aired_after(Timing::kArrival, {.rate = 44'100, .way = way});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(aired, 360ms), "aired");
 }
 
 }  // namespace
