@@ -14,3 +14,16 @@
 
 **Left.** A new number of layers, or an output that takes over another's address, is refused before any router is asked. No running node has been made to change an output's layers.
 `LastGoodFile.KnownBugAStartThatWaits*` is expected to fail.
+
+## The fix split the nodes between two files
+
+**Found by** the tests of the core and of sound, each after a power cut. An edit was on disk but not reloaded. Two routers came back and kept the last good file, and the third, which came later, took the edit.
+A take of the dropped camera then had one replica. And with only two routers back, the desk took a reload that both refused.
+
+**Cause.** The word of routers that were off air counted at a start too, though they had refused that file for want of an answer. And a desk heard two routers where each router heard one.
+
+**Fix.** That word counts only for a reload, and only while all three routers run.
+
+**Tests.** `Custody.RoutersThatAreOffAirConsentToNoEdit*` and `Custody.ADeskTakesNoEditOffAir*`.
+
+**Cost.** None measured. A start that waits for an order has all three routers.

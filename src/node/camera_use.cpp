@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "node/node.h"
+#include "node/scout.h"
 
 namespace framelock {
 namespace {
@@ -39,6 +39,8 @@ std::set<Id> about_to_use(const Show& show, const NodeConfig& node, const Show& 
   }
   return productions;
 }
+
+bool is_starting(const Node& node) { return dynamic_cast<const Scout*>(&node) != nullptr; }
 
 bool is_router_in(const Show& show, Id id) {
   const NodeConfig* node = lookup(show.nodes, id);
@@ -184,19 +186,22 @@ RoutersWord RoutersInquiry::word(MonoTime now, bool is_last_look) const {
   return word;
 }
 
-/// For when no router on air objects. It is nothing if the routers do not say. Off air it takes two, since an
-/// acknowledged command may be on only two of the three disks.
+/// For when no router on air objects. It is nothing if the routers do not say. Off air all three must run, so
+/// that every asker hears two disks, and all decide alike. Their word then counts only for a reload. Those
+/// that started before the asker had nobody to ask, and may themselves have refused the file.
 std::optional<std::string> RoutersInquiry::use_in(Id production) const {
   const auto airs_it = [&](const auto& reply) { return reply.second.uses.contains(production); };
   if (std::ranges::any_of(replies_, airs_it)) return "";
-  int consents = 0;
+  if (is_starting(node_)) return std::nullopt;
+  // A router does not ask itself.
+  auto consents = std::ranges::count(node_.show().productions.at(production).routers, node_.self().id);
   for (const auto& [router, reply] : replies_) {
     const std::string* use = lookup(reply.off_air, production);
     if (use == nullptr) continue;
     if (!use->empty() && reply.show_digest != next_digest_) return *use;
     ++consents;
   }
-  return consents >= 2 ? std::optional<std::string>("") : std::nullopt;
+  return consents == 3 ? std::optional<std::string>("") : std::nullopt;
 }
 
 std::string RoutersInquiry::why_not_yet() const {

@@ -6,7 +6,7 @@ namespace framelock {
 
 /// A node with links and no role. It asks the routers which show file to start on, and meanwhile airs, saves
 /// and answers nothing.
-class Scout final : public Node {
+class Scout : public Node {
  public:
   using Node::Node;
 
