@@ -23,6 +23,18 @@ The first one waits already, since it would air the wrong sound as a replica. Th
 
 **Tests.** `Breakaway.StaysOffTheOtherLevel*` and `Breakaway.KeepsOutARouter*`.
 
+## A router that missed an allowed edit
+
+**Found by** the test of the core. While a router was down, a reload gave a level another `initial`, and added one with the old. The router came back on its peers' file and stayed out, so one more death stopped the show.
+
+**Cause.** Settings that turned up in another place counted as a move, even where the addresses showed that there was none.
+
+**Fix.** As in a reload, a level that keeps its address has stayed.
+
+**Test.** `Breakaway.IsNotMovedByAnEdit*`.
+
+**Left.** A level with no address, or a new one, still looks moved after such edits: `Breakaway.KnownBugKeepsOut*`. The rule stays, since without it the wrong sound aired with no alarm.
+
 ## An ended breakaway, and the upgrade
 
 **Found by** the storage test. A breakaway was ended first, as the manual says, and the start still waited for an order. That order then ended another output's breakaway.
