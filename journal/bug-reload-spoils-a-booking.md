@@ -14,3 +14,6 @@ known by its settings. A file is refused if every receiver that goes on sending 
 
 Levels with no address that were swapped and edited in one reload still passed, since that looks like two edits. So such a level may now change only in a reload that changes no other
 of them, and adds none: `Verdict.SoundLevelsThatAreSwappedAndEdited*`. Two real edits take two reloads.
+
+The test of the core then swapped such a level with one that had an address, and gave that a new port. The breakaway aired on the wrong level, since only places with no address were counted.
+A place with an address now counts too, if it takes the level's settings: `Verdict.ASoundLevelWithNoAddressDoesNotSwap*`.

@@ -97,7 +97,7 @@ bool is_sent(const Output& output, const SoundLevel& level) {
 }
 
 /// A level with no address is known only by its settings. If those change, it may have moved to any other
-/// place that changes or is added.
+/// such place that changes or is added, and it has moved if they turn up in a place that had an address.
 void check_unsent_levels(const Output& was, const Output& output) {
   const auto settings = [](const SoundLevel& each) {
     return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
@@ -107,6 +107,12 @@ void check_unsent_levels(const Output& was, const Output& output) {
     if (place >= was.sound.size() ||
         (!is_sent(was, was.sound[place]) && settings(was.sound[place]) != settings(output.sound[place])))
       unknown.push_back(place);
+  }
+  for (std::size_t to = 0; !unknown.empty() && unknown[0] < was.sound.size() && to < was.sound.size(); ++to) {
+    const auto now_there = settings(output.sound[to]);
+    if (is_sent(was, was.sound[to]) && now_there != settings(was.sound[to]) &&
+        now_there == settings(was.sound[unknown[0]]))
+      unknown.push_back(to);
   }
   if (unknown.size() < 2 || unknown[0] >= was.sound.size()) return;
   throw InputError(

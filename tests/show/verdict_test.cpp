@@ -76,6 +76,19 @@ TEST(Verdict, SoundLevelsThatAreSwappedAndEditedAreRefused) {
   EXPECT_NE(verdict(before, with("L16/48000/1", "L16/48000/2")), kAccepted);
 }
 
+TEST(Verdict, ASoundLevelWithNoAddressDoesNotSwapWithOneThatGetsANewAddress) {
+  const auto sent = [](int port) {
+    return fmt::format(R"({{ format = "L24/48000/2", rtp = {{ to = "239.2.2.2:{}" }} }},)", port);
+  };
+  const auto with = [](const std::string& levels) {
+    return with_output(kSent + ", sound = [" + levels + "]");
+  };
+  const std::string unsent = R"({ format = "L24/48000/1" },)";
+  EXPECT_EQ(verdict(with(unsent + sent(5004)), with(unsent + sent(5006))), kAccepted);
+  EXPECT_THAT(verdict(with(unsent + sent(5004)), with(sent(5006) + unsent)),
+              HasSubstr("would become level 2"));
+}
+
 /// The hub has two receivers.
 class VerdictOnTwins : public testing::Test {
  protected:
