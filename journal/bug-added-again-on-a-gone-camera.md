@@ -12,3 +12,11 @@ The three routers choose among the same offers, so unlike files cannot make them
 **Tests.** `AddedAgain.*`.
 
 **Cost.** A production that is put back with a slip in the name of every camera that it had on air loses its locks, with no order unless it has a booking.
+
+## Bookings
+
+**Found by** the test of the core. A booking of one layer put the gone camera back on the other, and the output froze. A cut holds copies of the levels that it does not name, and those had not been replaced.
+They now follow the cut before: `Custody.ABookingOfOneLayer*`.
+
+**Left.** A router makes its offer when it takes the show file. A booking of a gone camera that falls due between then and the order is not replaced: `AddedAgain.KnownBug*`.
+No fix has been tried. It would need a new offer from each of the three at the order.

@@ -23,15 +23,19 @@ bool has_lost_every_camera(const OutputState& output, FrameNumber frame, const I
   return true;
 }
 
-/// Bookings to come stay as they are, and the alarm names those that could not air.
+/// Bookings to come keep what they name, and the alarm names those that could not air. On their other levels
+/// they follow the cut before.
 void replace_gone_sources(OutputState& output, const Output& config, FrameNumber frame,
                           const IsGone& is_gone) {
   if (output.layers() != config.initial.size()) return;
   Sources initial = initial_sources(config);
   initial.resize(output.levels(), kFollow);
-  for (auto& [at, cut] : output.cuts) {
-    for (std::size_t level = 0; at <= frame && level < initial.size(); ++level) {
-      if (!is_gone(source_meant(cut, level))) continue;
+  for (std::size_t level = 0; level < initial.size(); ++level) {
+    bool is_replaced = false;
+    for (auto& [at, cut] : output.cuts) {
+      is_replaced = at <= frame ? is_gone(source_meant(cut, level))
+                                : is_replaced && !is_named(cut.on_its_levels(cut.cameras), level);
+      if (!is_replaced) continue;
       cut.cameras[level] = initial[level];
       if (!cut.lost.empty()) cut.lost[level] = kNotNamed;
     }
