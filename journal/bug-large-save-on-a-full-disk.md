@@ -14,3 +14,6 @@ On real processes, with three full disks and 48,000 cuts waiting, the first powe
 **Cost.** A store takes 16 MiB, and not 9. `StoreTest.DoesNotGrow` allows for that.
 
 **Limits.** An orderly stop deletes the log, and something else may take its room before the next start. To keep it was not built: it would be replayed over a file that had been restored from a backup.
+
+**Left.** The test of the core found that a reserve which cannot be whole keeps what it got. A router that started with 5 MiB free was left with none, and could not save a new token: `log_reserve_takes_the_last_room`.
+The reserve stays, since without it a power cut kept a production dark.

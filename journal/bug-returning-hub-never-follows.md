@@ -19,3 +19,6 @@ which their probes already say. It follows once all run the new one, apart from 
 
 **Left.** A hub that returns with one of the production's receivers keeps its own schedule, and airs it there. Old routers that the new file drops cannot hear the receivers.
 The desk then follows, but a crashed gateway waits until they are stopped.
+
+The test of the core found that it does not follow if all its old receivers stay off: `EarlierRouters.KnownBugFollowStrangers*`. No fix has been tried.
+Their silence cannot count as leaving, since receivers that are slow to return from a power cut are just as silent. New routers that had begun afresh would then displace the old schedule.

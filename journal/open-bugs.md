@@ -16,8 +16,10 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
-| A hub that was off runs a second schedule | `EarlierRouters.KnownBugThatStayOff*` shows its start |
+| A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
+| A booking falls due before the order | `AddedAgain.KnownBug*` |
+| The log takes a low disk's last room | `log_reserve_takes_the_last_room` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
@@ -35,6 +37,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two consoles under one name | "the very same camera" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
+| A router that missed edits of sound stays out | `Breakaway.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |

@@ -1,13 +1,16 @@
 // What becomes of a production's schedule when the show file changes under it.
 #include <gtest/gtest-spi.h>
 
+#include "node/scout.h"
 #include "router/level_moves.h"
+#include "router/removed_schedule.h"
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
 #include "show/shows.h"
 #include "venue/venue.h"
 #include "whole_show/studio.h"
+#include "wire/codec.h"
 
 namespace framelock::sim {
 namespace {
@@ -136,6 +139,43 @@ TEST_F(AddedAgain, KeepsItsBookingAtAnOrderAndAirsItsInitialCamera) {
   order();
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");
   EXPECT_TRUE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
+}
+
+TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
+  const FrameNumber frame = studio.leaving_in(12s);
+  ASSERT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
+  book(1h);
+  remove_and_add();
+  studio.world.run_for(5s);
+  order();
+  ASSERT_TRUE(studio.view().live);
+  const Sources on_air =
+      cut_in_force(studio.view().view->outputs.at(kOutput).cuts, studio.leaving_in(1s))->second.cameras;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air, Sources{id_of("v1/cam1")}), "on_air");
+}
+
+TEST_F(Custody, ABookingOfOneLayerBringsNoGoneCameraBackOnAnother) {
+  const Id gone = id_of("v1/cam2");
+  const Id initial = id_of("v1/cam1");
+  const Id other = id_of("v1/cam3");
+  const FrameNumber frame = book(1h);
+  schedule::Ledger ledger =
+      schedule::Ledger::restore(studio.cluster.disk(kHomesRouters[0]).load(kHome)).value();
+  Cuts& held = ledger.state.outputs.at(kOutput).cuts;
+  held.clear();
+  held[0].cameras = {gone, initial};
+  for (const Level kept : {0, 1}) {
+    held[frame + kept].cameras = {gone, other};
+    held[frame + kept].kept = {kept};
+  }
+  Show again = *with_two_layers();
+  again.flows.erase(gone);
+  const schedule::Stored offer =
+      as_offered({.snapshot = encode(ledger), .custody = schedule::Custody::kRemoved}, again,
+                 again.productions.at(kHome), studio.world.now());
+  const Cuts cuts = schedule::Ledger::restore(offer).value().state.outputs.at(kOutput).cuts;
+  EXPECT_EQ(cuts.at(frame).cameras, (Sources{initial, other}));
+  EXPECT_EQ(cuts.at(frame + 1).cameras, (Sources{gone, other})) << "the alarm is to name this one";
 }
 
 TEST_F(AddedAgain, GetsAllBackIfAReloadRestoresTheCameraBeforeTheOrder) {
@@ -338,6 +378,20 @@ TEST_F(Custody, RoutersThatWaitForAnOrderJudgeAReloadByTheScheduleThatTheyHold) 
   EXPECT_THAT(verdict(text), HasSubstr("do not say")) << "one disk may lack a take";
 }
 
+TEST_F(Custody, ADeskTakesNoEditOffAirThatTwoRoutersMustRefuse) {
+  studio.cluster.machine(kHomesRouters[2]).kill();
+  restart_routers(studio.show, std::span(kHomesRouters).first(2));
+  const ShowPtr edited =
+      parse_show(replaced(studio.staging.show_text(studio.staging.opening()), "cam4", "goal"));
+  for (const Id asker : {kHomesRouters[0], id_of("a/desk")}) {
+    std::optional<RoutersWord> word;
+    studio.cluster.machine(asker).node()->ask_routers(edited, Patience::kBrief,
+                                                      [&](const RoutersWord& said) { word = said; });
+    studio.world.run_until([&] { return word.has_value(); }, 5s);
+    EXPECT_THAT(word.value().refusal, HasSubstr("do not say"));
+  }
+}
+
 /// The output has two unlike sound levels, and the first is broken away.
 class Breakaway : public Custody {
  protected:
@@ -434,6 +488,39 @@ TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
   EXPECT_THAT(doubt(), IsEmpty());
 }
 
+TEST_F(Breakaway, IsNotMovedByAnEditOfALevelThatKeepsItsAddress) {
+  const auto is_marked_by = [&](const std::vector<SoundLevel>& levels,
+                                const std::vector<std::uint16_t>& ports) {
+    Show show = *with_levels(levels);
+    Output& output = show.outputs.at(kOutput);
+    for (std::size_t place = 0; place < levels.size(); ++place) {
+      RtpOutput& rtp = output.deliveries.at(0).rtp.emplace_back();
+      rtp.flow = output.sound[place].flow = id_of(std::to_string(place));
+      rtp.layers.emplace_back().port = ports[place];
+    }
+    auto& disk = studio.cluster.disk(kHomesRouters[0]);
+    note_level_moves(disk, show, studio.world.now(), true);
+    studio.world.run_for(1s);
+    return disk.load(kHome).custody == schedule::Custody::kLevelsMoved;
+  };
+  studio.cluster.machine(kHomesRouters[0]).kill();
+  ASSERT_FALSE(is_marked_by({follows, stands}, {5004, 5006}));
+  EXPECT_FALSE(is_marked_by({follows, follows, stands}, {5004, 5006, 5008}));
+  EXPECT_TRUE(is_marked_by({follows, follows, stands}, {5006, 5004, 5008}));
+}
+
+TEST_F(Breakaway, KnownBugKeepsOutNoRouterThatMissedEditsOfALevelWithNoAddress) {
+  studio.cluster.machine(kHomesRouters[0]).kill();
+  const std::array edits{with_levels({follows, follows}), with_levels({follows, follows, stands})};
+  for (const ShowPtr& edit : edits) {
+    for (const Id router : std::span(kHomesRouters).last(2))
+      studio.cluster.machine(router).node()->reload(edit);
+    studio.world.run_for(1s);
+  }
+  restart_routers(edits.back(), std::array{kHomesRouters[0]});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubt(), IsEmpty()), "removed or reordered");
+}
+
 /// The whole show is down twice, and every host's clock is ahead for the run in between.
 template <int kSeconds>
 class RanAhead : public Custody {
@@ -490,9 +577,9 @@ TEST_F(Custody, AnOrderThatIsLostIsSentAgainAndTheShowBeginsThen) {
 }
 
 /// A Scout, but for the media threads that a simulated machine insists on.
-class Mute final : public Node {
+class Mute final : public Scout {
  public:
-  using Node::Node;
+  using Scout::Scout;
 
   Actor& worker(int /*index*/) override { return idle_; }
 
@@ -502,13 +589,22 @@ class Mute final : public Node {
     MonoTime poll(MonoTime /*now*/) override { return kNever; }
   };
 
-  void on_show(MonoTime /*now*/) override {}
-  void on_message(MonoTime /*now*/, const Message& /*message*/) override {}
-  MonoTime on_poll(MonoTime /*now*/) override { return kNever; }
-  void on_status(MonoTime /*now*/, Status& /*status*/) override {}
-
   Idle idle_;
 };
+
+TEST_F(Custody, RoutersThatAreOffAirConsentToNoEditAtTheLastOnesStart) {
+  Machine& last = studio.cluster.machine(kHomesRouters[2]);
+  last.kill();
+  restart_routers(studio.show, std::span(kHomesRouters).first(2));
+  const ShowPtr edited =
+      parse_show(replaced(studio.staging.show_text(studio.staging.opening()), "cam4", "goal"));
+  std::optional<RoutersWord> word;
+  last.start<Mute>(studio.show).ask_routers(edited, Patience::kBrief, [&](const RoutersWord& said) {
+    word = said;
+  });
+  studio.world.run_until([&] { return word.has_value(); }, 5s);
+  EXPECT_THAT(word.value().refusal, HasSubstr("do not say"));
+}
 
 /// A production on the first three of six routers, and a file that moves it to the others.
 class EarlierRouters : public testing::Test {
@@ -826,6 +922,19 @@ TEST_F(EarlierRouters, FollowStrangersOnceTheirReceiverHas) {
   receiver.reload(moved);
   world.run_for(2s);
   EXPECT_THAT(*followers, testing::SizeIs(2));
+}
+
+// Expected to fail: a receiver that is slow to return from a power cut is just as silent.
+TEST_F(EarlierRouters, KnownBugFollowStrangersIfTheirReceiverIsGone) {
+  move_as_if_new();
+  cluster.machine(id_of("a/receiver")).kill();
+  start(moved, 4, 6);
+  start(without_spares(), 1, 3);
+  const auto is_taken = std::make_shared<bool>(false);
+  cluster.machine(router(1)).node()->ask_routers(moved, Patience::kUntilTaken,
+                                                 [=](const RoutersWord& word) { *is_taken = word.is_taken; });
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*is_taken), "is_taken");
 }
 
 TEST_F(EarlierRouters, ThatAreHeldOnTheOldFileTellStrangersThatItIsNoFirstStart) {
