@@ -16,6 +16,21 @@ std::vector<SymbolGroup> deal(const std::vector<const Route*>& routes, const Gra
   return group_symbols(shares, shape);
 }
 
+/// How long after a frame the next may end, when several are ready. A small frame crosses between hubs as up
+/// to four copies, and at the usual pace those would overflow a port that has room for ten.
+Duration spacing_of(Rate rate, const std::vector<SymbolGroup>& groups, const Grain& picture) {
+  constexpr double kMostCopiesInPeriod = 5;
+  constexpr double kMostCopies = 4;
+  std::map<Id, std::size_t> packets;  // By receiver.
+  std::size_t most = 0;
+  for (const SymbolGroup& group : groups) {
+    for (const Lane& lane : group.lanes) most = std::max(most, packets[lane.peer] += group.indexes.size());
+  }
+  const double copies = static_cast<double>(most) / static_cast<double>(picture.symbols.size());
+  return std::max(FrameTimeline::router_pacing(rate),
+                  scaled(rate.period(), std::min(copies, kMostCopies) / kMostCopiesInPeriod));
+}
+
 SendOutcome detailed(SendOutcome outcome, FrameNumber frame, const Cut& cut,
                      const std::vector<GrainPtr>& layers) {
   outcome.frame = frame;
@@ -191,8 +206,10 @@ void OutputSender::join_and_send(ShowTime now, const FrameJob& job, const Layers
   progress.witness.on_picture(job.frame, content_of(*picture), layers.may_vary);
   // After a cut several frames are ready at once, and they must not leave in one burst.
   const ShowTime start = std::max(now, progress.busy_until);
-  send_picture(start, job.timeline, job.flow, job.frame, picture, deal(routes, *picture, job.frame));
-  progress.busy_until = std::max(progress.busy_until, job.timeline.sent_by(start));
+  std::vector<SymbolGroup> groups = deal(routes, *picture, job.frame);
+  const Duration rest = spacing_of(kit_.rate, groups, *picture) - FrameTimeline::router_pacing(kit_.rate);
+  send_picture(start, job.timeline, job.flow, job.frame, picture, std::move(groups));
+  progress.busy_until = std::max(progress.busy_until, job.timeline.sent_by(start) + rest);
   for (const Route* route : routes) progress.frames[job.frame].copies[receiver_of(*route)] = picture;
 }
 
