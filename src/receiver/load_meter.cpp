@@ -40,9 +40,12 @@ std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;
-  LoadSample load = sum_up(now, jitter);
-  load.is_sudden = is_sudden;
-  was_long_ = is_sudden || load.longest > kSuddenQueue / 2 + jitter;
+  std::optional<LoadSample> load;
+  if (!is_near_sender_between_frames(now)) {
+    load = sum_up(now, jitter);
+    load->is_sudden = is_sudden;
+    was_long_ = is_sudden || load->longest > kSuddenQueue / 2 + jitter;
+  }
   last_taken_ = batches_.back().taken;
   batches_.clear();
   read_ = 0;
@@ -78,6 +81,13 @@ bool LoadMeter::is_slow(ShowTime now, Id sender) const {
 
 bool LoadMeter::is_near(ShowTime now, const Batch& batch) const {
   return batch.path == kLan && !batch.is_stale && !is_slow(now, batch.sender);
+}
+
+bool LoadMeter::is_near_sender_between_frames(ShowTime now) const {
+  const auto is_sound = [&](const auto& entry) {
+    return std::chrono::abs(now - entry.second) < kSlowFor && !is_slow(now, entry.first);
+  };
+  return std::ranges::count(batches_, kLan, &Batch::path) == 0 && std::ranges::any_of(newest_of_, is_sound);
 }
 
 LoadSample LoadMeter::sum_up(ShowTime now, Duration jitter) {

@@ -41,7 +41,8 @@ class LoadMeter {
   /// The first packet of that batch was new to its frame, and so is no replay.
   void on_new_packet(const PacketHeader& header);
   void add_bytes(std::size_t bytes) { batches_.back().bytes += bytes; }
-  /// The thread has read all batches so far. Returns a result once in each period that brought any.
+  /// The thread has read all batches so far. Returns a result once in each period whose batches
+  /// can be timed.
   std::optional<LoadSample> poll(ShowTime now, Duration period);
   /// Of the batch that was last read, if that is near and came in this period.
   Duration last_wait() const { return last_wait_; }
@@ -78,6 +79,9 @@ class LoadMeter {
   void time(ShowTime now, Batch& batch);
   /// From this hub, in its order, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
+  /// Only other hubs were heard in this period, but a sound sender in this one lately was. Their waits may be
+  /// their own, and its next packets will show a queue if there is one.
+  bool is_near_sender_between_frames(ShowTime now) const;
   LoadSample sum_up(ShowTime now, Duration jitter);
   double rate_beyond(Duration wait) const;
 

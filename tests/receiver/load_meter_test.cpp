@@ -71,6 +71,17 @@ TEST_F(LoadMeterTest, AWaitBehindNoOtherPacketIsNoStandingQueue) {
   EXPECT_FALSE(take(kFirst, 124ms, 145ms).value_or(load).was_idle);
 }
 
+TEST_F(LoadMeterTest, AnotherHubIsTimedOnlyOnceThisOneHasLongBeenSilent) {
+  const auto take_from_afar = [&](Duration sent, Duration way) {
+    meter_.begin_batch(Id{3}, Path{1}, kStart + sent, kStart + sent + way);
+    meter_.add_bytes(1000);
+    return meter_.poll(kStart + sent + way, kPeriod);
+  };
+  take_from_afar(100ms, 30ms);
+  EXPECT_FALSE(take_from_afar(120ms, 70ms).has_value());
+  EXPECT_GT(take_from_afar(400ms, 70ms).value_or(LoadSample{}).standing, 30ms);
+}
+
 TEST_F(LoadMeterTest, AReplayIsNoQueueAndMakesNoSenderSlow) {
   EXPECT_FALSE(take(kFirst, 0ms, 112ms).has_value());
   EXPECT_FALSE(meter_.is_slow(kStart + 112ms, kFirst));
