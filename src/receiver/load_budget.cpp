@@ -1,6 +1,7 @@
 #include "receiver/load_budget.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 #include <utility>
 
@@ -83,8 +84,9 @@ double LoadBudget::usual_copies() const {
 void LoadBudget::drain(Duration way) {
   const double excess =
       to_seconds(recent_[0].standing - kKeptQueue + overrun_) / to_seconds(kDrainTime + kWaysToDrain * way);
-  // A period with no queue may have been idle in part, so it can only hint that there is more room.
-  if (usual_copies() < kOpen)
+  // One slow period stands only until the median is a measure, however much room that shows. A period with no
+  // queue may have been idle in part, so it can only hint that there is more room.
+  if (std::isfinite(usual_copies()))
     capacity_ = recent_[0].standing > LoadMeter::kNoise
                     ? usual_copies()
                     : std::min(usual_copies(), capacity_ * (1 + kFirstStep / 2));
