@@ -87,6 +87,7 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
     if (is_forgotten) replicas_.forget(entry.first);
     return is_forgotten;
   });
+  take_back_false_queue(now, load);
   if (!budget_.update(load, one_copy(period), period)) meter_.forget_usual_delays();
   // One that is growing fast is already longer than any packet has yet shown.
   const Duration growth = std::max(load.last - std::exchange(last_wait_, load.last), 0ns);
@@ -96,6 +97,15 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
   limited_.insert(load.senders.begin(), load.senders.end());
   if (!budget_.is_open()) tell_until_ = now + kRetell;
   if (now >= tell_until_) limited_.clear();
+}
+
+/// Until it is overtaken, a sender that has become slow looks just like a queue.
+void LoadControl::take_back_false_queue(ShowTime now, const LoadSample& load) {
+  const auto is_slow = [&](Id sender) { return meter_.is_slow(now, sender); };
+  if (std::ranges::any_of(held_up_, is_slow)) budget_ = budget_before_wait_;
+  if (held_up_.empty()) budget_before_wait_ = budget_;
+  held_up_ = load.standing > LoadMeter::kOvertaken ? load.senders : std::set<Id>{};
+  std::erase_if(held_up_, is_slow);
 }
 
 void LoadControl::deal_shed_turns(Duration period) {

@@ -58,6 +58,7 @@ class LoadControl {
   };
 
   void on_load(ShowTime now, Duration period, const LoadSample& load);
+  void take_back_false_queue(ShowTime now, const LoadSample& load);
   bool watch_replicas(ShowTime now, Duration period);
   void deal_shed_turns(Duration period);
   bool is_in_load(const Flow& flow) const;
@@ -68,6 +69,8 @@ class LoadControl {
   Decryptor* decryptor_;
   LoadMeter meter_;
   LoadBudget budget_;
+  std::set<Id> held_up_;  ///< The senders whose packets all waited long in the last period.
+  LoadBudget budget_before_wait_;
   ReplicaWatch replicas_;
   std::map<Id, Flow> flows_;
   /// Of the batch that is being read: its sender, flow, stamp and arrival.

@@ -14,8 +14,6 @@ constexpr Duration kUsualSpell = 5s;
 constexpr Duration kFarJitter = 6ms;
 /// A queue that comes from nothing to this would be far longer by the end of the period.
 constexpr Duration kSuddenQueue = 8ms;
-/// No queue lets one sender's batch pass another's. By less than this, it may be an error of their clocks.
-constexpr Duration kOvertaken = 5ms;
 constexpr double kBoundless = std::numeric_limits<double>::infinity();
 
 }  // namespace

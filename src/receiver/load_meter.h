@@ -35,6 +35,8 @@ class LoadMeter {
  public:
   /// A shorter wait is the sender's or the kernel's own doing.
   static constexpr Duration kNoise = 1ms;
+  /// No queue lets one sender's batch pass another's. By less than this, it may be an error of their clocks.
+  static constexpr Duration kOvertaken = 5ms;
 
   /// Authentic packets that left together, and arrived together.
   void begin_batch(Id sender, Path path, ShowTime sent, ShowTime arrived);
