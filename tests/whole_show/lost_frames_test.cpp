@@ -53,7 +53,7 @@ TEST(KnownBug, ASlowRouterCostsNoFrameWhereEveryRoutersPortHasJitter) {
                                       .fault = R"(do = "delay", extra_ms = 40)"});
 }
 
-/// The standby sends each small frame as four copies. About two seeds in five lose a frame.
+/// The standby sends each small frame as four copies. Many seeds lose a frame.
 TEST(KnownBug, ASlowRouterCostsNoFrameAtAPortForFiveCopiesWithAStandbyInAnotherHub) {
   spdlog::set_level(spdlog::level::off);
   const auto repeats = [](int port_mbps, int seed) {
@@ -74,6 +74,24 @@ TEST(KnownBug, ASlowRouterCostsNoFrameAtAPortForFiveCopiesWithAStandbyInAnotherH
   std::int64_t lost = 0;
   for (int seed = 1; seed <= 30 && lost == 0; ++seed) lost = repeats(200, seed);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
+/// Both replicas are in `a`, and no output goes round by way of `c`.
+TEST(KnownBug, ACutLinkCostsNoFrameAtAHubThatOnlyReceives) {
+  spdlog::set_level(spdlog::level::off);
+  const auto repeats_with_a_cut_to = [](std::string_view hub) {
+    return play(drill::parse_drill(fmt::format(R"(
+        duration_s = 2
+        video = {{ mbps = 1 }}
+        venue = [{{ name = "v1", cameras = 2 }}]
+        hub = [{{ name = "a" }}, {{ name = "b" }}, {{ name = "c" }}]
+        production = [{{ name = "home", outputs = 1, survive = "router", deliver = ["b"] }}]
+        event = [{{ at_s = 1, for_s = 0.5, do = "cut", between = ["a", "{}"] }}])",
+                                               hub)))
+        .verdict.repeats;
+  };
+  ASSERT_EQ(repeats_with_a_cut_to("c"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats_with_a_cut_to("b"), 0), "repeats");
 }
 
 TEST(KnownBug, ARoutersDeathCostsNoFrameWhereNoCoreIsSpare) {
