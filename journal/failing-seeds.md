@@ -105,7 +105,7 @@ The commit "Try pacing a standby's catch-up by its copies" held a standby to fiv
 | `sick-routers` 175 and the three above | fail | pass |
 | 100 fresh seeds of each of twelve kinds | | all pass |
 
-It was taken out again. It does not pace a frame that is one batch, a test of the standby's peak rate passed with it and without, and it was not run at full rate.
+That was one of [four causes](bug-slow-router-at-a-wide-port.md), which are now mended. The port for five copies is not.
 
 **`cold-cuts` 18 at 0.5 Mbit/s** has a cut of 464 ms. Thirteen takes fell within 375 ms by chance, and a burst's takes [fetch no backlog](cold-cuts.md#what-is-left).
 `ColdCuts.KnownBugAllGainWhenThirteenComeWithinAThirdOfASecond` shows it.

@@ -55,6 +55,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | lost and late frames | test |
 | --- | --- |
 | A small port, or jitter at every router | `KnownBug.ALossyRouter*`, `KnownBug.ASlowRouter*` |
+| A cut link to a hub that only receives | `KnownBug.ACutLink*` |
 | Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
