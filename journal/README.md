@@ -321,7 +321,7 @@ The last column names what a later entry has replaced.
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
-| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps froze a camera at twin gateways. |
+| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps freezes a camera at twin gateways. Its mend was undone. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |

@@ -1,15 +1,23 @@
-# A small jump in the timestamps froze a camera at twin gateways
+# A small jump in the timestamps freezes a camera at twin gateways
+
+This bug is open. One mend was tried, and undone.
 
 **Found by** the media test. A free camera's timestamps jumped 160 ms, and the output froze for 3 s. Smaller jumps aired pictures at wrong instants for as long.
 
-**Cause.** Any step of up to 200 ms was treated as drift, so the old cadence stood through a slip's notice. And a timestamp that was up to 200 ms
-ahead kept its place by the cadence, though no delay can make a picture early.
+**Cause.** Any step of up to 200 ms is treated as drift, so the old cadence stands through a slip's notice. And a timestamp that is up to 200 ms
+ahead keeps its place by the cadence, though no delay can make a picture early.
 
-**Fix.** Drift never takes a camera a period from its frames. When the quicker of the twins' arrivals does, by 5 ms more, the lead replaces the cadence at once.
-The other makes the same test, and sends nothing until it has the new one. An odd timestamp that is over a frame ahead is wild.
+**Tried.** Drift never takes a camera a period from its frames. When the quicker of the twins' arrivals did, by 5 ms more, the lead replaced the cadence at once.
+The other made the same test, and sent nothing until it had the new one. That ended the freeze.
 
-**Test.** `TwinStream.PicturesAreBackAtTheirInstantsWithinFourFramesOfAJump`.
+**Why it lost.** The next media test found two new bugs, and each is worse than a freeze.
 
-**Cost.** The twins may see a step to later at different moments, such as when one already heard late. For a trip through a router, a picture can then go under two numbers.
+- Pictures went backwards. With one twin 100 ms late and a jump back of 40 to 100 ms, 6 of 8 outputs aired such as 301, 302, 303, 299, 305, with no repeat marked.
+  The late twin still had pictures from before the jump when the new timing reached it, and sent them under new, later numbers.
+- Cues fired twice on 5 of 8 cameras, with no fault, after a step or a reload that lowered `offset_ms`. Data on the pictures' clock takes its numbers from them,
+  and one twin still went by its last picture of the old cadence.
 
-**Not for cues.** That moment would air a cue twice: see [what is left](bug-both-twins-led-a-rare-cue.md#left).
+Each showed in 2 of 2 runs, and in neither of 2 without the mend. The notice is what makes twins change at the same picture.
+A mend must keep that, for data too, and cannot tell that picture by its timestamp alone, since a jump back uses some twice.
+
+**Tests.** `TwinStream.KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfAJump` and `twin_gateways_freeze_after_a_small_jump`. Neither has a late twin or data, so a mend must be tried with those too.

@@ -16,8 +16,6 @@ constexpr Duration kFit = 200ms;
 constexpr double kSlipPeriods = 0.7;
 /// One that drifts fast is given its notice sooner, so as to be no further out than this when it slips.
 constexpr double kFurthestPeriods = 0.75;
-/// Drift never takes a camera a period from its frames. This allows for what its arrivals leave unsure.
-constexpr Duration kUnsure = 5ms;
 /// More than this is a change in the camera's way, and will not go on.
 constexpr double kMostDrift = 1000e-6;
 /// The last slip stays for this long, since the twin may still be at a picture from before it.
@@ -55,8 +53,7 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   }
   const FrameNumber nearest = rate_.frame_at(*captured + rate_.period() / 2);
   const FrameNumber guess = captured == picture.captured ? picture.frame : nearest;
-  auto moved = advance(cadence_, picture, guess, kFit);
-  if (moved && has_stepped(*moved, picture, *captured)) moved.reset();
+  const auto moved = advance(cadence_, picture, guess, kFit);
   cadence_ = moved.value_or(Cadence{picture.timestamp, guess});
   if (!moved) drifted_from_.reset();
   note_stamp(picture.timestamp);
@@ -65,25 +62,14 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   return {settle(picture, cadence_->frame()), slips || has_new_grid || !moved};
 }
 
-TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, std::optional<ShowTime> captured,
-                                            const std::optional<Cadence>& leads) {
+TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::optional<Cadence>& leads) {
   if (is_odd(picture)) return {place_odd(picture, leads)};
   drifted_from_.reset();
   note_stamp(picture.timestamp);
   // However late this gateway hears, it keeps the cadence, for when it must take the lead.
   cadence_ = advance(leads, picture, picture.frame, kMaxDelay);
   if (!cadence_ && std::abs(shift_) > 1) shift_ = 0;
-  const auto frame = settle(picture, cadence_ ? cadence_->frame() : picture.frame + shift_);
-  // The lead is replacing such a cadence with no notice.
-  if (cadence_ && captured && has_stepped(*cadence_, picture, *captured)) return {};
-  return {frame};
-}
-
-/// Whether the source's timestamps, or its latency at both twins, have moved further than drift could take
-/// them. Twins may differ on that for a moment, in which a cue would air twice, so data waits for a slip.
-bool TwinNumberer::has_stepped(const Cadence& cadence, const Sighting& picture, ShowTime captured) const {
-  const Duration out_by = captured_on_grid(cadence, picture, captured) - rate_.capture(cadence.frame());
-  return essence_ != Essence::kData && std::chrono::abs(out_by) > rate_.period() + kUnsure;
+  return {settle(picture, cadence_ ? cadence_->frame() : picture.frame + shift_)};
 }
 
 /// An odd timestamp decides nothing. Its picture may have been held up, and then keeps its place by the
@@ -91,7 +77,7 @@ bool TwinNumberer::has_stepped(const Cadence& cadence, const Sighting& picture, 
 std::optional<FrameNumber> TwinNumberer::place_odd(const Sighting& picture,
                                                    const std::optional<Cadence>& cadence) const {
   const auto moved = advance(cadence, picture, picture.frame, kMaxDelay);
-  const bool is_wild = !moved || moved->frame() > picture.frame + 1;
+  const bool is_wild = !moved || moved->frame() > picture.frame + rate_.frames_in(kFit);
   return if_it_fits(picture, is_wild ? picture.frame + shift_ : moved->frame());
 }
 

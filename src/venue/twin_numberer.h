@@ -28,15 +28,13 @@ class TwinNumberer {
   /// `captured` is by the quicker of the twins' arrivals.
   Numbered lead(const Sighting& picture, std::optional<ShowTime> captured);
   /// If `leads` is empty or of another stream, the number is this gateway's own, and it has no cadence.
-  Numbered follow(const Sighting& picture, std::optional<ShowTime> captured,
-                  const std::optional<Cadence>& leads);
+  Numbered follow(const Sighting& picture, const std::optional<Cadence>& leads);
 
   const std::optional<Cadence>& cadence() const { return cadence_; }
 
  private:
   std::optional<Cadence> advance(const std::optional<Cadence>& cadence, const Sighting& picture,
                                  FrameNumber guess, Duration reach) const;
-  bool has_stepped(const Cadence& cadence, const Sighting& picture, ShowTime captured) const;
   void note_stamp(std::uint32_t timestamp);
   bool follow_stamps(Cadence& cadence) const;
   bool announce_slip(Cadence& cadence, ShowTime captured);

@@ -177,7 +177,6 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
   const std::scoped_lock lock(mutex_);
   see(sighting.arrival, sighting.ssrc, sighting.is_free);
   const auto tie = quicker_tie(sighting);
-  const auto captured = tie ? std::optional(tie->captured) : std::nullopt;
   if (standing_.is_alone) {
     run_.numberer.lead_alone(sighting);
     run_.is_in_step = true;
@@ -186,7 +185,8 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
   const TwinReport* const leads = leads_report(sighting.arrival);
   if (run_.leads) {
     run_.numberer.resume(cue_cadence_for(sighting));
-    const auto [frame, has_decided] = run_.numberer.lead(sighting, captured);
+    const auto [frame, has_decided] =
+        run_.numberer.lead(sighting, tie ? std::optional(tie->captured) : std::nullopt);
     if (has_decided) ++revision_;
     if (essence_ == Essence::kData) cue_cadence_ = run_.numberer.cadence();
     run_.is_in_step = true;
@@ -195,7 +195,7 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
   std::optional<Cadence> cadence = leads != nullptr ? leads->cadence : std::nullopt;
   if (leads == nullptr && sighting.arrival - standing_.twin_said <= kTimingLife)
     cadence = cue_cadence_for(sighting);
-  const auto frame = run_.numberer.follow(sighting, captured, cadence).frame;
+  const auto frame = run_.numberer.follow(sighting, cadence).frame;
   // Twins make the same of a cue that tells its own time, unless that lies between two frames.
   const bool is_plain = essence_ == Essence::kData && !sighting.is_free && sighting.captured && frame &&
                         std::chrono::abs(*sighting.captured - rate_.capture(*frame)) < rate_.period() / 4;
