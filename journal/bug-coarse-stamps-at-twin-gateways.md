@@ -25,6 +25,9 @@ Breaks in the numbering of 26,000 pictures, over ten phases, with the harness of
 
 **Wrong guess.** That one gateway has no such trouble. It depends on the camera's phase, and the first test met a good one.
 
+**It brought a bug.** A new cadence kept the old timestamps, which pulled its grid aside. So 7 of 16 cameras slipped for no reason 3 s after an encoder's restart.
+They are now forgotten: `TwinStream.AnEncodersRestartIsFollowedByNoSlip`.
+
 **Left.** A lone gateway rounds each step. The same grid would mend that, but puts a camera at 30 frames a second in a show at 50 up to 1.07 periods from its instants, where it is now 0.73.
 `Numberer.KnownBugEvenPicturesWithCoarseTimestampsKeepStep` shows it.
 

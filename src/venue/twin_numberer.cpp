@@ -55,7 +55,10 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   const FrameNumber guess = captured == picture.captured ? picture.frame : nearest;
   const auto moved = advance(cadence_, picture, guess, kFit);
   cadence_ = moved.value_or(Cadence{picture.timestamp, guess});
-  if (!moved) drifted_from_.reset();
+  if (!moved) {
+    drifted_from_.reset();
+    stamps_.clear();
+  }
   note_stamp(picture.timestamp);
   const bool has_new_grid = follow_stamps(*cadence_);
   const bool slips = announce_slip(*cadence_, captured_on_grid(*cadence_, picture, *captured));
