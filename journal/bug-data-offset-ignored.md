@@ -10,3 +10,6 @@ tells of the way in, and the timestamps still decide.
 **Test.** `LiveGateways.DataAirsByItsOwnOffsetThoughItsPicturesHaveAnother`.
 
 **Cost.** None.
+
+**It brought a bug.** With offsets half a period apart, 19 or 20 of 43 cues fired twice at twin gateways. A half was rounded away from zero, so a cue's number depended on whether
+its picture had come. It now always rounds up: `PictureClock.DataBetweenTwoPicturesHasOneNumberWhicheverCameLast`.

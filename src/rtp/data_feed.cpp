@@ -14,7 +14,9 @@ namespace {
 constexpr double kOnTheGrid = 0.01;
 
 double frames_between(Rate rate, std::uint32_t from, std::uint32_t to) {
-  return to_seconds(span_of(ticks_between(from, to))) * rate.per_second();
+  // With one division, half a period comes out exact.
+  return ticks_between(from, to) * static_cast<double>(rate.frames) /
+         (kTicksPerSecond * static_cast<double>(rate.seconds));
 }
 
 }  // namespace
@@ -106,7 +108,9 @@ std::optional<FrameNumber> PictureClock::number(Rate rate, const Sighting& data,
       last_ && std::chrono::abs(span_of(ticks_between(last_->timestamp, data.timestamp))) <= kNear;
   std::optional<Cadence> cadence = has_pictures || !twins ? last_ : twins;
   if (!cadence) return std::nullopt;
-  cadence->count += std::llround(frames_between(rate, cadence->timestamp, data.timestamp));
+  // A half rounds the same way before the picture as after it.
+  const double frames = frames_between(rate, cadence->timestamp, data.timestamp);
+  cadence->count += static_cast<FrameNumber>(std::floor(frames + 0.5));
   const FrameNumber frame = cadence->frame();
   return std::abs(frame - data.frame) <= rate.frames_in(kNear) ? std::optional(frame) : std::nullopt;
 }

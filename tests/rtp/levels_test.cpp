@@ -474,6 +474,14 @@ TEST(PictureClock, DataTakesItsPicturesNumberIfTheyShareAClock) {
   EXPECT_EQ(clock.number({}, {.timestamp = 123'456'789, .frame = 70}), std::nullopt);
 }
 
+TEST(PictureClock, DataBetweenTwoPicturesHasOneNumberWhicheverCameLast) {
+  PictureClock clock;
+  for (std::uint32_t picture = 992; picture <= 1008; ++picture) {
+    clock.note(1800 * picture, picture);
+    EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 1000 - 900, .frame = 1000}), 1000) << picture;
+  }
+}
+
 TEST(PictureClock, WithoutPicturesDataFollowsTheTwinsSlip) {
   PictureClock clock;
   clock.note(0, 1000);
