@@ -31,4 +31,11 @@ They are now forgotten: `TwinStream.AnEncodersRestartIsFollowedByNoSlip`.
 **Left.** A lone gateway rounds each step. The same grid would mend that, but puts a camera at 30 frames a second in a show at 50 up to 1.07 periods from its instants, where it is now 0.73.
 `Numberer.KnownBugEvenPicturesWithCoarseTimestampsKeepStep` shows it.
 
+Data with such timestamps is only half mended. Of 380 cues, 47 to 49 air twice and 25 to 31 are lost, in three runs. Before, 6 or 8 aired twice and 102 or 104 were lost.
+`PictureClock` rounds from the last picture's own timestamp and not from the grid, so a cue's number depends on whether its picture has come: `PictureClock.KnownBug*`.
+Rounding from the grid was not tried. The twins' grids can differ by a little, which would matter to a cue between two frames.
+
+Timestamps that swing by 12 ms either way every 1.3 s repeat about three times as often as before. With a slower swing of 9 ms or more, a picture can go under two numbers,
+as it could before with a quick one of 7 ms.
+
 **H.264 with B-frames** was suspected too. `TwinStream.PicturesThatComeOutOfTurnEachHaveANumberOfTheirOwn` passed before this mend, and after it.

@@ -15,5 +15,8 @@ Data for older frames is still dropped, since it may be a copy.
 
 **Cost.** None for other data.
 
-**Left.** Such data airs a frame late: `DataIn.KnownBugASecondTimestampInAFrameAirsWithThatFrame`. By the code, twin gateways can differ on which
-frame has it, if one lost the frame's first packet or had the slipping picture sooner. It may then air twice or not at all.
+**Left.** Such data airs a frame late: `DataIn.KnownBugASecondTimestampInAFrameAirsWithThatFrame`.
+
+**It brought a bug.** What a frame carries now depends on when its packets come, so twin gateways can differ: `DataIn.KnownBugASecondTimestampLeavesALateNextFrameItsData`.
+With a second timestamp in every frame and up to 25 ms of jitter at one twin, 9 to 13 of 2,120 captions were lost and 2 to 9 aired twice, in three runs.
+With 10% loss at one twin, 5% of all packets were lost. The mend stays, since without it every packet of the second timestamp is lost, at a lone gateway too.

@@ -52,6 +52,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A cascade's fade | `Cascade.KnownBug*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
 | Cues at twins after a jump | `TwinStream.KnownBug*` |
+| Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's formats, and its ffmpeg's stall | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls` |

@@ -334,6 +334,21 @@ TEST_F(DataIn, KnownBugASecondTimestampInAFrameAirsWithThatFrame) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
 }
 
+/// Twin gateways must make the same of the same packets, however late each hears them.
+TEST_F(DataIn, KnownBugASecondTimestampLeavesALateNextFrameItsData) {
+  const Buffer caption = unnumbered(data_of(1, 73, 5));
+  const Buffer cue = unnumbered(data_of(1, 20, 6));
+  for (const FrameNumber frame : {first, first + 1}) send(frame, packets(frame, {caption}));
+  send(first + 1, packer.frame({cue}, timestamp_of(kNtsc, first + 1) + 450));
+  input.poll(now += 2 * kNtsc.period());
+  input.receive(now, {.locked = true}, kEncoder, packets(first + 2, {caption})[0]);
+  input.poll(now + 2ms);
+  input.poll(now + 1s);
+  ASSERT_TRUE(grains.contains(first + 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 2], ancillary::join(std::vector<Bytes>{cue, caption})),
+                          "grains");
+}
+
 TEST_F(DataIn, AFastInsertersSlipLosesNothingAndKeepsTheOrder) {
   input.change("v1/cam1/data", {.format = AncillaryFormat{}, .timing = Timing::kArrival});
   constexpr int kSent = 3000;
@@ -480,6 +495,20 @@ TEST(PictureClock, DataBetweenTwoPicturesHasOneNumberWhicheverCameLast) {
     clock.note(1800 * picture, picture);
     EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 1000 - 900, .frame = 1000}), 1000) << picture;
   }
+}
+
+/// A PC's clock ticks 64 times a second.
+TEST(PictureClock, KnownBugDataWithCoarseTimestampsHasItsPicturesNumberThoughItComesFirst) {
+  const auto stamp = [](FrameNumber frame) {
+    return static_cast<std::uint32_t>(frame * 64 / 50 * 90'000 / 64);
+  };
+  PictureClock clock;
+  int misplaced = 0;
+  for (FrameNumber frame = 1; frame < 100; ++frame) {
+    clock.note(stamp(frame - 1), frame - 1);
+    if (clock.number({}, {.timestamp = stamp(frame), .frame = frame}) != frame) ++misplaced;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
 }
 
 TEST(PictureClock, WithoutPicturesDataFollowsTheTwinsSlip) {
