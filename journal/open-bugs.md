@@ -58,6 +58,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
 | Cues at twins after a jump | `TwinStream.KnownBug*` |
+| Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
@@ -70,6 +71,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
+| A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `twin_gateways_freeze_after_a_small_jump` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
