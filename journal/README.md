@@ -232,7 +232,6 @@ The last column names what a later entry has replaced.
 | [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
 | [late-save-of-a-page](bug-late-save-of-a-page.md) | A late save replaced a newer one. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
-| [left-by-the-last-mends](bug-left-by-the-last-mends.md) | What the tests of the last mends found, and is still open. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [linked-show-file-loses-its-stores](bug-linked-show-file-loses-its-stores.md) | A linked or renamed show file lost the guard on its stores. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
@@ -360,6 +359,7 @@ The last column names what a later entry has replaced.
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
 | [wind-back-undoes-a-booking](bug-wind-back-undoes-a-booking.md) | A wind-back undid bookings that had aired. |
 | [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |
+| [woken-replica-waits-for-its-venue](bug-woken-replica-waits-for-its-venue.md) | A replica that has been stopped waits for its venue. |
 
 | bugs in the console | |
 | --- | --- |

@@ -13,3 +13,6 @@ Refusing the older command was set aside, since the promise is to carry out both
 
 **Left.** Commands with neither a number nor a date stay in the order of reading, as do any after a shorter stall. Their arrivals cannot be compared: a request in two segments
 [is dated from the start of the stall](dating-a-press.md), and that was the newer take here. `StallQueue.KnownBug*` shows it.
+
+**A wrong guess.** The sort stopped at the first command of the sender that it could not compare. The test of the desk put an undated preview behind two dated takes, and the older take aired last.
+It now passes over such a command. `StallQueue.SortsOneSenders*` has that case.

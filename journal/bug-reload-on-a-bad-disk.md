@@ -16,3 +16,6 @@ Each save begins with an empty file that is named by the text's digest, which fi
 
 **Left.** A disk that takes no write at all until the power is cut cannot tell of the reload. The node then starts as after any edit that was not reloaded.
 `up` learns from the same notes that the routers have taken a file which drops a source, so on a hung disk it starts and stops that file's nodes late.
+
+**Left,** as the test of reloads showed: the mark holds only a digest. If the file has since been spoilt, the text that was running is nowhere on disk, and the start takes the old copy.
+The case `unsaved_reload_is_lost_behind_a_bad_edit` shows it.

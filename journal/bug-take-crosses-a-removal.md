@@ -11,3 +11,6 @@ The asker does so until it uses or refuses the file. Its peers do so for 3 s, or
 **Tests.** `CameraRemoval.RefusesATakeBetween*`, `CameraRemoval.AndATakeAtAboutTheSameTime*` and `CameraRemoval.ThatIsRefusedOrPutBack*`.
 
 **Cost.** After one router alone has taken such a file, all three refuse the source for 3 s.
+
+**A wrong guess.** The 3 s were taken to be enough. The test of reloads reloaded two routers, and 5 s later the third accepted the take, 4 times of 5. A hold now lasts for as long as both peers run
+another file. `CameraRemoval.ThatTwoRoutersHaveTaken*` shows it with a preview, since in the simulator a cold take is always refused first by the other two.

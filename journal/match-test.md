@@ -86,6 +86,21 @@ Two trials came first, on the same sizes, at `f92e821` with more logging. Neithe
 | 301 | 415, stopped early to add logging | 72, one every 6 s. 56 were kills, nearly all of routers |
 | 302 | 480 | 96 kills of Madrid's routers, one every 5 s |
 
+## On one host
+
+`one_host.py` runs the 48 machines as network namespaces, with the same timetable and judge. The match itself took about nine of 32 cores. All these runs were of `9bda472d`,
+beside builds and other tests. **No hour has been completed in this way,** so seeds 4 and 7 are still untraced.
+
+| seed | seconds | bad frames | why |
+| --- | --- | --- | --- |
+| 401 | 60, of which 25 were judged | 8,463 repeats | Each machine had two cores, and those of one region's cameras were taken by another test's real-time threads |
+| 402 | 60 | 5,038 repeats | The same. A higher share of time did not help against those |
+| 403 | 60 | 0 | Four cores for each machine, away from that test |
+| 4 | stopped after 870 | 318,182, and 175,335 counted apart | The host's load reached 490. There were 5,642 stalls over 80 ms, and the longest was 45 s |
+
+In seed 4 none was a wrong frame, and no node exited. All but 491 came in the first 660 s. The few moments that were read each had both of a region's camera machines stalled. The rest were not traced.
+The test needs a host that does little else.
+
 ## The trials before the first three
 
 Each fault came 8 s after the last, and `slack_ms` was 80. **Three of the four failed.**

@@ -13,6 +13,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | A spare's pages, and its cuts before it joins | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
+| A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
+| A show's own backup is held back | `own_backup_is_held_back` |
+| An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
@@ -34,6 +37,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | Commands change places at a stalled desk | `StallQueue.KnownBug*` |
 | A cold take with no backlog at a long delay | `LongDelay.KnownBug*` |
+| A take past its patience at a slow rate | `take_is_late_at_one_frame_a_second` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |

@@ -20,6 +20,7 @@ TEST(StallQueue, SortsOneSendersCommandsByNumberOrElseByDate) {
   EXPECT_EQ(order_of({{"b", "s", 2, 10}, {"a", "s", 1, 20}}), "ab");
   EXPECT_EQ(order_of({{"a", "s", {}, 10}, {"b", "s", {}, 10}, {"c", "s"}}), "abc");
   EXPECT_EQ(order_of({{"a", "s", {}, 20}, {"b", "t", {}, 10}}), "ab");
+  EXPECT_EQ(order_of({{"b", "s", {}, 20}, {"c", "s"}, {"a", "s", {}, 10}}), "abc");
 }
 
 TEST(StallQueue, KnownBugSortsCommandsThatHaveNeither) {

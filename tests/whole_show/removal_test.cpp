@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "show/show_file.h"
 #include "studio.h"
 
 namespace framelock::sim {
@@ -69,6 +70,23 @@ TEST(CameraRemoval, RefusesATakeBetweenTheRoutersConsentAndTheReload) {
     EXPECT_EQ(studio.press(Take{to(4)}).reason, Reason::kUnknownCamera) << router;
     EXPECT_EQ(studio.press(Preview{to(4)}).reason, Reason::kUnknownCamera);
     EXPECT_EQ(studio.press(Take{to(2)}).reason, Reason::kNone);
+  }
+}
+
+TEST(CameraRemoval, ThatTwoRoutersHaveTakenIsRefusedAtTheThirdHoweverLateItReloads) {
+  for (const std::string late : {"a/r1", "a/r2", "a/r3"}) {
+    Studio studio;
+    auto lineup = studio.staging.opening();
+    std::erase(lineup.cameras, "v1/cam4");
+    const ShowPtr next = parse_show(studio.staging.show_text(lineup));
+    for (const std::string router : {"a/r1", "a/r2", "a/r3"}) {
+      if (router == late) continue;
+      ASSERT_EQ(verdict(studio, router, next), "");
+      node_of(studio, router).reload(next);
+    }
+    studio.world.run_for(10s);
+    for (int tries = 0; tries < 20; ++tries)
+      ASSERT_EQ(studio.press(Preview{to(4)}).reason, Reason::kUnknownCamera) << late;
   }
 }
 

@@ -21,8 +21,8 @@ void StallQueue::add(Entry entry) {
     const Press& held = (--at)->press;
     if (press.connection != 0 && held.connection == press.connection) break;
     if (held.sender != press.sender) continue;
-    if (!is_known_to_be_older(press, held)) break;
-    place = at;
+    if (is_known_to_be_older(held, press)) break;
+    if (is_known_to_be_older(press, held)) place = at;
   }
   entries_.insert(place, std::move(entry));
 }

@@ -18,11 +18,13 @@ std::string use_in(const Changes& changes, const Show& show, Id production, cons
 
 }  // namespace
 
-void LeavingSources::judge(MonoTime now, const Show& show, Id production, FrameNumber tick,
-                           CommandBatch& batch) {
+void LeavingSources::expire(MonoTime now) {
   std::erase_if(leaving_, [&](const auto& entry) {
     return now >= entry.second.until || entry.second.query.sources.empty();
   });
+}
+
+void LeavingSources::judge(const Show& show, Id production, FrameNumber tick, CommandBatch& batch) {
   for (JudgedCommand& judged : batch.commands) {
     const Changes& changes = changes_of(judged.command);
     for (const auto& [asker, leaving] : leaving_)

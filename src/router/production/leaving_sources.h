@@ -14,8 +14,10 @@ class LeavingSources {
   void let_go(Id asker, CameraUseQuery query, MonoTime until) { leaving_[asker] = {std::move(query), until}; }
   /// The new file now speaks for itself.
   void on_show() { leaving_.clear(); }
+  /// Forgets what has been let go for long enough.
+  void expire(MonoTime now);
   /// For each batch that this router offers.
-  void judge(MonoTime now, const Show& show, Id production, FrameNumber tick, CommandBatch& batch);
+  void judge(const Show& show, Id production, FrameNumber tick, CommandBatch& batch);
   void forget_up_to(FrameNumber committed) {
     offered_.erase(offered_.begin(), offered_.upper_bound(committed));
   }

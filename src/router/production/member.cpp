@@ -216,7 +216,12 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   }
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
   leaving_sources_.forget_up_to(member_.committed());
-  leaving_sources_.judge(now_, node_.show(), id_, tick, batch);
+  // Once both peers run another file, the other nodes will follow it, however late this one reloads.
+  const auto has_moved_on = [&](Id router) {
+    return router == node_.self().id || node_.link(now_, router).has_other_show;
+  };
+  if (!std::ranges::all_of(production_->routers, has_moved_on)) leaving_sources_.expire(now_);
+  leaving_sources_.judge(node_.show(), id_, tick, batch);
   return batch;
 }
 
