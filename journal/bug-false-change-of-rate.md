@@ -48,3 +48,5 @@ The sound test found both. A locked sound has neither.
 - **The early leg fails.** With legs 25 to 45 ms apart, the sound jumps to the late leg's place after 3 s, and back at the return, each time through a silent frame. The steering cannot tell the other leg from a source that stays late.
 
 `TwoLeggedSound.KnownBug*` shows both.
+
+**With that undone,** a queue that grows by 12 ms a second silences a locked sound again: 119 and 117 of about 450 frames, in two runs on real processes. `SoundRate.KnownBugASlowlyGrowingQueue*` shows it.

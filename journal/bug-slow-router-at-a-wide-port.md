@@ -50,3 +50,5 @@ At five copies, the second fix alone gave 31; 280, and the third 31; 277. At 6.2
   against 57 without the hold and 59 with no fix at all.
 - **That overflow was the only cause.** Of the six failures that were traced here, five came from the budget.
 - A port for five or six copies still loses frames (`KnownBug.ASlowRouterCostsNoFrameAtAPortForFiveCopies*`). Nothing was run on real processes.
+
+**At full rate.** With these and the other mends, at `963e3772`, `kestrel` passed 3 runs of 3, as did `9bda472d` in turn with it. The host's CPU time was 801 to 893 s, against 816 to 930 s. Venues sent the same bytes.

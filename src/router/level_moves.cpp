@@ -54,15 +54,6 @@ bool has_move(const std::vector<Id>& was, const std::vector<Id>& now) {
   return false;
 }
 
-/// As in a reload, a level that keeps its address has stayed, whatever becomes of its settings.
-bool has_move(Levels was, const Levels& now) {
-  for (std::size_t place = 0; place < std::min(was.addresses.size(), now.addresses.size()); ++place) {
-    if (was.addresses[place] != Id{} && was.addresses[place] == now.addresses[place])
-      was.settings.at(place) = now.settings.at(place);
-  }
-  return has_move(was.settings, now.settings) || has_move(was.addresses, now.addresses);
-}
-
 /// A stored output also has cuts that have aired, since only a later command clears those away.
 bool has_breakaway_from(OutputState output, FrameNumber frame) {
   output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, frame));
@@ -89,7 +80,9 @@ void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bo
       if (!levels.settings.empty()) record.last[output] = levels;
       const Levels* was = is_marked ? lookup(old.meant, output) : nullptr;
       if (was == nullptr) was = lookup(old.last, output);
-      if (was == nullptr || !has_move(*was, levels)) continue;
+      if (was == nullptr ||
+          (!has_move(was->settings, levels.settings) && !has_move(was->addresses, levels.addresses)))
+        continue;
       record.meant[output] = *was;
       moved.push_back(output);
     }

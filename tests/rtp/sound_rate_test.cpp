@@ -87,6 +87,11 @@ TEST(SoundRate, KnownBugAQueueRaisesNoAlarmOverALockedSound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "sends 44100 samples");
 }
 
+TEST(SoundRate, KnownBugASlowlyGrowingQueueCostsALockedSoundNoFrame) {
+  const Outcome outcome = play(Timing::kSt2110, 1, [](double ms) { return std::min(0.012 * ms, 50.0); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+}
+
 TEST(SoundRate, KnownBugABacklogThatComesAtTwiceThePaceIsNoChangeOfRate) {
   const Outcome outcome =
       play(Timing::kArrival, 1, [](double ms) { return std::max(0.0, 400 - std::fmod(ms, 5000) / 2); });

@@ -89,6 +89,16 @@ TEST(Verdict, ASoundLevelWithNoAddressDoesNotSwapWithOneThatGetsANewAddress) {
               HasSubstr("would become level 2"));
 }
 
+TEST(Verdict, KnownBugSoundLevelsDoNotSwapAsBothGetNewAddresses) {
+  const auto with = [](int first_channels, int second_channels, int port) {
+    constexpr auto kLevel = R"({{ format = "L24/48000/{}", rtp = {{ to = "239.2.2.2:{}" }} }})";
+    return with_output(fmt::format("{}, sound = [{}, {}]", kSent, fmt::format(kLevel, first_channels, port),
+                                   fmt::format(kLevel, second_channels, port + 2)));
+  };
+  ASSERT_EQ(verdict(with(1, 2, 5004), with(1, 2, 5008)), kAccepted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict(with(1, 2, 5004), with(2, 1, 5008)), kAccepted), "kAccepted");
+}
+
 /// The hub has two receivers.
 class VerdictOnTwins : public testing::Test {
  protected:
