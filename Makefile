@@ -30,7 +30,7 @@ test-programs: node_modules
 
 test: test-programs
 	tests/awake.py $(CTEST) --test-dir build -E '^Live(Drill|KnownBug)'
-	tests/awake.py $(CTEST) --test-dir build -R ^LiveDrill
+	tests/awake.py $(CTEST) --test-dir build -R ^LiveDrill -j 1
 
 # Each of these is expected to fail on the real program, and passes if it does.
 known-bugs: test-programs

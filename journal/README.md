@@ -196,6 +196,7 @@ The last column names what a later entry has replaced.
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
 | [diverged-router-logs](bug-diverged-router-logs.md) | A router whose state differed logged cuts that never aired. |
+| [drills-stall-each-other](bug-drills-stall-each-other.md) | Drills that ran side by side stalled each other. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
