@@ -15,4 +15,7 @@
 
 **Wrong guess.** That the host was stalling. Idle, it had no stall in 5 s.
 
-**Cost.** About two minutes more.
+**Cost.** About two minutes more. A second reader found the drills as strict as before.
+
+**Not explained.** In the first run of them in turn, `LiveDrill.BadRouters` skipped one frame on all three outputs, 0.76 s after a router's restart, with no stall beside it. Its record was not kept.
+With `--no-stall-watch`, which excuses nothing, that drill then passed 12 runs of 12, as did `9bda472d`.

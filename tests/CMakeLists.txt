@@ -3,7 +3,7 @@ find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
 # A suite named Live* holds real processes or sockets to real deadlines, so CTest runs nothing beside it.
-# Drills are light and take long, so on a large machine `make test` runs several at once, after the rest.
+# `make test` runs the drills after the rest, one at a time, since their stall watches stall each other.
 function(discover_tests target label)
   set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 600)
   # The longest start first, so that no core waits for them at the end.
