@@ -2,18 +2,13 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <new>
 #include <utility>
 
+#include "media/huge_pages.h"
 #include "time/invariant.h"
 
 namespace framelock {
-namespace {
-
-constexpr std::size_t kHugePage = 2 << 20;
-
-}  // namespace
 
 SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes)
     : symbol_bytes_(symbol_bytes),
@@ -22,9 +17,7 @@ SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std
       memory_(static_cast<std::uint8_t*>(mmap(nullptr, limit_bytes, PROT_READ | PROT_WRITE,
                                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
   if (memory_ == MAP_FAILED) throw std::bad_alloc();
-  if (expected_bytes < kHugePage) return;
-  madvise(memory_, limit_bytes, MADV_HUGEPAGE);
-  madvise(memory_, std::min(expected_bytes, limit_bytes), MADV_POPULATE_WRITE);
+  touch_expected({memory_, limit_bytes}, expected_bytes < kHugePageBytes ? 0 : expected_bytes);
 }
 
 SymbolPool::~SymbolPool() { munmap(memory_, limit_bytes_); }

@@ -7,7 +7,7 @@
 namespace framelock {
 namespace {
 
-TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
+EmulatorPlan four_nodes() {
   EmulatorPlan plan;
   for (std::uint32_t number = 1; number <= 4; ++number) {
     // The last is expected to get next to nothing, which a failure may prove wrong.
@@ -19,6 +19,11 @@ TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
     }
     plan.nodes.push_back(node);
   }
+  return plan;
+}
+
+TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
+  const EmulatorPlan plan = four_nodes();
   const Wiring wiring(plan);
   const Duty media = share_out(wiring, 8).at(1);
   EXPECT_GT(media.shares.size(), media.most_threads);
@@ -27,6 +32,16 @@ TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
     for (const Front* front : share.fronts) lanes[front->node().id].push_back(front->lane());
     for (const auto& [node, own] : lanes) EXPECT_EQ(own, std::vector(2, own.front()));
   }
+}
+
+TEST(EmulatorShares, ExpectToHoldWhatIsReplayedLater) {
+  EmulatorPlan plan = four_nodes();
+  plan.meddlings.push_back({.nodes = {Id{1}}, .share = 1, .extra = 80ms});
+  const Wiring wiring(plan);
+  const Duty media = share_out(wiring, 8).at(1);
+  std::size_t held_bytes = 0;
+  for (const Share& share : media.shares) held_bytes += share.held_bytes;
+  EXPECT_GE(held_bytes, 30'000'000) << "80 ms of 3,000 Mbit/s";
 }
 
 }  // namespace

@@ -15,8 +15,7 @@ PacketStore::PacketStore(std::size_t expected_bytes, std::size_t most_bytes) {
   if (start == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "link emulator's memory");
   mapping_ = {static_cast<std::uint8_t*>(start), size};
   auto* first = static_cast<std::uint8_t*>(std::align(kPageBytes, most_bytes, start, size));
-  madvise(first, most_bytes, MADV_HUGEPAGE);
-  std::fill_n(first, std::min(expected_bytes, most_bytes), 0);
+  touch_expected({first, most_bytes}, expected_bytes);
   for (std::size_t page = most_bytes / kPageBytes; page > 0; --page) {
     free_.push_back(first + (page - 1) * kPageBytes);
   }

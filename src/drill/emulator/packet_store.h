@@ -3,17 +3,17 @@
 
 #include <map>
 
+#include "media/huge_pages.h"
 #include "time/time.h"
-#include "wire/bytes.h"
 
 namespace framelock {
 
-/// Fills one huge page after another, and reuses each when its last packet has left.
+/// Fills one page after another, and reuses each when its last packet has left.
 class PacketStore {
  public:
-  static constexpr std::size_t kPageBytes = 2 << 20;
+  static constexpr std::size_t kPageBytes = kHugePageBytes;
 
-  /// Touches `expected_bytes` now, since a new page costs a millisecond. It grows to `most_bytes` if it must.
+  /// Touches `expected_bytes` now, since new memory is slow to come. It grows to `most_bytes` if it must.
   PacketStore(std::size_t expected_bytes, std::size_t most_bytes);
   PacketStore(const PacketStore&) = delete;
   PacketStore& operator=(const PacketStore&) = delete;

@@ -1,5 +1,6 @@
 #include "drill/emulator/shares.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -60,8 +61,18 @@ struct Load {
   }
 };
 
-Load load_of(const Front& front, const Inflow& inflow) {
-  Load load{{&front}, 0, inflow.shortest_delay, inflow.longest_hold};
+/// How much longer than its original a replayed or forged copy can be held.
+Duration longest_meddling(const EmulatorPlan& plan, Id node) {
+  Duration longest{};
+  for (const Meddling& meddling : plan.meddlings) {
+    if (std::ranges::count(meddling.nodes, node) > 0) longest = std::max(longest, meddling.extra);
+  }
+  return longest;
+}
+
+Load load_of(const EmulatorPlan& plan, const Front& front, const Inflow& inflow) {
+  Load load{
+      {&front}, 0, inflow.shortest_delay, inflow.longest_hold + longest_meddling(plan, front.node().id)};
   if (front.lane() == kControlThread) return load;
   const EmulatedNode& node = front.node();
   const auto paths = std::count_if(node.paths.begin() + 1, node.paths.end(),
@@ -114,7 +125,7 @@ std::vector<Duty> share_out(const Wiring& wiring, int cores) {
   for (const Front& front : wiring.fronts()) {
     std::vector<Load>& media = front.path() == kLan ? lan_media : wan_media;
     (front.lane() == kControlThread ? control : media)
-        .push_back(load_of(front, inflows[{front.node().site, front.path()}]));
+        .push_back(load_of(wiring.plan(), front, inflows[{front.node().site, front.path()}]));
   }
   if (sum_of(wan_media).mbps + sum_of(lan_media).mbps < kLightMediaMbps) {
     for (std::vector<Load>* media : {&wan_media, &lan_media})
