@@ -18,9 +18,41 @@ using testing::StartsWith;
 /// A packet's delay, by how long the fault has lasted. Both are in ms. It is asked once for each packet.
 using Way = std::function<double(double)>;
 
+class Ways {
+ public:
+  explicit Ways(unsigned seed) : random_(seed) {}
+
+  Way steps() {
+    return [this, every = between(100, 1000), delay = 0.0, next = 0.0](double ms) mutable {
+      if (ms < next) return delay;
+      next = ms + between(0, 2 * every);
+      return delay = between(0, 50);
+    };
+  }
+  Way stalls() {
+    return
+        [this, chance = between(0.001, 0.01)](double) { return between(0, 1) < chance ? between(0, 45) : 0; };
+  }
+  Way wander() {
+    return [this, stride = between(0.5, 2), delay = 0.0](double) mutable {
+      return delay = std::clamp(delay + between(-stride, stride), 0.0, 50.0);
+    };
+  }
+  /// A queue that fills and empties. Many grow at about the pace of 44.1 kHz.
+  Way queues() {
+    return
+        [most = between(30, 50), pace = between(0.07, 0.1)](double ms) { return std::fmod(ms * pace, most); };
+  }
+  double between(double least, double most) { return std::uniform_real_distribution(least, most)(random_); }
+
+ private:
+  std::mt19937 random_;
+};
+
 struct Outcome {
   std::set<std::string> rate_alarms;
   FrameNumber missing = 0;  ///< From the first frame to the end of the fault.
+  Duration latest{};        ///< From a frame's capture to its delivery.
 };
 
 /// The packets keep their order. With `is_lost`, the way is a second leg's, beside a first that loses some.
@@ -39,6 +71,11 @@ Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<b
     arrivals.insert({last, {is_lost ? 1 : 0, datagram.bytes}});
   }
   Outcome outcome;
+  gateway.sink = [&](const Picture& sound) {
+    gateway.frames[sound.frame];
+    outcome.latest =
+        std::max(outcome.latest, gateway.timebase.show(gateway.now) - gateway.rate.capture(sound.frame));
+  };
   for (std::size_t count = 0; const auto& [arrival, packet] : arrivals) {
     gateway.now = gateway.timebase.mono(arrival);
     gateway.input.receive(gateway.now, gateway.timebase, kEncoder, packet.second, packet.first);
@@ -48,7 +85,8 @@ Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<b
       if (alarm.starts_with("rtp_rate")) outcome.rate_alarms.insert(alarm);
     }
   }
-  if (gateway.frames.empty()) throw std::runtime_error("nothing aired");
+  if (gateway.frames.empty() || gateway.instant(gateway.frames.begin()->first, 0) * 1000 >= kQuietMs)
+    throw std::runtime_error("nothing aired before the fault");
   for (FrameNumber frame = gateway.frames.begin()->first;
        gateway.instant(frame, 0) * 1000 < kQuietMs + kFaultMs; ++frame)
     outcome.missing += gateway.frames.contains(frame) ? 0 : 1;
@@ -71,6 +109,40 @@ TEST(SoundRate, LossOnTheEarlyLegCostsALockedSoundNothing) {
                                  [&, loss = between(0.05, 0.45)](int) { return between(0, 1) < loss; });
     EXPECT_THAT(outcome.rate_alarms, IsEmpty());
     EXPECT_EQ(outcome.missing, 0);
+    EXPECT_LT(outcome.latest, 80ms);
+  }
+}
+
+/// The worst of ten patterns of one kind.
+Outcome worst_of(Timing timing, Way (Ways::*kind)()) {
+  Outcome worst;
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    Ways ways(seed);
+    Outcome outcome = play(timing, seed % 2 == 0 ? 1 : 4, (ways.*kind)());
+    worst.rate_alarms.merge(outcome.rate_alarms);
+    worst.missing = std::max(worst.missing, outcome.missing);
+    worst.latest = std::max(worst.latest, outcome.latest);
+  }
+  return worst;
+}
+
+TEST(SoundRate, StallsAreNoChangeOfRateAndCostALockedSoundNothing) {
+  const Outcome locked = worst_of(Timing::kSt2110, &Ways::stalls);
+  EXPECT_THAT(locked.rate_alarms, IsEmpty());
+  EXPECT_EQ(locked.missing, 0);
+  EXPECT_LT(locked.latest, 80ms);
+  EXPECT_THAT(worst_of(Timing::kArrival, &Ways::stalls).rate_alarms, IsEmpty());
+}
+
+TEST(SoundRate, KnownBugAQueueOrAWayThatStepsOrWandersHoldsUpNoLockedSound) {
+  for (const auto kind : {&Ways::steps, &Ways::wander, &Ways::queues}) {
+    const Outcome outcome = worst_of(Timing::kSt2110, kind);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.latest, 80ms), "latest");
+    if (kind == &Ways::queues) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+    } else {
+      EXPECT_EQ(outcome.missing, 0);
+    }
   }
 }
 
@@ -79,6 +151,7 @@ double like_a_lower_rate(double ms) { return std::fmod(ms, 340) * (48'000.0 / 44
 
 TEST(SoundRate, KnownBugAQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
   const Outcome outcome = play(Timing::kArrival, 1, like_a_lower_rate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.latest, 200ms), "latest");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
 }
 
@@ -89,6 +162,7 @@ TEST(SoundRate, KnownBugAQueueRaisesNoAlarmOverALockedSound) {
 
 TEST(SoundRate, KnownBugASlowlyGrowingQueueCostsALockedSoundNoFrame) {
   const Outcome outcome = play(Timing::kSt2110, 1, [](double ms) { return std::min(0.012 * ms, 50.0); });
+  EXPECT_LT(outcome.latest, 80ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
 }
 

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <sstream>
 
 #include "drill/faults/fault_layer.h"
 #include "support/scratch.h"
@@ -352,9 +353,16 @@ TEST_F(FullDisk, AnySnapshotThatFitsTheFileIsSaved) {
 }
 
 TEST_F(StoreTest, DoesNotGrow) {
-  for (int count = 0; count < 100; ++count) save(kWorld, {.snapshot = Buffer(300'000, count)});
+  save(kWorld, {.snapshot = Buffer(300'000, 0)});
+  const std::uintmax_t at_first = bytes_on_disk();
+  for (int count = 1; count < 100; ++count) save(kWorld, {.snapshot = Buffer(300'000, count)});
+  EXPECT_EQ(bytes_on_disk(), at_first);
   EXPECT_EQ(std::filesystem::file_size(file), kStoreStepBytes);
   EXPECT_LT(bytes_on_disk() - kStoreStepBytes, kStoreStepBytes * 101 / 100);
+  // The log's reserve would hide its growth, so see how much of that has ever been written.
+  std::ostringstream log;
+  log << std::ifstream(file.string() + "-wal", std::ios::binary).rdbuf();
+  EXPECT_LT(log.str().find_last_not_of('\0'), 2 * kStoreLogBytes);
 }
 
 }  // namespace
