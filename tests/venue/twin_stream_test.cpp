@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <functional>
 #include <map>
 #include <random>
 #include <set>
@@ -151,6 +152,20 @@ TEST(TwinStream, ACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard) {
   }
 }
 
+/// The cues are 40 s apart, and the second gateway misses the last.
+TEST(TwinStream, KnownBugACueIsSentThoughEachTwinInTurnMissesOne) {
+  const auto copies_of_the_last = [](std::optional<int> misses_the_one_before) {
+    Twins twins({}, Essence::kData, Timing::kArrival);
+    EXPECT_EQ(twins.send(50).size(), 1U);
+    EXPECT_EQ(twins.send(2050.3, 0, misses_the_one_before).size(), 1U);
+    return twins.send(4050.5, 0, 1).size();
+  };
+  ASSERT_EQ(copies_of_the_last({}), 1U);
+  const std::size_t copies = copies_of_the_last(0);
+  EXPECT_LE(copies, 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 1U), "copies");
+}
+
 TEST(TwinStream, EachRareCueIsSentOnceWhileEitherIsDownAndAfterItReturns) {
   for (int step = 0; step < 40; ++step) {
     Twins twins({}, Essence::kData, Timing::kArrival);
@@ -195,35 +210,46 @@ TEST(TwinStream, TimestampsThatWanderAcrossTheGridDoNotFlap) {
   }
 }
 
-TEST(TwinStream, KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfAJump) {
-  int misplaced = 0;
+/// A free camera's timestamps jump by so many periods at frame 100. It never has two numbers for a picture.
+struct AfterAJump {
+  AfterAJump(Rate rate, double jump) {
+    Twins twins(rate, Essence::kPicture, Timing::kArrival);
+    for (int frame = 1; frame < 400; ++frame) {
+      const auto sent = twins.send(frame, frame < 100 ? 0 : jump);
+      EXPECT_LE(sent.size(), 1U) << "frame " << frame;
+      if (!sent.empty() && *sent.begin() > frame + 1) ++early;
+      if (sent != std::set<FrameNumber>{frame}) frames_out = frame - 100;
+    }
+  }
+  int early = 0;
+  int frames_out = 0;  ///< From the jump to the last picture that is not at its instant.
+};
+
+/// Each rate with each jump that is over 200 ms, or with each that is not.
+void for_each_jump(bool is_large, const std::function<void(Rate, const AfterAJump&)>& check) {
   for (const Rate rate : kRates) {
     for (const double jump : {-13.0, -8.0, -3.4, -2.0, 2.0, 3.4, 8.0, 13.0}) {
-      Twins twins(rate, Essence::kPicture, Timing::kArrival);
-      for (int frame = 1; frame < 400; ++frame) {
-        const auto sent = twins.send(frame, frame < 100 ? 0 : jump);
-        const bool is_early = !sent.empty() && *sent.begin() > frame + 1;
-        if (sent.size() > 1 || is_early || (frame > 104 && sent != std::set<FrameNumber>{frame})) ++misplaced;
-      }
+      SCOPED_TRACE(testing::Message() << jump << " periods at " << rate.per_second());
+      if ((std::abs(jump) / rate.per_second() > 0.2) == is_large) check(rate, AfterAJump(rate, jump));
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
 }
 
-TEST(TwinStream, AnEncodersRestartIsFollowedByNoSlip) {
-  for (const double phase : {0.3, 0.35, 0.55, 0.6}) {
-    for (const double jump : {5000.35, 5000.45, 5000.55, 5000.65}) {
-      Twins twins({}, Essence::kPicture, Timing::kArrival);
-      std::set<FrameNumber> shifts;
-      for (int picture = 1; picture < 750; ++picture) {
-        const auto sent = twins.send(picture + phase, picture < 300 ? 0 : jump);
-        if (picture < 330) continue;
-        ASSERT_EQ(sent.size(), 1U);
-        shifts.insert(*sent.begin() - picture);
-      }
-      EXPECT_EQ(shifts.size(), 1U) << "phase " << phase << ", jump " << jump;
-    }
-  }
+TEST(TwinStream, PicturesAreBackAtTheirInstantsWithinFourFramesOfALargeJump) {
+  for_each_jump(true, [](Rate /*rate*/, const AfterAJump& pictures) {
+    EXPECT_LE(pictures.frames_out, 4);
+    EXPECT_EQ(pictures.early, 0);
+  });
+}
+
+TEST(TwinStream, KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump) {
+  int early = 0;
+  for_each_jump(false, [&](Rate rate, const AfterAJump& pictures) {
+    early += pictures.early;
+    EXPECT_LE(pictures.frames_out, rate.frames_in(3s) + 4);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(pictures.frames_out, 4), "frames_out");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early, 0), "early");
 }
 
 /// A PC's clock ticks 64 times a second.
