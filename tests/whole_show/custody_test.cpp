@@ -141,6 +141,16 @@ TEST_F(AddedAgain, KeepsItsBookingAtAnOrderAndAirsItsInitialCamera) {
   EXPECT_TRUE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
 }
 
+TEST_F(AddedAgain, SaysThatAnOrderReplacesItsCameraAndEndsItsLockAndTheOrderDoes) {
+  book(1h);
+  remove_and_add();
+  EXPECT_THAT(doubt(), HasSubstr("Initial cameras replace those that it no longer has"));
+  EXPECT_THAT(doubt(), HasSubstr("if that is all of them its locks end"));
+  order();
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_THAT(studio.view().view->outputs.at(kOutput).locked_by, IsEmpty());
+}
+
 TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
   const FrameNumber frame = studio.leaving_in(12s);
   ASSERT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
@@ -488,9 +498,15 @@ TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
   EXPECT_THAT(doubt(), IsEmpty());
 }
 
-TEST_F(Breakaway, KnownBugIsNotMovedByAnEditOfALevelThatKeepsItsAddress) {
-  const auto is_marked_by = [&](const std::vector<SoundLevel>& levels,
-                                const std::vector<std::uint16_t>& ports) {
+/// A router that is off has two levels with addresses, and then starts on another file.
+class BreakawayWithAddresses : public Breakaway {
+ protected:
+  void SetUp() override {
+    studio.cluster.machine(kHomesRouters[0]).kill();
+    ASSERT_FALSE(is_marked_by({follows, stands}, {5004, 5006}));
+  }
+
+  bool is_marked_by(const std::vector<SoundLevel>& levels, const std::vector<std::uint16_t>& ports) {
     Show show = *with_levels(levels);
     Output& output = show.outputs.at(kOutput);
     for (std::size_t place = 0; place < levels.size(); ++place) {
@@ -502,11 +518,22 @@ TEST_F(Breakaway, KnownBugIsNotMovedByAnEditOfALevelThatKeepsItsAddress) {
     note_level_moves(disk, show, studio.world.now(), true);
     studio.world.run_for(1s);
     return disk.load(kHome).custody == schedule::Custody::kLevelsMoved;
-  };
-  studio.cluster.machine(kHomesRouters[0]).kill();
+  }
+};
+
+TEST_F(BreakawayWithAddresses, IsMovedByASwapOfAddresses) {
+  EXPECT_TRUE(is_marked_by({follows, stands}, {5006, 5004}));
+}
+
+TEST_F(BreakawayWithAddresses, IsMovedByASwapOfLevelsThoughOneAddressKeepsItsPlace) {
+  EXPECT_TRUE(is_marked_by({stands, follows}, {5004, 5008}));
   ASSERT_FALSE(is_marked_by({follows, stands}, {5004, 5006}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked_by({follows, follows, stands}, {5004, 5006, 5008})),
-                          "is_marked_by");
+  EXPECT_TRUE(is_marked_by({stands, follows}, {5004, 5006}));
+}
+
+TEST_F(BreakawayWithAddresses, KnownBugIsNotMovedByAnEditOfALevelThatKeepsItsAddress) {
+  const bool is_marked = is_marked_by({follows, follows, stands}, {5004, 5006, 5008});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked), "is_marked");
   EXPECT_TRUE(is_marked_by({follows, follows, stands}, {5006, 5004, 5008}));
 }
 
@@ -936,6 +963,27 @@ TEST_F(EarlierRouters, KnownBugFollowStrangersIfTheirReceiverIsGone) {
                                                  [=](const RoutersWord& word) { *is_taken = word.is_taken; });
   world.run_for(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*is_taken), "is_taken");
+}
+
+// Expected to fail: the receiver waits for its routers, and they for it.
+TEST_F(EarlierRouters, KnownBugFollowStrangersThoughTheirReceiverReturnsWithThem) {
+  move_as_if_new();
+  const ShowPtr last = without_spares();
+  const std::array hub{id_of("a/receiver"), id_of("a/desk"), router(1), router(2), router(3)};
+  for (const Id node : std::span(hub).first(2)) cluster.machine(node).node()->reload(last);
+  start(moved, 4, 6);
+  start(last, 1, 3);
+  const auto followers = std::make_shared<std::set<Id>>();
+  for (const Id asker : hub) {
+    cluster.machine(asker).node()->ask_routers(moved, Patience::kUntilTaken, [=](const RoutersWord& word) {
+      if (word.is_taken) followers->insert(asker);
+    });
+  }
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*followers, testing::Not(IsEmpty())), "followers");
+  cluster.machine(hub[0]).node()->reload(moved);
+  world.run_for(2s);
+  EXPECT_TRUE(followers->contains(router(1))) << "the receiver was all that held it";
 }
 
 TEST_F(EarlierRouters, ThatAreHeldOnTheOldFileTellStrangersThatItIsNoFirstStart) {
