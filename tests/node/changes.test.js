@@ -79,23 +79,30 @@ describe("a camera that is on air", () => {
   });
 });
 
-describe("an output that is locked", () => {
+describe("an output that is locked or booked", () => {
   const show = new Show();
   /** @param {number} outputs */
   const write = (outputs) =>
     show.write({ productions: `[[production]]\nname = "world"\noutputs = ${outputs}` });
 
-  before(() => write(2).up());
+  before(() => write(4).up());
   after(() => show.down());
 
   test("is named by check, before a reload removes it", async () => {
     const lock = { output: "world/out2", locked: true };
     await eventually(async () => (await show.call("/v1/locks", lock)).body.result === "ack");
     await eventually(async () => (await show.output("world/out2")).locked_by);
+    const frame = Number((await show.call("/v1/outputs")).body.frame) + 50 * 3600;
+    await eventually(async () => {
+      await show.call("/v1/takes", { changes: { "world/out3": ["v1/cam2"] }, frame });
+      return (await show.output("world/out3")).bookings.length > 0;
+    });
     fs.copyFileSync(show.file, `${show.folder}/running.toml`);
     write(1);
     const { status, stdout } = show.run("check", "show.toml", "--from", "running.toml");
     assert.match(stdout, /world\/out2 has a lock or bookings, which go with it/);
+    assert.match(stdout, /world\/out3 has a lock or bookings, which go with it/);
+    assert.doesNotMatch(stdout, /world\/out4 has a lock/);
     assert.equal(status, 0);
   });
 });

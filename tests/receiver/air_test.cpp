@@ -134,12 +134,14 @@ TEST(AirOfTwins, IsThatOfOneWithADestinationOffAndNotOfOneThatIsFrozenOrSilent) 
   watch.watch(now, id_of("world"));
   const Air in_part{kAbsent, "one is off", 0, true};
   MonoTime at = now;
-  for (const Air& worse : {Air{kFrozen}, Air{kSilent}}) {
-    at += 200ms;
-    for (const auto& [name, air] : {std::pair("london/receiver", worse), {"london/receiver2", in_part}})
-      watch.on_report(at, {id_of(name), Topic::kAir, encode(AirReport{at, {{id_of(kOutput), air}}})});
-    watch.poll(at);
-    EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)), in_part);
+  for (const Air& worse : {Air{kFrozen}, Air{kSilent}, Air{kAbsent}}) {
+    for (const auto& [first, second] : {std::pair(worse, in_part), {in_part, worse}}) {
+      at += 200ms;
+      for (const auto& [name, air] : {std::pair("london/receiver", first), {"london/receiver2", second}})
+        watch.on_report(at, {id_of(name), Topic::kAir, encode(AirReport{at, {{id_of(kOutput), air}}})});
+      watch.poll(at);
+      EXPECT_EQ(watch.shared().get()->at(id_of(kOutput)), in_part);
+    }
   }
 }
 

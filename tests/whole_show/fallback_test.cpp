@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "router/router.h"
 #include "whole_show/studio.h"
 
 namespace framelock::sim {
@@ -136,6 +137,18 @@ TEST(Fallback, IsOneCutOnOneFrameOfBothReplicasAndStaysWhenTheCameraReturns) {
   studio.take({"v1/cam2"});
   studio.world.run_for(1s);
   EXPECT_THAT(studio.alarms(), Not(Contains("on_fallback")));
+}
+
+TEST(Fallback, AReplicaKnowsWhichStillIsOnAirAndIsToBeMadeFirst) {
+  Guarded studio(R"("bars", "black")", off(2, 1, 3));
+  const Id replica = studio.show->outputs.at(kGuarded).replicas[0];
+  const auto& router = dynamic_cast<Router&>(*studio.cluster.machine(replica).node());
+  const FrameNumber frame = studio.leaving_in(1h);
+  ASSERT_EQ(studio.command(Take{{{kGuarded, {id_of("v1/cam3")}}}, frame, frame, true}).result, Result::kAck);
+  EXPECT_THAT(router.sources_on_air(), Not(Contains(id_of("still/bars"))));
+  studio.world.run_for(3s);
+  ASSERT_EQ(studio.on_air(), "still/bars");
+  EXPECT_THAT(router.sources_on_air(), testing::UnorderedElementsAre(id_of("still/bars"), id_of("v1/cam1")));
 }
 
 TEST(Fallback, IsNotMadeForAShorterGap) {
