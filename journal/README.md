@@ -340,6 +340,7 @@ The last column names what a later entry has replaced.
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
 | [twin-cadence-added-up-its-rounding](bug-twin-cadence-added-up-its-rounding.md) | Twin gateways aired cues twice, and pictures at wrong instants. |
+| [twin-receivers-ranked-wrongly](bug-twin-receivers-ranked-wrongly.md) | A silent twin receiver outranked one with picture and sound. |
 | [twins-dropped-cues-after-a-jump](bug-twins-dropped-cues-after-a-jump.md) | Twin gateways dropped every cue for 3 s after a jump in the timestamps. |
 | [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |

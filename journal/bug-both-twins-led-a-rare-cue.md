@@ -9,6 +9,7 @@
 **Tests.** `TwinStream.ACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard` and `TwinStream.EachRareCueIsSentOnceWhileEitherIsDownAndAfterItReturns`.
 
 **Cost.** That cue now rests on the second gateway alone, as others after a minute's silence rest on the first.
+So with cues 40 s apart, if the first misses one and the second the next, that one is lost though the first has it: `TwinStream.KnownBugACue*`.
 
 **Wrong guess.** That the first could yield whether or not they have a cadence. The second then led more often, and a jump just after one of its cues found neither leading.
 

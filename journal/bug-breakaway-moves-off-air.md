@@ -31,7 +31,7 @@ The first one waits already, since it would air the wrong sound as a replica. Th
 
 **Tried.** In `a7304eeb` a level that kept its address counted as having stayed. The next test swapped two levels off air, with one address kept in its place, and the breakaway aired on the wrong level with no order. So it was taken out.
 
-**Left.** `Breakaway.KnownBug*` show it. The rule stays, since without it the wrong sound aired with no alarm. That test also found reloads that still pass, though they reorder: those that edit the levels too, or give them all new addresses.
+**Left.** `Breakaway*.KnownBug*` show it, and `BreakawayWithAddresses.IsMoved*` guard against that try. The rule stays, since without it the wrong sound aired with no alarm. That test also found reloads that still pass, though they reorder: those that edit the levels too, or give them all new addresses.
 Nothing then tells a move from an edit, since a level has no name. `Verdict.KnownBugSoundLevels*` shows one.
 
 ## An ended breakaway, and the upgrade

@@ -50,3 +50,5 @@ The sound test found both. A locked sound has neither.
 `TwoLeggedSound.KnownBug*` shows both.
 
 **With that undone,** a queue that grows by 12 ms a second silences a locked sound again: 119 and 117 of about 450 frames, in two runs on real processes. `SoundRate.KnownBugASlowlyGrowingQueue*` shows it.
+A locked sound is also late again. In ten simulated patterns of each kind, all within 50 ms, a frame took up to 117 ms under steps, 216 under a wandering way and 285 under queues.
+The stricter meter had kept all under 80. Four of the queues cost 207 to 331 frames. `SoundRate.KnownBugAQueueOrAWay*` shows it.

@@ -11,4 +11,4 @@ An order for the reload was not built. It would take away the same promise.
 
 **What stays.** `check --from` names each such output. That is no fix, so both are known issues.
 
-**Tests.** "an output that is locked" in `tests/node/changes.test.js`. `OutputRemoval.KnownBug*` and `LastGoodFile.KnownBugStandsInAfterAPowerCut*` are expected to fail.
+**Tests.** "an output that is locked or booked" in `tests/node/changes.test.js`. `OutputRemoval.KnownBug*` and `LastGoodFile.KnownBugStandsInAfterAPowerCut*` are expected to fail.

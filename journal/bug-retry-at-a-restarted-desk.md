@@ -9,4 +9,4 @@
 The test of the console then found two more ways. After a swap of names the desk could read the retry, as another command, and routers refused its number as used.
 And a narrow token got 403 for a venue that had left. Both are now `unknown`.
 
-**Test.** "a desk that has started since its press" in `tests/node/api.test.js`. **Cost.** A real mistake in such a command is not named.
+**Tests.** `RetryAfterARestart.*`, and "a desk that has started since its press" in `tests/node/api.test.js`. **Cost.** A real mistake in such a command is not named.

@@ -17,7 +17,7 @@ which their probes already say. It follows once all run the new one, apart from 
 
 **Cost.** A link to each such receiver, while a node is held on its last good file.
 
-**Left.** A hub that returns with one of the production's receivers keeps its own schedule, and airs it there. Old routers that the new file drops cannot hear the receivers.
+**Left.** A hub that returns with one of the production's receivers keeps its own schedule, and airs it there (`EarlierRouters.KnownBugFollowStrangersThough*`). Old routers that the new file drops cannot hear the receivers.
 The desk then follows, but a crashed gateway waits until they are stopped.
 
 The test of the core found that it does not follow if all its old receivers stay off: `EarlierRouters.KnownBugFollowStrangers*`. No fix has been tried.

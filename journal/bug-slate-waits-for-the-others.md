@@ -9,8 +9,8 @@
 **Fix.** Before each still, the router looks at what its outputs have on air, and makes those first. It uses each as soon as it is made, and compares its stills with its peers' only when it has all.
 So a slate waits for one other at most, and for those that are on air too.
 
-**Test.** `StillsTest.OneThatGoesOnAir*`. On real processes, three outputs had four 8K slates each, and were on their last. In one run on a busy machine they were back
+**Tests.** `StillsTest.OneThatGoesOnAir*` and `Fallback.AReplicaKnowsWhichStill*`. On real processes, three outputs had four 8K slates each, and were on their last. In one run on a busy machine they were back
 0.8 to 1.1 s after a power cut, and all twelve were made after 5.7 s. In one run without the mend, on a busier machine, they came after 21 to 22 s, with the last of the twelve.
 
-**Left.** Many large slates that are all on air still take their turns. `schedule_votes` still waits for every still, since the other replica may be stopped on its word.
+**Left.** Many large slates that are all on air still take their turns (`StillsTest.KnownBug*`). `schedule_votes` still waits for every still, since the other replica may be stopped on its word.
 Keeping the pictures in the store was not built: a hung disk would then hold up black and bars.

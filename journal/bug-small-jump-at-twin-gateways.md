@@ -20,4 +20,4 @@ The other made the same test, and sent nothing until it had the new one. That en
 Each showed in 2 of 2 runs, and in neither of 2 without the mend. The notice is what makes twins change at the same picture.
 A mend must keep that, for data too, and cannot tell that picture by its timestamp alone, since a jump back uses some twice.
 
-**Tests.** `TwinStream.KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfAJump` and `twin_gateways_freeze_after_a_small_jump`. Neither has a late twin or data, so a mend must be tried with those too.
+**Tests.** `TwinStream.KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump` and `twin_gateways_freeze_after_a_small_jump`. Neither has a late twin or data, so a mend must be tried with those too.

@@ -10,7 +10,7 @@
 
 **Test.** `AsRunLog.TheFileOfARouterThatIsNoReplica*`.
 
-**Cost.** That hour is copied once. A router learns of a peer's file from its probes, so a cut within one probe of both replicas' reloads can still be logged wrongly by the third.
+**Cost.** That hour is copied once. A router learns of a peer's file from its probes, so a cut within one probe of both replicas' reloads can still be logged wrongly by the third: `AsRunLog.KnownBugTheThirdRouter*`.
 
 **Not chosen.** Giving all the third router's rows the lower weight needs no probes. But the logs of a busy show would never agree, so `as_run_copying` would keep returning to 1.
 

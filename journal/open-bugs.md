@@ -8,10 +8,10 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
 | An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
 | Such an edit and a dead spare slow a start | `slow_start_with_an_edit_and_a_dead_spare` |
-| Many large slates on air at once | None. It takes a quiet machine and seconds of 8K pictures |
+| Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
+| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
 | A show's own backup is held back | `own_backup_is_held_back` |
@@ -30,12 +30,14 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | 503 after a power cut | `SealedLog.KnownBug*` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
+| The third router logs the old sound | `AsRunLog.KnownBugTheThirdRouter*` |
 | Cuts that are dated ahead | `WoundBackLog.KnownBug*` |
 
 | commands and reloads | test |
 | --- | --- |
 | Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
 | Commands change places at a stalled desk | `StallQueue.KnownBug*` |
+| A press within the lead at a slow rate | `SlowRate.KnownBug*` |
 | A cold take with no backlog at a long delay | `LongDelay.KnownBug*` |
 | A take past its patience at a slow rate | `take_is_late_at_one_frame_a_second` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
@@ -45,7 +47,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A reload that reorders and edits sound levels | `Verdict.KnownBugSoundLevels*` |
-| A router that missed edits of sound stays out | `Breakaway.KnownBug*` |
+| A router that missed edits of sound stays out | `Breakaway*.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
@@ -61,8 +63,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*` |
-| Cues at twins after a jump | `TwinStream.KnownBug*` |
+| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
+| Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*` |
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
@@ -105,6 +107,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
+| An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |

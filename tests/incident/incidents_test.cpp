@@ -829,6 +829,17 @@ TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStandsNoLonger) {
   EXPECT_TRUE(found[0].end);
 }
 
+TEST_F(OneFault, KnownBugThatStoodOnATimeThatWasPutBackStaysOverAsTimePassesIt) {
+  kill({"v1"}, 12, 100);
+  const auto is_over = [&](ShowTime now) {
+    return Incidents(facts_at(50), now).find({}).incidents.at(0).end.has_value();
+  };
+  ASSERT_TRUE(is_over(kDawn - 1h));
+  ASSERT_TRUE(is_over(kDawn + 70s));
+  // Nobody has repeated the fact since the time was put back.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_over(kDawn + 40s)), "is_over");
+}
+
 TEST_F(OneFault, IsLoggedByAKeeperWhoseFirstTimeWasAhead) {
   kill({"v1"}, 12, 100);
   IncidentLog log(kDawn + 24h);

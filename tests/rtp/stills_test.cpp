@@ -1,6 +1,8 @@
 // Fallbacks in a show file, and the pictures that their stills become.
 #include "rtp/stills.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "rtp/black.h"
 #include "rtp/image.h"
 #include "show/shows.h"
@@ -85,6 +87,20 @@ TEST_F(StillsTest, OneThatGoesOnAirIsMadeNextAndHandedOverAtOnce) {
                             }};
   make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {}, wanted);
   EXPECT_THAT(had_it, ElementsAre(false, true, true, true));
+}
+
+TEST_F(StillsTest, KnownBugOneThatIsOnAirWaitsForOneOtherAtMost) {
+  std::set<Id> on_air;
+  for (const std::string name : {"a.jpg", "b.jpg", "c.jpg", "d.jpg"}) {
+    write(name, jpeg);
+    on_air.insert(id_of("still/" + name));
+  }
+  // Each turn takes as long as one picture, which for a large one is most of a second.
+  int turns = 0;
+  const Stills stills = make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {},
+                                    {[&] { return on_air; }, [&](const Stills& /*so_far*/) { ++turns; }});
+  ASSERT_EQ(stills.pictures.size(), on_air.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(turns, 2), "turns");
 }
 
 TEST_F(StillsTest, ABadFileIsAFaultAndOnAReloadKeepsItsPicture) {

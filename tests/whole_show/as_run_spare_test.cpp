@@ -115,5 +115,27 @@ TEST_F(SpareDisk, KnownBugARehearsalsCutsAreNotReadWhileTheStartWaits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.back().operator_name, "anna"), "bob");
 }
 
+TEST_F(SpareDisk, KnownBugARehearsalOfAnotherProductionStaysOutOfTheLog) {
+  cut("anna", 2);
+  stop_in_order(studio, kRouters);
+  Disks real;
+  for (std::size_t each = 0; each < real.size(); ++each)
+    std::swap(real.at(each), disk_of(studio, kRouters.at(each)).contents);
+  const ShowPtr trial = with_text_changed(studio, R"("home")", R"("trial")");
+  restart(studio, kRouters, trial);
+  reload(studio, trial);
+  const Take take{{{id_of("trial/out1"), {id_of("v1/cam4")}}}};
+  const Press press{.operator_name = "bob", .sender = "bob", .production = id_of("trial"), .action = take};
+  ASSERT_EQ(studio.submit(press).result, Result::kAck);
+  studio.world.run_for(5s);
+  const Disks rehearsal = swap_in(real);
+  reload(studio, studio.show);
+  ASSERT_THAT(operators(), ElementsAre("anna"));
+
+  restart_third_on(rehearsal[2]);
+  const std::vector<std::string> exported = operators();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exported, ElementsAre("anna")), "bob");
+}
+
 }  // namespace
 }  // namespace framelock::sim

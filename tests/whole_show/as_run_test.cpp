@@ -305,6 +305,40 @@ TEST(AsRunCsv, ANameThatReadsAsADateOrATimeOfDayStaysText) {
     EXPECT_EQ(csv_cell(name), '"' + name + '"');
 }
 
+/// The sounds that the routers log for a cut, if the replicas reload so long before it leaves.
+std::set<std::string> sounds_logged_after_a_reload(Duration before) {
+  Studio studio;
+  reload(studio, with_initial_sound(studio, "v1/cam3"));
+  Show edited = *with_initial_sound(studio, "v1/cam4");
+  ++edited.digest;
+  const ShowPtr next = std::make_shared<const Show>(std::move(edited));
+  const FrameNumber frame = studio.leaving_in(2s);
+  studio.press(Take{to(2), frame, frame, true});
+  studio.world.run_until(next->productions.at(kHome).due(next->rate, frame) - before);
+  for (const Id replica : next->outputs.at(kOutput).replicas)
+    studio.cluster.machine(replica).node()->reload(next);
+  studio.world.run_for(1s);
+  reload(studio, next);
+  studio.world.run_for(40s);
+  std::set<std::string> sounds;
+  for (const std::string& router : kRouters) {
+    for (const auto& [place, row] : log_of(studio, router)) {
+      if (row.frame() == frame && !row.is_notice()) sounds.insert(row.sounds().back().name);
+    }
+  }
+  return sounds;
+}
+
+TEST(AsRunLog, KnownBugTheThirdRouterLogsWhatWasHeardJustAfterTheReplicasReload) {
+  ASSERT_THAT(sounds_logged_after_a_reload(1s), testing::ElementsAre("v1/cam4/sound"));
+  // The cut must be decided after the reload, and before the next probe.
+  std::set<std::string> sounds;
+  for (Duration before = 44ms; before > 24ms && sounds.size() < 2; before -= 4ms)
+    sounds = sounds_logged_after_a_reload(before);
+  ASSERT_THAT(sounds, testing::Not(testing::IsEmpty()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sounds, testing::SizeIs(1)), "v1/cam3/sound");
+}
+
 TEST(AsRunLog, AnOutputThatWasNeverCutGetsANoticeOfARestartOnAnotherSound) {
   Studio studio("", "", 0.1, 2);
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, studio.show);

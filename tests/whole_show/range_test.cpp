@@ -60,6 +60,21 @@ TEST(SlowRate, ATakePressedLateInItsFrameHasAllItsPatience) {
   EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
 }
 
+TEST(SlowRate, KnownBugATakeLandsThoughItIsPressedJustBeforeAFrameLeaves) {
+  const auto answer_to_a_press = [](Duration before) {
+    Stage stage(1, 200);
+    const Rate rate = stage.show->rate;
+    const FrameNumber frame = rate.frame_from(stage.world.now());
+    stage.world.run_until(stage.show->productions.at(kHome).due(rate, frame) - before);
+    const Answer& take = stage.send(Take{to(1)});
+    stage.world.run_for(3s);
+    return take;
+  };
+  ASSERT_EQ(answer_to_a_press(100ms).result, Result::kAck);
+  const Answer take = answer_to_a_press(5ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(take.result, Result::kAck) << explain(take.reason), "too late");
+}
+
 class LongDelayInHubs : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(OneOrThree, LongDelayInHubs, testing::Bool());
 
