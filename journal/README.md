@@ -198,6 +198,7 @@ The last column names what a later entry has replaced.
 | [diverged-router-logs](bug-diverged-router-logs.md) | A router whose state differed logged cuts that never aired. |
 | [drills-stall-each-other](bug-drills-stall-each-other.md) | Drills that ran side by side stalled each other. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
+| [earlier-file-wakes-old-stores](bug-earlier-file-wakes-old-stores.md) | An earlier show file woke its old stores. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
 | [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
@@ -234,6 +235,7 @@ The last column names what a later entry has replaced.
 | [late-save-of-a-page](bug-late-save-of-a-page.md) | A late save replaced a newer one. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
+| [linked-folder-loses-its-stores](bug-linked-folder-loses-its-stores.md) | A link to the show's folder was pointed elsewhere, and the schedule went in silence. |
 | [linked-show-file-loses-its-stores](bug-linked-show-file-loses-its-stores.md) | A linked or renamed show file lost the guard on its stores. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
 | [log-without-a-reader](bug-log-without-a-reader.md) | A log that had lost its reader ended the show. |

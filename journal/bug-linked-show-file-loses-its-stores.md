@@ -13,7 +13,7 @@ A new `stores` or hub name in it then started on the initial cameras, with no or
 
 **Cost.** A second file with the same `name`, the same productions and other stores needs one order.
 
-**Left.** Two files that have each run on their own stores, and are started by their own names, each resume their own. Without systemd, a file in another folder has other notes.
+**Left.** Two files that have each run on their own stores, and are started by their own names, each resume their own, unless [one ran on from a copy](bug-earlier-file-wakes-old-stores.md). Without systemd, a file in another folder has other notes.
 
 **A bug of this mend,** found by the test of reloads: a rehearsal of the same `name` counts as the show, so a later copy of the true stores, or a new file name, needs an order.
 The mend stays, since its bug lost a schedule in silence. No fix was tried. The case `rehearsal_holds_up_a_copied_store` shows it.

@@ -14,6 +14,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
+| A show begins afresh in another folder | `LinkedFolder.KnownBug*` |
+| An earlier file wakes its own schedule | `EarlierFile.KnownBug*` |
 | A show's own backup is held back | `own_backup_is_held_back` |
 | An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |

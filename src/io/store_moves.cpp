@@ -1,6 +1,7 @@
 #include "io/store_moves.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "io/store_file.h"
 #include "io/store_keys.h"
@@ -30,18 +31,41 @@ fs::path note_of(const fs::path& notes, const fs::path& store, std::string_view 
   return notes / digest_of(store).append(ending);
 }
 
+/// Notes that are reached through a link to a folder are lost when that is pointed elsewhere, so there is a
+/// place for more beside the link. Nothing if there is no such link, or that place cannot be written.
+std::optional<fs::path> notes_beside_link(const fs::path& show_file) {
+  const fs::path root = fs::absolute(RunningShow::notes_folder(show_file)).lexically_normal();
+  const fs::path given = fs::absolute(show_file).lexically_normal();
+  std::error_code unknown;
+  for (fs::path folder = given.parent_path(); folder.has_relative_path(); folder = folder.parent_path()) {
+    if (!fs::is_symlink(folder, unknown) || !root.string().starts_with(folder.string() + '/')) continue;
+    const fs::path notes = folder.parent_path() / ('.' + folder.filename().string() + ".last-good");
+    const fs::path nearest = fs::exists(notes, unknown) ? notes : notes.parent_path();
+    if (::access(nearest.c_str(), R_OK | W_OK | X_OK) == 0) return notes;
+  }
+  return std::nullopt;
+}
+
 /// The folders of notes that speak of this show: its file's, those of a link that leads there, and last
 /// those of every file with the show's name.
 std::vector<fs::path> folders_of_notes(const fs::path& show_file, const Show& show) {
   const fs::path root = RunningShow::notes_folder(show_file);
   std::vector<fs::path> folders{root / digest_of(show_file)};
-  if (const std::string given = fs::absolute(show_file).lexically_normal(); given != full_path(show_file))
-    folders.push_back(root / digest_of_text(given + '\n' + show.name));
+  if (const std::string given = fs::absolute(show_file).lexically_normal(); given != full_path(show_file)) {
+    const std::string by_link = digest_of_text(given + '\n' + show.name);
+    folders.push_back(root / by_link);
+    if (const auto beside = notes_beside_link(show_file)) folders.push_back(*beside / by_link);
+  }
   folders.push_back(root / digest_of_text('\n' + show.name));
   return folders;
 }
 
-enum class Standing : std::uint8_t { kNew, kCurrent, kAbandoned };
+enum class Standing : std::uint8_t {
+  kNew,
+  kCurrent,
+  kBypassed,  ///< It is still this file's, but another file of the show's name has since had other stores.
+  kAbandoned,
+};
 
 Standing standing_in(std::span<const fs::path> folders, const fs::path& store) {
   const auto uses = [&](const fs::path& notes) { return fs::exists(note_of(notes, store, kInUse)); };
@@ -52,11 +76,13 @@ Standing standing_in(std::span<const fs::path> folders, const fs::path& store) {
   return std::ranges::any_of(folders, uses) ? Standing::kCurrent : Standing::kNew;
 }
 
-/// The name counts only for a store that is new to the file. So a rehearsal from another file of that name
-/// never holds up the show's own next start.
+/// The name alone decides only for a store that is new to the file. So a rehearsal from another file of that
+/// name does not make the show's own stores count as abandoned.
 Standing standing_of(const fs::path& store, std::span<const fs::path> folders) {
   const Standing by_file = standing_in(folders.first(folders.size() - 1), store);
-  return by_file != Standing::kNew ? by_file : standing_in(folders.last(1), store);
+  const Standing by_name = standing_in(folders.last(1), store);
+  if (by_file == Standing::kCurrent && by_name == Standing::kAbandoned) return Standing::kBypassed;
+  return by_file != Standing::kNew ? by_file : by_name;
 }
 
 std::set<std::string> digests_of_stores(const Show& show) {
@@ -163,6 +189,30 @@ std::map<Id, Progress> productions_known(const std::set<fs::path>& stores, const
   return known;
 }
 
+/// The show's productions whose schedule in `store` has run on in one of the others, which began as its copy.
+/// A rehearsal that began on empty stores has another origin.
+std::set<Id> productions_run_on(const std::set<fs::path>& others, const Show& show, schedule::Store& store,
+                                const fs::path& scratch) {
+  const auto origin_of = [](const schedule::Stored& stored) {
+    const auto ledger = schedule::Ledger::restore(stored);
+    return ledger ? ledger->origin : schedule::kNoOrigin;
+  };
+  std::set<Id> productions;
+  for (const fs::path& other : others) {
+    const auto contents = contents_of(other, scratch);
+    if (!contents) continue;
+    for (const auto& [id, theirs] : *contents) {
+      if (!show.productions.contains(id)) continue;
+      const schedule::Stored own = store.load(id);
+      const schedule::Origin origin = origin_of(own);
+      if (origin != schedule::kNoOrigin && origin == origin_of(theirs) &&
+          progress_of(own) < progress_of(theirs))
+        productions.insert(id);
+    }
+  }
+  return productions;
+}
+
 void note_in_use(const std::vector<fs::path>& folders, const fs::path& store) try {
   for (const fs::path& notes : folders) {
     if (!fs::exists(note_of(notes, store, kInUse)))
@@ -185,6 +235,15 @@ void note_store_moves(const fs::path& show_file, const Show& show, const NodeCon
   const Standing standing = standing_of(router.store, folders);
   if (standing == Standing::kCurrent) return note_in_use(folders, router.store);
   const fs::path scratch = router.store / "left-store.tmp";
+  // Only once the marks are on disk.
+  const auto finish = [&] {
+    store.save(kReservedId, {}, [folders, path = router.store] { note_in_use(folders, path); });
+  };
+  if (standing == Standing::kBypassed) {
+    for (const Id id : productions_run_on(others, show, store, scratch))
+      store.set_custody(id, schedule::Custody::kElsewhere);
+    return finish();
+  }
   // A store that has just been migrated is where the release left it.
   if (store.load(last_productions_key()).snapshot.empty())
     others.merge(unnoted_stores(show_file, show, router, scratch));
@@ -194,8 +253,7 @@ void note_store_moves(const fs::path& show_file, const Show& show, const NodeCon
     if (standing == Standing::kAbandoned || stored.snapshot.empty() || progress_of(stored) < furthest)
       store.set_custody(id, schedule::Custody::kElsewhere);
   }
-  // Only once the marks are on disk.
-  store.save(kReservedId, {}, [folders, path = router.store] { note_in_use(folders, path); });
+  finish();
 } catch (const std::exception& error) {
   spdlog::warn("this router cannot tell whether its store has moved: {}", error.what());
 }

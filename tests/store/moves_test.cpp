@@ -68,6 +68,47 @@ TEST_F(Moves, AreSeenThroughALinkThatIsPointedAtAnotherFile) {
   EXPECT_EQ(start_on("day3"), Custody::kKept);
 }
 
+/// `current` is a link to the folder of a day, which has a show file and its stores.
+class LinkedFolder : public Moves {
+ protected:
+  Custody start_on(const std::string& day) {
+    store.reset();
+    std::filesystem::create_directory(scratch / day);
+    std::filesystem::remove(scratch / "current");
+    std::filesystem::create_directory_symlink(day, scratch / "current");
+    file = "current/show.toml";
+    return start("current/stores/h/r1");
+  }
+};
+
+TEST_F(LinkedFolder, ThatIsPointedAtAnotherIsAMoveOfTheStores) {
+  EXPECT_EQ(start_on("day1"), Custody::kKept);
+  join();
+  EXPECT_EQ(start_on("day2"), Custody::kElsewhere);
+  join();
+  EXPECT_EQ(start_on("day2"), Custody::kKept);
+  EXPECT_EQ(start_on("day1"), Custody::kElsewhere);
+  show.name = "another";
+  EXPECT_EQ(start_on("day3"), Custody::kKept);
+}
+
+TEST_F(LinkedFolder, NeedsNoOrderWithACopyOfTheStores) {
+  start_on("day1");
+  join();
+  store.reset();
+  std::filesystem::copy(scratch / "day1", scratch / "day2", std::filesystem::copy_options::recursive);
+  EXPECT_EQ(start_on("day2"), Custody::kKept);
+}
+
+TEST_F(LinkedFolder, KnownBugIsSeenByANodeThatIsStartedInsideIt) {
+  file = "day1/show.toml";  // A working directory is known only by its real path.
+  start("day1/stores/h/r1");
+  join();
+  file = "day2/show.toml";
+  const Custody custody = start("day2/stores/h/r1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
+}
+
 TEST_F(Moves, AreSeenFromAnotherFileOfTheSameShow) {
   start("old");
   join();
@@ -90,6 +131,61 @@ TEST_F(Moves, ARehearsalFromAnotherFileHoldsUpNoStartOfTheShow) {
   join();
   file = "show.toml";
   EXPECT_EQ(start("real"), Custody::kKept);
+}
+
+/// show.toml has run on the store `old`, and day2.toml is to have `new`.
+class EarlierFile : public Moves {
+ protected:
+  EarlierFile() {
+    start("old");
+    run(ledger, 1);
+    store.reset();
+    file = "day2.toml";
+  }
+
+  void run(Ledger& schedule, std::uint32_t life) {
+    schedule.begin({{{life, 1, 0}}}, 100);
+    store->save(kProduction, {.snapshot = encode(schedule)}, [] {});
+  }
+  Custody start_on_a_copy() {
+    std::filesystem::copy(scratch / "old", scratch / "new", std::filesystem::copy_options::recursive);
+    return start("new");
+  }
+  Custody go_back() {
+    file = "show.toml";
+    return start("old");
+  }
+
+  Ledger ledger;
+};
+
+TEST_F(EarlierFile, WaitsForAnOrderIfItsScheduleHasRunOnInACopy) {
+  EXPECT_EQ(start_on_a_copy(), Custody::kKept);
+  run(ledger, 2);
+  EXPECT_EQ(go_back(), Custody::kElsewhere);
+  file = "day2.toml";
+  EXPECT_EQ(start("new"), Custody::kKept) << "the later file loses nothing";
+}
+
+TEST_F(EarlierFile, NeedsNoOrderIfTheCopyNeverRan) {
+  start_on_a_copy();
+  EXPECT_EQ(go_back(), Custody::kKept);
+}
+
+TEST_F(EarlierFile, NeedsNoOrderAfterALongerRehearsalThatBeganOnEmptyStores) {
+  start("new");
+  Ledger rehearsal;
+  run(rehearsal, 5);
+  ASSERT_NE(rehearsal.origin, ledger.origin);
+  EXPECT_EQ(go_back(), Custody::kKept);
+}
+
+TEST_F(EarlierFile, KnownBugWaitsForAnOrderIfTheShowHasBegunAfreshOnOtherStores) {
+  start("new");
+  Ledger second_day;
+  run(second_day, 5);
+  const Custody custody = go_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
 }
 
 TEST_F(Moves, TwoShowsInOneFolderNeedNoOrder) {

@@ -1,0 +1,18 @@
+# A link to the show's folder was pointed elsewhere, and the schedule went in silence
+
+**Found by** the operator test. The nodes ran on `current/show.toml`. On air, the link `current` was pointed at the next day's folder, and the reload was taken.
+After a power cut the show started on its initial cameras, with no order and an empty log.
+
+**Cause.** The notes of stores are beside the show file, so they went with the link. The new folder looked like a new machine.
+
+**Fix.** They are also kept beside the link, in `.current.last-good`. The start then waits for an order, as it does for [a linked file](bug-linked-show-file-loses-its-stores.md).
+
+**Wrong idea,** dropped on paper: compare the stores' real paths, and refuse the reload. The routers would still acknowledge takes, and the next start would still find no notes.
+
+**Test.** `LinkedFolder.*`.
+
+**Cost.** One hidden folder beside such a link. There is none under systemd, whose notes do not move.
+
+**Left.** The reload is still taken, so files that a router opens after it, such as pages, go to the new folder. Nothing is noticed if the link's own folder cannot be written.
+A node that is started inside the folder is given only the real path, and sees nothing that ties it to the other. Only notes for the whole machine could, and a node has no such place without systemd.
+`LinkedFolder.KnownBug*` is expected to fail.
