@@ -391,6 +391,34 @@ TEST_F(LastGoodFile, StandsInForAFileThatLacksTheNodeUntilAPersonStopsIt) {
   expect_running(without, "");
 }
 
+TEST_F(LastGoodFile, ForgetsACrashOnceTheNodeHasRunFromAnotherFile) {
+  const std::string narrower = first + "[network]\nmtu = 1400\n";
+  scratch.write("new.toml", narrower);
+  running.emplace(scratch / "new.toml", "v1", ShowTime(), ask);
+  EXPECT_TRUE(RunningShow::has_crashed(file, "v1")) << "it has yet to come up";
+  running->note_started();
+  EXPECT_TRUE(RunningShow::has_crashed(scratch / "new.toml", "v1"));
+  running->note_stopped();
+  std::filesystem::rename(scratch / "new.toml", file);
+  restart();
+  expect_running(narrower, "");
+}
+
+TEST_F(LastGoodFile, RemembersACrashWhateverOtherNodesAndShowsRun) {
+  const auto run = [&](const std::string& text, const std::string& node) {
+    scratch.write("other.toml", text);
+    RunningShow other(scratch / "other.toml", node, ShowTime(), ask);
+    other.note_started();
+    other.note_stopped();
+    EXPECT_EQ(other.refusal(), "");
+    EXPECT_TRUE(RunningShow::has_crashed(file, "v1")) << text;
+  };
+  run(first, "v2");
+  run("stores = \"rehearsal\"\n" + first, "v1");
+  run(replaced(first, "10.1.1.1:7000", "10.1.1.1:7100"), "v1");
+  run(replaced(first, "name = \"" + running->show()->name, "name = \"another"), "v1");
+}
+
 TEST_F(LastGoodFile, BelongsToOneNodeOfOneShow) {
   scratch.write("show.toml", "[[venue");
   scratch.write("other.toml", "[[venue");
