@@ -6,6 +6,7 @@ After a power cut the show started on its initial cameras, with no order and an 
 **Cause.** The notes of stores are beside the show file, so they went with the link. The new folder looked like a new machine.
 
 **Fix.** They are also kept beside the link, in `.current.last-good`. The start then waits for an order, as it does for [a linked file](bug-linked-show-file-loses-its-stores.md).
+With the link pointed back, the order starts from all that was acknowledged.
 
 **Wrong idea,** dropped on paper: compare the stores' real paths, and refuse the reload. The routers would still acknowledge takes, and the next start would still find no notes.
 
@@ -13,6 +14,7 @@ After a power cut the show started on its initial cameras, with no order and an 
 
 **Cost.** One hidden folder beside such a link. There is none under systemd, whose notes do not move.
 
-**Left.** The reload is still taken, so files that a router opens after it, such as pages, go to the new folder. Nothing is noticed if the link's own folder cannot be written.
+**Left.** The reload is still taken, so files that a router opens after it, such as pages, go to the new folder. Nothing is noticed if the link's own folder cannot be written,
+or if the link moves in the moment between a router's first start on a store and its first save.
 A node that is started inside the folder is given only the real path, and sees nothing that ties it to the other. Only notes for the whole machine could, and a node has no such place without systemd.
 `LinkedFolder.KnownBug*` is expected to fail.
