@@ -16,3 +16,7 @@ Refusing the older command was set aside, since the promise is to carry out both
 
 **A wrong guess.** The sort stopped at the first command of the sender that it could not compare. The test of the desk put an undated preview behind two dated takes, and the older take aired last.
 It now passes over such a command. `StallQueue.SortsOneSenders*` has that case.
+
+**Another.** A late beat that followed a late beat sent everything on, so that a thread that is always late would not hold commands for ever. The test of the core stopped a desk twice, 20 ms apart.
+The second stall then had no gathering, and the older take stayed on air 8 times of 8. A late beat now sends on only what was held at the beat before, and whatever sorts ahead of that: 0 of 8.
+`StallQueue.GathersAfterASecondStall*` shows it. A thread that is always late now holds a command for up to two beats.

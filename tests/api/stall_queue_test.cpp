@@ -7,12 +7,16 @@ namespace framelock {
 namespace {
 
 /// The operator's name stands for the command.
+std::string names_of(const std::vector<StallQueue::Entry>& entries) {
+  std::string names;
+  for (const auto& entry : entries) names += entry.press.operator_name;
+  return names;
+}
+
 std::string order_of(const std::vector<Press>& presses) {
   StallQueue queue{MonoTime()};
   for (const Press& press : presses) queue.add({press, {}});
-  std::string order;
-  for (const auto& entry : queue.beat(MonoTime(StallQueue::kBeat))) order += entry.press.operator_name;
-  return order;
+  return names_of(queue.beat(MonoTime(StallQueue::kBeat)));
 }
 
 TEST(StallQueue, SortsOneSendersCommandsByNumberOrElseByDate) {
@@ -45,6 +49,27 @@ TEST(StallQueue, HoldsForOneBeatEvenIfEveryBeatIsLate) {
   queue.add({});
   EXPECT_EQ(queue.beat(MonoTime(2050ms)).size(), 1);
   EXPECT_FALSE(queue.is_gathering(MonoTime(2060ms)));
+}
+
+TEST(StallQueue, GathersAfterASecondStallAsAfterTheFirst) {
+  StallQueue queue{MonoTime()};
+  queue.add({{"a", "s", {}, 10}, {}});
+  EXPECT_TRUE(queue.beat(MonoTime(300ms)).empty());
+  queue.add({{"c", "s", {}, 30}, {}});
+  EXPECT_EQ(names_of(queue.beat(MonoTime(700ms))), "a");
+  EXPECT_TRUE(queue.is_gathering(MonoTime(701ms)));
+  queue.add({{"b", "s", {}, 20}, {}});
+  EXPECT_EQ(names_of(queue.beat(MonoTime(750ms))), "bc");
+}
+
+TEST(StallQueue, SendsAnOlderCommandWithOneThatHasWaitedItsBeat) {
+  StallQueue queue{MonoTime()};
+  queue.add({{"b", "s", {}, 20}, {}});
+  EXPECT_TRUE(queue.beat(MonoTime(1s)).empty());
+  queue.add({{"c", "s", {}, 30}, {}});
+  queue.add({{"a", "s", {}, 10}, {}});
+  EXPECT_EQ(names_of(queue.beat(MonoTime(2s))), "ab");
+  EXPECT_EQ(names_of(queue.beat(MonoTime(3s))), "c");
 }
 
 }  // namespace

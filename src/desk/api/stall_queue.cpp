@@ -1,5 +1,6 @@
 #include "desk/api/stall_queue.h"
 
+#include <iterator>
 #include <utility>
 
 namespace framelock {
@@ -24,15 +25,19 @@ void StallQueue::add(Entry entry) {
     if (is_known_to_be_older(held, press)) break;
     if (is_known_to_be_older(press, held)) place = at;
   }
+  if (place - entries_.begin() < due_) ++due_;
   entries_.insert(place, std::move(entry));
 }
 
 std::vector<StallQueue::Entry> StallQueue::beat(MonoTime now) {
-  const bool has_gathered = std::exchange(follows_stall_, is_late(now));
+  follows_stall_ = is_late(now);
   last_beat_ = now;
-  // A thread that is always late still sends them on.
-  if (follows_stall_ && !has_gathered) return {};
-  return std::exchange(entries_, {});
+  // A thread that is always late still sends on those that have waited for a whole beat.
+  const auto end = follows_stall_ ? entries_.begin() + due_ : entries_.end();
+  std::vector<Entry> sent(std::make_move_iterator(entries_.begin()), std::make_move_iterator(end));
+  entries_.erase(entries_.begin(), end);
+  due_ = std::ssize(entries_);
+  return sent;
 }
 
 }  // namespace framelock

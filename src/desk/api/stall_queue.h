@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
 #include <vector>
 
@@ -33,6 +34,8 @@ class StallQueue {
   MonoTime last_beat_;
   bool follows_stall_ = false;
   std::vector<Entry> entries_;
+  std::ptrdiff_t due_ =
+      0;  ///< How many, from the front, were held at the last beat or go before one that was.
 };
 
 }  // namespace framelock
