@@ -49,3 +49,16 @@ The schedule's own count of levels would not do. It never falls, so a plain upgr
 **Tests.** `Breakaway.ThatHasEnded*`, `Breakaway.ThatIsBookedToEnd*`, `Breakaway.OnADiskThatKeptNoLevels*` and `LastGoodFile.IsKnownToTheNextStart*`.
 
 **Cost.** None measured. A router that has no last good file at the upgrade still has nothing to compare with.
+
+## A start that lacked the output
+
+**Found by** the operator's test. One edit off air swapped two levels and renamed their locked output without `id`. The start waited over the lock. Once `id` was given, the show began with no order, and the breakaway aired on the other level.
+
+**Cause.** The start that only waited had dropped the record of the output's levels, since its file lacked that output.
+
+**Fix.** A start keeps the record of outputs that its file lacks. The next reload drops them. The record's layout is the same.
+
+**Test.** `Breakaway.WaitsForAnOrderThoughAStartInBetween*`. **Cost.** None measured.
+
+**Left.** With the production renamed and then put back, the breakaway still moves, as one run with this fix showed. The start does wait, but for the name, and that order keeps breakaways.
+A schedule has one custody, which cannot say both that it was removed and that its levels moved. A value for both would change the store's format, and was not tried. `Breakaway.KnownBugIsMarked*` shows it.

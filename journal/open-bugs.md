@@ -46,6 +46,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A reload that reorders and edits sound levels | `Verdict.KnownBugSoundLevels*` |
 | A router that missed edits of sound stays out | `Breakaway.KnownBug*` |
+| Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
 | A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |

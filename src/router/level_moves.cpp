@@ -19,7 +19,7 @@ struct Levels {
 /// By output. It is the snapshot under `levels_key`.
 struct Record {
   std::map<Id, Levels> meant;  ///< Those that the stored schedule means, while its production is marked.
-  std::map<Id, Levels> last;   ///< Those of the last show file.
+  std::map<Id, Levels> last;   ///< Those of the last show file, and of outputs that starts have dropped.
 };
 
 /// Stands where a production's id would.
@@ -66,6 +66,10 @@ void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bo
   const Buffer before = store.load(levels_key()).snapshot;
   const Record old = decode<Record>(before).value_or(Record{});
   Record record;
+  // A start on a file that lacks an output may only wait, and the schedule then keeps that output.
+  for (const auto& [output, levels] : old.last) {
+    if (is_start && !show.outputs.contains(output)) record.last[output] = levels;
+  }
   for (const auto& [id, production] : show.productions) {
     std::vector<Id> moved;
     const auto has_sound = [&](Id output) {

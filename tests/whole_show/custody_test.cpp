@@ -488,6 +488,35 @@ TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
   EXPECT_THAT(doubt(), IsEmpty());
 }
 
+TEST_F(Breakaway, WaitsForAnOrderThoughAStartInBetweenLackedItsOutput) {
+  Show renamed = *studio.show;
+  const Id other = id_of("home/other");
+  (renamed.outputs[other] = renamed.outputs.at(kOutput)).id = other;
+  renamed.outputs.erase(kOutput);
+  renamed.productions.at(kHome).outputs = {other};
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).kill();
+  for (const Id router : kHomesRouters)
+    note_level_moves(studio.cluster.disk(router), renamed, studio.world.now(), true);
+  studio.world.run_for(1s);
+  restart_routers(with_levels({stands, follows}));
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+  restart_routers(with_levels({follows, stands}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, KnownBugIsMarkedThoughItsProductionLeftAndWasPutBack) {
+  studio.cluster.machine(kHomesRouters[0]).kill();
+  auto& disk = studio.cluster.disk(kHomesRouters[0]);
+  disk.set_custody(kHome, schedule::Custody::kRemoved);
+  note_level_moves(disk, *with_levels({stands, follows}), studio.world.now(), true);
+  studio.world.run_for(1s);
+  const ScheduleState state = schedule::Ledger::restore(disk.load(kHome)).value().state;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(moved_breakaways(disk, kHome, state, studio.leaving_in(0s)), testing::Contains(kOutput)),
+      "moved_breakaways");
+}
+
 TEST_F(Breakaway, KnownBugIsNotMovedByAnEditOfALevelThatKeepsItsAddress) {
   const auto is_marked_by = [&](const std::vector<SoundLevel>& levels,
                                 const std::vector<std::uint16_t>& ports) {
