@@ -31,8 +31,21 @@ The first one waits already, since it would air the wrong sound as a replica. Th
 
 **Tried.** In `a7304eeb` a level that kept its address counted as having stayed. The next test swapped two levels off air, with one address kept in its place, and the breakaway aired on the wrong level with no order. So it was taken out.
 
-**Left.** `Breakaway.KnownBug*` show it. The rule stays, since without it the wrong sound aired with no alarm. That test also found reloads that still pass, though they reorder: those that edit the levels too, or give them all new addresses.
-Nothing then tells a move from an edit, since a level has no name. `Verdict.KnownBugSoundLevels*` shows one.
+**Left.** `Breakaway.KnownBug*` show it. The rule stays, since without it the wrong sound aired with no alarm.
+
+## A reload that reordered and edited
+
+**Found by** the same test. A reload swapped two levels and gave both new addresses, or edited them too. It was taken, and the breakaway aired on the wrong level.
+
+**Cause.** A level was known by its address if the old file gave it one, even where the new file kept none of them.
+
+**Fix.** A level that keeps no address is treated as [one that never had any](bug-reload-spoils-a-booking.md). Its settings may change only in a reload that changes no other such level, and adds none.
+
+**Tests.** `Verdict.SoundLevelsDoNotSwapAsBothGetNewAddresses` and `Verdict.ASoundLevelThatIsEdited*`.
+
+**Cost.** To give two levels both new settings and new addresses takes two reloads.
+
+**Limits.** A level that keeps its address is the same level, whatever its settings become, and its breakaway stays on that address. Levels whose settings are all alike are told apart only by their places.
 
 ## An ended breakaway, and the upgrade
 

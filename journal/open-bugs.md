@@ -44,7 +44,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two consoles under one name | "under the same name" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
-| A reload that reorders and edits sound levels | `Verdict.KnownBugSoundLevels*` |
 | A router that missed edits of sound stays out | `Breakaway.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |

@@ -90,36 +90,44 @@ void check_delay(Rate rate, const Production& was, const Production& production,
   }
 }
 
-bool is_sent(const Output& output, const SoundLevel& level) {
-  return std::ranges::any_of(output.deliveries, [&](const Delivery& delivery) {
-    return std::ranges::count(delivery.rtp, level.flow, &RtpOutput::flow) > 0;
-  });
+/// Whether the level in that place is sent to an address that it had before.
+bool keeps_an_address(const Output& was, const Output& output, std::size_t place) {
+  const auto addresses = [&](const Output& of) {
+    std::vector<decltype(RtpOutput::layers)> all;
+    for (const Delivery& delivery : of.deliveries) {
+      for (const RtpOutput& rtp : delivery.rtp) {
+        if (rtp.flow == of.sound[place].flow && !rtp.layers.empty()) all.push_back(rtp.layers);
+      }
+    }
+    return all;
+  };
+  const auto before = addresses(was);
+  return std::ranges::find_first_of(before, addresses(output)) != before.end();
 }
 
-/// A level with no address is known only by its settings. If those change, it may have moved to any other
-/// such place that changes or is added, and it has moved if they turn up in a place that had an address.
-void check_unsent_levels(const Output& was, const Output& output) {
+/// A level that keeps no address is known only by its settings. If those change, it may have moved to any
+/// other such place that changes or is added, and it has moved if they turn up in a place that keeps one.
+void check_edited_levels(const Output& was, const Output& output) {
   const auto settings = [](const SoundLevel& each) {
     return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
   };
   std::vector<std::size_t> unknown;
   for (std::size_t place = 0; place < output.sound.size(); ++place) {
-    if (place >= was.sound.size() ||
-        (!is_sent(was, was.sound[place]) && settings(was.sound[place]) != settings(output.sound[place])))
+    if (place >= was.sound.size() || (settings(was.sound[place]) != settings(output.sound[place]) &&
+                                      !keeps_an_address(was, output, place)))
       unknown.push_back(place);
   }
   for (std::size_t to = 0; !unknown.empty() && unknown[0] < was.sound.size() && to < was.sound.size(); ++to) {
     const auto now_there = settings(output.sound[to]);
-    if (is_sent(was, was.sound[to]) && now_there != settings(was.sound[to]) &&
-        now_there == settings(was.sound[unknown[0]]))
+    if (now_there != settings(was.sound[to]) && now_there == settings(was.sound[unknown[0]]) &&
+        keeps_an_address(was, output, to))
       unknown.push_back(to);
   }
   if (unknown.size() < 2 || unknown[0] >= was.sound.size()) return;
-  throw InputError(
-      fmt::format("sound level {} of {} changes, and perhaps would become level {}; on air, add sound levels "
-                  "only at the end, "
-                  "and change one that has no `rtp` in a reload of its own",
-                  unknown[0] + 1, was.name, unknown[1] + 1));
+  throw InputError(fmt::format(
+      "sound level {} of {} changes, and perhaps would become level {}; on air, add sound levels "
+      "only at the end, and change one that has no `rtp`, or gets another, in a reload of its own",
+      unknown[0] + 1, was.name, unknown[1] + 1));
 }
 
 /// The schedule knows a sound level by its number. If another took that, it would air the first one's sound.
@@ -127,7 +135,6 @@ void check_sound_levels(const Output& was, const Output& output) {
   require(
       output.sound.size() >= was.sound.size(),
       fmt::format("{} cannot lose a sound level on air; to stop sending one, take away its `rtp`", was.name));
-  check_unsent_levels(was, output);
   const auto is_level = [&](const RtpOutput& rtp) { return std::holds_alternative<SoundFormat>(rtp.format); };
   for (const Delivery& delivery : output.deliveries) {
     const Delivery* before = was.delivery_to(delivery.receiver);
@@ -139,6 +146,7 @@ void check_sound_levels(const Output& was, const Output& output) {
                                    rtp.layers.front().to_string(), old->name, rtp.name));
     }
   }
+  check_edited_levels(was, output);
 }
 
 void check_output(const Output& was, const Output& output) {

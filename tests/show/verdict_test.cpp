@@ -89,14 +89,37 @@ TEST(Verdict, ASoundLevelWithNoAddressDoesNotSwapWithOneThatGetsANewAddress) {
               HasSubstr("would become level 2"));
 }
 
-TEST(Verdict, KnownBugSoundLevelsDoNotSwapAsBothGetNewAddresses) {
+TEST(Verdict, SoundLevelsDoNotSwapAsBothGetNewAddresses) {
   const auto with = [](int first_channels, int second_channels, int port) {
     constexpr auto kLevel = R"({{ format = "L24/48000/{}", rtp = {{ to = "239.2.2.2:{}" }} }})";
     return with_output(fmt::format("{}, sound = [{}, {}]", kSent, fmt::format(kLevel, first_channels, port),
                                    fmt::format(kLevel, second_channels, port + 2)));
   };
   ASSERT_EQ(verdict(with(1, 2, 5004), with(1, 2, 5008)), kAccepted);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict(with(1, 2, 5004), with(2, 1, 5008)), kAccepted), "kAccepted");
+  EXPECT_THAT(verdict(with(1, 2, 5004), with(2, 1, 5008)), HasSubstr("would become level 2"));
+}
+
+TEST(Verdict, ASoundLevelThatIsEditedKeepsAnAddressOrChangesAlone) {
+  const auto level = [](const std::string& format, int port) {
+    const std::string rtp = port == 0 ? "" : fmt::format(R"(, rtp = {{ to = "239.2.2.2:{}" }})", port);
+    return fmt::format(R"({{ format = "{}"{} }},)", format, rtp);
+  };
+  const auto from_two = [&](int first_port, const std::string& levels) {
+    const std::string before = level("L24/48000/1", first_port) + level("L24/48000/2", 5006);
+    return verdict(with_output(kSent + ", sound = [" + before + "]"),
+                   with_output(kSent + ", sound = [" + levels + "]"));
+  };
+  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5004) + level("L16/48000/2", 5006)), kAccepted);
+  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5008) + level("L16/48000/2", 5006)), kAccepted);
+  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5008) + level("L24/48000/2", 5010)), kAccepted);
+  for (const int first_port : {0, 5004}) {
+    for (const std::string& levels :
+         {level("L16/48000/2", 5008) + level("L16/48000/1", 0),
+          level("L16/48000/2", 0) + level("L16/48000/1", 0),
+          level("L24/48000/2", 5008) + level("L24/48000/1", 5006),
+          level("L24/48000/1", 0) + level("L16/48000/8", 5008) + level("L24/48000/2", 5010)})
+      EXPECT_THAT(from_two(first_port, levels), HasSubstr("would become level")) << first_port << levels;
+  }
 }
 
 /// The hub has two receivers.
