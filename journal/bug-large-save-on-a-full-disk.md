@@ -15,5 +15,14 @@ On real processes, with three full disks and 48,000 cuts waiting, the first powe
 
 **Limits.** An orderly stop deletes the log, and something else may take its room before the next start. To keep it was not built: it would be replayed over a file that had been restored from a backup.
 
-**Left.** The test of the core found that a reserve which cannot be whole keeps what it got. A router that started with 5 MiB free was left with none, and could not save a new token: `log_reserve_takes_the_last_room`.
-The reserve stays, since without it a power cut kept a production dark.
+## The reserve took a low disk's last room
+
+**Found by** the test of the core. A router that started with 5 MiB free was left with none, and could not save a new token.
+
+**Cause.** A reserve that could not be whole kept all that it got.
+
+**Fix.** It takes only what leaves 1 MiB free, and the rest at a later commit, once there is room. To give up a partial reserve would lose its protection too.
+
+**Test.** `LowDisk.*`, which is skipped where it may not mount a disk. On real processes, routers that start with 5 MiB free now save the token.
+
+**Cost.** While the reserve is short, each commit asks how much is free. Routers that share one low disk and commit at the same instant can still take its last room.

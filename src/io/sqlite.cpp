@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "show/private_file.h"
@@ -11,6 +12,8 @@ namespace framelock {
 namespace {
 
 constexpr int kPageBytes = 4096;
+/// What the log's reserve leaves of a low disk, for tokens, pages and the last good show file.
+constexpr sqlite3_int64 kLeftFreeBytes = 1 << 20;
 
 /// The database's own file or its log, by the operation that gives it. Null if it is not open.
 sqlite3_file* file_of(sqlite3* database, int operation) {
@@ -107,6 +110,15 @@ void Database::reserve_log() {
   sqlite3_int64 file_bytes = 0;
   if (file == nullptr || log == nullptr || file->pMethods->xFileSize(file, &file_bytes) != SQLITE_OK) return;
   sqlite3_int64 log_bytes = (file_bytes / kPageBytes + 2) * kFrameBytes;
+  sqlite3_int64 taken_bytes = 0;
+  if (log->pMethods->xFileSize(log, &taken_bytes) != SQLITE_OK || taken_bytes >= log_bytes) return;
+  std::error_code unknown;
+  const auto disk = std::filesystem::space(sqlite3_db_filename(database_.get(), "main"), unknown);
+  if (!unknown && disk.capacity > 0) {
+    log_bytes =
+        std::min(log_bytes, taken_bytes + static_cast<sqlite3_int64>(disk.available) - kLeftFreeBytes);
+    if (log_bytes <= taken_bytes) return;
+  }
   // SQLite takes a hint only for a file that grows in steps. If the disk is full, the next call tries again.
   int step_bytes = kPageBytes;
   log->pMethods->xFileControl(log, SQLITE_FCNTL_CHUNK_SIZE, &step_bytes);

@@ -56,7 +56,8 @@ class Database {
   /// Writes the log out to about the size at which it starts again. A sync that makes a file longer must also
   /// wait for the file system's own records. Call it in a transaction that has written something.
   void lay_out_log(int bytes);
-  /// Takes room on the disk for a log of every page that the file has room for, if the disk has it.
+  /// Takes room on the disk for a log of every page that the file has room for, as far as the disk can
+  /// spare it.
   void reserve_log();
   /// Moves the log into the file, if it can, so that the next commit has all of the log's room. Call it
   /// before a transaction has read or written anything.
