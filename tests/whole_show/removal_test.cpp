@@ -1,6 +1,9 @@
 #include <gtest/gtest-spi.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "show/show_file.h"
+#include "show/shows.h"
 #include "studio.h"
 
 namespace framelock::sim {
@@ -216,6 +219,34 @@ TEST(OutputRemoval, KnownBugANodeHasAWordToSayOfItsBookings) {
   ASSERT_EQ(studio.press(Take{to(2), later, later, true}).result, Result::kAck);
   studio.world.run_for(200ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdict(studio, "a/r1", next), HasSubstr("booking")), "booking");
+}
+
+/// What a router logs as it takes that file.
+std::string log_of_reload(Studio& studio, const std::string& router, const ShowPtr& next) {
+  std::ostringstream text;
+  const auto usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_mt>(text)));
+  node_of(studio, router).reload(next);
+  studio.world.run_for(100ms);
+  spdlog::set_default_logger(usual);
+  return text.str();
+}
+
+TEST(OutputRemoval, EachRouterThatEndsItLogsItsLockAndBookings) {
+  Studio studio;
+  const FrameNumber later = studio.leaving_in(1h);
+  ASSERT_EQ(studio.press(Take{to(2), later, later, true}).result, Result::kAck);
+  ASSERT_EQ(studio.press(Lock{.output = kOutput, .locked = true}).result, Result::kAck);
+  studio.world.run_for(200ms);
+  EXPECT_THAT(log_of_reload(studio, "a/r1", edited(studio)), testing::Not(HasSubstr("home/out1")));
+  const ShowPtr next =
+      parse_show(replaced(studio.staging.show_text(studio.staging.opening()), "out1", "other"));
+  const std::string loss = fmt::format(
+      "home/out1 has left the show file, and loses the lock of anna, and the booking of anna for frame {}",
+      later);
+  for (const std::string router : {"a/r1", "a/r2"})
+    EXPECT_THAT(log_of_reload(studio, router, next), HasSubstr(loss)) << router;
 }
 
 TEST(CameraRemoval, SilenceIsNoConsent) {

@@ -40,6 +40,10 @@ std::string text_of(std::vector<std::string> sentences) {
 
 }  // namespace
 
+std::string lost_with(const OutputState& output, FrameNumber from) {
+  return fmt::to_string(fmt::join(work_on(output, from), ", and "));
+}
+
 Losses::Losses(schedule::Store& store, Id production, int place)
     : store_(store),
       production_(production),
@@ -94,10 +98,9 @@ std::vector<std::string> Losses::of_outputs(const Show& show, const ScheduleStat
     }
     // A member that has never had the output says nothing against it.
     if (!held.listed.at(place_) && !held.dropped.at(place_)) continue;
-    if (const auto work = work_on(held, from); !work.empty()) {
+    if (const std::string work = lost_with(held, from); !work.empty()) {
       sentences.push_back(
-          fmt::format("An output has been removed, or renamed without `id`, so it would lose {}.",
-                      fmt::join(work, ", and ")));
+          fmt::format("An output has been removed, or renamed without `id`, so it would lose {}.", work));
     }
   }
   return sentences;

@@ -8,6 +8,9 @@
 
 namespace framelock {
 
+/// An output's lock and its bookings from frame `from` on, in words. Empty if it has neither.
+std::string lost_with(const OutputState& output, FrameNumber from);
+
 /// Finds the acknowledged work that a router's show file would cost a production, if the router joined with
 /// it. The state machine reads no show file, so it cannot.
 class Losses {

@@ -1,5 +1,7 @@
 #include "router/production/member.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "router/production/cold_frames.h"
@@ -105,8 +107,24 @@ void ProductionMember::on_show() {
   cut_list_expires_ = 0;
   has_accepted_losses_ = false;
   member_.on_new_file();
+  log_removed_outputs();
   outputs_.clear();
-  for (const Id output : production_->outputs) outputs_[output] = initial_sources(show.outputs.at(output));
+  output_names_.clear();
+  for (const Id output : production_->outputs) {
+    outputs_[output] = initial_sources(show.outputs.at(output));
+    output_names_[output] = show.name_of(output);
+  }
+}
+
+/// A reload may remove any output, so nothing else tells of the work that goes with it.
+void ProductionMember::log_removed_outputs() const {
+  if (!member_.joined()) return;
+  for (const auto& [id, name] : output_names_) {
+    const OutputState* held = lookup(member_.state().outputs, id);
+    if (held == nullptr || std::ranges::count(production_->outputs, id) > 0) continue;
+    if (const std::string work = lost_with(*held, to_come(member_.state())); !work.empty())
+      spdlog::warn("{} has left the show file, and loses {}", name, work);
+  }
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {

@@ -55,6 +55,7 @@ class ProductionMember {
   schedule::Life life_of(const schedule::Store& store, MonoTime now);
   /// The first frame that has yet to air.
   FrameNumber to_come(const ScheduleState& state) const;
+  void log_removed_outputs() const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -86,6 +87,7 @@ class ProductionMember {
   // From the show file.
   const Production* production_ = nullptr;
   Changes outputs_;
+  std::map<Id, std::string> output_names_;
   schedule::Hops usual_hops_{};
 
   schedule::PerMember<schedule::Hop> links_;
