@@ -18,5 +18,17 @@ The three routers choose among the same offers, so unlike files cannot make them
 **Found by** the test of the core. A booking of one layer put the gone camera back on the other, and the output froze. A cut holds copies of the levels that it does not name, and those had not been replaced.
 They now follow the cut before: `Custody.ABookingOfOneLayer*`.
 
-**Left.** A router makes its offer when it takes the show file. A booking of a gone camera that falls due between then and the order is not replaced: `AddedAgain.KnownBug*`.
-No fix has been tried. It would need a new offer from each of the three at the order.
+## A booking that fell due before the order
+
+**Found by** the same test. A booking of a gone camera fell due while the start waited, and after the order the output froze on it.
+
+**Cause.** A router made its offer once, when it took the show file.
+
+**Fix.** At an order, a router that has not joined makes its offer again. If that differs, the production's member begins anew with it, as at a reload. The desk repeats its order, and so starts them.
+To do this as each booking falls due was dropped on paper: a start that had asked for an order could then begin afresh without one.
+
+**Test.** `AddedAgain.AirsItsInitialCameraIfABookingFallsDue*`.
+
+**Cost.** Such an order needs a repeat, which comes after 0.2 s. It waits for as long as such bookings fall due faster than that. It does what it would if the routers had just started, so with no booking or lock left the whole production begins afresh.
+
+**Limits.** A booking of a gone camera that falls due after the order still cannot air. The alarm names it beforehand.

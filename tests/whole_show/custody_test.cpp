@@ -141,7 +141,7 @@ TEST_F(AddedAgain, KeepsItsBookingAtAnOrderAndAirsItsInitialCamera) {
   EXPECT_TRUE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
 }
 
-TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
+TEST_F(AddedAgain, AirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
   const FrameNumber frame = studio.leaving_in(12s);
   ASSERT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
   book(1h);
@@ -151,7 +151,7 @@ TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder)
   ASSERT_TRUE(studio.view().live);
   const Sources on_air =
       cut_in_force(studio.view().view->outputs.at(kOutput).cuts, studio.leaving_in(1s))->second.cameras;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air, Sources{id_of("v1/cam1")}), "on_air");
+  EXPECT_EQ(on_air, Sources{id_of("v1/cam1")});
 }
 
 TEST_F(Custody, ABookingOfOneLayerBringsNoGoneCameraBackOnAnother) {
