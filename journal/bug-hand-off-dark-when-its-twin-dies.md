@@ -12,6 +12,6 @@ did not hang up. With two, the far end lacked 2 s of pictures, in one run.
 
 **Test.** `LiveHandOff.GoesOverToTheOtherTwinsLegWhenItsOwnStops`. The script that killed a real twin now passes too.
 
-**Cost.** An ffmpeg that is itself stopped for 0.8 s is started again, which costs 2 to 4 s. The mend stays, since its bug took only the death of a twin. The case `hand_off_hangs_up_when_ffmpeg_stalls` shows it. **Not built:** merging both legs for ffmpeg, which would lose nothing, and copy every packet once more.
+**Not built:** merging both legs for ffmpeg, which would lose nothing, and copy every packet once more.
 
-**Left.** Nothing is counted before ffmpeg's first report, since it may be waiting for a caller. So a twin that dies just then leaves the far end dark for 23 s, as before.
+It left [two bugs](bug-hand-off-misjudges-a-quiet-ffmpeg.md), which are mended.
