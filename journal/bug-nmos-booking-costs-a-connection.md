@@ -11,9 +11,13 @@
 
 **Not built.** Ranking verdicts by milliseconds would mend the pause, but a stale twin that happened to be prompter would take a sound booking off air.
 
-**Still open.** A booking that is undone goes back to the twin's connection, since its own last one is not kept. That is older only if the twins heard each other one way.
+**A third.** A booking that was undone went back to the twin's connection, since its own last one was not kept. That is older only if the twins heard each other one way.
 Of 700 random runs each with deaths, with breaks both ways and with breaks one way, only the last lost a connection, twice. None of those, nor of 2,100 more with clashes and reloads,
-left the twins apart. Keeping the replaced connection would mend it for one booking in a row, and has not been built. `TwinsInTurn.KnownBug*` shows it.
+left the twins apart. A receiver now keeps the connection that its last activation replaced, and goes back to that. Its twin has it one exchange later.
+`TwinsInTurn.NorDoesOneThatOnlyTheOtherHeardOfAndMade` shows it.
+
+**Still open.** That connection is kept in memory, and for one booking. A restart, or a second such booking, before the twins meet still loses it.
+Saving it takes a new kind of entry in the record, which has not been built. `TwinsInTurn.KnownBug*` shows the restart.
 
 **Cost.** One more kind of entry in the record, which earlier builds pass over. A stream keeps its last 256 spans until its next activation.
 The stale twin's leg is at the wrong address until it hears the other, for up to 0.25 s.

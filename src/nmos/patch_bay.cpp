@@ -64,6 +64,7 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
       continue;
     if (is_scheduled(old.key)) were_scheduled.push_back(old.key);
     staged_.erase(old.key);
+    replaced_.erase(old.key);
     troubles_.erase(old.key);
   }
   active_.clear();
@@ -115,7 +116,10 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     const auto is_void = [&](const auto& request) {
       return request.activation.is_scheduled() && called_off.covers(request.order);
     };
-    if (is_void(active(stream))) active_.erase(keys.emplace_back(stream.key));
+    while (is_void(active(stream))) {
+      active_.erase(keys.emplace_back(stream.key));
+      active_.insert(replaced_.extract(stream.key));
+    }
     if (is_scheduled(stream.key) && is_void(staged_[stream.key]))
       staged_.erase(keys.emplace_back(stream.key));
     if (const auto made = record.find(stream, Part::kActive);
@@ -379,8 +383,12 @@ void PatchBay::activate(const Batch& batch, Refusals& refusals) {
     staged[key] = {next.parameters};
     called_off.at(key).forget_before(next.order);
   }
+  const Connections before = active_;
   if (!commit(with(batch), std::move(staged), std::move(called_off), batch, refusals)) return;
-  for (const auto& entry : batch) troubles_.erase(entry.first);
+  for (const auto& [key, next] : batch) {
+    if (const Connection* connection = lookup(before, key)) replaced_[key] = *connection;
+    troubles_.erase(key);
+  }
   connect();
 }
 

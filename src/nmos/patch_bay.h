@@ -104,6 +104,9 @@ class PatchBay {
   std::vector<Stream> streams_;
   Batch staged_;  ///< Without an entry, what is active is staged.
   Connections active_;
+  /// What each stream had before its last activation here, in case a twin has called that off. It is not
+  /// saved.
+  Connections replaced_;
   CalledOffs called_off_;  ///< It has every stream.
   ShowPtr connected_;
   std::string saved_;

@@ -162,7 +162,7 @@ TEST_F(TwinsInTurn, ABookingThatIsCancelledUndoesNoConnectionThatItsTwinNeverHea
   EXPECT_EQ(ports(0), all_at(kDecoder));
 }
 
-TEST_F(TwinsInTurn, KnownBugNorDoesOneThatOnlyTheOtherHeardOfAndMade) {
+TEST_F(TwinsInTurn, NorDoesOneThatOnlyTheOtherHeardOfAndMade) {
   deaf = kRed;
   ASSERT_TRUE(connect(kBlue, 0, kDecoder) && connect(kRed, 0, 7000, 5));
   kill(kBlue);
@@ -170,6 +170,23 @@ TEST_F(TwinsInTurn, KnownBugNorDoesOneThatOnlyTheOtherHeardOfAndMade) {
   pass(5s);
   deaf.reset();
   start(kBlue);
+  pass(1s);  // Blue has gone back, and red hears of that connection only now.
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, KnownBugNorIfTheOtherRestartsOnceItHasMadeIt) {
+  deaf = kRed;
+  ASSERT_TRUE(connect(kBlue, 0, kDecoder) && connect(kRed, 0, 7000, 5));
+  kill(kBlue);
+  ASSERT_TRUE(cancel(kRed, 0));
+  pass(5s);
+  kill(kRed);
+  start(kBlue);
+  kill(kBlue);
+  deaf.reset();
+  start(kRed);
+  start(kBlue);
+  pass(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ports(0), all_at(kDecoder)), "kDecoder");
 }
 
