@@ -213,6 +213,7 @@ The last column names what a later entry has replaced.
 | [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
 | [hand-off-dark-when-its-twin-dies](bug-hand-off-dark-when-its-twin-dies.md) | The hand-off waited ten seconds for a dead twin's leg. |
 | [hand-off-drops-its-first-caller](bug-hand-off-drops-its-first-caller.md) | A waiting hand-off dropped its first caller after an outage. |
+| [hand-off-misjudges-a-quiet-ffmpeg](bug-hand-off-misjudges-a-quiet-ffmpeg.md) | The hand-off hung up when its ffmpeg stalled, and waited for a twin that died as it started. |
 | [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
 | [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |
 | [held-up-by-the-wrong-press](bug-held-up-by-the-wrong-press.md) | A held-up command was compared with the wrong press. |
@@ -271,6 +272,7 @@ The last column names what a later entry has replaced.
 | [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
+| [one-silent-level](bug-one-silent-level.md) | One silent sound level of several shows only on its meter (open). |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
 | [order-after-a-desks-stall](bug-order-after-a-desks-stall.md) | After a desk's stall, a sender's older command landed on its newer one. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
@@ -281,6 +283,7 @@ The last column names what a later entry has replaced.
 | [pages-vanish-with-file-modes](bug-pages-vanish-with-file-modes.md) | Pages vanished from a store whose file modes had changed. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
+| [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout is broken while a delay glides (open). |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |
@@ -350,6 +353,7 @@ The last column names what a later entry has replaced.
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
+| [unlike-twin-legs](bug-unlike-twin-legs.md) | Twin receivers can send unlike legs (open). |
 | [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
 | [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
