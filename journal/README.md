@@ -302,6 +302,7 @@ The last column names what a later entry has replaced.
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
 | [retry-at-a-restarted-desk](bug-retry-at-a-restarted-desk.md) | A retry of a take that had aired got 400 from a restarted desk. |
 | [retry-on-a-new-socket](bug-retry-on-a-new-socket.md) | A retry on a new socket undid a newer lock. |
+| [returning-hub-holds-up-a-start](bug-returning-hub-holds-up-a-start.md) | A hub that ran its old schedule for seconds makes the next cold start wait for an order (open). |
 | [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |

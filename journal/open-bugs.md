@@ -21,6 +21,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
+| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`. None shows the false row |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
