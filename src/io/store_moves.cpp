@@ -167,7 +167,7 @@ void note_in_use(const std::vector<fs::path>& folders, const fs::path& store) tr
   for (const fs::path& notes : folders) {
     if (!fs::exists(note_of(notes, store, kInUse)))
       write_private_file(note_of(notes, store, kInUse), full_path(store));
-    fs::remove(note_of(notes, store, kLeft));
+    if (fs::remove(note_of(notes, store, kLeft))) sync_folder(notes);
   }
 } catch (const std::exception& error) {
   spdlog::warn("this router may not notice if its store is moved: {}", error.what());

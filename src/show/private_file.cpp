@@ -36,14 +36,6 @@ void make_private_folder(const fs::path& folder, uid_t owner) {
   if (owner != kUnchanged && lchown(folder.c_str(), owner, kUnchanged) != 0) fail_to_write(folder, errno);
 }
 
-/// A rename is on the disk only once its folder is. Not every file system can do this.
-void sync_folder(const fs::path& folder) {
-  const int descriptor = open(folder.empty() ? "." : folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return;
-  fsync(descriptor);
-  close(descriptor);
-}
-
 dev_t disk_of(const fs::path& path) {
   struct stat facts {};
   return stat(path.c_str(), &facts) == 0 ? facts.st_dev : 0;
@@ -68,6 +60,13 @@ void write_for(uid_t owner, const fs::path& file, std::string_view text) {
 }
 
 }  // namespace
+
+void sync_folder(const fs::path& folder) {
+  const int descriptor = open(folder.empty() ? "." : folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return;
+  fsync(descriptor);
+  close(descriptor);
+}
 
 void sync_folders_above(const fs::path& file) {
   std::error_code unknown;

@@ -11,6 +11,9 @@ namespace framelock {
 /// Throws an InputError if other users have access to it.
 std::string read_private_file(const std::filesystem::path& file);
 
+/// A rename or removal is on the disk only once its folder is. Not every file system can do this.
+void sync_folder(const std::filesystem::path& folder);
+
 /// A new file outlasts a power cut only if the name of each folder above it does, whoever made that folder.
 void sync_folders_above(const std::filesystem::path& file);
 
