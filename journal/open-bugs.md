@@ -23,9 +23,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
+| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`. None shows the false row |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
-| A booking falls due before the order | `AddedAgain.KnownBug*` |
-| The log takes a low disk's last room | `log_reserve_takes_the_last_room` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
@@ -48,8 +47,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two consoles under one name | "under the same name" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
-| A reload that reorders and edits sound levels | `Verdict.KnownBugSoundLevels*` |
 | A router that missed edits of sound stays out | `Breakaway*.KnownBug*` |
+| Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
+| A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
@@ -70,7 +70,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
+| The hand-off's formats | `HandOff.KnownBug*` |
 
 | lost and late frames | test |
 | --- | --- |
