@@ -519,6 +519,23 @@ TEST(PictureClock, WithoutPicturesDataFollowsTheTwinsSlip) {
   EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 500, .frame = 1500}, twins), 1501);
 }
 
+TEST(PictureClock, DataSlipsWithItsPictureWhicheverPictureCameLast) {
+  for (const FrameNumber slip : {-1, 1, 3}) {
+    const auto cadence_at = [&](FrameNumber count) {
+      return Cadence{static_cast<std::uint32_t>(1800 * count), count, 1000, slip};
+    };
+    for (FrameNumber picture = 996; picture < 1004; ++picture) {
+      PictureClock clock;
+      clock.note(cadence_at(picture).timestamp, cadence_at(picture).frame(), cadence_at(picture));
+      for (const FrameNumber data : {999, 1000}) {
+        EXPECT_EQ(clock.number({}, {.timestamp = cadence_at(data).timestamp, .frame = data}),
+                  cadence_at(data).frame())
+            << slip << ", after picture " << picture;
+      }
+    }
+  }
+}
+
 TEST(DataOut, EachFrameHasItsPicturesTimestampAMarkerAndUnbrokenNumbers) {
   const Buffer full = data_of(4, 255);
   const Buffer large = ancillary::join(std::vector<Bytes>{full, full});
