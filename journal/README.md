@@ -199,6 +199,7 @@ The last column names what a later entry has replaced.
 | [diverged-router-logs](bug-diverged-router-logs.md) | A router whose state differed logged cuts that never aired. |
 | [drills-stall-each-other](bug-drills-stall-each-other.md) | Drills that ran side by side stalled each other. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
+| [early-frames-froze-twins](bug-early-frames-froze-twins.md) | Twin gateways froze a camera whose frames were numbered early. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
 | [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
@@ -323,7 +324,7 @@ The last column names what a later entry has replaced.
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slow-router-at-a-wide-port](bug-slow-router-at-a-wide-port.md) | A slow router cost a rare frame at a port for ten copies. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
-| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps freezes a camera at twin gateways. Its mend was undone. |
+| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps leaves a camera off its instants for 3 s at twin gateways. Its mend was undone. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |

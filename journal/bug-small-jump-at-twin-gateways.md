@@ -1,6 +1,6 @@
-# A small jump in the timestamps freezes a camera at twin gateways
+# A small jump in the timestamps leaves a camera off its instants at twin gateways
 
-This bug is open. One mend was tried, and undone.
+This bug is open. One mend was tried, and undone. The freeze had [a cause of its own](bug-early-frames-froze-twins.md), which is mended.
 
 **Found by** the media test. A free camera's timestamps jumped 160 ms, and the output froze for 3 s. Smaller jumps aired pictures at wrong instants for as long.
 
@@ -20,4 +20,6 @@ The other made the same test, and sent nothing until it had the new one. That en
 Each showed in 2 of 2 runs, and in neither of 2 without the mend. The notice is what makes twins change at the same picture.
 A mend must keep that, for data too, and cannot tell that picture by its timestamp alone, since a jump back uses some twice.
 
-**Tests.** `TwinStream.KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump` and `twin_gateways_freeze_after_a_small_jump`. Neither has a late twin or data, so a mend must be tried with those too.
+A change in the delay to both twins that [lasts over a second](bug-slip-after-a-passing-delay.md) is such a step, and so is its end. The slip back costs a cue for each frame of it, since those numbers have been used.
+
+**Tests.** `TwinStream.KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump` and `TwinGateways.KnownBugALongerDelayAtBothCostsNothingOnceItHasPassed`. Neither has a late twin or data, so a mend must be tried with those too.

@@ -78,7 +78,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `twin_gateways_freeze_after_a_small_jump` |
+| A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `TwinGateways.KnownBugALongerDelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |

@@ -14,6 +14,9 @@ constexpr Duration kResendSavingTime = 10s;
 constexpr std::size_t kFewPackets = 32;
 /// A hub's routers can share one resend of a frame, so a second must leave credit for other frames' first.
 constexpr std::size_t kResendsKeptInHand = 4;
+/// Twins may number frames ahead of their time until a slip. Those wait until they are well within a router's
+/// FrameWindow.
+constexpr Duration kMostAhead = 50ms;
 
 /// It comes from the picture alone, so the packets of twins combine exactly if they hold the same one.
 std::uint32_t version_of(Bytes picture) {
@@ -288,6 +291,11 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
   const auto place = std::ranges::lower_bound(frames, captured.frame, {}, &Captured::frame);
   if (!captured.grain || far_ahead || (place != frames.end() && place->frame == captured.frame)) {
     kit_.counters.add(Count::kFramesRefused);
+    return;
+  }
+  if (const ShowTime turn = plan_->show->rate.capture(captured.frame) - kMostAhead;
+      turn > kit_.timebase.show(now)) {
+    scanning_.emplace(turn, std::move(captured));
     return;
   }
   signals_.post(

@@ -84,7 +84,7 @@ class VenueWorker final : public MediaWorker {
   std::shared_ptr<const VenuePlan> plan_;
   std::vector<Camera> synthetic_;               ///< The test signals.
   std::vector<std::pair<Id, TestTone>> tones_;  ///< Likewise, each with its camera if it has one.
-  /// What test signals that scan have yet to deliver, by when.
+  /// What test signals that scan have yet to deliver, and frames that came ahead of their time, by when.
   std::multimap<ShowTime, std::variant<Slice, Captured>> scanning_;
   Sender sender_;
   Sender backlog_sender_;  ///< Apart, so that its pace never hurries the other's frames.
