@@ -319,6 +319,7 @@ The last column names what a later entry has replaced.
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
+| [slip-after-a-passing-delay](bug-slip-after-a-passing-delay.md) | A delay that had passed moved a healthy camera 3 s later. |
 | [slips-that-passed](bug-slips-that-passed.md) | Empty options and impossible times passed for valid. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |

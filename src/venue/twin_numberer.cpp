@@ -61,8 +61,10 @@ TwinNumberer::Numbered TwinNumberer::lead(const Sighting& picture, std::optional
   }
   note_stamp(picture.timestamp);
   const bool has_new_grid = follow_stamps(*cadence_);
-  const bool slips = announce_slip(*cadence_, captured_on_grid(*cadence_, picture, *captured));
-  return {settle(picture, cadence_->frame()), slips || has_new_grid || !moved};
+  const ShowTime on_grid = captured_on_grid(*cadence_, picture, *captured);
+  const bool calls_off = call_off_slip(*cadence_, on_grid, picture.arrival);
+  const bool slips = announce_slip(*cadence_, on_grid);
+  return {settle(picture, cadence_->frame()), calls_off || slips || has_new_grid || !moved};
 }
 
 TwinNumberer::Numbered TwinNumberer::follow(const Sighting& picture, const std::optional<Cadence>& leads) {
@@ -127,10 +129,23 @@ bool TwinNumberer::follow_stamps(Cadence& cadence) const {
   return std::abs(ticks) > ticks_in_period(rate_) / 8;
 }
 
+double TwinNumberer::periods_out(const Cadence& cadence, ShowTime captured) const {
+  return to_seconds(captured - rate_.capture(cadence.frame())) * rate_.per_second();
+}
+
+/// A delay may pass during the notice. The slip would then move a healthy camera off its frames.
+bool TwinNumberer::call_off_slip(Cadence& cadence, ShowTime captured, ShowTime now) const {
+  if (cadence.slip == 0 || now + kCallOffNotice > rate_.capture(cadence.slip_from)) return false;
+  if (std::abs(periods_out(cadence, captured) - static_cast<double>(cadence.slip)) <= kSlipPeriods)
+    return false;
+  cadence.slip = 0;
+  return true;
+}
+
 /// It goes by where the camera will be once the notice is over.
 bool TwinNumberer::announce_slip(Cadence& cadence, ShowTime captured) {
   if (cadence.slip != 0 && cadence.count < cadence.slip_from + rate_.frames_in(kSlipStays)) return false;
-  const double periods = to_seconds(captured - rate_.capture(cadence.frame())) * rate_.per_second();
+  const double periods = periods_out(cadence, captured);
   // A step is no drift.
   if (std::abs(periods - std::exchange(last_periods_, periods)) > kFurthestPeriods - kSlipPeriods)
     drifted_from_.reset();

@@ -13,6 +13,8 @@ class TwinNumberer {
  public:
   /// A slip is announced this far ahead. By then the twin has heard of it, or has stopped sending.
   static constexpr Duration kSlipNotice = 3s;
+  /// It can be called off until this long before. A twin that has no news stops sending in half that time.
+  static constexpr Duration kCallOffNotice = 2s;
 
   struct Numbered {
     std::optional<FrameNumber> frame;
@@ -37,6 +39,8 @@ class TwinNumberer {
                                  FrameNumber guess, Duration reach) const;
   void note_stamp(std::uint32_t timestamp);
   bool follow_stamps(Cadence& cadence) const;
+  double periods_out(const Cadence& cadence, ShowTime captured) const;
+  bool call_off_slip(Cadence& cadence, ShowTime captured, ShowTime now) const;
   bool announce_slip(Cadence& cadence, ShowTime captured);
   std::optional<FrameNumber> place_odd(const Sighting& picture, const std::optional<Cadence>& cadence) const;
   std::optional<FrameNumber> if_it_fits(const Sighting& picture, FrameNumber frame) const;

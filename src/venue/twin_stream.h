@@ -27,6 +27,7 @@ class TwinStream final : public Pairing {
   /// A gateway sends nothing once it has had no news for this long, since the lead may have passed. By then
   /// it has no subscriptions either.
   static constexpr Duration kNewsLife = kSubscriptionLapse;
+  static_assert(2 * kNewsLife <= TwinNumberer::kCallOffNotice);
   /// A stream has ended when nothing has come of it for this long.
   static constexpr Duration kStreamLife = 400ms;
   /// Long enough for a word to reach the twin by way of a router.

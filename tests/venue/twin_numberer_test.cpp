@@ -1,6 +1,6 @@
 #include "venue/twin_numberer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace framelock {
 namespace {
@@ -22,6 +22,41 @@ TEST(TwinNumberer, ACameraThatDriftsFastIsNoFurtherFromItsFramesForTheNoticeOfIt
     EXPECT_LT(furthest, scaled(rate.period(), 0.76)) << drift;
     EXPECT_EQ(slips, 4) << drift;
   }
+}
+
+/// The frames by which each picture is numbered late, if those from the 100th seem `periods` late for a
+/// while.
+std::vector<FrameNumber> shifts_around_a_delay(double periods, int pictures, int gateway_late_by = 0) {
+  const Rate rate;
+  const FrameNumber first = 180'000;
+  TwinNumberer numberer(rate);
+  std::vector<FrameNumber> shifts;
+  Cadence told;
+  for (int picture = 0; picture < 600; ++picture) {
+    const bool is_late = picture >= 100 && picture < 100 + pictures;
+    const ShowTime captured = rate.capture(first + picture) + scaled(rate.period(), is_late ? periods : 0);
+    const auto [frame, has_decided] =
+        numberer.lead({captured + rate.period() * gateway_late_by, 1, picture * 1800U,
+                       rate.frame_at(captured + rate.period() / 2), captured},
+                      captured);
+    const Cadence cadence = numberer.cadence().value_or(Cadence{});
+    if (has_decided) told = cadence;
+    EXPECT_EQ(std::pair(told.slip, told.slip_from), std::pair(cadence.slip, cadence.slip_from)) << picture;
+    shifts.push_back(frame.value_or(0) - first - picture);
+  }
+  return shifts;
+}
+
+TEST(TwinNumberer, ASlipIsCalledOffIfTheDelayPasses) {
+  for (const double periods : {-2.0, 0.8, 1.5, 6.5}) {
+    for (const int pictures : {1, 6, 40})
+      EXPECT_THAT(shifts_around_a_delay(periods, pictures), testing::Each(0)) << periods << ", " << pictures;
+  }
+}
+
+TEST(TwinNumberer, ASlipStandsOnceTheTwinMightNotHearOtherwise) {
+  EXPECT_EQ(shifts_around_a_delay(3, 55).at(250), 3);
+  EXPECT_EQ(shifts_around_a_delay(3, 40, 15).at(250), 3);
 }
 
 }  // namespace

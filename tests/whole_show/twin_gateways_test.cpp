@@ -38,7 +38,7 @@ struct CameraPort {
 /// number.
 class FreeCameraShow {
  public:
-  explicit FreeCameraShow(const std::string& events = "", int seed = 1)
+  explicit FreeCameraShow(const std::string& events = "", int seed = 1, const std::string& more_keys = "")
       : drill(drill::parse_drill(fmt::format(R"(
           seed = {}
           duration_s = 1000
@@ -46,8 +46,9 @@ class FreeCameraShow {
           venue = [{{ name = "v1", cameras = 1, gateways = 2 }}]
           hub = [{{ name = "a" }}]
           production = [{{ name = "home", outputs = 1 }}]
-          event = [{}])",
-                                             seed, events))),
+          event = [{}]
+          {})",
+                                             seed, events, more_keys))),
         dice(seed, "camera") {
     spdlog::set_level(spdlog::level::off);
     for (const CameraPort& port : ports) port.machine.cameras_off = {kCamera};
@@ -261,6 +262,49 @@ TEST(TwinGateways, FollowAPauseThatTheTimestampsLeaveOut) {
     show.world.run_for(1s);
     EXPECT_EQ(show.seen().repeats, 0) << to_ms(pause);
     EXPECT_EQ(show.numbered_two_ways(), 0) << to_ms(pause);
+  }
+}
+
+/// What airs once the camera's way to both twins has been 160 ms longer for a while.
+FreeCameraShow::Seen seen_after_a_delay(Duration lasting, const std::string& events = "") {
+  FreeCameraShow show(events);
+  for (CameraPort& port : show.ports) port.extra_delay += 160ms;
+  show.world.run_for(lasting);
+  for (CameraPort& port : show.ports) port.extra_delay -= 160ms;
+  show.world.run_for(500ms);
+  show.judge_from_now();
+  show.world.run_for(8s);
+  EXPECT_EQ(show.numbered_two_ways(), 0);
+  return show.seen();
+}
+
+TEST(TwinGateways, ABriefDelayAtBothCostsNothingOnceItHasPassed) {
+  for (const std::string& events :
+       {std::string(), fault("isolate", "v1/g2", 0.45, 2), fault("kill", "v1/g1", 0.45, 2),
+        fault("pause", "v1/g2", 0.45, 2.8), fault("kill", "v1/g1", 1, 3)}) {
+    SCOPED_TRACE(events);
+    const FreeCameraShow::Seen seen = seen_after_a_delay(500ms, events);
+    EXPECT_EQ(seen.repeats, 0);
+    EXPECT_EQ(seen.left_out, 0);
+    EXPECT_LT(seen.furthest, 20ms);
+  }
+}
+
+TEST(TwinGateways, KnownBugALongerDelayAtBothCostsNothingOnceItHasPassed) {
+  for (const Duration lasting : {2s, 4s}) {
+    const FreeCameraShow::Seen seen = seen_after_a_delay(lasting);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(seen.furthest, 20ms), "furthest");
+  }
+}
+
+/// Until the slip, pictures have numbers that are further ahead than a router takes.
+TEST(TwinGateways, ASmallJumpAheadFreezesNoCameraThatIsNearItsHub) {
+  for (const std::uint32_t periods : {6, 8, 10}) {
+    FreeCameraShow show("", 1, "network = { delay_ms = 1, loss = 0 }");
+    show.timestamp += periods * show.ticks_a_picture;
+    show.world.run_for(5s);
+    EXPECT_LE(show.seen().repeats, periods) << periods;
+    EXPECT_EQ(show.numbered_two_ways(), 0) << periods;
   }
 }
 

@@ -1,0 +1,15 @@
+# A delay that had passed moved a healthy camera 3 s later
+
+**Found by** the clients' test. Six pictures of a free camera came 130 ms late at both twin gateways. Three seconds later it froze for 164 frames. d6471da has it too.
+
+**Cause.** Four late pictures are a step, for which the lead announced a slip of 7 frames. Nothing could call that off, so the slip came, and the slip back needed its own notice.
+Meanwhile [the routers refused the frames](bug-early-frames-froze-twins.md).
+
+**Fix.** While 2 s of notice are left, the lead calls off a slip that would no longer put the camera on its frames. If another is needed, that gets full notice.
+A twin that has no news stops sending within 1 s, so the word has a second to reach a router. The same case now repeats 1 frame.
+
+**Tests.** `TwinNumberer.ASlipIsCalledOffIfTheDelayPasses`, and `TwinGateways.ABriefDelayAtBothCostsNothingOnceItHasPassed`, which also kills, pauses or isolates a twin just then.
+
+**Cost.** A delay that is still changing puts its slip off until it is steady.
+
+**Left.** A delay of over a second still brings its slip, and then one back: [the open bug](bug-small-jump-at-twin-gateways.md). Calling off later could leave the twins with two numbers for a picture.
