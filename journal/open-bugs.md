@@ -64,7 +64,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
-| Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*` |
+| Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*`. [One that fires twice behind a backlog](bug-cue-twice-behind-a-backlog.md) has none |
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
