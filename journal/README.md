@@ -183,6 +183,8 @@ The last column names what a later entry has replaced.
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
+| [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fired twice at a slow camera's slip, if one twin heard it late. |
+| [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog (open). |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
@@ -200,6 +202,7 @@ The last column names what a later entry has replaced.
 | [drills-stall-each-other](bug-drills-stall-each-other.md) | Drills that ran side by side stalled each other. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
 | [earlier-file-wakes-old-stores](bug-earlier-file-wakes-old-stores.md) | An earlier show file woke its old stores. |
+| [early-frames-froze-twins](bug-early-frames-froze-twins.md) | Twin gateways froze a camera whose frames were numbered early. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
 | [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
@@ -324,12 +327,13 @@ The last column names what a later entry has replaced.
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
 | [sleeping-cores](bug-sleeping-cores.md) | Idle cores woke late, and failed live tests. |
+| [slip-after-a-passing-delay](bug-slip-after-a-passing-delay.md) | A delay that had passed moved a healthy camera 3 s later. |
 | [slips-that-passed](bug-slips-that-passed.md) | Empty options and impossible times passed for valid. |
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slow-router-at-a-wide-port](bug-slow-router-at-a-wide-port.md) | A slow router cost a rare frame at a port for ten copies. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
-| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps freezes a camera at twin gateways. Its mend was undone. |
+| [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps leaves a camera off its instants for 3 s at twin gateways. Its mend was undone. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |

@@ -27,6 +27,7 @@ class TwinStream final : public Pairing {
   /// A gateway sends nothing once it has had no news for this long, since the lead may have passed. By then
   /// it has no subscriptions either.
   static constexpr Duration kNewsLife = kSubscriptionLapse;
+  static_assert(2 * kNewsLife <= TwinNumberer::kCallOffNotice);
   /// A stream has ended when nothing has come of it for this long.
   static constexpr Duration kStreamLife = 400ms;
   /// Long enough for a word to reach the twin by way of a router.
@@ -52,6 +53,7 @@ class TwinStream final : public Pairing {
   bool stands_by(ShowTime now) const;
 
   std::optional<FrameNumber> number(const Sighting& sighting) override;
+  std::optional<Cadence> cadence() const override;
   std::optional<Cadence> twins_cadence() const override;
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;
