@@ -57,6 +57,12 @@ export function onDroppedPress(tell) {
   tellDropped = tell;
 }
 
+let isMouse = false;
+addEventListener("pointerdown", (event) => (isMouse = event.pointerType === "mouse"), { capture: true });
+
+/** Whether the last thing to go down, anywhere on the page, was a mouse's button. */
+export const isByMouse = () => isMouse;
+
 /** @type {WeakSet<Element>} */
 const switches = new WeakSet();
 
@@ -74,9 +80,7 @@ export function onPress(element, action) {
       ? tellDropped(element.ariaLabel ?? element.id, "it came as a dialog closed, like a double click")
       : action(event);
   switches.add(element);
-  let isMouse = false;
   element.onpointerdown = (event) => {
-    isMouse = event.pointerType === "mouse";
     // On a Mac, a click with Control asks for the context menu.
     if (isMouse && event.button === 0 && !event.ctrlKey) press(event);
   };

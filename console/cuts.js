@@ -83,18 +83,18 @@ export class CutList {
     const objection = this.#switcher.objectionTo(this.#bookingOrder, "bookings");
     byId("booked").hidden = all.length === 0;
     setText("booked-count", String(all.length));
-    refill(byId("bookings"), [all, objection, this.#today], () =>
-      all.map(({ booking, changes, what }) =>
-        make(
-          "li",
-          {},
-          buttonUnless(objection, "Cancel", () => this.#switcher.cancel(booking, changes, what)),
-          make("time", {}, this.#desk.timeOf(booking)),
-          styled("note", ` by ${booking.operator}`),
-          make("div", {}, what),
-        ),
-      ),
-    );
+    // Row by row, so that a booking which is added at the end costs no other its click.
+    const list = byId("bookings");
+    while (list.children.length > all.length) list.lastElementChild?.remove();
+    all.forEach(({ booking, changes, what }, place) => {
+      const row = /** @type {HTMLElement} */ (list.children[place] ?? list.appendChild(make("li")));
+      refill(row, [booking, changes, what, objection, this.#today], () => [
+        buttonUnless(objection, "Cancel", () => this.#switcher.cancel(booking, changes, what)),
+        make("time", {}, this.#desk.timeOf(booking)),
+        styled("note", ` by ${booking.operator}`),
+        make("div", {}, what),
+      ]);
+    });
   }
 
   async #readAsRun() {

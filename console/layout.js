@@ -3,7 +3,7 @@
 
 /** @import {Desk} from "./desk.js" */
 /** @import {Identities} from "./identities.js" */
-import { isSwitch, REACTION_MS } from "./controls.js";
+import { isByMouse, isSwitch, REACTION_MS } from "./controls.js";
 
 const CONTROLS = "#gallery button, #outputs li, dialog[open] button";
 
@@ -21,11 +21,13 @@ export class Layout {
   constructor(desk, onMiss) {
     this.#desk = desk;
     this.#identities = desk.identities;
-    let [isMouse, isStopped] = [false, false];
+    let isStopped = false;
+    /** @type {{pressed: Element, control: Element, place: Place} | undefined} */
+    let held;
     /** A mouse is judged as its button goes down, and a finger as it taps. @param {MouseEvent} event @param {boolean} isJudged */
     const guard = (event, isJudged) => {
-      const meant = isJudged ? this.#missedBy(event) : undefined;
-      if (isJudged) isStopped = Boolean(meant);
+      const meant = isJudged && !isStopped ? this.#missedBy(event) : undefined;
+      isStopped ||= Boolean(meant);
       if (meant) onMiss(meant);
       if (!isStopped) return;
       event.stopImmediatePropagation();
@@ -33,14 +35,16 @@ export class Layout {
     };
     addEventListener(
       "pointerdown",
-      (event) => (isMouse = event.pointerType === "mouse") && guard(event, true),
+      (event) => {
+        [isStopped, held] = [false, undefined];
+        guard(event, isByMouse());
+      },
       true,
     );
-    addEventListener("click", (event) => event.detail > 0 && guard(event, !isMouse), true);
+    addEventListener("click", (event) => event.detail > 0 && guard(event, !isByMouse()), true);
 
-    // A browser gives no click if the button is replaced or moved while the mouse is down on it.
-    /** @type {{pressed: Element, control: Element, place: Place} | undefined} */
-    let held;
+    // A browser gives no click if the button is replaced or moved while the mouse is down on it. It gives
+    // a finger's click to whatever is there as it lifts, and only then that finger's `mousedown` and `mouseup`.
     /** @param {MouseEvent} event */
     const hold = ({ target, button, ctrlKey }) => {
       const control = button === 0 && !ctrlKey ? buttonAt(target) : null;
@@ -59,7 +63,7 @@ export class Layout {
       else if (event.detail < 2) onMiss(meant.place);
       isStopped = true;
     };
-    addEventListener("mousedown", hold, true);
+    addEventListener("pointerdown", hold, true);
     addEventListener("mouseup", release, true);
   }
 

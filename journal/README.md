@@ -369,6 +369,7 @@ The last column names what a later entry has replaced.
 | [console-booking-aftermath](bug-console-booking-aftermath.md) | A booking cleared another console's preview, or brought back a removed camera. |
 | [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
 | [console-click-lost](bug-console-click-lost.md) | A click on Salvo was lost, and Take cut half of the salvo. |
+| [console-held-and-slid-presses](bug-console-held-and-slid-presses.md) | A held finger worked a new button, and a mouse that slid off chose a row. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
 | [console-double-save](bug-console-double-save.md) | A double click on Save said "Not saved" of a saved page. |

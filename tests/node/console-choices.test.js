@@ -325,6 +325,65 @@ describe("a press acts on what the operator chose", () => {
     }
   });
 
+  test("a tap on a button that is made anew while the finger is down is refused, and the next one counts", async () => {
+    const lock = anna.row("world/out1").getByRole("button", { name: "Lock" });
+    const { x, y } = /** @type {{x: number, y: number}} */ (await lock.boundingBox());
+    const finger = { clientX: x + 9, clientY: y + 9, pointerType: "touch", detail: 1, bubbles: true };
+    // These are a tap's events. A real touch would be no tap if a slow machine made it long.
+    const send = async (/** @type {string[]} */ ...types) => {
+      for (const type of types) await lock.dispatchEvent(type, finger);
+    };
+    const lift = () => send("pointerup", "mousedown", "mouseup", "click");
+    const locks = async () => {
+      await anna.takes();
+      return anna.sent.filter(({ type }) => type === "lock").length;
+    };
+    try {
+      await send("pointerdown");
+      await show.call("/v1/locks", { output: "world/out1", locked: true }, tokens.anna);
+      await anna.row("world/out1").getByRole("button", { name: "Lock", pressed: true }).waitFor();
+      await lift();
+      await anna.says("#log", "just moved");
+      assert.equal(await locks(), 0);
+      await send("pointerdown");
+      await lift();
+      await anna.says("#log", "unlock world/out1");
+    } finally {
+      show.succeed("unlock", "world/out1", "--force");
+    }
+  });
+
+  test("a mouse that slides off a row's button does not choose that row", async () => {
+    await anna.press("ArrowDown", "2", "ArrowUp", "3");
+    await anna.row("world/out2").getByText("Lock", { exact: true }).hover();
+    await anna.page.mouse.down();
+    await anna.row("world/out2").locator("b").hover();
+    await anna.page.mouse.up();
+    await anna.press(" ");
+    assert.deepEqual(await anna.takes(), [{ "world/out1": ["v1/cam3"] }]);
+  });
+
+  test("a click on Cancel counts, though a later booking comes while the mouse is down", async () => {
+    const { frame } = (await show.call("/v1/clock")).body;
+    /** @param {string} camera @param {number} ahead */
+    const book = async (camera, ahead) => {
+      await show.call("/v1/takes", { changes: { "world/out2": [camera] }, frame: frame + ahead });
+      await anna.says("#bookings", camera);
+    };
+    const bookings = async () => (await show.output("world/out2")).bookings;
+    try {
+      await book("v1/cam3", 50_000);
+      await anna.page.locator("#bookings button[aria-disabled=false]").hover();
+      await anna.page.mouse.down();
+      await book("v1/cam4", 60_000);
+      await anna.page.mouse.up();
+      await anna.says("#log", /cancel .*cam3.*done/);
+    } finally {
+      for (const { sender, sequence } of await bookings())
+        await show.call("/v1/cancels", { production: "world", booking: { sender, sequence } });
+    }
+  });
+
   for (const [what, outputs] of Object.entries({
     greyed: ["out1", "out2", "out4", "out3"],
     "moved away": ["out3", "out2", "out1", "out4"],
