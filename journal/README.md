@@ -144,6 +144,7 @@ The last column names what a later entry has replaced.
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
+| [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |

@@ -12,4 +12,4 @@ The clients' test found both.
 **A wrong guess.** At first 16 channels went as LATM too. The test of the media played noise that swelled, a frame passed LATM's 8,191 bytes, and ffmpeg ended, 3 times of 3.
 Eight channels can never pass it. `HandOff.SixteenChannelsDoNotGoAsLatm*` holds that.
 
-**Left.** So 16 channels can still be joined only at the start. [Other sizes go as Matroska](hand-off-channels.md), whose header is sent once. `HandOff.KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined` shows the choice.
+**Left.** [Levels of over 8 channels go as Matroska](hand-off-channels.md), whose header is sent once. `HandOff.KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined` shows the choice.

@@ -10,7 +10,7 @@ legs of twin receivers. All three depend on the SDP file, so `framelock hand-off
 
 | way | result |
 | --- | --- |
-| AAC in MPEG-TS, as `3.0`, `4.0`, `5.0`, `6.0`, `7.0`, `octagonal` or `hexadecagonal` | Each tone in its place. Chosen for those sizes, so stereo goes as before. |
+| AAC in MPEG-TS, as `3.0`, `4.0`, `5.0`, `6.0`, `7.0`, `octagonal` or `hexadecagonal` | Each tone in its place. Chosen for those sizes, so stereo goes as before. [16 channels later proved too large](bug-hand-off-garbles-sixteen-channels.md). |
 | AAC, 12 channels, with or without `-aac_pce` | "Unsupported channel layout" |
 | Opus, mapping family 255, in MPEG-TS | "Unsupported Opus channel mapping", at 8 and at 12 |
 | SMPTE 302M in MPEG-TS | Right at 8, which is the most that it holds |

@@ -90,22 +90,20 @@ void add_medium(HandOffLeg& leg, const std::string& medium) {
 }
 
 /// Left to guess, ffmpeg takes one channel for low-frequency effects, of which AAC keeps only the bass. These
-/// layouts have no such channel. Empty if ffmpeg's AAC has none of that size.
+/// layouts have no such channel. Empty if ffmpeg's AAC has none of that size. It has one of 16, but a loud
+/// frame of that is larger than the 8,191 bytes that ADTS or LATM can state.
 std::string aac_layout(const HandOffLeg::Track& track) {
   if (track.is_5_1) return "5.1";
-  const std::map<int, std::string> layouts{{1, "mono"}, {2, "stereo"},    {3, "3.0"},
-                                           {4, "4.0"},  {5, "5.0"},       {6, "6.0"},
-                                           {7, "7.0"},  {8, "octagonal"}, {16, "hexadecagonal"}};
+  const std::map<int, std::string> layouts{{1, "mono"}, {2, "stereo"}, {3, "3.0"}, {4, "4.0"},
+                                           {5, "5.0"},  {6, "6.0"},    {7, "7.0"}, {8, "octagonal"}};
   return layouts.contains(track.format.channels) ? layouts.at(track.format.channels) : "";
 }
 
 /// AAC has a number for a few layouts, and spells out the rest in a program config element. ffmpeg's ADTS has
 /// that in the first frame alone, and its LATM repeats it, for a decoder that joins later.
-/// But a loud frame of 16 channels is too large for LATM, and ends ffmpeg.
 bool is_for_latm(const std::vector<HandOffLeg::Track>& tracks) {
   const auto needs_it = [](const auto& track) { return track.format.channels > 5 && !track.is_5_1; };
-  const auto fits_it = [](const auto& track) { return track.format.channels <= 8; };
-  return std::ranges::any_of(tracks, needs_it) && std::ranges::all_of(tracks, fits_it);
+  return std::ranges::any_of(tracks, needs_it);
 }
 
 /// ffmpeg passes on neither the scan nor all of the colours that the SDP file states.

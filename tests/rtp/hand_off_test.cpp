@@ -99,6 +99,12 @@ TEST(HandOff, SixteenChannelsDoNotGoAsLatmWhoseFramesAreTooSmall) {
               testing::Not(testing::HasSubstr("latm")));
 }
 
+TEST(HandOff, SixteenChannelsDoNotGoAsAacWhoseLoudFramesAreTooLargeForAdts) {
+  const HandOffLeg leg = read_hand_off("v=0\r\n" + sound("L24/48000/16", "127.0.0.1"), {}).at(0);
+  EXPECT_THAT(hand_off_command(leg, {}, "1M", "far.ts", "preset").words,
+              testing::IsSupersetOf({"libopus", "matroska"}));
+}
+
 TEST(HandOff, KnownBugAnyNumberOfChannelsGoesInAStreamThatCanBeJoined) {
   const HandOffLeg leg = read_hand_off("v=0\r\n" + sound("L24/48000/12", "127.0.0.1"), {}).at(0);
   const auto words = hand_off_command(leg, {}, "1M", "far.ts", "preset").words;
