@@ -313,6 +313,7 @@ The last column names what a later entry has replaced.
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
+| [air-hid-a-second-fault](bug-air-hid-a-second-fault.md) | An output's air hid a second fault, and overstated a first. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stay dark while a production is down. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |

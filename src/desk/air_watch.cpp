@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace framelock {
 namespace {
 
@@ -69,8 +71,9 @@ std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, const Output& out
              node_.show().name_of(receiver) + " does not have this output in its show file"};
 }
 
-/// Twins share their viewers, and the better serves them.
-std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Output& output) const {
+/// Twins share their viewers, and the better serves them. It gives that one, and its air.
+std::optional<std::pair<Id, Air>> AirWatch::air_of_twins(MonoTime now, Id receiver,
+                                                         const Output& output) const {
   auto air = air_at(now, receiver, output);
   const NodeConfig& config = node_.show().nodes.at(receiver);
   auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
@@ -80,7 +83,9 @@ std::optional<Air> AirWatch::air_of_twins(MonoTime now, Id receiver, const Outpu
     return std::tuple(!has_picture(each), is_wholly_silent, each.state, !each.is_partial);
   };
   const bool is_twin_better = rank(*twin) < rank(*air) && twin->state != Air::State::kUnheard;
-  return air->state == Air::State::kUnheard || is_twin_better ? twin : air;
+  if (config.has_twin() && (air->state == Air::State::kUnheard || is_twin_better))
+    return std::pair(config.twin, *twin);
+  return std::pair(receiver, *air);
 }
 
 /// Each receiver has viewers of its own, so the worst counts, and the cause tells of any that differ. A venue
@@ -92,21 +97,30 @@ std::optional<Air> AirWatch::air_of(MonoTime now, const Output& output) const {
   const bool has_viewers = !std::ranges::all_of(output.deliveries, is_return);
   Air worst;
   bool is_seen = false;
-  std::map<Air::State, std::vector<std::string>> receivers;
+  std::map<Air::State, std::set<std::string>> receivers;
+  std::map<std::string, std::set<std::string>> causes;  // Of the worst state.
   for (const Delivery& delivery : output.deliveries) {
     if (has_viewers && is_return(delivery)) continue;
-    const auto air = air_of_twins(now, delivery.receiver, output);
-    if (!air) return std::nullopt;
-    receivers[air->state].push_back(node_.show().name_of(delivery.receiver));
-    if (air->state > worst.state) worst = *air;
-    is_seen = is_seen || has_picture(*air);
+    const auto served = air_of_twins(now, delivery.receiver, output);
+    if (!served) return std::nullopt;
+    const auto& [receiver, air] = *served;
+    receivers[air.state].insert(node_.show().name_of(receiver));
+    if (air.state > worst.state) {
+      worst = air;
+      causes.clear();
+    }
+    if (air.state == worst.state) causes[air.cause].insert(node_.show().name_of(receiver));
+    is_seen = is_seen || has_picture(air);
   }
   if (receivers.empty()) return Air{Air::State::kAbsent, "no receiver takes it"};
   if (worst.state == Air::State::kAbsent) worst.is_partial = is_seen;
-  if (receivers.size() == 1) return worst;
+  if (receivers.size() == 1 && causes.size() == 1) return worst;
   constexpr std::array kWords{"On air at", "No report from", "Silent at", "Frozen at"};
-  worst.cause =
-      fmt::format("at {}: {}", fmt::join(receivers.extract(worst.state).mapped(), ", "), worst.cause);
+  receivers.erase(worst.state);
+  worst.cause.clear();
+  for (const auto& [cause, names] : causes)
+    worst.cause +=
+        fmt::format("{} {}: {}", worst.cause.empty() ? "at" : ". At", fmt::join(names, ", "), cause);
   for (const auto& [state, names] : receivers)
     worst.cause += fmt::format(". {} {}", kWords.at(static_cast<std::size_t>(state)), fmt::join(names, ", "));
   worst.is_partial =

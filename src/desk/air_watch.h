@@ -37,7 +37,7 @@ class AirWatch {
   Air air_without_report(MonoTime now, Id receiver, const Output& output) const;
   /// Nothing, if it is too soon to say.
   std::optional<Air> air_at(MonoTime now, Id receiver, const Output& output) const;
-  std::optional<Air> air_of_twins(MonoTime now, Id receiver, const Output& output) const;
+  std::optional<std::pair<Id, Air>> air_of_twins(MonoTime now, Id receiver, const Output& output) const;
   std::optional<Air> air_of(MonoTime now, const Output& output) const;
   void ask_about_overdue(MonoTime now);
 

@@ -50,10 +50,15 @@ Air judge_outlet(const Status& outlet, const std::string& name) {
   if (off > 0)
     air = {kAbsent, fmt::format("a control system has switched off {} of its {} senders", off, senders), 0,
            true};
+  int working = senders - off;
   for (const Alarm& alarm : outlet.alarms) {
     if (alarm.subject != name) continue;
-    if (alarm.kind == "rtp_out_refused" || (alarm.kind == "rtp_out_setup" && is_unsent))
-      return {kAbsent, alarm.text};
+    if (alarm.kind == "rtp_out_setup" && is_unsent) return {kAbsent, alarm.text};
+    // Each sender raises its own.
+    if (alarm.kind == "rtp_out_refused") {
+      if (--working <= 0) return {kAbsent, alarm.text};
+      if (air.state != kFrozen) air = {kAbsent, alarm.text, 0, true};
+    }
     if (alarm.kind == "rtp_out_format") air = {kFrozen, alarm.text};
   }
   return air;

@@ -77,6 +77,18 @@ TEST_F(AirOfAReceiver, TellsOfOneDestinationThatIsSwitchedOff) {
   EXPECT_TRUE(with_second(0).is_partial);
 }
 
+TEST_F(AirOfAReceiver, IsPartialWhileOneDestinationIsNeitherRefusedNorSwitchedOff) {
+  hand_on(PlayoutResult::kPicture, 50);
+  const auto with = [&](std::size_t refused, double is_off) {
+    return air({}, {{{"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.1:5004"}}, 0},
+                     {"rtp_out_switched_off", {{"output", kOutput}, {"to", "239.1.1.2:5004"}}, is_off}},
+                    std::vector<Alarm>(refused, {"rtp_out_refused", kOutput, "why"})});
+  };
+  EXPECT_EQ(with(1, 0), (Air{kAbsent, "why", 0, true}));
+  EXPECT_EQ(with(2, 0), (Air{kAbsent, "why"}));
+  EXPECT_EQ(with(1, 1), (Air{kAbsent, "why"}));
+}
+
 TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
   const ShowPtr show =
       parse_show(small_show() + R"(sound = [{ format = "L24/48000/2" }, { format = "L24/48000/2" }])");
@@ -237,6 +249,31 @@ TEST(AirInTwoHubs, IsPartialOnlyWhileOneHasThePicture) {
             (Air{kAbsent, "at madrid/receiver: why. On air at london/receiver", 0, true}));
   EXPECT_EQ(air_with(kFrozen, kAbsent), (Air{kAbsent, "at madrid/receiver: why. Frozen at london/receiver"}));
   EXPECT_EQ(air_with(kFrozen, kFrozen), (Air{kFrozen, "why"}));
+}
+
+TEST(AirInTwoHubs, GivesEachCauseOfTheWorstStateAndNamesOnlyTheTwinThatServes) {
+  Rig rig(replaced(
+      replaced(three_hub_show(), "outputs = 3",
+               R"(output = [{ name = "out1", deliver = ["london", "madrid"] }])"),
+      R"({ address = "10.2.1.100:7000" })",
+      R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.102:7000", twin_of = "receiver" }])"));
+  AirWatch watch(rig.start("london/desk"));
+  MonoTime now = rig.machine("london/desk").now();
+  watch.watch(now, id_of("world"));
+  const auto air_with = [&](const Air& london, const Air& twin, const Air& madrid) {
+    now += 100ms;
+    for (const auto& [name, air] :
+         {std::pair{"london/receiver", london}, {"london/receiver2", twin}, {"madrid/receiver", madrid}})
+      watch.on_report(now, {id_of(name), Topic::kAir, encode(AirReport{now, {{id_of(kOutput), air}}})});
+    watch.poll(now);
+    return watch.shared().get()->at(id_of(kOutput));
+  };
+  const Air dead{kAbsent, "dead"};
+  const Air in_part{kAbsent, "one is off", 0, true};
+  EXPECT_EQ(
+      air_with(in_part, in_part, dead),
+      (Air{kAbsent, "at madrid/receiver: dead. At london/receiver, london/receiver2: one is off", 0, true}));
+  EXPECT_EQ(air_with({}, dead, dead).cause, "at madrid/receiver: dead. On air at london/receiver");
 }
 
 TEST(AirOfAReturn, CountsOnlyForAnOutputThatGoesNowhereElse) {
