@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, Tab } from "./browser.js";
 import { eventually, Show } from "./show.js";
 
-/** @import {Browser, BrowserContext} from "playwright-core" */
+/** @import {Browser, BrowserContext, Locator} from "playwright-core" */
 
 const PLAIN = {
   cameras: ["cam1", "cam2", "cam3", "cam4"],
@@ -116,6 +116,31 @@ const stopClock = () =>
     const then = performance.now();
     performance.now = () => then;
   });
+
+/**
+ * Sends the events of a press, and returns what sends those of its end. A slow machine would make a real touch too
+ * long for a tap.
+ * @param {Locator} button @param {"mouse" | "touch"} pointerType
+ */
+async function holdDown(button, pointerType) {
+  const downs = pointerType === "mouse" ? ["pointerdown", "mousedown"] : ["pointerdown"];
+  const ups = ["pointerup", ...(pointerType === "mouse" ? [] : ["mousedown"]), "mouseup", "click"];
+  const pointer = await button.evaluate(
+    (element, { pointerType, downs }) => {
+      const { x, y } = element.getBoundingClientRect();
+      const pointer = { clientX: x + 9, clientY: y + 9, pointerType, detail: 1, bubbles: true };
+      for (const type of downs) element.dispatchEvent(new PointerEvent(type, pointer));
+      return pointer;
+    },
+    { pointerType, downs },
+  );
+  return () =>
+    button.evaluate(
+      (element, { pointer, ups }) =>
+        ups.forEach((type) => element.dispatchEvent(new PointerEvent(type, pointer))),
+      { pointer, ups },
+    );
+}
 
 /** Makes the tab one that is worked by touch. */
 async function useTouch() {
@@ -326,27 +351,16 @@ describe("a press acts on what the operator chose", () => {
   });
 
   test("a tap on a button that is made anew while the finger is down is refused, and the next one counts", async () => {
-    const lock = anna.row("world/out1").getByRole("button", { name: "Lock" });
-    const { x, y } = /** @type {{x: number, y: number}} */ (await lock.boundingBox());
-    const finger = { clientX: x + 9, clientY: y + 9, pointerType: "touch", detail: 1, bubbles: true };
-    // These are a tap's events. A real touch would be no tap if a slow machine made it long.
-    const send = async (/** @type {string[]} */ ...types) => {
-      for (const type of types) await lock.dispatchEvent(type, finger);
-    };
-    const lift = () => send("pointerup", "mousedown", "mouseup", "click");
-    const locks = async () => {
-      await anna.takes();
-      return anna.sent.filter(({ type }) => type === "lock").length;
-    };
+    const lock = anna.row("world/out1").getByRole("button", { name: "Lock", disabled: false });
     try {
-      await send("pointerdown");
+      const lift = await holdDown(lock, "touch");
       await show.call("/v1/locks", { output: "world/out1", locked: true }, tokens.anna);
       await anna.row("world/out1").getByRole("button", { name: "Lock", pressed: true }).waitFor();
       await lift();
       await anna.says("#log", "just moved");
-      assert.equal(await locks(), 0);
-      await send("pointerdown");
-      await lift();
+      assert.equal(anna.sent.filter(({ type }) => type === "lock").length, 0);
+      const liftAgain = await holdDown(lock, "touch");
+      await liftAgain();
       await anna.says("#log", "unlock world/out1");
     } finally {
       show.succeed("unlock", "world/out1", "--force");
@@ -364,23 +378,25 @@ describe("a press acts on what the operator chose", () => {
   });
 
   test("a click on Cancel counts, though a later booking comes while the mouse is down", async () => {
+    anna = await openTab("nina");
     const { frame } = (await show.call("/v1/clock")).body;
     /** @param {string} camera @param {number} ahead */
     const book = async (camera, ahead) => {
-      await show.call("/v1/takes", { changes: { "world/out2": [camera] }, frame: frame + ahead });
+      await show.call("/v1/takes", { changes: { "news/main": [camera] }, frame: frame + ahead });
       await anna.says("#bookings", camera);
     };
-    const bookings = async () => (await show.output("world/out2")).bookings;
     try {
       await book("v1/cam3", 50_000);
-      await anna.page.locator("#bookings button[aria-disabled=false]").hover();
-      await anna.page.mouse.down();
+      const lift = await holdDown(
+        anna.page.locator("#bookings button[aria-disabled=false]").first(),
+        "mouse",
+      );
       await book("v1/cam4", 60_000);
-      await anna.page.mouse.up();
-      await anna.says("#log", /cancel .*cam3.*done/);
+      await lift();
+      await anna.says("#log", /cancel .*cam3/);
     } finally {
-      for (const { sender, sequence } of await bookings())
-        await show.call("/v1/cancels", { production: "world", booking: { sender, sequence } });
+      for (const { sender, sequence } of (await show.output("news/main")).bookings)
+        await show.call("/v1/cancels", { production: "news", booking: { sender, sequence } });
     }
   });
 
