@@ -144,6 +144,7 @@ The last column names what a later entry has replaced.
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
+| [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |
 | [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
@@ -322,6 +323,7 @@ The last column names what a later entry has replaced.
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
+| [air-hid-a-second-fault](bug-air-hid-a-second-fault.md) | An output's air hid a second fault, and overstated a first. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stay dark while a production is down. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
@@ -382,6 +384,7 @@ The last column names what a later entry has replaced.
 | [console-booking-aftermath](bug-console-booking-aftermath.md) | A booking cleared another console's preview, or brought back a removed camera. |
 | [console-cleared-anothers-preview](bug-console-cleared-anothers-preview.md) | Choosing a layer in a reloaded console cleared another operator's preview. |
 | [console-click-lost](bug-console-click-lost.md) | A click on Salvo was lost, and Take cut half of the salvo. |
+| [console-held-and-slid-presses](bug-console-held-and-slid-presses.md) | A held finger worked a new button, and a mouse that slid off chose a row. |
 | [console-cut-list](bug-console-cut-list.md) | The list of cuts had doubles, strangers and wrong dates. |
 | [console-double-direct](bug-console-double-direct.md) | A double click with Shift cut twice. |
 | [console-double-save](bug-console-double-save.md) | A double click on Save said "Not saved" of a saved page. |
