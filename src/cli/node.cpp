@@ -15,6 +15,7 @@
 #include "io/metrics_server.h"
 #include "io/patient_saver.h"
 #include "io/process_host.h"
+#include "io/queued_log.h"
 #include "io/store.h"
 #include "io/store_moves.h"
 #include "nmos/server.h"
@@ -295,7 +296,7 @@ void run_receiver(NodeProcess& process) {
 void run_desk(NodeProcess& process) {
   // Left to itself, glibc raises this to the size of the longest answer so far, and then keeps such memory
   // for good.
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): only the log's thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
   const LineupKeeper lineups(process.config().store, desk.lineups());
@@ -306,7 +307,6 @@ void run_desk(NodeProcess& process) {
 
 /// Returns whether the node must start again.
 bool run_node(const NodeOptions& options, Role role, void (*run)(NodeProcess&)) {
-  hold_signals();  // First, so that a reload does not end a node that is starting.
   RunningShow running(options.show_file, options.name, real_platform().wall(), ask_as_scout,
                       options.refused_for);
   while (true) {
@@ -332,7 +332,8 @@ void add_node(CLI::App& app, Role role, const std::string& purpose, void (*run)(
   command->add_option("--faults", options->faults_file,
                       "Let a drill break the clock and disk through this file");
   command->callback([=] {
-    spdlog::set_default_logger(spdlog::default_logger()->clone(options->name));
+    hold_signals();  // First, so that a reload does not end a node that is starting.
+    const QueuedLog log(options->name);
     require_cipher();
     for (bool starts = true; starts;) starts = run_node(*options, role, run);
   });

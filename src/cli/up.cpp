@@ -7,6 +7,7 @@
 #include "cli/signals.h"
 #include "io/child.h"
 #include "io/platform.h"
+#include "io/queued_log.h"
 #include "show/private_file.h"
 #include "show/reload.h"
 #include "show/running_show.h"
@@ -211,6 +212,7 @@ class LocalShow {
 
 void up(const std::filesystem::path& file) {
   const sigset_t signals = hold_signals();
+  const QueuedLog log("framelock");
 
   LocalShow show(file);
   show.tend();
