@@ -13,6 +13,8 @@ constexpr std::size_t kMostBytesOfAll = 32 << 20;
 /// A gateway or receiver holds only its own facts, for keepers that it cannot reach.
 constexpr std::size_t kMostBytesOfOne = 2 << 20;
 constexpr int kLooksForAFetch = kHistoryStep / kAskPeriod;
+/// A disk that hangs gives no error, and a show in which nobody cuts writes nothing but its pulse.
+constexpr int kLooksForAHungDisk = 5s / kAskPeriod;
 /// The pulse of a run whose clock has yet to lock.
 constexpr ShowTime kNoPulse = ShowTime::max();
 
@@ -58,10 +60,7 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
   node_.set_historian([this](MonoTime now, const Message& message) {
     thread_.post([this, now, message] { on_message(now, message); });
   });
-  node_.add_reporter([this](Status& status) {
-    if (const auto cause = save_failure_.get(); !cause->empty())
-      status.alarm("incidents_unsaved", self_.name, "This node cannot save incidents: " + *cause + '.');
-  });
+  node_.add_reporter([this](Status& status) { report(status); });
   thread_.every(kAskPeriod, [this] { ask_node(); });
   thread_.start();
   disk_thread_.start();
@@ -70,6 +69,18 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
 void Historian::stop() {
   thread_.stop();
   disk_thread_.stop();
+}
+
+void Historian::report(Status& status) const {
+  if (const auto cause = save_failure_.get(); !cause->empty())
+    status.alarm("incidents_unsaved", self_.name, "This node cannot save incidents: " + *cause + '.');
+  if (looks_at_pulse_ >= kLooksForAHungDisk &&
+      std::ranges::count(status.alarms, "store_failing", &Alarm::kind) == 0) {
+    // The subject is the store's own, so that it is one alarm whichever of the two raises it.
+    status.alarm("store_failing", (self_.store / "schedule.db").string(),
+                 "A write has not ended, so the disk may have hung. Until it ends, answers rest on the other "
+                 "two disks.");
+  }
 }
 
 void Historian::ask_node() {
@@ -103,10 +114,16 @@ void Historian::note_pulse(const Look& look) {
   if (!look.time.locked) return;
   if (const auto last = std::exchange(last_pulse_, {}))
     facts_.add(own_outage(*show_, show_->nodes.at(self_.id), run_, *last, look.time.show(*started_)));
-  if (std::exchange(is_noting_, true)) return;
+  if (std::exchange(is_noting_, true)) {
+    ++looks_at_pulse_;
+    return;
+  }
   disk_thread_.post([this, now = look.time.show(look.now)] {
     write_pulse(*pulse_, now);
-    thread_.post([this] { is_noting_ = false; });
+    thread_.post([this] {
+      is_noting_ = false;
+      looks_at_pulse_ = 0;
+    });
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "incident/fact_sync.h"
 #include "incident/incident_log.h"
 #include "incident/path_history.h"
@@ -54,6 +56,7 @@ class Historian {
   void ask_node();
   void follow(const Look& look);
   void note_pulse(const Look& look);
+  void report(Status& status) const;
   void log_incidents(ShowTime now);
   void save_facts();
   void follow_fetches();
@@ -80,6 +83,7 @@ class Historian {
   std::optional<ShowTime> last_pulse_;  ///< Before a crash, until that is reported.
   std::optional<MonoTime> started_;
   bool is_noting_ = false;
+  std::atomic<int> looks_at_pulse_ = 0;  ///< Since the write that is under way began.
 
   std::optional<IncidentLog> incidents_;
   std::filesystem::path folder_;
