@@ -9,6 +9,8 @@ namespace framelock {
 namespace {
 
 constexpr Duration kCheckPeriod = 100ms;
+/// A disk that hangs gives no error.
+constexpr int kChecksForAHungDisk = 5s / kCheckPeriod;
 
 /// Changes whenever the file does, or its permissions.
 std::array<std::int64_t, 4> version_of(const std::filesystem::path& file) {
@@ -42,14 +44,21 @@ TokenKeeper::TokenKeeper(Node& node, TokenSync& sync) : node_(node), sync_(sync)
   node_.add_reporter([this](Status& status) {
     if (const auto cause = read_trouble_.get(); !cause->empty())
       status.alarm("tokens_unreadable", token_file(*secrets_.get()).filename(), *cause);
-    if (const auto cause = save_trouble_.get(); !cause->empty())
+    if (const auto cause = save_trouble_.get(); !cause->empty()) {
       status.alarm("tokens_unsaved", config_.name, *cause);
+    } else if (checks_since_save_ >= kChecksForAHungDisk) {
+      status.alarm("tokens_unsaved", config_.name, "A save has not ended, so the disk may have hung.");
+    }
   });
   reader_.every(kCheckPeriod, [this] {
+    ++checks_since_save_;
     if (auto tokens = read_if_changed())
       node_.post([&sync = sync_, read = std::move(*tokens)](MonoTime /*now*/) { sync.learn(read); });
   });
-  saver_.every(kCheckPeriod, [this] { save_if_changed(); });
+  saver_.every(kCheckPeriod, [this] {
+    save_if_changed();
+    checks_since_save_ = 0;
+  });
   reader_.start();
   saver_.start();
 }

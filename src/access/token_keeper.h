@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "access/token_sync.h"
 #include "io/service_thread.h"
 
@@ -27,6 +29,7 @@ class TokenKeeper {
   std::shared_ptr<const std::set<std::string>> noted_;
   Latest<std::string> read_trouble_;
   Latest<std::string> save_trouble_;
+  std::atomic<int> checks_since_save_ = 0;  ///< The reader's, since the saver last ended a turn.
   ServiceThread reader_;
   ServiceThread saver_;
 };

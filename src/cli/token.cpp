@@ -60,8 +60,10 @@ void withdraw(const TokenOptions& options) {
   fmt::print(
       "Withdrawn here, but {}, the token still works at desks on other machines: if the show is on air, "
       "withdraw it at one of those{}.\n",
-      is_taken_up ? "not every production's routers have confirmed that. Until they do"
-                  : "no desk or router on this machine has taken that up. Until one starts",
+      is_taken_up
+          ? "not every production's routers have confirmed that. Until they do"
+          : "nothing on this machine has confirmed that. A desk or router that runs here obeys it and "
+            "passes it on, even if its disk is full or hung. Unless one does",
       is_taken_up ? ", in each hub that this machine cannot reach" : "");
 }
 

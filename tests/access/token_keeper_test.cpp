@@ -19,7 +19,7 @@ std::atomic<bool> disk_hangs = false;
 std::atomic<int> hung_syncs = 0;
 
 bool comes_true(const std::function<bool()>& condition) {
-  for (int looks = 0; looks < 2000 && !condition(); ++looks) std::this_thread::sleep_for(5ms);
+  for (int looks = 0; looks < 12000 && !condition(); ++looks) std::this_thread::sleep_for(5ms);
   return condition();
 }
 
@@ -52,6 +52,10 @@ TEST(TokenKeeper, AWithdrawalIsReadWhileTheStoreHangs) {
   }
   rig.world.run_for(10ms);
   EXPECT_EQ(desk.tokens().admissions().get()->grants->size(), 0);
+  const auto tells_of_it = [&] {
+    return std::ranges::count(desk.status(machine.now()).alarms, "tokens_unsaved", &Alarm::kind) > 0;
+  };
+  EXPECT_TRUE(comes_true(tells_of_it));
   disk_hangs = false;
 }
 

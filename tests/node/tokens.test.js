@@ -200,7 +200,10 @@ describe("desks on separate machines", () => {
 
   test("say so when no node takes a withdrawal up", () => {
     near.addToken("nobody", "--view-only");
-    assert.match(near.succeed("token", "withdraw", "nobody"), /still works at desks on other machines/);
+    assert.match(
+      near.succeed("token", "withdraw", "nobody"),
+      /nothing on this machine has confirmed that.*still works at desks on other machines/,
+    );
   });
 
   test("show no pictures, under an alarm, while no router confirms the tokens", async () => {
