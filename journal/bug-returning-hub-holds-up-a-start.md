@@ -11,4 +11,4 @@ and h's is the later. The log's backfill copies h's rows as those of an earlier 
 **Not mended, and no mend was tried.** The rule decides which disks may begin a schedule. Ignoring a schedule that is marked as moved would not do, since that is also the mark of the true one
 when a production moves back. And h may have acknowledged takes while it was alone, which a start without an order would drop in silence.
 
-**Test.** `returning_hub_holds_up_a_cold_start`, which is expected to fail, shows the wait. No test shows the false row.
+**Test.** `returning_hub_holds_up_a_cold_start`, which is expected to fail, shows the wait. With `--log` it shows the false row, after a pause of g's routers in place of the cut link.

@@ -1,8 +1,10 @@
 """Hub h loses power, and its production is moved to hub g. Then g loses power, and h, which has the new file, is back first.
 
 g should start by itself on its last take. --control brings g back first.
+With --log, g is only paused while h returns, and the log should end with that take. --control then leaves out the pause.
 """
 import signal
+import sys
 import time
 
 from connectors_rig import CONTROL, text_of
@@ -21,6 +23,29 @@ def running_in(hub: str) -> str:
     return text_of([{"name": "v", **place(0), "cameras": 4}], hubs, [production])
 
 
+def return_while_g_is_paused(show: Plant) -> None:
+    for name in () if CONTROL else G:
+        show.nodes[name].send_signal(signal.SIGSTOP)
+    show.start(*H)
+    time.sleep(6)
+    for name in G:
+        show.nodes[name].send_signal(signal.SIGCONT)
+    time.sleep(10)
+    last = [cut["cameras"] for cut in show.api("/v1/as-run?output=p/o")["cuts"]][-1]
+    expect("the log ends with v/cam3", (last, show.state("p/o")["program"]), last == ["v/cam3"])
+
+
+def return_while_g_is_off(show: Plant) -> None:
+    show.stop(*G, how=signal.SIGKILL)
+    first, second = (G, H) if CONTROL else (H, G)
+    show.start(*first)
+    time.sleep(6)
+    show.start(*second)
+    time.sleep(10)
+    got = (show.is_live(), show.state("p/o")["program"])
+    expect("it is on air on v/cam3", (got, show.kinds()), got == (True, ["v/cam3"]))
+
+
 with Plant(running_in("h")) as show:
     show.start(*H, *G, *OTHERS)
     show.wait_live()
@@ -33,12 +58,8 @@ with Plant(running_in("h")) as show:
         show.run("start", "p")
     show.wait_live()
     show.take("p/o", "v/cam3")
-    show.stop(*G, how=signal.SIGKILL)
-    first, second = (G, H) if CONTROL else (H, G)
-    show.start(*first)
-    time.sleep(6)
-    show.start(*second)
-    time.sleep(10)
-    got = (show.is_live(), show.state("p/o")["program"])
-    expect("it is on air on v/cam3", (got, show.kinds()), got == (True, ["v/cam3"]))
+    if "--log" in sys.argv:
+        return_while_g_is_paused(show)
+    else:
+        return_while_g_is_off(show)
 finish()
