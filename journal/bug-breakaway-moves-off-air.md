@@ -5,7 +5,7 @@
 **Cause.** The schedule knows a level by its place. Only a reload checked that levels kept their places.
 
 **Fix.** Each router's disk keeps the levels of its last show file, by their settings and addresses. A router that starts with them removed or reordered, under a breakaway,
-marks the production. Two marks make a cold start wait for an order, which ends the production's breakaways. Putting the levels back removes the marks.
+marks the production. Two marks make a cold start wait for an order, which ends the production's breakaways. A start with the levels put back removes the marks.
 
 | also thought of | why not |
 | --- | --- |
@@ -75,3 +75,20 @@ The schedule's own count of levels would not do. It never falls, so a plain upgr
 
 **Left.** With the production renamed and then put back, the breakaway still moves, as one run with this fix showed. The start does wait, but for the name, and that order keeps breakaways.
 A schedule has one custody, which cannot say both that it was removed and that its levels moved. A value for both would change the store's format, and was not tried. `Breakaway.KnownBugIsMarked*` shows it.
+
+## Three that stay open
+
+**Found by** the operator's test. Each showed in 4 runs of 4, and its control passed. No new mend was tried for any of them.
+
+**The upgrade, with a renamed file.** In the stop for the upgrade from `d6471da`, two levels were swapped and the file got a new name. The breakaway aired on the other level, with no order or alarm.
+An older store has no record of the levels, and the last good file is kept by the show file's path, so the router had nothing to compare with.
+A mend would have to pick that file from the copies of other shows and rehearsals in the same folder. A wrong pick could miss the move, or ask for an order that ends breakaways needlessly.
+`LastShow.KnownBug*` shows that the file is not found.
+
+**A power cut before the reload of an allowed edit.** One level got new settings, and one with its old settings was added. `check --from` allowed that, and the power failed before the reload.
+The start waited for an order, which ended a breakaway on a level that nobody had touched. The cause is that of [a router that missed an allowed edit](#a-router-that-missed-an-allowed-edit), at all three routers.
+The mend that was tried there aired the wrong sound. `BreakawayWithAddresses.KnownBugNeedsNoOrder*` shows it.
+
+**Levels that a reload puts back.** A start waited over a removed level, and the alarm said to put it back. The reload that did so was taken, and the start still waited. A restart ends the wait, and keeps the breakaway.
+Marks are set and cleared only at a start. Clearing the disk's mark at a reload would not be enough: a member reads it once, when it is made, and its offer is fixed for the roster.
+A mend would so change what a member offers to a cold start while it runs. `Breakaway.KnownBugNeedsNoOrder*` shows the wait, and the restart that ends it.

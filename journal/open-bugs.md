@@ -21,7 +21,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
-| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`. None shows the false row |
+| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
@@ -45,7 +45,10 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Two consoles under one name | "under the same name" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
-| A router that missed edits of sound stays out | `Breakaway*.KnownBug*` |
+| A router that missed edits of sound stays out | `BreakawayWithAddresses.KnownBugIsNotMoved*`, `Breakaway.KnownBugKeepsOut*` |
+| A power cut before the reload of such an edit | `BreakawayWithAddresses.KnownBugNeedsNoOrder*` |
+| Levels that a reload puts back | `Breakaway.KnownBugNeedsNoOrder*` |
+| Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
 | A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |

@@ -527,6 +527,18 @@ TEST_F(Breakaway, KnownBugIsMarkedThoughItsProductionLeftAndWasPutBack) {
       "moved_breakaways");
 }
 
+TEST_F(Breakaway, KnownBugNeedsNoOrderOnceAReloadHasPutItsLevelBack) {
+  restart_routers(with_levels({follows}));
+  ASSERT_THAT(doubt(), HasSubstr("removed or reordered"));
+  const ShowPtr whole = with_levels({follows, stands});
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).node()->reload(whole);
+  studio.world.run_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubt(), IsEmpty()), "removed or reordered");
+  restart_routers(whole);
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
 /// A router that is off has two levels with addresses, and then starts on another file.
 class BreakawayWithAddresses : public Breakaway {
  protected:
@@ -535,7 +547,8 @@ class BreakawayWithAddresses : public Breakaway {
     ASSERT_FALSE(is_marked_by({follows, stands}, {5004, 5006}));
   }
 
-  bool is_marked_by(const std::vector<SoundLevel>& levels, const std::vector<std::uint16_t>& ports) {
+  /// Its flows are made up, so no router can run it.
+  ShowPtr sent_to(const std::vector<SoundLevel>& levels, const std::vector<std::uint16_t>& ports) const {
     Show show = *with_levels(levels);
     Output& output = show.outputs.at(kOutput);
     for (std::size_t place = 0; place < levels.size(); ++place) {
@@ -543,8 +556,12 @@ class BreakawayWithAddresses : public Breakaway {
       rtp.flow = output.sound[place].flow = id_of(std::to_string(place));
       rtp.layers.emplace_back().port = ports[place];
     }
+    return std::make_shared<const Show>(std::move(show));
+  }
+
+  bool is_marked_by(const std::vector<SoundLevel>& levels, const std::vector<std::uint16_t>& ports) {
     auto& disk = studio.cluster.disk(kHomesRouters[0]);
-    note_level_moves(disk, show, studio.world.now(), true);
+    note_level_moves(disk, *sent_to(levels, ports), studio.world.now(), true);
     studio.world.run_for(1s);
     return disk.load(kHome).custody == schedule::Custody::kLevelsMoved;
   }
@@ -564,6 +581,19 @@ TEST_F(BreakawayWithAddresses, KnownBugIsNotMovedByAnEditOfALevelThatKeepsItsAdd
   const bool is_marked = is_marked_by({follows, follows, stands}, {5004, 5006, 5008});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked), "is_marked");
   EXPECT_TRUE(is_marked_by({follows, follows, stands}, {5006, 5004, 5008}));
+}
+
+TEST_F(BreakawayWithAddresses, KnownBugNeedsNoOrderAfterAPowerCutThatCameBeforeTheReloadOfAnEdit) {
+  const std::vector edited{stands, stands, follows};
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).kill();
+  for (const ShowPtr& show :
+       {sent_to({follows, stands}, {5004, 5006}), sent_to(edited, {5004, 5006, 5008})}) {
+    for (const Id router : kHomesRouters)
+      note_level_moves(studio.cluster.disk(router), *show, studio.world.now(), true);
+    studio.world.run_for(1s);
+  }
+  restart_routers(with_levels(edited));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubt(), IsEmpty()), "removed or reordered");
 }
 
 TEST_F(Breakaway, KnownBugKeepsOutNoRouterThatMissedEditsOfALevelWithNoAddress) {
