@@ -151,7 +151,7 @@ TEST_F(AddedAgain, SaysThatAnOrderReplacesItsCameraAndEndsItsLockAndTheOrderDoes
   EXPECT_THAT(studio.view().view->outputs.at(kOutput).locked_by, IsEmpty());
 }
 
-TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
+TEST_F(AddedAgain, AirsItsInitialCameraIfABookingFallsDueBeforeTheOrder) {
   const FrameNumber frame = studio.leaving_in(12s);
   ASSERT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
   book(1h);
@@ -161,7 +161,7 @@ TEST_F(AddedAgain, KnownBugAirsItsInitialCameraIfABookingFallsDueBeforeTheOrder)
   ASSERT_TRUE(studio.view().live);
   const Sources on_air =
       cut_in_force(studio.view().view->outputs.at(kOutput).cuts, studio.leaving_in(1s))->second.cameras;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air, Sources{id_of("v1/cam1")}), "on_air");
+  EXPECT_EQ(on_air, Sources{id_of("v1/cam1")});
 }
 
 TEST_F(Custody, ABookingOfOneLayerBringsNoGoneCameraBackOnAnother) {
@@ -496,6 +496,35 @@ TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
   EXPECT_EQ(studio.press(Take{{{kOutput, {kNotNamed, kFollow}}}}).result, Result::kAck);
   studio.world.run_for(3s);
   EXPECT_THAT(doubt(), IsEmpty());
+}
+
+TEST_F(Breakaway, WaitsForAnOrderThoughAStartInBetweenLackedItsOutput) {
+  Show renamed = *studio.show;
+  const Id other = id_of("home/other");
+  (renamed.outputs[other] = renamed.outputs.at(kOutput)).id = other;
+  renamed.outputs.erase(kOutput);
+  renamed.productions.at(kHome).outputs = {other};
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).kill();
+  for (const Id router : kHomesRouters)
+    note_level_moves(studio.cluster.disk(router), renamed, studio.world.now(), true);
+  studio.world.run_for(1s);
+  restart_routers(with_levels({stands, follows}));
+  EXPECT_THAT(doubt(), HasSubstr("removed or reordered"));
+  restart_routers(with_levels({follows, stands}));
+  EXPECT_THAT(doubt(), IsEmpty());
+  EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, KnownBugIsMarkedThoughItsProductionLeftAndWasPutBack) {
+  studio.cluster.machine(kHomesRouters[0]).kill();
+  auto& disk = studio.cluster.disk(kHomesRouters[0]);
+  disk.set_custody(kHome, schedule::Custody::kRemoved);
+  note_level_moves(disk, *with_levels({stands, follows}), studio.world.now(), true);
+  studio.world.run_for(1s);
+  const ScheduleState state = schedule::Ledger::restore(disk.load(kHome)).value().state;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(moved_breakaways(disk, kHome, state, studio.leaving_in(0s)), testing::Contains(kOutput)),
+      "moved_breakaways");
 }
 
 /// A router that is off has two levels with addresses, and then starts on another file.

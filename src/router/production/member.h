@@ -47,6 +47,8 @@ class ProductionMember {
   }
   void add_status(MonoTime now, Status& status) const;
 
+  /// Whether it has yet to join, and would now offer a removed schedule otherwise than when it began.
+  bool has_stale_offer(const schedule::Stored& stored, MonoTime now) const;
   bool has_commands() const { return !commands_.empty(); }
   bool replaced() const { return member_.replaced(); }
   const CutList& cut_list() const { return cut_list_; }
@@ -55,6 +57,7 @@ class ProductionMember {
   schedule::Life life_of(const schedule::Store& store, MonoTime now);
   /// The first frame that has yet to air.
   FrameNumber to_come(const ScheduleState& state) const;
+  void log_removed_outputs() const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -69,6 +72,7 @@ class ProductionMember {
   Id id_;
   int place_;
   MonoTime began_;
+  ShowTime offered_at_;
   schedule::Member member_;
   Saver saver_;
   Losses losses_;
@@ -86,6 +90,7 @@ class ProductionMember {
   // From the show file.
   const Production* production_ = nullptr;
   Changes outputs_;
+  std::map<Id, std::string> output_names_;
   schedule::Hops usual_hops_{};
 
   schedule::PerMember<schedule::Hop> links_;
