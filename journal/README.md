@@ -222,6 +222,7 @@ The last column names what a later entry has replaced.
 | [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
 | [hung-disk-raises-no-alarm](bug-hung-disk-raises-no-alarm.md) | A disk that hung raised no alarm. |
+| [idle-hung-disk-raises-no-alarm](bug-idle-hung-disk-raises-no-alarm.md) | A hung disk raised no alarm while nobody cut. |
 | [incidents-after-a-new-time](bug-incidents-after-a-new-time.md) | Incidents were false after the show's time was corrected. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
@@ -236,6 +237,7 @@ The last column names what a later entry has replaced.
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [linked-show-file-loses-its-stores](bug-linked-show-file-loses-its-stores.md) | A linked or renamed show file lost the guard on its stores. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
+| [log-on-a-hung-disk](bug-log-on-a-hung-disk.md) | A log on a hung disk stopped pictures and reloads. |
 | [log-without-a-reader](bug-log-without-a-reader.md) | A log that had lost its reader ended the show. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
 | [mends-of-held-up-commands](bug-mends-of-held-up-commands.md) | The mends for held-up commands had holes, and made new bugs. |
@@ -352,6 +354,7 @@ The last column names what a later entry has replaced.
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
 | [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
+| [up-hangs-on-a-refusal](bug-up-hangs-on-a-refusal.md) | A refused reload hung `up` on a hung disk. |
 | [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
@@ -360,6 +363,7 @@ The last column names what a later entry has replaced.
 | [waiting-start-refuses-its-cure](bug-waiting-start-refuses-its-cure.md) | A start that waited refused the reload that cured it. |
 | [waits-end-before-the-socket-is-read](bug-waits-end-before-the-socket-is-read.md) | A gateway's pause lost packets that had come in time. |
 | [wind-back-undoes-a-booking](bug-wind-back-undoes-a-booking.md) | A wind-back undid bookings that had aired. |
+| [withdraw-says-a-dead-token-works](bug-withdraw-says-a-dead-token-works.md) | `token withdraw` said that a dead token still worked. |
 | [withdrawal-said-to-be-everywhere](bug-withdrawal-said-to-be-everywhere.md) | `token withdraw` said that a token was dead, and it went on cutting. |
 | [woken-replica-waits-for-its-venue](bug-woken-replica-waits-for-its-venue.md) | A replica that has been stopped waits for its venue. |
 

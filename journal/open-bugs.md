@@ -17,6 +17,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A show's own backup is held back | `own_backup_is_held_back` |
 | An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
+| `up` starts no added node on a hung disk | `up_starts_no_added_node_on_a_hung_disk` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |

@@ -135,6 +135,9 @@ class NodeProcess {
         reload_bundle();
       } else if (signal == kFollowSignal) {
         follow(node);
+      } else if (signal == kUnnotedRefusalSignal) {
+        refusal_.publish(
+            "The new show file is refused, and the old one stays: the log of `framelock up` says why");
       } else {
         running_.adopt_refusal();
         refusal_.publish(running_.refusal());

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "io/child.h"
+#include "io/patient_saver.h"
 #include "io/platform.h"
 #include "io/queued_log.h"
 #include "show/private_file.h"
@@ -17,6 +18,9 @@
 
 namespace framelock {
 namespace {
+
+/// How long a node's alarm waits for the note of why the file is refused.
+constexpr Duration kNotePatience = 3s;
 
 bool holds_for_most_routers(const Show& show, const std::function<bool(const std::string& name)>& holds) {
   int lead = 0;
@@ -119,9 +123,10 @@ class LocalShow {
   /// The nodes raise the alarm. They are not told to reload, since one of them might take the file.
   void refuse(const std::string& cause) {
     spdlog::error("the new show file is refused, and the old one stays: {}", cause);
+    bool does_disk_answer = true;
     for (auto& [id, child] : children_) {
-      RunningShow::note_refusal(file_, show_->name_of(id), cause);
-      child.signal(kRefusalSignal);
+      does_disk_answer = does_disk_answer && note_refusal(show_->name_of(id), cause);
+      child.signal(does_disk_answer ? kRefusalSignal : kUnnotedRefusalSignal);
     }
   }
 
@@ -143,6 +148,17 @@ class LocalShow {
   }
 
  private:
+  /// False if the disk does not answer. The note is then emptied, or it would pass for a later refusal's.
+  bool note_refusal(const std::string& node, const std::string& cause) {
+    const auto save = [&](const std::string& text) {
+      saver_.save(node, [file = file_, node, text] { RunningShow::note_refusal(file, node, text); });
+    };
+    save(cause);
+    if (saver_.wait(kNotePatience)) return true;
+    save("");
+    return false;
+  }
+
   /// A file that drops sources is the routers' to refuse.
   bool is_next_taken() const {
     const auto runs_it = [&](Id router) {
@@ -204,6 +220,7 @@ class LocalShow {
   std::string
       refused_text_;         ///< The file at the start, while the nodes run their last good one in its place.
   std::string refused_for_;  ///< Why `up` alone refuses the file, until it has started the nodes.
+  PatientSaver saver_;
   std::map<Id, Child> children_;
   std::set<Id> restarted_;
   std::set<Id> stranded_;

@@ -26,9 +26,9 @@ void PatientSaver::save(const std::string& what, Save save) {
   changed_.notify_all();
 }
 
-void PatientSaver::wait(Duration patience) {
+bool PatientSaver::wait(Duration patience) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, patience, [this] { return are_all_tried(); });
+  return changed_.wait_for(lock, patience, [this] { return are_all_tried(); });
 }
 
 std::string PatientSaver::trouble() const {

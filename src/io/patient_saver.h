@@ -20,8 +20,8 @@ class PatientSaver {
 
   /// Replaces any save of `what` that has yet to succeed.
   void save(const std::string& what, Save save);
-  /// Returns once every save has been tried, or after `patience`.
-  void wait(Duration patience);
+  /// Returns true once every save has been tried, or false after `patience`.
+  bool wait(Duration patience);
   /// Tries once more what is left, and ends the thread. So does the destructor.
   void finish() { thread_ = {}; }
   /// What is not saved, and why. Empty while the disk keeps up. Any thread may ask.

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -110,6 +111,55 @@ TEST_F(LiveUp, StaysOnAirWhenNothingReadsItsLogAnyMore) {
          fmt::format("[[venue]]\nname = \"late\"\ncameras = 1\naddress = \"{}:9000\"", ip));
   EXPECT_TRUE(can_take("world/out1", "late/cam1"));
   EXPECT_FALSE(up->status());
+}
+
+TEST_F(LiveUp, ReloadsAndStopsWhileItsLogTakesNothing) {
+  up->stop(60s);
+  const std::string pipe = scratch / "pipe";
+  ASSERT_EQ(mkfifo(pipe.c_str(), S_IRWXU), 0);
+  const Descriptor unread(open(pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  while (write(unread.get(), "x", 1) == 1) {
+  }
+  const std::string command = fmt::format("exec '{}' up '{}' 2> '{}'", program, show, pipe);
+  up.emplace(std::vector<std::string>{"bash", "-c", command}, scratch / "log");
+  ASSERT_TRUE(can_take("world/out1", "v1/cam2"));
+  reload(read_text_file(show) +
+         fmt::format("[[venue]]\nname = \"late\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  EXPECT_TRUE(can_take("world/out1", "late/cam1"));
+  up->signal(SIGINT);
+  EXPECT_EQ(up->wait(60s), 0);
+}
+
+TEST_F(LiveUp, TellsOfAHungDiskWhileNobodyCuts) {
+  // Whoever opens a pipe to write waits for a reader.
+  const std::filesystem::path pipe = scratch / "pipe";
+  ASSERT_EQ(mkfifo(pipe.c_str(), S_IRWXU), 0);
+  const ShowPtr nodes = load_show(show);
+  const Id router = nodes->productions.begin()->second.routers.front();
+  const std::filesystem::path pulse = nodes->nodes.at(router).store / "pulse";
+  std::filesystem::rename(pipe, pulse);
+  EXPECT_TRUE(eventually([&] { return has_alarm("store_failing"); })) << log();
+  const Descriptor reader(open(pulse.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  EXPECT_TRUE(eventually([&] { return !has_alarm("store_failing"); })) << log();
+}
+
+TEST_F(LiveUp, TakesAReloadAfterItHasRefusedOneOnAHungDisk) {
+  ASSERT_TRUE(have_all_started());
+  // Whoever opens the gateway's note of a refusal waits, for up to 45 s.
+  Descriptor lease;
+  for (const auto& note : notes(".running")) {
+    if (!RunningShow::has_started(show, "v1", std::stoi(read_text_file(note)))) continue;
+    const auto refusal = std::filesystem::path(note).replace_extension(".refused");
+    lease = Descriptor(open(refusal.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    fcntl(lease.get(), F_SETSIG, SIGURG);  // Which is ignored.
+    ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
+  }
+  const std::string first = read_text_file(show);
+  reload(first + "[[venue");
+  ASSERT_TRUE(logs("the old one stays")) << log();
+  reload(first + fmt::format("[[venue]]\nname = \"late\"\ncameras = 1\naddress = \"{}:9000\"", ip));
+  for (const char* line : {"late has started", "[v1] [info] the new show file is in use"})
+    EXPECT_TRUE(eventually([&] { return log().find(line) != std::string::npos; }, 35s)) << log();
 }
 
 TEST_F(LiveUp, RefusesABadFileAndThenTakesOnAVenueAnOutputAndAMovedRouter) {
