@@ -18,17 +18,8 @@ The three routers choose among the same offers, so unlike files cannot make them
 **Found by** the test of the core. A booking of one layer put the gone camera back on the other, and the output froze. A cut holds copies of the levels that it does not name, and those had not been replaced.
 They now follow the cut before: `Custody.ABookingOfOneLayer*`.
 
-## A booking that fell due before the order
+**Left.** A router makes its offer when it takes the show file. A booking of a gone camera that falls due between then and the order is not replaced: `AddedAgain.KnownBug*`.
 
-**Found by** the same test. A booking of a gone camera fell due while the start waited, and after the order the output froze on it.
-
-**Cause.** A router made its offer once, when it took the show file.
-
-**Fix.** At an order, a router that has not joined makes its offer again. If that differs, the production's member begins anew with it, as at a reload. The desk repeats its order, and so starts them.
-To do this as each booking falls due was dropped on paper: a start that had asked for an order could then begin afresh without one.
-
-**Test.** `AddedAgain.AirsItsInitialCameraIfABookingFallsDue*`.
-
-**Cost.** Such an order needs a repeat, which comes after 0.2 s. It waits for as long as such bookings fall due faster than that. It does what it would if the routers had just started, so with no booking or lock left the whole production begins afresh.
-
-**Limits.** A booking of a gone camera that falls due after the order still cannot air. The alarm names it beforehand.
+**Tried.** In `cebe2a11` a router that had not joined made its offer again at an order, and began its member anew if that differed. That mended the freeze.
+But with bookings falling due five times a second, the next test found each repeat of the order lost to a new member: `framelock start` exited 0, and nothing started. Before, it started in 0.3 s.
+A show that stays dark is worse than an output that a cut mends, so it was taken out.

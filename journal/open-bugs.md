@@ -26,6 +26,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
+| A booking falls due before the order | `AddedAgain.KnownBug*` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |

@@ -101,7 +101,10 @@ void Productions::on_message(MonoTime now, const Message& message) {
   } else if (message.topic == Topic::kAsRun) {
     good = as_run_.on_message(now, message);
   } else {
-    good = on_view_request(now, message);
+    good = pass_on<ViewRequest>(members_, message, [&](ProductionMember& member, const ViewRequest& inquiry) {
+      member.on_view_request(now, message.from, inquiry);
+      return true;
+    });
   }
   if (!good) ++bad_messages_;
 }
@@ -117,24 +120,6 @@ bool Productions::on_report(MonoTime now, const Message& message) {
     members_.erase(report->production);
     on_show(now);
   }
-  return true;
-}
-
-bool Productions::on_view_request(MonoTime now, const Message& message) {
-  const auto request = decode<ViewRequest>(message.body);
-  auto* found = request ? lookup(members_, request->production) : nullptr;
-  if (found == nullptr) return false;
-  std::unique_ptr<ProductionMember>& member = *found;
-  const Id id = request->production;
-  if (std::holds_alternative<StartOrder>(request->what) && member->has_stale_offer(store_.load(id), now)) {
-    // A booking has fallen due during the wait. An offer is fixed for a member's life, so it begins anew, as
-    // at a reload. The desk repeats its order.
-    const int place = member->place();
-    member.reset();
-    member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
-    member->on_show();
-  }
-  member->on_view_request(now, message.from, *request);
   return true;
 }
 

@@ -42,7 +42,6 @@ class Productions {
 
  private:
   bool on_report(MonoTime now, const Message& message);
-  bool on_view_request(MonoTime now, const Message& message);
   bool answer_camera_use(MonoTime now, const Message& message);
   /// If there are none, a router that asks may count on that until the time given.
   CameraUses find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query, MonoTime until);

@@ -63,10 +63,9 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      offered_at_(node.host().wall(now)),
       member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
               as_offered(store.load(production), node.show(), node.show().productions.at(production),
-                         offered_at_)),
+                         node.host().wall(now))),
       saver_(store, node.host().port(kControlThread)),
       losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
@@ -126,11 +125,6 @@ void ProductionMember::log_removed_outputs() const {
     if (const std::string work = lost_with(*held, to_come(member_.state())); !work.empty())
       spdlog::warn("{} has left the show file, and loses {}", name, work);
   }
-}
-
-bool ProductionMember::has_stale_offer(const schedule::Stored& stored, MonoTime now) const {
-  const auto offer_at = [&](ShowTime time) { return as_offered(stored, node_.show(), *production_, time); };
-  return !member_.joined() && offer_at(offered_at_) != offer_at(node_.host().wall(now));
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {

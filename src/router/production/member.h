@@ -47,8 +47,6 @@ class ProductionMember {
   }
   void add_status(MonoTime now, Status& status) const;
 
-  /// Whether it has yet to join, and would now offer a removed schedule otherwise than when it began.
-  bool has_stale_offer(const schedule::Stored& stored, MonoTime now) const;
   bool has_commands() const { return !commands_.empty(); }
   bool replaced() const { return member_.replaced(); }
   const CutList& cut_list() const { return cut_list_; }
@@ -72,7 +70,6 @@ class ProductionMember {
   Id id_;
   int place_;
   MonoTime began_;
-  ShowTime offered_at_;
   schedule::Member member_;
   Saver saver_;
   Losses losses_;
