@@ -75,7 +75,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's formats | `HandOff.KnownBug*` |
+| The hand-off's formats, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_dark_if_its_twin_dies_at_once` |
 
 | lost and late frames | test |
 | --- | --- |

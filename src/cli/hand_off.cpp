@@ -30,8 +30,6 @@ constexpr timespec kWatchEvery{0, 10'000'000};
 constexpr int kMostQuietLooks = 1200;
 /// Five reports in a row are missing.
 constexpr int kLooksToDoubtLeg = 50;
-/// ffmpeg's first report follows the second that it skips, and mostly comes well within these.
-constexpr int kLooksToDoubtStart = 250;
 /// If both twins were held up, ffmpeg reports again within this many of the other leg being heard.
 constexpr int kLooksToLeaveLeg = 30;
 constexpr const char* kReportEverySeconds = "0.1";
@@ -56,16 +54,15 @@ class Progress {
     to_ = Descriptor(ends[1]);
   }
   std::string path() const { return path_of(to_); }
-  /// For each look at ffmpeg. Returns how many in a row have found no report.
+  /// For each look at ffmpeg. Returns how many in a row have found no report, since its first.
   int look() {
     std::array<char, 4096> report{};
     if (read(from_.get(), report.data(), report.size()) > 0) {
       has_begun_ = true;
       quiet_looks_ = 0;
     }
-    return quiet_looks_++;
+    return has_begun_ ? quiet_looks_++ : 0;
   }
-  bool has_begun() const { return has_begun_; }
 
  private:
   Descriptor from_;
@@ -156,10 +153,7 @@ bool still_describes(const HandOffOptions& options, const Address& listen, const
 }
 
 /// True if it is to be run again. ffmpeg reads the SDP file once, and would make noise of another format.
-/// `gave_up_start` passes from each run to the next: its ffmpeg was ended before its first report.
-bool run_ffmpeg(const HandOffOptions& options, const Address& listen, bool& gave_up_start) {
-  // A start that is only slow looks like one whose leg has died, so two in a row are never given up.
-  const bool doubts_start = !std::exchange(gave_up_start, false);
+bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
   const auto legs = rtp::read_hand_off(read_text_file(options.sdp), listen);
   const rtp::HandOffLeg& leg = first_heard(legs, listen);
   const Descriptor preset(checked(memfd_create("preset", MFD_CLOEXEC), "cannot make ffmpeg's preset"));
@@ -187,16 +181,11 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen, bool& gave
                                                      : fmt::format("ffmpeg ended with status {}", *status));
     }
     const int quiet_looks = progress.look();
-    if (progress.has_begun() && quiet_looks > kMostQuietLooks)
-      throw std::runtime_error("the streams have stopped");
-    const bool is_overdue = progress.has_begun() ? quiet_looks >= kLooksToDoubtLeg
-                                                 : doubts_start && quiet_looks >= kLooksToDoubtStart;
+    if (quiet_looks > kMostQuietLooks) throw std::runtime_error("the streams have stopped");
     // An ffmpeg that leaves packets unread is itself held up, so its silence says nothing of its leg.
-    if (other && other->is_alone_alive(is_overdue && !has_unread_packets(ffmpeg, leg.first_stream.value()))) {
+    if (other && other->is_alone_alive(quiet_looks >= kLooksToDoubtLeg &&
+                                       !has_unread_packets(ffmpeg, leg.first_stream.value()))) {
       spdlog::warn("the leg to {} has stopped, and its twin has not", leg.first_stream.value().to_string());
-      gave_up_start = !progress.has_begun();
-      // It has made no call, and is killed. Asked to end, it would call the far end just to hang up.
-      if (gave_up_start) break;
       // It takes two signals to end ffmpeg's wait for input. If it were killed, the far end would wait for
       // it.
       ffmpeg.signal(SIGINT);
@@ -215,8 +204,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen, bool& gave
 void hand_off(const HandOffOptions& options) {
   const auto listen = Address::parse_ip(options.listen);
   if (!listen) throw InputError(fmt::format("--listen: {} is not an IP address", options.listen));
-  bool gave_up_start = false;
-  while (run_ffmpeg(options, *listen, gave_up_start)) continue;
+  while (run_ffmpeg(options, *listen)) continue;
 }
 
 }  // namespace

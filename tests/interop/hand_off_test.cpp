@@ -188,30 +188,6 @@ TEST_F(LiveHandOff, GoesOverToTheOtherTwinsLegWhenItsOwnStops) {
   }
 }
 
-TEST_F(LiveHandOff, LeavesALegThatStopsBeforeTheFirstReportButGivesASlowStartItsTime) {
-  const auto ffmpeg = patch_.folder.write("ffmpeg", "#!/bin/sh\necho \"$*\"\nexec sleep 600\n");
-  const std::array legs{patch_.port(), patch_.port()};
-  const auto log = patch_.folder.write("log", "");
-  const Child unit(unit_with(ffmpeg, legs), log);
-  const UdpSocket twins(Address{}, {});
-  const Buffer packet(12);
-  const auto feed = [&](const Address& leg) {
-    twins.send({.peer = leg, .bytes = packet, .packet_bytes = packet.size()});
-  };
-  for (const Address& leg : legs) {
-    ASSERT_TRUE(eventually([&] {
-      feed(leg);
-      return read_text_file(log).find(fmt::format("m=audio {} ", leg.port)) != std::string::npos;
-    }));
-  }
-  EXPECT_FALSE(eventually(
-      [&] {
-        feed(legs[0]);
-        return read_text_file(log).find(legs[1].to_string() + " has stopped") != std::string::npos;
-      },
-      4s));
-}
-
 TEST_F(LiveHandOff, KeepsAnFfmpegThatIsHeldUpUntilItsLegStops) {
   const std::array legs{patch_.port(), patch_.port()};
   // It reads nothing for 1.5 s, and then all that comes.

@@ -252,6 +252,22 @@ TEST(TwinStream, KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJ
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early, 0), "early");
 }
 
+TEST(TwinStream, AnEncodersRestartIsFollowedByNoSlip) {
+  for (const double phase : {0.3, 0.35, 0.55, 0.6}) {
+    for (const double jump : {5000.35, 5000.45, 5000.55, 5000.65}) {
+      Twins twins({}, Essence::kPicture, Timing::kArrival);
+      std::set<FrameNumber> shifts;
+      for (int picture = 1; picture < 750; ++picture) {
+        const auto sent = twins.send(picture + phase, picture < 300 ? 0 : jump);
+        if (picture < 330) continue;
+        ASSERT_EQ(sent.size(), 1U);
+        shifts.insert(*sent.begin() - picture);
+      }
+      EXPECT_EQ(shifts.size(), 1U) << "phase " << phase << ", jump " << jump;
+    }
+  }
+}
+
 /// A PC's clock ticks 64 times a second.
 TEST(TwinStream, EvenPicturesWithCoarseTimestampsKeepStep) {
   for (const Rate rate : {Rate{25, 1}, Rate{30'000, 1001}, Rate{50, 1}, Rate{60, 1}}) {
