@@ -3,7 +3,7 @@
 **Found by** CI. `LiveDrill.Impostors` repeated one frame at 3.80 s, with no stall near it. On four cores of a busy host it failed 3 runs of 20, each between 3.4 and 4.0 s.
 
 **Cause.** The link emulator's store of packets grew at just those moments, by one huge page at a time, and the emulator then ran 47 to 58 ms late. Its estimate of what it must hold left out replayed packets.
-Touching 100 new huge pages on that virtual machine took 9 to 92 ms for each of 82, and 0.1 or 0.2 ms for the rest. The stall watch saw none of it, so only the thread that touches the page seems to wait.
+Touching 100 new huge pages on that virtual machine took 9 to 92 ms for each of 80, and 0.1 or 0.2 ms for the rest. The stall watch saw none of it, so only the thread that touches the page seems to wait.
 
 The nodes' pools of frames grew in the same way. In `demo`, a router took two huge pages on air. No lost frame was traced to that.
 

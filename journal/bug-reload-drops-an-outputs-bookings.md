@@ -9,6 +9,6 @@ keeps the whole production dark until an order.
 because the manual promises that a reload removes an output, and the script for [an output that lived on](bug-output-that-came-back.md) removes a booked one as plain use.
 An order for the reload was not built. It would take away the same promise.
 
-**What stays.** `check --from` names each such output beforehand. Each router that takes the file on air logs the output, its lock and its bookings. Neither keeps them, so both are known issues.
+**What stays.** `check --from` names each such output beforehand. The first two routers to take the file on air log the output, its lock and its bookings. By the third's reload they have gone. Neither keeps them, so both are known issues.
 
 **Tests.** "an output that is locked or booked" in `tests/node/changes.test.js`, and `OutputRemoval.EachRouter*`. `OutputRemoval.KnownBug*` and `LastGoodFile.KnownBugStandsInAfterAPowerCut*` are expected to fail.
