@@ -14,4 +14,4 @@ did not hang up. With two, the far end lacked 2 s of pictures, in one run.
 
 **Not built:** merging both legs for ffmpeg, which would lose nothing, and copy every packet once more.
 
-It left [two bugs](bug-hand-off-misjudges-a-quiet-ffmpeg.md), of which one is mended.
+It left [two bugs](bug-hand-off-misjudges-a-quiet-ffmpeg.md), which stay open.

@@ -26,3 +26,6 @@ On real processes, with three full disks and 48,000 cuts waiting, the first powe
 **Test.** `LowDisk.*`, which is skipped where it may not mount a disk. On real processes, routers that start with 5 MiB free now save the token.
 
 **Cost.** While the reserve is short, each commit asks how much is free. Routers that share one low disk and commit at the same instant can still take its last room.
+
+**Left.** The next test restarted three routers on one disk with 5 to 12 MiB free. The first two reserves left the third no room for its log, and the show did not go live, in three runs of three.
+That was so before this fix too, but `d6471da`, which has no reserve, started. No mend has been tried. The case `routers_that_share_a_low_disk_do_not_start` shows it.

@@ -27,6 +27,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | A booking falls due before the order | `AddedAgain.KnownBug*` |
+| Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
@@ -75,7 +76,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
-| The hand-off's formats, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_dark_if_its_twin_dies_at_once` |
+| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
 
 | lost and late frames | test |
 | --- | --- |

@@ -7,10 +7,6 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <fstream>
-#include <set>
-#include <sstream>
-
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "io/child.h"
@@ -92,27 +88,6 @@ const rtp::HandOffLeg& first_heard(const std::vector<rtp::HandOffLeg>& legs, con
   throw std::runtime_error("nothing comes on either twin's leg");
 }
 
-/// True if packets for that port wait in a socket of that process, by the kernel's table (proc(5)).
-bool has_unread_packets(const Child& reader, const Address& to) {
-  std::set<std::string> files;
-  std::error_code error;
-  for (const auto& fd : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", reader.pid()), error))
-    files.insert(std::filesystem::read_symlink(fd, error));
-  for (const char* name : {"udp", "udp6"}) {
-    std::ifstream table(fmt::format("/proc/{}/net/{}", reader.pid(), name));
-    for (std::string line; std::getline(table, line);) {
-      std::istringstream words(line);
-      std::array<std::string, 10> row;
-      for (std::string& word : row) words >> word;
-      const auto& [slot, local, remote, state, queues, timer, retries, user, timeout, inode] = row;
-      if (local.ends_with(fmt::format(":{:04X}", to.port)) && !queues.ends_with(":00000000") &&
-          files.contains("socket:[" + inode + "]"))
-        return true;
-    }
-  }
-  return false;
-}
-
 /// The leg that ffmpeg does not read. It is listened to only while ffmpeg is quiet, since joining its group
 /// doubles the traffic.
 class OtherLeg {
@@ -120,8 +95,8 @@ class OtherLeg {
   OtherLeg(const rtp::HandOffLeg& leg, const Address& listen) : leg_(leg), listen_(listen) {}
 
   /// For each look at ffmpeg.
-  bool is_alone_alive(bool is_own_leg_in_doubt) {
-    if (!is_own_leg_in_doubt) {
+  bool is_alone_alive(int quiet_looks) {
+    if (quiet_looks < kLooksToDoubtLeg) {
       socket_.reset();
       looks_since_heard_ = 0;
       return false;
@@ -182,9 +157,7 @@ bool run_ffmpeg(const HandOffOptions& options, const Address& listen) {
     }
     const int quiet_looks = progress.look();
     if (quiet_looks > kMostQuietLooks) throw std::runtime_error("the streams have stopped");
-    // An ffmpeg that leaves packets unread is itself held up, so its silence says nothing of its leg.
-    if (other && other->is_alone_alive(quiet_looks >= kLooksToDoubtLeg &&
-                                       !has_unread_packets(ffmpeg, leg.first_stream.value()))) {
+    if (other && other->is_alone_alive(quiet_looks)) {
       spdlog::warn("the leg to {} has stopped, and its twin has not", leg.first_stream.value().to_string());
       // It takes two signals to end ffmpeg's wait for input. If it were killed, the far end would wait for
       // it.

@@ -79,21 +79,6 @@ class LiveHandOff : public testing::Test {
                      " | grep . | sort -u");
   }
 
-  /// The unit's command for twins' `legs`, with a script in the place of `ffmpeg`.
-  std::vector<std::string> unit_with(const std::filesystem::path& ffmpeg,
-                                     const std::array<Address, 2>& legs) {
-    std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
-    const auto medium = [](const Address& to, std::string_view name) {
-      return fmt::format("m=audio {} RTP/AVP 97\nc=IN IP4 {}\na=rtpmap:97 L24/48000/2\na=mid:{}\n", to.port,
-                         to.ip_string(), name);
-    };
-    const auto sdp =
-        patch_.folder.write("out.sdp", "v=0\n" + medium(legs[0], "primary") + medium(legs[1], "secondary"));
-    std::vector<std::string> command = srt_unit_command(legs[0], sdp, stream_);
-    command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
-    return command;
-  }
-
   std::string output_of(const std::string& command) {
     const auto file = patch_.folder.write("output", "");
     Child({"sh", "-c", command}, file).wait(20s);
@@ -173,9 +158,18 @@ TEST_F(LiveHandOff, EndsAnFfmpegThatHasLostItsInputAndStillWaitsForACall) {
 TEST_F(LiveHandOff, GoesOverToTheOtherTwinsLegWhenItsOwnStops) {
   const auto ffmpeg = patch_.folder.write(
       "ffmpeg", "#!/bin/sh\necho \"$*\"\necho progress=continue >\"$2\"\nexec sleep 600\n");
+  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
   const std::array legs{patch_.port(), patch_.port()};
+  const auto medium = [](const Address& to, std::string_view name) {
+    return fmt::format("m=audio {} RTP/AVP 97\nc=IN IP4 {}\na=rtpmap:97 L24/48000/2\na=mid:{}\n", to.port,
+                       to.ip_string(), name);
+  };
+  const auto sdp =
+      patch_.folder.write("out.sdp", "v=0\n" + medium(legs[0], "primary") + medium(legs[1], "secondary"));
+  std::vector<std::string> command = srt_unit_command(legs[0], sdp, stream_);
+  command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
   const auto log = patch_.folder.write("log", "");
-  Child unit(unit_with(ffmpeg, legs), log);
+  Child unit(command, log);
   const UdpSocket twin(Address{}, {});
   const Buffer packet(12);
   for (const Address& leg : legs) {
@@ -186,36 +180,6 @@ TEST_F(LiveHandOff, GoesOverToTheOtherTwinsLegWhenItsOwnStops) {
     }));
     ASSERT_EQ(unit.status(), std::nullopt) << read_text_file(log);
   }
-}
-
-TEST_F(LiveHandOff, KeepsAnFfmpegThatIsHeldUpUntilItsLegStops) {
-  const std::array legs{patch_.port(), patch_.port()};
-  // It reads nothing for 1.5 s, and then all that comes.
-  const auto ffmpeg = patch_.folder.write("ffmpeg", fmt::format(R"(#!/usr/bin/env python3
-import socket, sys, time
-leg = socket.socket(type=socket.SOCK_DGRAM)
-leg.bind(("{}", {}))
-print("bound", flush=True)
-print("progress=continue", file=open(sys.argv[2], "w"), flush=True)
-time.sleep(1.5)
-print("awake", flush=True)
-while leg.recv(99):
-    print("progress=continue", file=open(sys.argv[2], "w"), flush=True)
-)",
-                                                                legs[0].ip_string(), legs[0].port));
-  const auto log = patch_.folder.write("log", "");
-  const Child unit(unit_with(ffmpeg, legs), log);
-  const UdpSocket twins(Address{}, {});
-  const Buffer packet(12);
-  const auto is_logged_with = [&](std::initializer_list<Address> live, std::string_view words) {
-    for (const Address& leg : live) twins.send({.peer = leg, .bytes = packet, .packet_bytes = packet.size()});
-    return read_text_file(log).find(words) != std::string::npos;
-  };
-  constexpr std::string_view kLeaves = "has stopped";
-  ASSERT_TRUE(eventually([&] { return is_logged_with({legs[0]}, "bound"); }));
-  ASSERT_TRUE(eventually([&] { return is_logged_with({legs[0], legs[1]}, "awake"); }));
-  ASSERT_FALSE(is_logged_with({}, kLeaves));
-  EXPECT_TRUE(eventually([&] { return is_logged_with({legs[1]}, kLeaves); }));
 }
 
 TEST_F(LiveHandOff, SoDoMoreThanAacHasALayoutFor) {
