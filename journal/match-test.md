@@ -88,8 +88,8 @@ Two trials came first, on the same sizes, at `f92e821` with more logging. Neithe
 
 ## On one host
 
-`one_host.py` runs the 48 machines as network namespaces, with the same timetable and judge. The match itself took about nine of 32 cores. All these runs were of `9bda472d`,
-beside builds and other tests. **No hour has been completed in this way,** so seeds 4 and 7 are still untraced.
+`one_host.py` runs the 48 machines as network namespaces, with the same timetable and judge. The match itself took about nine of 32 cores. All but the last of these runs were of `9bda472d`,
+and all were beside builds and other tests. **No hour has been judged whole in this way,** so seeds 4 and 7 are still untraced.
 
 | seed | seconds | bad frames | why |
 | --- | --- | --- | --- |
@@ -97,9 +97,11 @@ beside builds and other tests. **No hour has been completed in this way,** so se
 | 402 | 60 | 5,038 repeats | The same. A higher share of time did not help against those |
 | 403 | 60 | 0 | Four cores for each machine, away from that test |
 | 4 | stopped after 870 | 318,182, and 175,335 counted apart | The host's load reached 490. There were 5,642 stalls over 80 ms, and the longest was 45 s |
+| 4 | 3,600, of which 3,020 were judged | 5,331,219 of 6,040,000, and 43,920 counted apart | `d572583d`, kept to 12 cores of its own, which were never idle when read. There were 19,137 stalls over 80 ms, and the longest was 330 s |
 
-In seed 4 none was a wrong frame, and no node exited. All but 491 came in the first 660 s. The few moments that were read each had both of a region's camera machines stalled. The rest were not traced.
-The test needs a host that does little else.
+In the first run of seed 4 none was a wrong frame, and no node exited. All but 491 came in the first 660 s. The few moments that were read each had both of a region's camera machines stalled. The rest were not traced.
+In the second, too, none was a wrong frame and no node exited, and each of 23,728 takes had a definite answer. The cameras' own processes stalled for seconds at a time. Its frames were not traced one by one.
+The test needs a host that does little else, and 12 cores are too few.
 
 ## The trials before the first three
 
