@@ -5,11 +5,14 @@
 **Cause.** Four late pictures are a step, for which the lead announced a slip of 7 frames. Nothing could call that off, so the slip came, and the slip back needed its own notice.
 Meanwhile [the routers refused the frames](bug-early-frames-froze-twins.md).
 
-**Fix.** While 2 s of notice are left, the lead calls off a slip that would no longer put the camera on its frames. If another is needed, that gets full notice.
+**Fix.** While 2 s of notice are left, the lead calls off a slip if the camera is back on its frames, and the slip would take it off them.
 A twin that has no news stops sending within 1 s, so the word has a second to reach a router. The same case now repeats 1 frame.
 
 **Tests.** `TwinNumberer.ASlipIsCalledOffIfTheDelayPasses`, and `TwinGateways.ABriefDelayAtBothCostsNothingOnceItHasPassed`, which also kills, pauses or isolates a twin just then.
 
-**Cost.** A delay that is still changing puts its slip off until it is steady.
+**Wrong guess.** At first any slip that no longer fitted was called off. The next test swung a camera's delay by 40 ms every 1.2 s, and a jump of 160 ms was then never followed, nor a drift of 900 ppm.
+`TwinNumberer.AJumpIsFollowedThough*` shows that.
+
+**Cost.** While a delay wanders, a camera can drift by that much more before it slips.
 
 **Left.** A delay of over a second still brings its slip, and then one back: [the open bug](bug-small-jump-at-twin-gateways.md). Calling off later could leave the twins with two numbers for a picture.

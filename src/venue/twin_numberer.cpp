@@ -136,7 +136,10 @@ double TwinNumberer::periods_out(const Cadence& cadence, ShowTime captured) cons
 /// A delay may pass during the notice. The slip would then move a healthy camera off its frames.
 bool TwinNumberer::call_off_slip(Cadence& cadence, ShowTime captured, ShowTime now) const {
   if (cadence.slip == 0 || now + kCallOffNotice > rate_.capture(cadence.slip_from)) return false;
-  if (std::abs(periods_out(cadence, captured) - static_cast<double>(cadence.slip)) <= kSlipPeriods)
+  // Only for a camera that is back on its frames, or a delay that wanders would put every slip off for good.
+  const double periods = periods_out(cadence, captured);
+  if (std::abs(periods) > kSlipPeriods ||
+      std::abs(periods - static_cast<double>(cadence.slip)) <= kSlipPeriods)
     return false;
   cadence.slip = 0;
   return true;

@@ -54,6 +54,25 @@ TEST(TwinNumberer, ASlipIsCalledOffIfTheDelayPasses) {
   }
 }
 
+TEST(TwinNumberer, AJumpIsFollowedThoughTheDelayKeepsWandering) {
+  const Rate rate;
+  const FrameNumber first = 180'000;
+  for (const int jump : {-8, 8}) {
+    TwinNumberer numberer(rate);
+    for (int picture = 0; picture < 1000; ++picture) {
+      const double wander = picture < 100 ? 0 : 2 - std::abs(picture % 60 - 30) / 15.0;
+      const ShowTime captured = rate.capture(first + picture) + scaled(rate.period(), wander);
+      const auto stamp = static_cast<std::uint32_t>((picture + (picture < 200 ? 0 : jump)) * 1800);
+      const auto frame =
+          numberer.lead({captured, 1, stamp, rate.frame_at(captured + rate.period() / 2), captured}, captured)
+              .frame;
+      if (picture < 600 || !frame) continue;
+      ASSERT_LE(std::abs(*frame - first - picture), 2) << "jump " << jump << ", picture " << picture;
+    }
+    EXPECT_LE(std::abs(numberer.cadence().value().frame() - first - 999), 2);
+  }
+}
+
 TEST(TwinNumberer, ASlipStandsOnceTheTwinMightNotHearOtherwise) {
   EXPECT_EQ(shifts_around_a_delay(3, 55).at(250), 3);
   EXPECT_EQ(shifts_around_a_delay(3, 40, 15).at(250), 3);
