@@ -14,6 +14,7 @@ The nodes' pools of frames grew in the same way. In `demo`, a router took two hu
 **After it,** `impostors` passed 35 runs of 35 on the same cores, and nine other drills passed 154 of 155. In the one failure, `carried` had six late answers, in batches about 250 ms apart.
 That looks like slow syncs, as compilers were writing to the same disk, but the disk was not being timed.
 
-**Cost.** Memory beyond the estimate lacks the speed of huge pages.
+**Cost.** Memory beyond the estimate lacks the speed of huge pages. That did not show in `kestrel` at full rate, on a quiet machine of 32 cores. Each build passed three runs of three with no repeat.
+`d572583d` took 820 to 889 s of CPU, and `fa1d376c`, which has this mend and others, took 794 to 847.
 
 **Wrong guess.** That the replays had found a fault of the protocol. The simulator passed 120 seeds of 120.
