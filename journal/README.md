@@ -181,7 +181,7 @@ The last column names what a later entry has replaced.
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
 | [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
-| [crash-mark-outlives-a-rename](bug-crash-mark-outlives-a-rename.md) | An old crash brought back an old show file after a rename. |
+| [crash-mark-outlives-a-rename](bug-crash-mark-outlives-a-rename.md) | An old crash brings back an old show file after a rename (open). |
 | [crashed-gateway-after-a-move](bug-crashed-gateway-after-a-move.md) | A crashed gateway stayed dark after the routers had moved. |
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |

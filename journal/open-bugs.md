@@ -57,6 +57,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
 | A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
+| An old crash counts after a rename | `LastGoodFile.KnownBugForgetsACrash*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
 

@@ -105,23 +105,6 @@ bool have_stores_moved(const Show& from, const Show& to, const NodeConfig& was, 
   });
 }
 
-std::set<fs::path> stores_of_routers(const Show& show) {
-  std::set<fs::path> stores;
-  for (const auto& [id, node] : show.nodes) {
-    if (node.role == Role::kRouter) stores.insert(node.store);
-  }
-  return stores;
-}
-
-/// Whether a node of `show` takes the place of one that ran `earlier`. A rehearsal has other stores, and a
-/// node on other addresses may still be running.
-bool succeeds(const Show& show, const NodeConfig& node, const Show& earlier) {
-  const NodeConfig* was = lookup(earlier.nodes, node.id);
-  return was != nullptr && earlier.name == show.name &&
-         stores_of_routers(earlier) == stores_of_routers(show) &&
-         std::ranges::equal(was->paths, node.paths, {}, &Endpoint::bind, &Endpoint::bind);
-}
-
 }  // namespace
 
 RunningShow::RunningShow(fs::path file, std::string_view node, ShowTime now, const Ask& ask,
@@ -138,30 +121,7 @@ RunningShow::RunningShow(fs::path file, std::string_view node, ShowTime now, con
     refuse(error.what());
     running_ = std::move(last);
   }
-  if (const NodeConfig* self = node_in(*show())) {
-    id_ = self->id;
-    stale_marks_ = crash_marks_of_other_files(*self);
-  }
-}
-
-std::vector<fs::path> RunningShow::crash_marks_of_other_files(const NodeConfig& self) const {
-  std::vector<fs::path> stale;
-  const std::set<fs::path> own = places_of(Note::kId);
-  std::error_code unreadable;
-  for (const fs::path& id : fs::directory_iterator(notes_folder(file_), unreadable)) {
-    if (id.extension() != ending_of(Note::kId) || own.contains(id) || text_in(id) != text_of(self.id))
-      continue;
-    const auto beside = [&](Note note) { return fs::path(id).replace_extension(ending_of(note)); };
-    std::vector<fs::path> marks = marks_at(beside(Note::kUnsaved));
-    if (fs::exists(beside(Note::kRunning), unreadable)) marks.push_back(beside(Note::kRunning));
-    if (marks.empty()) continue;
-    objection([&] {
-      const Reading earlier =
-          parse(text_in(beside(Note::kCopy)), Hosts::as_remembered(names_, text_in(beside(Note::kHosts))));
-      if (succeeds(*show(), self, *earlier.show)) stale.insert(stale.end(), marks.begin(), marks.end());
-    });
-  }
-  return stale;
+  if (const NodeConfig* self = node_in(*show())) id_ = self->id;
 }
 
 void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime now, const Ask& ask) {
@@ -355,9 +315,7 @@ void RunningShow::note_started() {
   add(Note::kCopy, running_.text);
   add(Note::kId, text_of(id_.value()));
   add(Note::kRunning, std::to_string(getpid()));
-  saver_([notes, places = places_of(Note::kUnsaved), text = running_.text, stale = stale_marks_] {
-    std::error_code ignored;
-    for (const fs::path& mark : stale) fs::remove(mark, ignored);
+  saver_([notes, places = places_of(Note::kUnsaved), text = running_.text] {
     for (const fs::path& place : places) {
       const fs::path mark = mark_of(place, text);
       if (!fs::exists(mark)) write_private_file(mark, "");
@@ -385,15 +343,11 @@ fs::path RunningShow::notes_folder(const fs::path& file) {
   return (state != nullptr ? fs::path(state) : file.parent_path() / "stores") / ".last-good";
 }
 
-const char* RunningShow::ending_of(Note note) {
-  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts", ".unsaved"};
-  return kExtensions.at(static_cast<std::size_t>(note));
-}
-
 fs::path RunningShow::place_of(Note note, std::string_view name) const {
+  constexpr std::array kExtensions{".toml", ".refused", ".id", ".running", ".hosts", ".unsaved"};
   return notes_folder(file_) /
          (digest_of(fs::absolute(file_).lexically_normal().string() + "\n" + std::string(name)) +
-          ending_of(note));
+          kExtensions.at(static_cast<std::size_t>(note)));
 }
 
 std::set<fs::path> RunningShow::places_of(Note note) const {

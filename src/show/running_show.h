@@ -108,10 +108,6 @@ class RunningShow {
   void check_change(const Show& next, std::optional<ShowTime> now) const;
   void take(Reading next);
   const NodeConfig* node_in(const Show& show) const;
-  /// What this node's earlier processes left by crashing, if they were started on the show under another
-  /// path.
-  std::vector<std::filesystem::path> crash_marks_of_other_files(const NodeConfig& self) const;
-  static const char* ending_of(Note note);
   std::filesystem::path place_of(Note note, std::string_view name) const;
   /// The node may next be started under the name that it was given, or under its present one.
   std::set<std::filesystem::path> places_of(Note note) const;
@@ -131,7 +127,6 @@ class RunningShow {
   Reading put_off_;
   Reading last_resort_;  ///< For `give_way`, until the node has started.
   std::string refusal_;
-  std::vector<std::filesystem::path> stale_marks_;  ///< For `note_started` to remove.
 };
 
 }  // namespace framelock
