@@ -293,6 +293,7 @@ The last column names what a later entry has replaced.
 | [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
 | [pages-vanish-with-file-modes](bug-pages-vanish-with-file-modes.md) | Pages vanished from a store whose file modes had changed. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
+| [paused-node-keeps-a-refusal](bug-paused-node-keeps-a-refusal.md) | A node that was paused over two reloads keeps a false `show_refused` (open). |
 | [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
 | [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout is broken while a delay glides (open). |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |

@@ -76,6 +76,15 @@ The schedule's own count of levels would not do. It never falls, so a plain upgr
 **Left.** With the production renamed and then put back, the breakaway still moves, as one run with this fix showed. The start does wait, but for the name, and that order keeps breakaways.
 A schedule has one custody, which cannot say both that it was removed and that its levels moved. A value for both would change the store's format, and was not tried. `Breakaway.KnownBugIsMarked*` shows it.
 
+## A reload while that start waits
+
+**Found by** the operator's test. After the same edit, the start that waited was reloaded with no change. It was stopped, given `id` and started, and the breakaway aired on the mix's address with no order or alarm.
+That showed in 3 runs of 3, and not in the one with no reload.
+
+**Cause.** Only a start keeps the record of outputs that its file lacks. A reload drops it, though the schedule that waits still has the output.
+
+**No mend was tried.** `Breakaway.KnownBugWaitsForAnOrder*` shows it.
+
 ## Three that stay open
 
 **Found by** the operator's test. Each showed in 4 runs of 4, and its control passed. No new mend was tried for any of them.

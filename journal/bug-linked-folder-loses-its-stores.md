@@ -14,7 +14,16 @@ With the link pointed back, the order starts from all that was acknowledged.
 
 **Cost.** One hidden folder beside such a link. There is none under systemd, whose notes do not move.
 
-**Left.** The reload is still taken, so files that a router opens after it, such as pages, go to the new folder. Nothing is noticed if the link's own folder cannot be written,
+**Left.** The reload is still taken, so files that a router opens after it, such as pages or a new day of the as-run log, go to the new folder. Nothing is noticed if the link's own folder cannot be written,
 or if the link moves in the moment between a router's first start on a store and its first save.
 A node that is started inside the folder is given only the real path, and sees nothing that ties it to the other. Only notes for the whole machine could, and a node has no such place without systemd.
-`LinkedFolder.KnownBug*` is expected to fail.
+`LinkedFolder.KnownBugIsSeen*` is expected to fail, and the case `files_follow_a_repointed_link` shows the files.
+
+## A bug of this mend: a link that is put back
+
+**Found by** the operator test. Off air, `current` was pointed at a folder with empty stores. The start waited, no order was given, and the link was put back. That start waited too, in 2 runs of 2.
+So it did, in 2 of 2, after the show had run on in a copy whose stores were then copied back. Neither waited in one run each from before the fix. The order lost nothing.
+
+**Cause.** The start behind the other link notes the first stores as left, even if it only waits. A store that was left always needs an order, whatever it and the others hold.
+
+**No mend was tried.** The fix stays, since its bug lost a schedule in silence. `LinkedFolder.KnownBugNeedsNoOrder*` shows it.

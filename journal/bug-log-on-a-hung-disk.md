@@ -15,4 +15,4 @@ An exit waits 2 s at most for the queue. spdlog's own queue would not do, since 
 **Cost.** One thread. A process that is killed loses the lines that are still queued.
 
 **Not queued.** The last words of a process that cannot run or has broken an invariant, the addresses that `up` prints once as it starts, and the two lines of `framelock hand-off` as it calls again.
-Each of those still waits for a log that takes nothing.
+Each of those still waits for a log that takes nothing. No mend was tried. The case `last_words_wait_for_the_log` shows the first.

@@ -14,12 +14,16 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
-| A show begins afresh in another folder | `LinkedFolder.KnownBug*` |
-| An earlier file wakes its own schedule | `EarlierFile.KnownBug*` |
+| A rehearsal on a backup does so too | `EarlierFile.KnownBugNeedsNoOrder*` |
+| A show begins afresh in another folder | `LinkedFolder.KnownBugIsSeen*` |
+| A link that is put back holds up a start | `LinkedFolder.KnownBugNeedsNoOrder*` |
+| Files follow a link that is pointed elsewhere | `files_follow_a_repointed_link` |
+| An earlier file wakes its own schedule, or begins afresh | `EarlierFile.KnownBugWaitsForAnOrder*` |
 | A show's own backup is held back | `own_backup_is_held_back` |
 | An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | `up` starts no added node on a hung disk | `up_starts_no_added_node_on_a_hung_disk` |
+| Last words wait for a hung log | `last_words_wait_for_the_log` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
 | A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
@@ -55,9 +59,11 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Levels that a reload puts back | `Breakaway.KnownBugNeedsNoOrder*` |
 | Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
+| A reload in a start that waits forgets the levels | `Breakaway.KnownBugWaitsForAnOrder*` |
 | A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | An old crash counts after a rename | `LastGoodFile.KnownBugForgetsACrash*` |
+| A paused node keeps a false refusal | `paused_node_keeps_a_false_refusal` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
 

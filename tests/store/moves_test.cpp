@@ -109,6 +109,14 @@ TEST_F(LinkedFolder, KnownBugIsSeenByANodeThatIsStartedInsideIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
 }
 
+TEST_F(LinkedFolder, KnownBugNeedsNoOrderWhenItIsPutBackBeforeTheOtherHasRun) {
+  start_on("day1");
+  join();
+  ASSERT_EQ(start_on("day2"), Custody::kElsewhere);
+  const Custody custody = start_on("day1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kKept), "custody");
+}
+
 TEST_F(Moves, AreSeenFromAnotherFileOfTheSameShow) {
   start("old");
   join();
@@ -186,6 +194,26 @@ TEST_F(EarlierFile, KnownBugWaitsForAnOrderIfTheShowHasBegunAfreshOnOtherStores)
   run(second_day, 5);
   const Custody custody = go_back();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
+}
+
+TEST_F(EarlierFile, KnownBugWaitsForAnOrderIfItsStoresWereMovedAway) {
+  std::filesystem::rename(scratch / "old", scratch / "new");
+  ASSERT_EQ(start("new"), Custody::kKept);
+  run(ledger, 2);
+  const Custody custody = go_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
+}
+
+TEST_F(EarlierFile, KnownBugNeedsNoOrderIfOnlyItsOwnStoresHaveNewCommands) {
+  ASSERT_EQ(start_on_a_copy(), Custody::kKept);
+  Ledger rehearsal = ledger;
+  run(rehearsal, 2);
+  // The show is on air meanwhile, so it saves with no new start.
+  ledger.state.commands += 3;
+  SqliteStore(scratch / "old", real_platform(), show).save(kProduction, {.snapshot = encode(ledger)}, [] {});
+  const Custody custody = go_back();
+  ASSERT_EQ(Ledger::restore(store->load(kProduction)).value().state.commands, ledger.state.commands);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kKept), "custody");
 }
 
 TEST_F(Moves, TwoShowsInOneFolderNeedNoOrder) {

@@ -418,6 +418,15 @@ class Breakaway : public Custody {
     return std::make_shared<const Show>(std::move(show));
   }
 
+  Show with_output_renamed() const {
+    Show renamed = *studio.show;
+    const Id other = id_of("home/other");
+    (renamed.outputs[other] = renamed.outputs.at(kOutput)).id = other;
+    renamed.outputs.erase(kOutput);
+    renamed.productions.at(kHome).outputs = {other};
+    return renamed;
+  }
+
   Sources on_air() { return studio.view().view->outputs.at(kOutput).cuts.rbegin()->second.cameras; }
 
   Id camera = id_of("v1/cam2");
@@ -499,11 +508,7 @@ TEST_F(Breakaway, KeepsOutARouterWithMovedLevelsUntilItEnds) {
 }
 
 TEST_F(Breakaway, WaitsForAnOrderThoughAStartInBetweenLackedItsOutput) {
-  Show renamed = *studio.show;
-  const Id other = id_of("home/other");
-  (renamed.outputs[other] = renamed.outputs.at(kOutput)).id = other;
-  renamed.outputs.erase(kOutput);
-  renamed.productions.at(kHome).outputs = {other};
+  const Show renamed = with_output_renamed();
   for (const Id router : kHomesRouters) studio.cluster.machine(router).kill();
   for (const Id router : kHomesRouters)
     note_level_moves(studio.cluster.disk(router), renamed, studio.world.now(), true);
@@ -513,6 +518,18 @@ TEST_F(Breakaway, WaitsForAnOrderThoughAStartInBetweenLackedItsOutput) {
   restart_routers(with_levels({follows, stands}));
   EXPECT_THAT(doubt(), IsEmpty());
   EXPECT_EQ(on_air(), (Sources{camera, sound, kFollow}));
+}
+
+TEST_F(Breakaway, KnownBugWaitsForAnOrderThoughAStartThatLackedItsOutputWasReloaded) {
+  const Show renamed = with_output_renamed();
+  for (const Id router : kHomesRouters) studio.cluster.machine(router).kill();
+  for (const bool is_start : {true, false}) {
+    for (const Id router : kHomesRouters)
+      note_level_moves(studio.cluster.disk(router), renamed, studio.world.now(), is_start);
+    studio.world.run_for(1s);
+  }
+  restart_routers(with_levels({stands, follows}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubt(), HasSubstr("removed or reordered")), "Actual: \"\"");
 }
 
 TEST_F(Breakaway, KnownBugIsMarkedThoughItsProductionLeftAndWasPutBack) {
