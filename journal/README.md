@@ -346,7 +346,7 @@ The last column names what a later entry has replaced.
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
-| [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera. |
+| [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera (partly open). |
 | [takes-at-a-slow-rate](bug-takes-at-a-slow-rate.md) | At 1 and 2 frames a second, dated takes were refused as too late. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |

@@ -55,7 +55,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Levels that a reload puts back | `Breakaway.KnownBugNeedsNoOrder*` |
 | Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
-| A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
+| A take crosses a removal that has not reached every router | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 | A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |

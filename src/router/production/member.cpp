@@ -234,15 +234,11 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   }
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
   leaving_sources_.forget_up_to(member_.committed());
-  // A peer on another file may have dropped the source, and so may both if neither is heard.
-  bool hears_a_peer = false;
-  bool files_differ = false;
-  for (const int peer : schedule::peers_of(place_)) {
-    const LinkHealth& link = node_.link(now_, production_->routers.at(peer));
-    hears_a_peer |= link.up;
-    files_differ |= link.has_other_show;
-  }
-  if (hears_a_peer && !files_differ) leaving_sources_.expire(now_);
+  // Once both peers run another file, the other nodes will follow it, however late this one reloads.
+  const auto has_moved_on = [&](Id router) {
+    return router == node_.self().id || node_.link(now_, router).has_other_show;
+  };
+  if (!std::ranges::all_of(production_->routers, has_moved_on)) leaving_sources_.expire(now_);
   leaving_sources_.judge(node_.show(), id_, tick, batch);
   return batch;
 }
