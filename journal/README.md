@@ -277,6 +277,7 @@ The last column names what a later entry has replaced.
 | [numbers-from-a-guessed-time](bug-numbers-from-a-guessed-time.md) | A desk kept the numbers of a wrong clock that had booted first. |
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
+| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output reads as wholly off air if one destination has no route at a start (open). |
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |

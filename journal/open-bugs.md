@@ -115,6 +115,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | status and security | test |
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
+| One destination has no route at a start | `AirOfAReceiver.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |

@@ -89,6 +89,18 @@ TEST_F(AirOfAReceiver, IsPartialWhileOneDestinationIsNeitherRefusedNorSwitchedOf
   EXPECT_EQ(with(1, 1), (Air{kAbsent, "why"}));
 }
 
+TEST_F(AirOfAReceiver, KnownBugIsPartialWhileOneDestinationOfTwoCannotBeSetUp) {
+  hand_on(PlayoutResult::kPicture, 50);
+  Status outlet{{}, {{"rtp_out_setup", kOutput, "why"}}};
+  for (const auto& [to, packets] : {std::pair{"239.1.1.1:5004", 9.0}, {"239.1.1.2:5004", 0.0}}) {
+    outlet.add("rtp_out_packets_total", {{"output", kOutput}, {"to", to}}, packets);
+    outlet.add("rtp_out_switched_off", {{"output", kOutput}, {"to", to}}, 0);
+  }
+  const Air said = air({}, outlet);
+  EXPECT_EQ(said.state, kAbsent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(said.is_partial), "is_partial");
+}
+
 TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
   const ShowPtr show =
       parse_show(small_show() + R"(sound = [{ format = "L24/48000/2" }, { format = "L24/48000/2" }])");
