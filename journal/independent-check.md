@@ -180,3 +180,18 @@ Three fresh seeds ran once each on the last build, side by side on 8 to 10 cores
 
 In 923, `home/guarded` repeated one frame 0.33 s after `london/r2` became 400 ms slower, and one 2.37 s after. All three of its receivers did so alike, which points to the routers
 and not to a receiver's budget. A guess is that the slow router still had a share of the camera, and that a lost packet left too few rows. 600 simulated seeds of that scene lost nothing. It was not traced.
+
+## Records of the testers' own
+Testers who had not written the code played faults under load on real processes, recorded the clients, and judged the record with a checker of their own. It is not in this repository.
+
+**At d572583d,** six runs had 146 faults, 51,853 tries and 1.3 million frames, on a busy host. No frame, cut or row of the log was wrong.
+Seed 1109 on three cores had 85 late answers, a recovery of 3.7 s, a repeat under 150 ms of jitter and four other flags, and none of those on five cores. Both its runs had the known repeats at stops of 60 ms under leases.
+Seed 1103, on three cores, repeated two frames while a router in each of two hubs was paused. That was not seen again.
+
+**At 433d849e,** which had [a change that was then taken out](bug-take-crosses-a-removal.md#one-fault-erases-the-hold-open), three seeds ran once each. No frame, cut or row of the log was wrong, but **each run was flagged.**
+
+| seed | faults | tries | frames | checks that held | flagged, and the tester's reading |
+| --- | --- | --- | --- | --- | --- |
+| 1503 | 38 | 12,627 | 246,031 | 38 of 40 | A desk said "on air" with no picture, 36 times: pictures did flow, but the checker drops those between two power cuts. A retry of a command that had reused a number was not given its first answer by a restarted desk, which is by design. |
+| 1509 | 55 | 13,237 | 327,209 | 37 of 41 | Alarms stood after the last fault, for a measured stall of 66 ms. Two faults were put to a neighbouring incident, and a lone hub showed an old page, which are known issues. Once, a desk said `absent` while a hub that was cut off aired its fallback still: not traced. |
+| 1511 | 33 | 12,968 | 253,041 | 44 of 45 | Neither twin receiver sent one frame, as two routers came back from a power cut: not traced. |
