@@ -186,6 +186,8 @@ The last column names what a later entry has replaced.
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
+| [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows (open). |
+| [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip (open). |
 | [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fired twice at a slow camera's slip, if one twin heard it late. |
 | [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog (open). |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
@@ -276,6 +278,7 @@ The last column names what a later entry has replaced.
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
+| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output reads as wholly off air if one destination has no route at a start (open). |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
@@ -347,7 +350,7 @@ The last column names what a later entry has replaced.
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
-| [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera. |
+| [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera (partly open). |
 | [takes-at-a-slow-rate](bug-takes-at-a-slow-rate.md) | At 1 and 2 frames a second, dated takes were refused as too late. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |

@@ -60,7 +60,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
 | A reload in a start that waits forgets the levels | `Breakaway.KnownBugWaitsForAnOrder*` |
-| A take crosses a removal after a router's restart | `LeavingSources.KnownBug*` |
+| A take crosses a removal that has not reached every router | `LeavingSources.KnownBug*` |
 | A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
 | An old crash counts after a rename | `LastGoodFile.KnownBugForgetsACrash*` |
 | A paused node keeps a false refusal | `paused_node_keeps_a_false_refusal` |
@@ -80,6 +80,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
 | Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*`. [One that fires twice behind a backlog](bug-cue-twice-behind-a-backlog.md) has none |
+| A cue airs twice at twins as a delay grows, or as pictures return | `cue_airs_twice_as_a_delay_grows`, `cue_airs_twice_as_a_twins_pictures_return` |
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
@@ -121,6 +122,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | status and security | test |
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
+| One destination has no route at a start | `AirOfAReceiver.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
@@ -139,6 +141,8 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
+| [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
+| [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [now pass](failing-seeds.md#sweeps-for-300), with no mend |
