@@ -188,7 +188,7 @@ The last column names what a later entry has replaced.
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
 | [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows (open). |
 | [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip (open). |
-| [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fired twice at a slow camera's slip, if one twin heard it late. |
+| [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fires twice at a slow camera's slip, if one twin heard it late. |
 | [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog (open). |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |

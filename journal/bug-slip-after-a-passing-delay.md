@@ -16,3 +16,6 @@ A twin that has no news stops sending within 1 s, so the word has a second to re
 **Cost.** While a delay wanders, a camera can drift by that much more before it slips.
 
 **Left.** A delay of over a second still brings its slip, and then one back: [the open bug](bug-small-jump-at-twin-gateways.md). Calling off later could leave the twins with two numbers for a picture.
+
+The mend also has a bug of its own, which the last test found. With `delay_ms` at 120, a delay of 150 ms for 0.8 s of each second calls off every slip, and 82% of frames are repeats. Before, none was, and a lone gateway has 22%.
+At periods of 1.3 to 1.6 s the mend does better than before. It stays, since its bug took only one passing delay. No further mend was tried. `TwinNumberer.KnownBug*` shows it.

@@ -80,7 +80,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
 | Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*`. [One that fires twice behind a backlog](bug-cue-twice-behind-a-backlog.md) has none |
-| A cue airs twice at twins as a delay grows, or as pictures return | `cue_airs_twice_as_a_delay_grows`, `cue_airs_twice_as_a_twins_pictures_return` |
+| A cue airs twice at twins as a delay grows, as pictures return, or at a slip | `cue_airs_twice_as_a_delay_grows`, `cue_airs_twice_as_a_twins_pictures_return`, `PictureClock.KnownBugDataSlips*` |
 | Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
@@ -94,6 +94,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
+| A delay that keeps coming back | `TwinNumberer.KnownBug*` |
 | A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `TwinGateways.KnownBugALongerDelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |

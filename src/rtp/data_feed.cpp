@@ -101,12 +101,6 @@ std::uint32_t picture_stamp_lead(const RtpInput& picture, const RtpInput& data) 
   return static_cast<std::uint32_t>(std::llround(to_seconds(picture.offset - data.offset) * kTicksPerSecond));
 }
 
-void PictureClock::note(std::uint32_t timestamp, FrameNumber frame, const std::optional<Cadence>& cadence) {
-  // A picture with an odd timestamp does not move the cadence.
-  last_ = cadence && cadence->frame() == frame ? *cadence : Cadence{.count = frame};
-  last_->timestamp = timestamp;
-}
-
 std::optional<FrameNumber> PictureClock::number(Rate rate, const Sighting& data,
                                                 const std::optional<Cadence>& twins) const {
   constexpr Duration kNear = 200ms;

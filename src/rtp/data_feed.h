@@ -49,9 +49,7 @@ std::uint32_t picture_stamp_lead(const RtpInput& picture, const RtpInput& data);
 /// data of a camera that runs free could fall on the frame next to its picture's.
 class PictureClock {
  public:
-  /// With the cadence that numbered the picture, data slips where pictures do, however early or late it
-  /// comes.
-  void note(std::uint32_t timestamp, FrameNumber frame, const std::optional<Cadence>& cadence = std::nullopt);
+  void note(std::uint32_t timestamp, FrameNumber frame) { last_ = Cadence{timestamp, frame}; }
   /// Empty unless that comes near the data's own number, as it does if they share a clock. A gateway that has
   /// lost the pictures would miss the camera's slips, so it goes by its twin's cadence for them.
   std::optional<FrameNumber> number(Rate rate, const Sighting& data,

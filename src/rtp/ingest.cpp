@@ -181,7 +181,7 @@ class Reader final : public ServiceLoop {
     }
     if (!frame) frame = streams_.at(key).pairing->number(picture);
     if (frame && key.second == Use::kPicture) {
-      data->pictures.note(picture.timestamp, *frame, streams_.at(key).pairing->cadence());
+      data->pictures.note(picture.timestamp, *frame);
       data->input->note_picture(picture.timestamp - lead);
     }
     return frame;

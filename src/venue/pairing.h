@@ -33,8 +33,6 @@ class Pairing {
   /// The number of a frame that has one timestamp. Empty if it must be left to the twin.
   virtual std::optional<FrameNumber> number(const Sighting& sighting) { return sighting.frame; }
 
-  /// How this gateway numbered the stream's last frame.
-  virtual std::optional<Cadence> cadence() const { return std::nullopt; }
   /// How the twin numbers the stream, if it has it.
   virtual std::optional<Cadence> twins_cadence() const { return std::nullopt; }
 

@@ -203,11 +203,6 @@ std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
   return frame;
 }
 
-std::optional<Cadence> TwinStream::cadence() const {
-  const std::scoped_lock lock(mutex_);
-  return run_.numberer.cadence();
-}
-
 std::optional<Cadence> TwinStream::twins_cadence() const {
   const std::scoped_lock lock(mutex_);
   return twins_ ? twins_->cadence : std::nullopt;

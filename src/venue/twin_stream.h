@@ -53,7 +53,6 @@ class TwinStream final : public Pairing {
   bool stands_by(ShowTime now) const;
 
   std::optional<FrameNumber> number(const Sighting& sighting) override;
-  std::optional<Cadence> cadence() const override;
   std::optional<Cadence> twins_cadence() const override;
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;

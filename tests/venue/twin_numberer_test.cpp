@@ -1,6 +1,7 @@
 #include "venue/twin_numberer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace framelock {
 namespace {
@@ -71,6 +72,21 @@ TEST(TwinNumberer, AJumpIsFollowedThoughTheDelayKeepsWandering) {
     }
     EXPECT_LE(std::abs(numberer.cadence().value().frame() - first - 999), 2);
   }
+}
+
+/// Pictures are 150 ms late for four fifths of each second.
+TEST(TwinNumberer, KnownBugADelayThatKeepsComingBackIsFollowed) {
+  const Rate rate;
+  TwinNumberer numberer(rate);
+  int slipped = 0;
+  for (int picture = 0; picture < 1000; ++picture) {
+    const FrameNumber own = 180'000 + picture;
+    const ShowTime captured = rate.capture(own) + (picture >= 100 && picture % 50 < 40 ? 150ms : 0ms);
+    numberer.lead({captured, 1, picture * 1800U, rate.frame_at(captured + rate.period() / 2), captured},
+                  captured);
+    if (numberer.cadence().value().frame() != own) ++slipped;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(slipped, 0), "slipped");
 }
 
 TEST(TwinNumberer, ASlipStandsOnceTheTwinMightNotHearOtherwise) {
