@@ -7,7 +7,6 @@
 
 #include <condition_variable>
 #include <deque>
-#include <thread>
 
 #include "time/time.h"
 
@@ -61,11 +60,13 @@ class QueuedLog::Sink final : public spdlog::sinks::base_sink<std::mutex> {
     }
   }
 
-  void finish() {
+  /// Returns whether every line has been written.
+  bool finish() {
     std::unique_lock lock(mutex_);
     is_finished_ = true;
     changed_.notify_all();
     for (int turn = 0; turn < kTurnsAtTheEnd && bytes_ > 0; ++turn) changed_.wait_for(lock, kTurn);
+    return bytes_ == 0;
   }
 
  private:
@@ -101,11 +102,17 @@ class QueuedLog::Sink final : public spdlog::sinks::base_sink<std::mutex> {
 };
 
 QueuedLog::QueuedLog(const std::string& name, int descriptor)
-    : sink_(std::make_shared<Sink>(name, descriptor)) {
-  std::thread([sink = sink_] { sink->write_until_finished(); }).detach();
+    : sink_(std::make_shared<Sink>(name, descriptor)),
+      writer_([sink = sink_] { sink->write_until_finished(); }) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(name, sink_));
 }
 
-QueuedLog::~QueuedLog() { sink_->finish(); }
+QueuedLog::~QueuedLog() {
+  if (sink_->finish()) {
+    writer_.join();
+  } else {
+    writer_.detach();
+  }
+}
 
 }  // namespace framelock

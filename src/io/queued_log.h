@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <thread>
 
 namespace framelock {
 
@@ -22,6 +23,7 @@ class QueuedLog {
  private:
   class Sink;
   std::shared_ptr<Sink> sink_;  ///< Shared with the thread, which may never come back from a write.
+  std::thread writer_;
 };
 
 }  // namespace framelock
