@@ -16,3 +16,6 @@ An exit waits 2 s at most for the queue. spdlog's own queue would not do, since 
 
 **Not queued.** The last words of a process that cannot run or has broken an invariant, the addresses that `up` prints once as it starts, and the two lines of `framelock hand-off` as it calls again.
 Each of those still waits for a log that takes nothing. No mend was tried. The case `last_words_wait_for_the_log` shows the first.
+
+**A mistake on the way.** The log's thread was never joined, so only a count of references ordered its end against the freeing of its queue. Half of that count is in spdlog, where ThreadSanitizer cannot see it,
+and it reported a race at each node's exit. The thread is now joined, unless it is still held up in a write.
