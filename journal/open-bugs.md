@@ -146,7 +146,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
-| A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [now pass](failing-seeds.md#sweeps-for-300), with no mend |
+| A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
 | Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
