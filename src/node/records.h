@@ -1,0 +1,31 @@
+// What a node keeps on disk, by name. io/store.h is the real disk, and sim/show/disk.h the simulated one.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wire/bytes.h"
+
+namespace framelock {
+
+/// Names are "part/key", such as "show/version". Any thread may call it.
+class Records {
+ public:
+  virtual ~Records() = default;
+
+  /// With the saves that still wait. It never waits for the disk.
+  virtual std::optional<Buffer> get(std::string_view name) const = 0;
+  /// In order, and with the saves that still wait.
+  virtual std::vector<std::string> names(std::string_view prefix) const = 0;
+  /// Returns at once. No value erases the record. Saves, a schedule's too, reach the disk in the order asked.
+  /// `done`, which may be empty, is called later, on any thread, when a power cut can no longer undo the
+  /// save. A save that fails is tried again until it succeeds, so `done` may outlive whoever asked.
+  virtual void put(std::string name, std::optional<Buffer> value, std::function<void()> done) = 0;
+  /// The files were copied here from elsewhere, so no ticket in them counts.
+  virtual bool is_copy() const = 0;
+};
+
+}  // namespace framelock
