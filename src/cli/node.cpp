@@ -27,7 +27,6 @@
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
-#include "show/destination_numbers.h"
 #include "show/running_show.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -192,7 +191,7 @@ class NodeProcess {
 
   void use_new_show(Node& node) {
     prepare(*running_.show());
-    numbered_ = numbers_.apply(running_.show());
+    numbered_ = running_.show();
     saver_.wait(kSavePatience);
     node.reload(running_.show());
     nmos_ ? nmos_->reload(numbered_) : reload_services(numbered_);
@@ -239,8 +238,7 @@ class NodeProcess {
   drill::Instruments instruments_;
   ProcessHost host_;
   PatientSaver saver_;
-  DestinationNumbers numbers_{config_.id, notes_folder(), saver_of("The numbers of destinations")};
-  ShowPtr numbered_ = numbers_.apply(running_.show());  ///< For RTP and NMOS.
+  ShowPtr numbered_ = running_.show();
   std::vector<rtp::Service*> services_;
   std::optional<nmos::Server> nmos_;
   Mailbox<std::exception_ptr> failures_;

@@ -8,7 +8,7 @@ namespace {
 /// Every field, so that a new setting cannot be forgotten. A file's path is one machine's own.
 template <class T>
 void add(Buffer& out, const T& value) {
-  if constexpr (std::is_same_v<T, std::filesystem::path>) {
+  if constexpr (std::is_same_v<T, std::filesystem::path> || std::is_same_v<T, ShowPtr>) {
     return;
   } else if constexpr (codec::kIs<T, std::optional>) {
     add(out, value.has_value());
