@@ -17,6 +17,7 @@ namespace framelock::catalogue {
 
 /// Stands where a production's id would. No name has it.
 inline constexpr Id kId = kReservedId;
+inline constexpr std::string_view kName = "catalogue";
 /// Nothing on air waits for its ticks, and a new rate for the show leaves them alone.
 inline constexpr Rate kRate{20, 1};
 

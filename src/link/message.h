@@ -28,7 +28,6 @@ enum class Topic : std::uint8_t {
   kReceipts,        ///< Receiver to router.
   kAllowances,      ///< Receiver to router.
   kSightings,       ///< Router to router, about sources that may be dead.
-  kCameraUse,       ///< A node that is about to drop cameras to router, and back.
   kInHand,          ///< Router to router, about the frames that cold takes wait for.
   kAirRequest,      ///< Desk to receiver.
   kAir,             ///< Receiver to desk.
@@ -42,6 +41,14 @@ enum class Topic : std::uint8_t {
   kTally,           ///< Router to venue.
   kReachRequest,    ///< Desk to router or venue.
   kReach,           ///< Router or venue to desk.
+  kVersionRequest,  ///< Any node to router.
+  kVersion,         ///< Router to any node.
+  kPartRequest,     ///< Any node to router, or the catalogue's router to one that applies a file.
+  kPart,            ///< The way back.
+  kApply,           ///< Any node to the catalogue's router.
+  kApplyAnswer,     ///< The way back.
+  kAdoptionRequest, ///< Any node to router.
+  kAdoption,        ///< Router to any node.
 };
 
 /// From the most paths to the fewest.

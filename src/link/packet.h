@@ -5,6 +5,8 @@
 
 #include "clock/exchange.h"
 #include "link/message.h"
+#include "link/versions_told.h"
+#include "show/show.h"
 #include "wire/keyring.h"
 #include "wire/port.h"
 
@@ -26,9 +28,14 @@ struct Stamp {
 };
 
 /// Asks for a Challenge, when there is no stamp to echo.
-struct Hello {};
-/// Answers a packet that is not fresh, by echoing that packet's stamp.
-struct Challenge {};
+struct Hello {
+  ShowId show{};
+};
+/// Answers a packet that is not fresh, by echoing that packet's stamp. Only this brings a node its first stamp
+/// of a peer's, so one that ignores another show's never has a link to it.
+struct Challenge {
+  ShowId show{};
+};
 
 /// The last probe that came the other way on this path.
 struct ProbeEcho {
@@ -47,7 +54,7 @@ struct Probe {
   std::uint16_t loss = 0;         ///< Of probes to the sender, in 65,535ths.
   bool follows_filler = false;
   std::uint8_t fillers_missed = 0;  ///< In a row, on their way to the sender.
-  std::uint64_t show_digest = 0;
+  VersionsTold versions;
   bool has_time = false;  ///< The sender's clock has locked.
   std::optional<ClockReport> clock;
 };

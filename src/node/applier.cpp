@@ -1,15 +1,15 @@
 #include "node/applier.h"
 
 #include "catalogue/state.h"
-#include "node/node.h"
+#include "node/versions.h"
 
 namespace framelock {
 
-Applier::Applier(Node& node, MonoTime now, Shelf& shelf, const Digest& digest, ShowFile file, Done done)
+Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done)
     : node_(node),
-      request_{file.approval.follows, digest, shelf.put(std::move(file), held_)},
+      request_{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
       done_(std::move(done)),
-      ends_(now + kPatience),
+      began_(now),
       ask_at_(now) {
   if (!request_.file.is_within_limits())
     answer_ = {ApplyResult::kRefused, 0, {"the show file and its stills are too large"}};
@@ -22,7 +22,7 @@ void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
   if (answer_->result == ApplyResult::kApplied) adoptions_.emplace(node_, now, answer_->version);
 }
 
-void Applier::hear(Id router, const AdoptionReply& reply) {
+void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
   if (adoptions_) adoptions_->hear(router, reply);
 }
 
@@ -33,7 +33,7 @@ std::optional<MonoTime> Applier::poll(MonoTime now) {
 }
 
 std::optional<MonoTime> Applier::ask_catalogue(MonoTime now) {
-  if (now >= ends_) return std::nullopt;
+  if (now >= std::max(began_, node_.versions().parts().last_asked(held_)) + kPatience) return std::nullopt;
   if (now < ask_at_) return ask_at_;
   for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kApply, request_);
   return ask_at_ = now + 100ms;

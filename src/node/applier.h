@@ -10,15 +10,13 @@ class Applier {
  public:
   using Done = std::function<void(const ApplyAnswer&)>;
 
-  /// Of silence, before the answer is that nobody knows. It outlasts the asking of productions.
+  /// From the last request for a part of the file, until the answer is that nobody knows. It outlasts the asking of productions.
   static constexpr Duration kPatience = 15s;
 
-  Applier(Node& node, MonoTime now, Shelf& shelf, const Digest& digest, ShowFile file, Done done);
+  Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done);
 
   void hear(MonoTime now, Id router, const ApplyReply& reply);
-  void hear(Id router, const AdoptionReply& reply);
-  /// The catalogue is still fetching the file.
-  void note_progress(MonoTime now) { ends_ = now + kPatience; }
+  void hear(MonoTime now, Id router, const AdoptionReply& reply);
   /// Returns when to be polled next, or nothing once it has called back.
   std::optional<MonoTime> poll(MonoTime now);
 
@@ -30,7 +28,7 @@ class Applier {
   Parts held_;
   ApplyRequest request_;
   Done done_;
-  MonoTime ends_;
+  MonoTime began_;
   MonoTime ask_at_;
   std::optional<ApplyAnswer> answer_;
   std::optional<AdoptionPoll> adoptions_;  ///< Once the file has been applied.

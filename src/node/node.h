@@ -4,20 +4,24 @@
 #include <memory>
 #include <system_error>
 
+#include "catalogue/apply_answer.h"
 #include "link/beat.h"
 #include "link/health.h"
 #include "link/message.h"
 #include "node/channel.h"
 #include "node/host.h"
 #include "node/status.h"
-#include "show/reload.h"
+#include "show/show.h"
 #include "time/timebase.h"
 #include "wire/codec.h"
 #include "wire/keyring.h"
 
 namespace framelock {
 
-struct CameraUseQuery;
+struct ShowFile;
+struct Version;
+class Versions;
+using VersionPtr = std::shared_ptr<const Version>;
 
 struct NodeSetup {
   ShowPtr show;
@@ -43,12 +47,15 @@ class Node : public Actor {
 
   /// Runs `job` on the control thread.
   void post(std::function<void(MonoTime now)> job);
-  /// Takes a new show file into use.
+  /// Takes a newer version of the show into use.
   void reload(ShowPtr show);
   /// This machine has refused to send a packet, so that path to that peer is down.
   void note_failed_send(Path path, const Address& to, std::errc error);
-  /// Calls back, on the control thread, with what the routers say of `next`. It ends any earlier inquiry.
-  void ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done);
+  /// Asks the catalogue to put the file in force. It must be signed, to follow the newest version. Calls back
+  /// once, on the control thread.
+  void apply(ShowFile file, std::function<void(const ApplyAnswer&)> done);
+  /// The newest that the node has saved, or has waited too long to save. Null if it has none.
+  VersionPtr version() const;
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
   const Keyring& keyring() const;
@@ -70,6 +77,10 @@ class Node : public Actor {
   /// Gives it the messages about facts and history, in place of the role. Call it before the node's threads
   /// start.
   void set_historian(std::function<void(MonoTime now, const Message&)> historian);
+  /// It is given each newer version, on the control thread, and must have it read and passed to `reload`. Call
+  /// it before the node's threads start.
+  void set_on_version(std::function<void(VersionPtr)> on_version);
+  Versions& versions();
 
   /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);
@@ -80,10 +91,12 @@ class Node : public Actor {
   void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
     send_bytes(now, to, topic, encode(body), haste);
   }
-
-  /// For its own inquiry, on the control thread. A router says why the query's sources must stay, or else
-  /// refuses commands for them until its next query or show.
-  virtual std::string let_go(MonoTime /*now*/, const CameraUseQuery& /*query*/) { return {}; }
+  /// For a question that is repeated until it is answered, to a peer that this node may have no link to.
+  template <class T>
+  void call(MonoTime now, Id to, Topic topic, const T& body) {
+    keep(now, to, Attention::kSteady);
+    send(now, to, topic, body, Haste::kPrompt);
+  }
 
  protected:
   /// Called before anything else, and after each reload.

@@ -29,12 +29,22 @@ bool PartExchange::on_request(MonoTime now, const Message& message) {
   const auto request = decode<PartRequest>(message.body);
   if (!request) return false;
   if (const Part part = shelf_.find(request->part); part && request->offset <= part->size()) {
+    std::erase_if(asked_, [&](const auto& asked) { return !shelf_.find(asked.first); });
+    asked_[request->part] = now;
     const Bytes rest = Bytes(*part).subspan(request->offset);
     const Bytes piece = rest.first(std::min(rest.size(), kPieceBytes));
     node_.send(now, message.from, Topic::kPart, PartPiece{*request, {piece.begin(), piece.end()}},
                Haste::kRoutine);
   }
   return true;
+}
+
+MonoTime PartExchange::last_asked(const Parts& parts) const {
+  MonoTime last = MonoTime::min();
+  for (const auto& [name, time] : asked_) {
+    if (parts.contains(name)) last = std::max(last, time);
+  }
+  return last;
 }
 
 bool PartExchange::on_piece(MonoTime now, const Message& message) {

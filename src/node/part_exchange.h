@@ -29,17 +29,23 @@ class PartExchange {
   Shelf& shelf() { return shelf_; }
   std::shared_ptr<const PartFetch> fetch(MonoTime now, Id source, const std::vector<PartName>& parts);
 
-  /// These two return false for a message that does not decode.
-  bool on_request(MonoTime now, const Message& message);
-  bool on_piece(MonoTime now, const Message& message);
+  /// Takes Topic::kPartRequest and kPart. False for a message that does not decode.
+  bool on_message(MonoTime now, const Message& message) {
+    return message.topic == Topic::kPart ? on_piece(now, message) : on_request(now, message);
+  }
   MonoTime poll(MonoTime now);
+  /// When another node last asked for one of these.
+  MonoTime last_asked(const Parts& parts) const;
 
  private:
+  bool on_request(MonoTime now, const Message& message);
+  bool on_piece(MonoTime now, const Message& message);
   void add(MonoTime now, PartFetch& fetch, const PartPiece& piece);
 
   Node& node_;
   Shelf shelf_;
   std::vector<std::weak_ptr<PartFetch>> fetches_;
+  std::map<PartName, MonoTime> asked_;  ///< Of parts that are on the shelf.
 };
 
 }  // namespace framelock

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "node/node.h"
-
 namespace framelock {
 namespace {
 
@@ -19,6 +17,11 @@ Versions::Versions(Node& node, Records& records) : node_(node), records_(records
   newest_ = parts_.shelf().put(*version, held_);
   published_number_ = version->number;
   published_.publish(std::make_shared<const Version>(*std::move(version)));
+}
+
+const Digest& Versions::published_digest() {
+  if (!published_digest_) published_digest_ = digest_of(published()->file);
+  return *published_digest_;
 }
 
 void Versions::take(MonoTime now, const VersionListing& listing) {
@@ -49,7 +52,7 @@ bool Versions::on_message(MonoTime now, const Message& message) {
 }
 
 void Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
-  if (listing.number <= newest_.number || !may_be_one_show(listing.show, node_.show().id) ||
+  if (listing.number <= newest_.number || listing.show != node_.show().id ||
       (copying_ && !copying_->fetch->has_stalled(now)))
     return;
   auto fetch = parts_.fetch(now, router, listing.parts());  // Before the last lets go of what it has got.
@@ -90,6 +93,7 @@ MonoTime Versions::publish(MonoTime now) {
   if (!save_->is_done() && now < unsaved_since_ + kSavePatience) return unsaved_since_ + kSavePatience;
   const VersionPtr version = std::exchange(unpublished_, nullptr);
   published_number_ = version->number;
+  published_digest_.reset();
   published_.publish(version);
   on_version(version);
   return kNever;

@@ -3,14 +3,11 @@
 
 #include <set>
 
-#include "node/channel.h"
+#include "node/node.h"
 #include "node/part_exchange.h"
 #include "node/record_save.h"
-#include "node/status.h"
 
 namespace framelock {
-
-using VersionPtr = std::shared_ptr<const Version>;
 
 /// Only the node's control thread may use it, but for `published`.
 class Versions {
@@ -25,6 +22,8 @@ class Versions {
   /// The last that it was given, or else the one on disk at the start. Null if there is none.
   VersionPtr published() const { return *published_.get(); }
   std::uint64_t published_number() const { return published_number_; }
+  /// Of its file.
+  const Digest& published_digest();
 
   /// Its number is zero if the node has none. It may still be on its way to the disk.
   const VersionListing& newest() const { return newest_; }
@@ -62,6 +61,7 @@ class Versions {
   MonoTime unsaved_since_;
   Latest<VersionPtr> published_;
   std::uint64_t published_number_ = 0;
+  std::optional<Digest> published_digest_;  ///< Worked out when it is first wanted.
 
   std::set<Id> ahead_;
   std::set<Id> tried_;  ///< Those of them that it has asked for this version.

@@ -189,10 +189,7 @@ void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
 /// so. A booking that fell due meanwhile never aired. One that had aired is in the log already.
 bool AsRunFollower::has_aired(const Scene& scene, Id id, const Cuts::value_type& cut) const {
   if (!gone_.contains(id) || !cut.second.is_booking() || cut.first < unsaved_) return true;
-  // If only this router's file lacks it, the others go on airing it.
-  const auto& routers = scene.production.routers;
-  const auto place = static_cast<std::size_t>(std::ranges::find(routers, scene.self) - routers.begin());
-  return cut.first >= scene.ledger.first && !scene.ledger.state.outputs.at(id).listed.at(place);
+  return false;
 }
 
 AsRunProgress AsRunFollower::progress_in(const Scene& scene) const {

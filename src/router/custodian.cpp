@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "io/store_keys.h"
-#include "router/level_moves.h"
 #include "router/production/cold_frames.h"
 #include "schedule/cold_start.h"
 #include "wire/codec.h"
@@ -105,7 +104,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
     }
   }
   for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
-  note_level_moves(store_, show, now, std::exchange(is_start_, false));
+  is_start_ = false;
   if (std::exchange(productions_, productions) != productions)
     store_.save(last_productions_key(), {.snapshot = encode(productions)}, [] {});
 }

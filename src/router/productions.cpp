@@ -4,8 +4,9 @@
 
 #include <algorithm>
 
+#include "node/versions.h"
+#include "router/catalogue/keeper.h"
 #include "router/production/member.h"
-#include "router/removed_schedule.h"
 
 namespace framelock {
 namespace {
@@ -39,12 +40,12 @@ Productions::~Productions() = default;
 
 void Productions::on_show(MonoTime now) {
   as_run_.on_show();
+  if (node_.show().version == 0) return;  // Its own file serves only to reach the other routers.
+  keep_catalogue(now);
   const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
-    // What it offers of a removed schedule depends on the show file.
-    return production == nullptr || place_of(*production, self) != member.second->place() ||
-           was_removed(store_.load(member.first));
+    return production == nullptr || place_of(*production, self) != member.second->place();
   });
   custodian_.on_show(node_.show(), node_.host().wall(now));
   cut_lists_.clear();
@@ -56,18 +57,48 @@ void Productions::on_show(MonoTime now) {
       member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
       earlier_routers_.ask(id);
     }
-    member->on_show();
+    member->on_show(now);
     cut_lists_[id] = member->cut_list();
   }
   changed_ = true;
+}
+
+void Productions::keep_catalogue(MonoTime now) {
+  const int place = place_of({.routers = node_.show().catalogue}, node_.self().id);
+  if (keeper_ && keeper_->member().place() != place) keeper_.reset();
+  if (place == schedule::kMembers || node_.versions().newest().number == 0) return;
+  if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now, place);
+  keeper_->member().on_show();
+}
+
+template <class Body, class Take>
+bool Productions::pass_to_keeper(const Message& message, const Take& take) {
+  const auto body = decode<Body>(message.body);
+  if (body && keeper_) take(*body);
+  return body.has_value();
+}
+
+void Productions::tell_adoptions(MonoTime now, Id to) {
+  AdoptionReply reply;
+  for (const auto& [id, member] : members_) {
+    if (auto adopted = member->adopted()) reply.productions[id] = *std::move(adopted);
+  }
+  node_.send(now, to, Topic::kAdoption, reply, Haste::kPrompt);
 }
 
 void Productions::on_message(MonoTime now, const Message& message) {
   bool good = false;
   if (message.topic == Topic::kSchedule) {
     good = on_report(now, message);
-  } else if (message.topic == Topic::kCameraUse) {
-    good = answer_camera_use(now, message);
+  } else if (message.topic == Topic::kApply) {
+    good = pass_to_keeper<ApplyRequest>(
+        message, [&](const ApplyRequest& request) { keeper_->on_request(now, message.from, request); });
+  } else if (message.topic == Topic::kAdoption) {
+    good = pass_to_keeper<AdoptionReply>(
+        message, [&](const AdoptionReply& reply) { keeper_->on_adoptions(message.from, reply); });
+  } else if (message.topic == Topic::kAdoptionRequest) {
+    good = true;
+    tell_adoptions(now, message.from);
   } else if (message.topic == Topic::kCommand) {
     good =
         pass_on<Submission>(members_, message, [&](ProductionMember& member, const Submission& submission) {
@@ -112,6 +143,8 @@ void Productions::on_message(MonoTime now, const Message& message) {
 bool Productions::on_report(MonoTime now, const Message& message) {
   const auto report = decode<schedule::Report>(message.body);
   if (!report) return false;
+  if (report->production == catalogue::kId)
+    return keeper_ && keeper_->member().on_report(now, message.from, *report);
   if (!EarlierRouters::is_for_it(*report)) {
     const auto* member = lookup(members_, report->production);
     return member != nullptr && (*member)->on_report(now, message.from, *report);
@@ -121,46 +154,6 @@ bool Productions::on_report(MonoTime now, const Message& message) {
     on_show(now);
   }
   return true;
-}
-
-bool Productions::answer_camera_use(MonoTime now, const Message& message) {
-  auto body = decode<CameraUseMessage>(message.body);
-  auto* query = body ? std::get_if<CameraUseQuery>(&body->what) : nullptr;
-  if (query == nullptr) return false;
-  const NodeConfig& asker = node_.show().nodes.at(message.from);
-  if (asker.key() != kRootKey) {  // It may know only of its own.
-    for (auto& [production, sources] : query->sources) {
-      std::erase_if(sources, [&](Id id) {
-        const Flow* flow = lookup(node_.show().flows, id);
-        return flow == nullptr || !asker.sends(*flow);
-      });
-    }
-  }
-  // Long enough for the asker to hear the third router, and to save the file.
-  constexpr Duration kLetGoFor = 3s;
-  CameraUses uses = find_uses(now, asker, *query, now + kLetGoFor);
-  node_.send(now, message.from, Topic::kCameraUse,
-             CameraUseMessage{body->number, std::move(uses), node_.show().digest});
-  return true;
-}
-
-CameraUses Productions::find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query,
-                                  MonoTime until) {
-  CameraUses uses;
-  for (const auto& [id, member] : members_) member->add_camera_use(now, query, uses);
-  if (asker.role != Role::kRouter) return uses;
-  const bool is_free = std::ranges::all_of(uses, [](const auto& use) { return use.second.empty(); });
-  for (const auto& [id, member] : members_)
-    member->let_go(asker.id, is_free ? query : CameraUseQuery{}, until);
-  return uses;
-}
-
-std::string Productions::let_go(MonoTime now, const CameraUseQuery& query) {
-  // What it holds off air may be out of date.
-  for (const auto& [id, use] : find_uses(now, node_.self(), query, kNever)) {
-    if (members_.contains(id) && !use.empty()) return use;
-  }
-  return {};
 }
 
 void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
@@ -184,13 +177,14 @@ MonoTime Productions::on_poll(MonoTime now) {
       changed_ = true;
     }
   }
-  return std::min(wake, as_run_.poll(now));
+  return std::min({wake, as_run_.poll(now), keeper_ ? keeper_->poll(now) : kNever});
 }
 
 void Productions::on_status(MonoTime now, Status& status) {
   for (const auto& [id, member] : members_) member->add_status(now, status);
   for (const auto stills = outlook_.stills(); const auto& [id, fault] : stills->faults)
     status.alarm("still_unreadable", node_.show().name_of(id), fault);
+  if (keeper_) keeper_->member().add_status(now, status);
   store_.add_status(status);
   as_run_.add_status(status);
   status.add("malformed_messages_total", {{"part", "productions"}}, static_cast<double>(bad_messages_));

@@ -13,17 +13,6 @@
 namespace framelock {
 namespace {
 
-/// After a cut has come or gone, gives the levels that later cuts keep their new sources.
-void carry_forward(OutputState& output, FrameNumber from) {
-  Cuts& cuts = output.cuts;
-  for (auto cut = cuts.lower_bound(from); cut != cuts.end(); ++cut) {
-    if (cut == cuts.begin()) continue;
-    const Sources lost = cut->second.lost;
-    follow_on(std::prev(cut)->second, cut->second, output.layers());
-    if (lost == cut->second.lost && cut->second.kept.empty() && cut->first > from) return;
-  }
-}
-
 std::uint64_t hash_of(const Action& cancel, const std::string& operator_name = "") {
   const Buffer bytes = encode(cancel);
   return XXH64(bytes.data(), bytes.size(), hash_of_sender(operator_name));
@@ -317,6 +306,16 @@ struct Step {
 
 }  // namespace
 
+void carry_forward(OutputState& output, FrameNumber from) {
+  Cuts& cuts = output.cuts;
+  for (auto cut = cuts.lower_bound(from); cut != cuts.end(); ++cut) {
+    if (cut == cuts.begin()) continue;
+    const Sources lost = cut->second.lost;
+    follow_on(std::prev(cut)->second, cut->second, output.layers());
+    if (lost == cut->second.lost && cut->second.kept.empty() && cut->first > from) return;
+  }
+}
+
 std::vector<Id> sources_before_bookings(const ScheduleState& state, const Command& command) {
   const auto* by_name = std::get_if<Cancel>(&command.action);
   const auto* by_frame = std::get_if<CancelAt>(&command.action);
@@ -340,6 +339,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
     const OutputState* output = lookup(state.outputs, change.first);
     if (output == nullptr) continue;
     outputs.push_back(&output->cuts);
+    from = std::max(from, output->swept);
     for (const std::uint64_t from_where : {sender, take.order.connection}) {
       const LastTake* earlier = lookup(output->last_takes, from_where);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
@@ -356,7 +356,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
 
 Remembered carry_out(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
   Step step{state, tick, judged};
-  const Reason reason = std::visit(step, judged.command.action);
+  const Reason reason = judged.is_leaving ? Reason::kLeaving : std::visit(step, judged.command.action);
   const bool done = reason == Reason::kNone;
   invariant(done || step.frame == tick, "a take that is refused has no frame");
   return {.pressed = judged.command.pressed,

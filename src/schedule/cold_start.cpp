@@ -96,14 +96,6 @@ void end_breakaways(ScheduleState& state) {
   }
 }
 
-/// A router may have come back with another show file, so it must drop an output again before that counts.
-void forget_drops(ScheduleState& state) {
-  for (auto& [id, output] : state.outputs) {
-    for (int member = 0; member < kMembers; ++member)
-      output.listed.at(member) |= std::exchange(output.dropped.at(member), false);
-  }
-}
-
 /// Makes `tick` the next, though the schedule has run past it. Each output stays on its last cameras, with
 /// its previews, its lock and the bookings that have yet to air. Commands are forgotten.
 void wind_back(Ledger& ledger, FrameNumber tick) {
@@ -167,7 +159,6 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
     opening.wound_back = ledger.next - first;
     wind_back(ledger, first);
   }
-  forget_drops(ledger.state);
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
 }

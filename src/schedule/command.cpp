@@ -131,6 +131,8 @@ std::string explain(Reason reason) {
       return "an output has nothing on preview";
     case Reason::kHeldUp:
       return "it was held up, and could undo a newer command on the output";
+    case Reason::kLeaving:
+      return "it would use a source, output or sound level that is being taken out of the show";
   }
   return "for a reason that this version does not know";
 }

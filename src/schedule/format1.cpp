@@ -294,7 +294,7 @@ Switch today(const OldCut& cut) {
 }
 
 OutputState today(const OldOutput& old, const OldLedger& ledger) {
-  OutputState output{.locked_by = old.locked_by, .warm_from = old.warm_from, .listed = old.listed};
+  OutputState output{.locked_by = old.locked_by, .warm_from = old.warm_from};
   for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = today(cut);
   for (const OldPreview& preview : old.previews) {
     for (std::size_t level = 0; level < preview.cameras.size(); ++level) {

@@ -1,12 +1,9 @@
 #include "router/production/member.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
-#include "router/production/cold_frames.h"
-#include "router/removed_schedule.h"
-#include "schedule/sound_levels.h"
+#include "router/production/life.h"
+#include "router/production/uses.h"
 
 namespace framelock {
 namespace {
@@ -63,68 +60,24 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
-              as_offered(store.load(production), node.show(), node.show().productions.at(production),
-                         node.host().wall(now))),
+      member_({production, place, life_of(node.host(), store, now, node.show().rate),
+               [this](FrameNumber tick) { return batch_for(tick); }},
+              store.load(production)),
       saver_(store, node.host().port(kControlThread)),
-      losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
       commands_(node, outlook, member_, leasing_, cold_takes_),
       fallbacks_(node, outlook, member_, place),
       watchers_(node, production),
       log_(log) {}
 
-schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime now) {
-  Host& host = node_.host();
-  const auto lock = store.lock();
-  return {.random = [&host] { return host.random(); },
-          .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
-          .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
-          .rate = node_.show().rate,
-          .would_lose =
-              [this](const ScheduleState& state) {
-                loss_ = losses_.at_cold_start(node_.show(), state, to_come(state));
-                return !loss_.empty();
-              },
-          .would_end =
-              [this](const ScheduleState& state) {
-                loss_ = losses_.at_rejoin(node_.show(), state, to_come(state));
-                return !loss_.empty();
-              }};
-}
-
-FrameNumber ProductionMember::to_come(const ScheduleState& state) const {
-  return node_.timebase().locked ? leaving(now_) : state.changed;
-}
-
-void ProductionMember::on_show() {
+void ProductionMember::on_show(MonoTime now) {
   const Show& show = node_.show();
   production_ = &show.productions.at(id_);
   usual_hops_ = schedule::usual_hops(show, *production_);
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
-  leaving_sources_.on_show();
+  adopter_.on_show(now);
   cut_list_expires_ = 0;
-  has_accepted_losses_ = false;
-  member_.on_new_file();
-  log_removed_outputs();
-  outputs_.clear();
-  output_names_.clear();
-  for (const Id output : production_->outputs) {
-    outputs_[output] = initial_sources(show.outputs.at(output));
-    output_names_[output] = show.name_of(output);
-  }
-}
-
-/// A reload may remove any output, so nothing else tells of the work that goes with it.
-void ProductionMember::log_removed_outputs() const {
-  if (!member_.joined()) return;
-  for (const auto& [id, name] : output_names_) {
-    const OutputState* held = lookup(member_.state().outputs, id);
-    if (held == nullptr || std::ranges::count(production_->outputs, id) > 0) continue;
-    if (const std::string work = lost_with(*held, to_come(member_.state())); !work.empty())
-      spdlog::warn("{} has left the show file, and loses {}", name, work);
-  }
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
@@ -174,8 +127,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (effects.save) saver_.start(id_, std::move(*effects.save));
-  if (!std::exchange(has_accepted_losses_, member_.joined()) && member_.joined())
-    losses_.accept(node_.show(), member_.state(), to_come(member_.state()));
+  adopter_.follow();
 
   update_cut_list(commands_.settle(now));
   if (member_.joined() && node_.timebase().locked)
@@ -190,15 +142,11 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   return std::min(effects.wake, now + 100ms);
 }
 
-/// A link that is down gives a cautious guess. Waiting that long for a dead or restarting peer would overrun
-/// the lead, which was set by the measure.
 void ProductionMember::measure_delays(MonoTime now) {
   for (const int peer : schedule::peers_of(place_)) {
     const Id router = production_->routers.at(peer);
     node_.keep(now, router, Attention::kActive);
-    const LinkHealth& link = node_.link(now, router);
-    links_.at(peer) = {link.up ? link.delay : std::min(links_.at(peer).delay, link.delay), link.up,
-                       link.has_time};
+    links_.at(peer) = measure_hop(links_.at(peer), node_.link(now, router));
   }
 }
 
@@ -224,22 +172,11 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
-    if (needs_declaring(member_.state(), place_, outputs_)) {
-      batch.declaration = {
-          outputs_,
-          first_cold_frame(node_, now_, *production_, outputs_, {node_.timebase().show(now_ + lead())}),
-          node_.show().rate};
-    }
     if (!batch.empty()) settings_offered_ = tick;
   }
+  adopter_.offer(now_, lead(), leaving(now_), tick, batch);
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
-  leaving_sources_.forget_up_to(member_.committed());
-  // Once both peers run another file, the other nodes will follow it, however late this one reloads.
-  const auto has_moved_on = [&](Id router) {
-    return router == node_.self().id || node_.link(now_, router).has_other_show;
-  };
-  if (!std::ranges::all_of(production_->routers, has_moved_on)) leaving_sources_.expire(now_);
-  leaving_sources_.judge(node_.show(), id_, tick, batch);
+  adopter_.judge(batch);
   return batch;
 }
 
@@ -276,9 +213,7 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     if (own != nullptr && own->initial.size() != output.layers()) continue;
     OutputCuts& cut_list = outputs[id];
     cut_list.first_frame = output.first_frame;
-    for (auto cut = cut_in_force(output.cuts, cut_list_.first); cut != output.cuts.end(); ++cut) {
-      cut_list.cuts.push_back({cut->first, cut->second.cameras});
-    }
+    cut_list.cuts = adopter_.cuts_of(id, output, cut_list_.first);
     for (const Previewed& preview : output.previews) {
       if (preview.until <= airable.last) continue;
       cut_list_expires_ = std::min(cut_list_expires_, preview.until);
@@ -287,15 +222,6 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   }
   commands_.add_standby(outputs);
   cut_list_.outputs = std::make_shared<const std::map<Id, OutputCuts>>(std::move(outputs));
-}
-
-void ProductionMember::add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const {
-  if (!on_time(now) && query.sources.empty()) return;
-  const ScheduleState& state = member_.state();
-  std::string& use = uses[on_time(now) ? id_ : off_air_key(id_)];
-  use = find_camera_use(node_.show(), id_, view_of(state, member_.committed()),
-                        (on_time(now) ? leaving(now) : to_come(state)) - 1, query);
-  if (use.empty()) use = leaving_sources_.find_use(node_.show(), id_, member_.committed(), query);
 }
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
@@ -316,7 +242,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   commands_.add_status(status, labels);
   leasing_.add_status(now, status, labels);
   if (on_time(now)) fallbacks_.add_status(now, *production_, status);
-  if (on_time(now)) add_camera_alarms(node_.show(), *production_, member_.state(), leaving(now), status);
+  if (on_time(now)) add_source_alarms(node_.show(), member_.state(), leaving(now), status);
   for (const int peer : schedule::peers_of(place_)) {
     if (!links_.at(peer).up || !member_.hops().is_beyond_limit(schedule::third_of(place_, peer))) continue;
     status.alarm("router_slow", node_.show().name_of(production_->routers.at(peer)),
@@ -342,7 +268,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "router is back.");
   } else if (member_.needs_order()) {
     status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
-                 explain(member_.doubt()) + (loss_.empty() ? "" : " ") + loss_);
+                 explain(member_.doubt()));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for both of the production's other routers.");

@@ -1,12 +1,10 @@
 #pragma once
 
 #include "router/as_run_log.h"
-#include "router/production/camera_use.h"
+#include "router/production/adopter.h"
 #include "router/production/commands.h"
 #include "router/production/fallbacks.h"
 #include "router/production/leasing.h"
-#include "router/production/leaving_sources.h"
-#include "router/production/losses.h"
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
 #include "router/production/watchers.h"
@@ -22,7 +20,7 @@ class ProductionMember {
   /// This router's index among the production's three.
   int place() const { return place_; }
 
-  void on_show();
+  void on_show(MonoTime now);
   /// False if the sender is not one of the production's other routers.
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
   bool on_in_hand(Id from, InHandMessage message);
@@ -40,11 +38,7 @@ class ProductionMember {
   }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
   MonoTime poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start);
-  /// Adds this production, if its schedule is running or the query names a source.
-  void add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const;
-  void let_go(Id asker, CameraUseQuery query, MonoTime until) {
-    leaving_sources_.let_go(asker, std::move(query), until);
-  }
+  std::optional<Adopted> adopted() const { return adopter_.adopted(); }
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
@@ -52,10 +46,6 @@ class ProductionMember {
   const CutList& cut_list() const { return cut_list_; }
 
  private:
-  schedule::Life life_of(const schedule::Store& store, MonoTime now);
-  /// The first frame that has yet to air.
-  FrameNumber to_come(const ScheduleState& state) const;
-  void log_removed_outputs() const;
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -72,13 +62,10 @@ class ProductionMember {
   MonoTime began_;
   schedule::Member member_;
   Saver saver_;
-  Losses losses_;
-  std::string loss_;                  ///< What they said of the last state that it could have joined with.
-  bool has_accepted_losses_ = false;  ///< Of this file, in this stay.
+  Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;
   PendingCommands commands_;
-  LeavingSources leaving_sources_;
   Fallbacks fallbacks_;
   Watchers watchers_;
   TallyWatchers tally_watchers_{node_, id_};
@@ -86,15 +73,13 @@ class ProductionMember {
 
   // From the show file.
   const Production* production_ = nullptr;
-  Changes outputs_;
-  std::map<Id, std::string> output_names_;
   schedule::Hops usual_hops_{};
 
   schedule::PerMember<schedule::Hop> links_;
   MonoTime now_;                ///< Of the poll that is under way.
   std::size_t slot_bytes_ = 0;  ///< Likewise.
   FrameNumber settings_offered_ =
-      schedule::kNoTick;  ///< The last tick in which it put a lead or a declaration.
+      schedule::kNoTick;  ///< The last tick in which it put a lead or holders.
   Duration lead_peak_{};  ///< The longest lead wanted since the last review.
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;

@@ -43,7 +43,6 @@ framelock::Switch today(const Switch& cut) {
 framelock::OutputState today(const OutputState& old) {
   framelock::OutputState output{.locked_by = old.locked_by,
                                 .warm_from = old.warm_from,
-                                .listed = old.listed,
                                 .first_frame = old.first_frame,
                                 .sound_levels = old.sound_levels};
   for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = today(cut);

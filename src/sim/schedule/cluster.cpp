@@ -12,10 +12,10 @@ constexpr std::size_t kPastDisks = 24;
 /// After a leap, the last frames stand for all.
 constexpr FrameNumber kFramesAired = 4;
 
-const Changes& declared_outputs() {
-  static const Changes outputs = [] {
-    Changes made;
-    for (std::uint32_t output = 0; output < kOutputs; ++output) made[Id{output}] = {Id{0}};
+const Adopt& first_adoption() {
+  static const Adopt outputs = [] {
+    Adopt made;
+    for (std::uint32_t output = 0; output < kOutputs; ++output) made.outputs[Id{output}] = {{Id{0}}};
     return made;
   }();
   return outputs;
@@ -181,7 +181,7 @@ std::uint64_t Cluster::press() {
 CommandBatch Cluster::batch_for(Process& process, FrameNumber tick) const {
   const ScheduleState& state = process.logic->state();
   CommandBatch batch;
-  if (state.outputs.empty()) batch.declaration = {declared_outputs()};
+  if (state.outputs.empty()) batch.adopt = first_adoption();
   std::erase_if(process.inbox, [&](Process::Pending& pending) {
     const Press& press = pressed(pending.sequence);
     if (state.answers.contains(press.key)) return true;

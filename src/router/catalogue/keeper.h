@@ -1,0 +1,38 @@
+// One router's part in the catalogue (docs/catalogue.md).
+#pragma once
+
+#include "node/adoption_poll.h"
+#include "router/catalogue/candidates.h"
+#include "router/catalogue/member.h"
+
+namespace framelock {
+
+/// Answers those who apply files, asks productions about proposals, and makes each version that the catalogue
+/// has committed the node's own, from where it spreads.
+class CatalogueKeeper {
+ public:
+  CatalogueKeeper(Node& node, schedule::Store& store, MonoTime now, int place);
+
+  CatalogueMember& member() { return member_; }
+  void on_request(MonoTime now, Id from, const ApplyRequest& request);
+  void on_adoptions(Id router, const AdoptionReply& reply);
+  MonoTime poll(MonoTime now);
+
+ private:
+  /// Whether the node has the catalogue's version, and that is up to date.
+  bool is_current(MonoTime now) const;
+  std::optional<ApplyAnswer> answer_to(const ApplyRequest& request) const;
+  const FileListing* find_file(FileKey key) const;
+  void take_version(MonoTime now);
+  MonoTime ask_productions(MonoTime now);
+  std::vector<catalogue::Entry> entries() const;
+
+  Node& node_;
+  CatalogueMember member_;
+  Candidates candidates_;
+  MonoTime now_;  ///< Of the poll that is under way.
+  std::optional<AdoptionPoll> asking_;
+  std::optional<catalogue::Decide> decision_;
+};
+
+}  // namespace framelock
