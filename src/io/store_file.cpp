@@ -25,6 +25,10 @@ Head read_head(std::int64_t version, Bytes bytes) {
   throw CorruptStore("a roster makes no sense");
 }
 
+std::int64_t named_checksum(std::string_view name, Bytes bytes) {
+  return record_checksum(id_of(name), -1, bytes);
+}
+
 }  // namespace
 
 std::int64_t record_checksum(Id production, std::int64_t position, Bytes bytes) {
@@ -73,14 +77,31 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   return productions;
 }
 
+RecordTable StoreFile::read_named() {
+  RecordTable records;
+  if (is_new()) return records;
+  for (Statement rows = database_.prepare("SELECT name, checksum, bytes FROM named"); rows.step();) {
+    const std::string name(rows.text(0));
+    const Bytes bytes = rows.bytes(2);
+    if (rows.number(1) != named_checksum(name, bytes)) throw CorruptStore("a record fails its checksum");
+    records.put(name, Buffer(bytes.begin(), bytes.end()));
+  }
+  return records;
+}
+
 void StoreFile::begin() {
   database_.begin();
   // SQLite restarts the log only after a commit, and on a full disk what is left of it may be too little.
   if (!std::exchange(has_committed_, false) && !is_new()) database_.restart_log();
-  if (!is_new()) return;
+  if (is_new()) make_tables();
+}
+
+void StoreFile::make_tables() {
   database_.execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
-      "bytes BLOB, PRIMARY KEY (production, position)); PRAGMA user_version = {}",
+      "bytes BLOB, PRIMARY KEY (production, position)); "
+      "CREATE TABLE IF NOT EXISTS named (name TEXT PRIMARY KEY, checksum INTEGER, bytes BLOB); "
+      "PRAGMA user_version = {}",
       kStoreVersion));
 }
 
@@ -95,6 +116,16 @@ void StoreFile::add(Id production, const schedule::Save& save) {
   Statement& last = database_.kept("SELECT max(position) FROM records WHERE production = ?");
   for (last.with(key_of(production)); last.step();) position = last.number(0);
   for (const Buffer& tick : save.ticks) put(production, ++position, tick);
+}
+
+void StoreFile::add(const RecordSave& save) {
+  if (save.value) {
+    database_.kept("REPLACE INTO named VALUES (?, ?, ?)")
+        .with(save.name, named_checksum(save.name, *save.value), *save.value)
+        .step();
+  } else {
+    database_.kept("DELETE FROM named WHERE name = ?").with(save.name).step();
+  }
 }
 
 void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,8 +25,42 @@ class Records {
   /// `done`, which may be empty, is called later, on any thread, when a power cut can no longer undo the
   /// save. A save that fails is tried again until it succeeds, so `done` may outlive whoever asked.
   virtual void put(std::string name, std::optional<Buffer> value, std::function<void()> done) = 0;
-  /// The files were copied here from elsewhere, so no ticket in them counts.
-  virtual bool is_copy() const = 0;
+};
+
+/// Records in memory, for a disk to keep its own in.
+class RecordTable {
+ public:
+  using Entries = std::map<std::string, Buffer, std::less<>>;
+
+  std::optional<Buffer> get(std::string_view name) const {
+    const auto found = entries_.find(name);
+    return found == entries_.end() ? std::nullopt : std::optional(found->second);
+  }
+  std::vector<std::string> names(std::string_view prefix) const {
+    std::vector<std::string> names;
+    for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at)
+      names.push_back(at->first);
+    return names;
+  }
+  void put(const std::string& name, const std::optional<Buffer>& value) {
+    if (value) {
+      entries_[name] = *value;
+    } else {
+      entries_.erase(name);
+    }
+  }
+  const Entries& entries() const { return entries_; }
+
+  bool operator==(const RecordTable&) const = default;
+
+ private:
+  Entries entries_;
+};
+
+/// One call of `put`, while it waits for the disk.
+struct RecordSave {
+  std::string name;
+  std::optional<Buffer> value;
 };
 
 }  // namespace framelock

@@ -21,6 +21,22 @@ void Disk::save(Id production, schedule::Save save, std::function<void()> done) 
   if (!holds_up_schedules) enqueue({production, std::move(save), std::move(done)});
 }
 
+void Disk::put(std::string name, std::optional<Buffer> value, std::function<void()> done) {
+  if (!holds_up_schedules) enqueue({Id{}, RecordSave{std::move(name), std::move(value)}, std::move(done)});
+}
+
+RecordTable Disk::with_waiting() const {
+  RecordTable records = contents.records;
+  for (const Waiting& waiting : waiting_) {
+    if (const auto* save = std::get_if<RecordSave>(&waiting.what)) records.put(save->name, save->value);
+  }
+  return records;
+}
+
+void Disk::mark_as_copy() {
+  for (auto& [production, stored] : contents.schedules) stored.is_copy = stored != schedule::Stored{};
+}
+
 void Disk::add(std::vector<AsRun> entries, std::function<void()> done) {
   if (!holds_up_log) enqueue({Id{}, std::move(entries), std::move(done)});
 }
@@ -65,6 +81,8 @@ void Disk::enqueue(Waiting waiting) {
 void Disk::write(const Waiting& waiting) {
   if (const auto* save = std::get_if<schedule::Save>(&waiting.what))
     return contents.schedules[waiting.production].add(*save);
+  if (const auto* save = std::get_if<RecordSave>(&waiting.what))
+    return contents.records.put(save->name, save->value);
   for (const AsRun& cut : std::get<std::vector<AsRun>>(waiting.what)) add_entry(contents.log, cut);
 }
 
@@ -89,7 +107,7 @@ void Disk::end_sync() {
   for (; full == 0 && syncing_ > 0; --syncing_, waiting_.pop_front()) {
     const Waiting& saved = waiting_.front();
     write(saved);
-    saved.done();
+    if (saved.done) saved.done();
   }
   if (!waiting_.empty()) begin_sync();
 }

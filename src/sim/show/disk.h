@@ -15,6 +15,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
     std::map<Id, schedule::Stored> schedules;
     std::map<AsRunPlace, AsRun> log;
     std::set<ShowTime> inherited_days;
+    RecordTable records;
   };
 
   Disk(World& world, std::uint64_t seed) : world_(world), chance_(seed), lock_(seed % schedule::kLockIds) {}
@@ -22,6 +23,9 @@ class Disk final : public schedule::Store, public AsRunDisk {
   std::optional<schedule::LockId> lock() const override { return lock_; }
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
+  std::optional<Buffer> get(std::string_view name) const override { return with_waiting().get(name); }
+  std::vector<std::string> names(std::string_view prefix) const override { return with_waiting().names(prefix); }
+  void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *this; }
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
@@ -33,6 +37,8 @@ class Disk final : public schedule::Store, public AsRunDisk {
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
   void crash();
+  /// Its files are now a copy, and it can tell, as a real store can unless its disk was rolled back whole.
+  void mark_as_copy();
   /// That day of its log is found to be corrupt.
   void lose_day(ShowTime day);
 
@@ -40,17 +46,18 @@ class Disk final : public schedule::Store, public AsRunDisk {
   Duration slower{};
   int full = 0;  ///< No sync succeeds unless this is zero.
   // The real store's two threads can fail apart. What these hold up stays so until the machine dies.
-  bool holds_up_schedules = false;
+  bool holds_up_schedules = false;  ///< And records.
   bool holds_up_log = false;
   bool holds_up_reads = false;  ///< Of the log. They are dropped, as a busy disk drops them.
 
  private:
   struct Waiting {
     Id production{};
-    std::variant<schedule::Save, std::vector<AsRun>> what;
+    std::variant<schedule::Save, RecordSave, std::vector<AsRun>> what;
     std::function<void()> done;
   };
 
+  RecordTable with_waiting() const;
   void enqueue(Waiting waiting);
   void write(const Waiting& waiting);
   void begin_sync();
