@@ -29,7 +29,7 @@ std::vector<PartName> VersionListing::parts() const {
 PartName Shelf::put(Buffer bytes, Parts& held) {
   std::erase_if(parts_, [](const auto& entry) { return entry.second.expired(); });
   const PartName name = name_of_part(bytes);
-  Part part = find(name);
+  PartBytes part = find(name);
   if (!part) parts_[name] = part = std::make_shared<const Buffer>(std::move(bytes));
   held[name] = std::move(part);
   return name;
@@ -47,17 +47,17 @@ VersionListing Shelf::put(const Version& version, Parts& held) {
           version.proposed ? std::optional(put(*version.proposed, held)) : std::nullopt, version.applied_at};
 }
 
-Part Shelf::find(const PartName& name) const {
+PartBytes Shelf::find(const PartName& name) const {
   const auto* part = lookup(parts_, name);
   return part != nullptr ? part->lock() : nullptr;
 }
 
 std::optional<ShowFile> Shelf::assemble(const FileListing& listing) const {
-  const Part rest = find(listing.rest);
+  const PartBytes rest = find(listing.rest);
   auto file = rest ? decode<ShowFile>(*rest) : std::nullopt;
   if (!file) return std::nullopt;
   for (const auto& [still, name] : listing.stills) {
-    const Part part = find(name);
+    const PartBytes part = find(name);
     if (!part) return std::nullopt;
     file->stills[still] = *part;
   }

@@ -41,9 +41,9 @@ struct VersionListing {
   std::vector<PartName> parts() const;
 };
 
-using Part = std::shared_ptr<const Buffer>;
+using PartBytes = std::shared_ptr<const Buffer>;
 /// Holding one keeps those parts on the shelf.
-using Parts = std::map<PartName, Part>;
+using Parts = std::map<PartName, PartBytes>;
 
 /// Finds any part that something in this node still holds.
 class Shelf {
@@ -53,7 +53,7 @@ class Shelf {
   FileListing put(ShowFile file, Parts& held);
   VersionListing put(const Version& version, Parts& held);
   /// Null if nothing holds it.
-  Part find(const PartName& name) const;
+  PartBytes find(const PartName& name) const;
 
   /// These two are empty if a part is missing, or makes no sense.
   std::optional<ShowFile> assemble(const FileListing& listing) const;

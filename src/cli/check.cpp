@@ -104,61 +104,6 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
   return outputs;
 }
 
-void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
-  const DroppedSources dropped = sources_dropped(running, next);
-  const auto stays = [&](const auto& output) { return next.outputs.contains(output.first); };
-  if (dropped.empty() && std::ranges::all_of(running.outputs, stays)) return;
-  std::set<Id> unseen = productions_losing(running, dropped);
-  for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
-    const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
-    if (in_show == nullptr) continue;
-    if (!next.outputs.contains(in_show->id)) {
-      if (output["locked_by"].is_string() || !output["bookings"].empty()) {
-        findings.warnings.push_back(
-            fmt::format("{} has a lock or bookings, which go with it when it is removed.", in_show->name));
-      }
-      continue;
-    }
-    if (output.value("live", true)) unseen.erase(in_show->production);
-    std::map<std::string, Id> lost;
-    for (const Id loser : {in_show->production, in_show->id}) {
-      if (!dropped.contains(loser)) continue;
-      for (const Id source : dropped.at(loser)) lost[running.name_of(source)] = source;
-    }
-    const auto check = [&](const nlohmann::json& names, std::string_view how) {
-      for (const nlohmann::json& name : names) {
-        const Id* source = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
-        if (source != nullptr)
-          throw InputError(
-              removal_refusal(running, dropped, in_show->production, in_show->id, *source, how).value());
-      }
-    };
-    // A sound that is only followed may change its format.
-    const auto check_heard = [&](const nlohmann::json& names, std::string_view how) {
-      const std::set<Id>* removed = lookup(dropped, in_show->production);
-      for (const nlohmann::json& name : names) {
-        const Id* sound = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
-        if (sound != nullptr && removed != nullptr && removed->contains(*sound))
-          check(nlohmann::json::array({name}), how);
-      }
-    };
-    for (const char* key : {"program", "sound"}) check(output[key], "on air");
-    check_heard(output["heard"], "on air");
-    for (nlohmann::json& cut : output["cuts"]) {
-      for (const char* key : {"cameras", "sound"}) check(cut[key], "booked");
-      check_heard(cut["heard"], "booked");
-    }
-    for (const char* key : {"preview", "sound_preview"}) check(output[key], "on preview");
-  }
-  for (const Id production : unseen) {
-    findings.warnings.push_back(
-        fmt::format("The desk does not say what {} has on air: the token may not see it, or it is not live. "
-                    "The nodes will "
-                    "refuse the file while it shows a source that the file drops.",
-                    running.name_of(production)));
-  }
-}
-
 /// What must be done besides reloading every node. Nothing at all if the change cannot be made on air.
 using Steps = std::optional<std::vector<std::string>>;
 
@@ -169,7 +114,6 @@ Steps check_change(const Show& running, const Show& next, const DeskClient& desk
       const NodeConfig* was = lookup(running.nodes, id);
       if (was != nullptr && exists(find_bundle(running, *was))) check_secrets(running, next, node);
     }
-    check_removals(running, next, desk, findings);
   } catch (const InputError& error) {
     findings.mistakes.emplace_back(error.what());
     return std::nullopt;

@@ -19,10 +19,8 @@
 #include "io/store.h"
 #include "io/store_moves.h"
 #include "nmos/server.h"
-#include "node/scout.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
-#include "router/level_moves.h"
 #include "router/router.h"
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
@@ -61,24 +59,7 @@ struct NodeOptions {
   }
 }
 
-RoutersWord ask_through(Node& node, const ShowPtr& next) {
-  const auto word = std::make_shared<std::promise<RoutersWord>>();
-  std::future<RoutersWord> said = word->get_future();
-  node.ask_routers(next, Patience::kBrief, [word](const RoutersWord& answer) { word->set_value(answer); });
-  return said.wait_for(10s) == std::future_status::ready ? said.get() : RoutersWord{"this node has stalled"};
-}
-
-/// For a node that has yet to start.
-RoutersWord ask_as_scout(const ShowPtr& from, Id self, const ShowPtr& next) {
-  NodeConfig config = from->nodes.at(self);
-  config.workers = 0;
-  ProcessHost host(config, real_platform());
-  Scout scout({from, self, Keyring(load_bundle(*from, config)), host});
-  host.start(scout, [](const std::exception_ptr& /*failure*/) {});
-  RoutersWord word = ask_through(scout, next);
-  host.stop();
-  return word;
-}
+RoutersWord ask_as_scout(const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& /*next*/) { return {}; }
 
 class NodeProcess {
  public:
@@ -92,7 +73,7 @@ class NodeProcess {
     if (config_.nmos.listen.is_set()) nmos_.emplace(numbered_, config_.id, platform());
   }
 
-  NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
+  NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_, records_}; }
   rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : numbered_, config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
   std::filesystem::path show_file() const { return options_.show_file; }
@@ -125,7 +106,6 @@ class NodeProcess {
     running_.note_started();
     saver_.wait(kSavePatience);
     spdlog::info("{} has started", config_.name);
-    await_routers(node);
     prepare(*running_.show());
     for (int signal = 0;
          !must_start_again_ && sigwait(&signals_, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
@@ -160,22 +140,9 @@ class NodeProcess {
 
   void reload(Node& node) {
     const ShowPtr awaited = running_.put_off();
-    const auto ask = [&](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& next) {
-      return ask_through(node, next);
-    };
-    if (running_.reload(time_on_air(node), ask)) use_new_show(node);
+    if (running_.reload(time_on_air(node), ask_as_scout)) use_new_show(node);
     is_as_started_ &= awaited && awaited == running_.put_off();
     refusal_.publish(running_.refusal());
-    await_routers(node);
-  }
-
-  void await_routers(Node& node) {
-    if (const ShowPtr next = running_.put_off()) {
-      node.ask_routers(next, Patience::kUntilTaken, [this, next](const RoutersWord& /*word*/) {
-        routers_show_.publish(next);
-        kill(getpid(), kFollowSignal);
-      });
-    }
   }
 
   /// A node that has only ever been at odds with its routers loses nothing by starting again.
@@ -237,6 +204,7 @@ class NodeProcess {
   Keyring keyring_;
   drill::Instruments instruments_;
   ProcessHost host_;
+  VolatileRecords records_;
   PatientSaver saver_;
   ShowPtr numbered_ = running_.show();
   std::vector<rtp::Service*> services_;
@@ -267,7 +235,6 @@ void run_router(NodeProcess& process) {
   std::optional<Router> router;
   SqliteStore store(process.config().store, process.platform(), *process.setup().show);
   note_store_moves(process.show_file(), *process.setup().show, process.config(), store);
-  if (process.last_show()) recall_levels(store, *process.last_show());
   router.emplace(process.setup(), store);
   router->set_stills({.are_to_come = true});
   process.prepare = [&](const Show& show) {

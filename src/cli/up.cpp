@@ -164,7 +164,7 @@ class LocalShow {
     const auto runs_it = [&](Id router) {
       return RunningShow::runs(file_, show_->name_of(router), next_text_);
     };
-    return std::ranges::all_of(productions_losing(*show_, sources_dropped(*show_, *next_)), [&](Id id) {
+    return std::ranges::all_of(productions_to_ask(*show_, *next_), [&](Id id) {
       return std::ranges::count_if(show_->productions.at(id).routers, runs_it) >= 2;
     });
   }

@@ -10,6 +10,7 @@
 #include "link/message.h"
 #include "node/channel.h"
 #include "node/host.h"
+#include "node/records.h"
 #include "node/status.h"
 #include "show/show.h"
 #include "time/timebase.h"
@@ -28,6 +29,7 @@ struct NodeSetup {
   Id self{};
   Keyring keyring;
   Host& host;
+  Records& records;  ///< A router's must be its store.
 };
 
 /// The control thread that all roles have: links to peers, show time, status and reloads. A role derives

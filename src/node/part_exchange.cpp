@@ -15,7 +15,7 @@ std::shared_ptr<const PartFetch> PartExchange::fetch(MonoTime now, Id source,
                                                      const std::vector<PartName>& parts) {
   const auto fetch = std::make_shared<PartFetch>(PartFetch{.source = source, .progressed = now, .ask_at = now});
   for (const PartName& name : std::set(parts.begin(), parts.end())) {
-    if (Part part = shelf_.find(name)) {
+    if (PartBytes part = shelf_.find(name)) {
       fetch->held[name] = std::move(part);
     } else {
       fetch->missing.push_back(name);
@@ -28,7 +28,7 @@ std::shared_ptr<const PartFetch> PartExchange::fetch(MonoTime now, Id source,
 bool PartExchange::on_request(MonoTime now, const Message& message) {
   const auto request = decode<PartRequest>(message.body);
   if (!request) return false;
-  if (const Part part = shelf_.find(request->part); part && request->offset <= part->size()) {
+  if (const PartBytes part = shelf_.find(request->part); part && request->offset <= part->size()) {
     std::erase_if(asked_, [&](const auto& asked) { return !shelf_.find(asked.first); });
     asked_[request->part] = now;
     const Bytes rest = Bytes(*part).subspan(request->offset);

@@ -57,6 +57,20 @@ class RecordTable {
   Entries entries_;
 };
 
+/// For a node that keeps nothing once it has ended.
+class VolatileRecords final : public Records {
+ public:
+  std::optional<Buffer> get(std::string_view name) const override { return table_.get(name); }
+  std::vector<std::string> names(std::string_view prefix) const override { return table_.names(prefix); }
+  void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override {
+    table_.put(name, value);
+    if (done) done();
+  }
+
+ private:
+  RecordTable table_;
+};
+
 /// One call of `put`, while it waits for the disk.
 struct RecordSave {
   std::string name;

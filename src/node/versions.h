@@ -5,7 +5,7 @@
 
 #include "node/node.h"
 #include "node/part_exchange.h"
-#include "node/record_save.h"
+#include "node/saving_record.h"
 
 namespace framelock {
 
@@ -57,7 +57,7 @@ class Versions {
   Parts held_;
   Parts held_before_;  ///< For a node that is still fetching them, and for a refused file that comes again.
   VersionPtr unpublished_;
-  std::optional<RecordSave> save_;
+  std::optional<SavingRecord> save_;
   MonoTime unsaved_since_;
   Latest<VersionPtr> published_;
   std::uint64_t published_number_ = 0;

@@ -187,7 +187,7 @@ void AsRunFollower::add_cuts(const Scene& scene, Rows& rows) const {
 
 /// An output that leaves the show file off air stays in the state until the routers have started, and said
 /// so. A booking that fell due meanwhile never aired. One that had aired is in the log already.
-bool AsRunFollower::has_aired(const Scene& scene, Id id, const Cuts::value_type& cut) const {
+bool AsRunFollower::has_aired(const Scene& /*scene*/, Id id, const Cuts::value_type& cut) const {
   if (!gone_.contains(id) || !cut.second.is_booking() || cut.first < unsaved_) return true;
   return false;
 }

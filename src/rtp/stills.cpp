@@ -97,7 +97,7 @@ void make(const Show& show, const PictureToMake& picture, const Stills& before, 
 }  // namespace
 
 Stills make_stills(const Show& show, const Stills& before, const StillsWanted& wanted) {
-  Stills stills;
+  Stills stills{.file = show.digest};
   for (std::vector<PictureToMake> left = pictures_of(show); !left.empty();) {
     const std::set<Id> soonest = wanted.soonest();
     const auto next = std::ranges::max_element(

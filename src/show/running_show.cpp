@@ -139,7 +139,7 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
   if (has_bundle(to, *self) && !has_bundle(from, *was)) return;
 
   const std::string bar = objection([&] { check_reload(from, to, nullptr, now); });
-  const DroppedSources dropped = sources_dropped(from, to);
+  const std::set<Id> dropped = productions_to_ask(from, to);
   if (bar.empty() && dropped.empty()) return;
   // The routers cannot tell two files apart that have one digest, and old addresses may now be another
   // node's.
@@ -236,7 +236,7 @@ bool RunningShow::reload(std::optional<ShowTime> now, const Ask& ask) try {
   Reading next = read_file();
   if (awaited.show && awaited.text == next.text && awaited.hosts == next.hosts) put_off_ = std::move(awaited);
   check_change(*next.show, now);
-  if (!sources_dropped(*show(), *next.show).empty()) {
+  if (!productions_to_ask(*show(), *next.show).empty()) {
     if (const std::string cause = ask(show(), id_.value(), next.show).refusal; !cause.empty()) {
       put_off_ = std::move(next);
       throw InputError(cause);

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "node/versions.h"
-
 namespace framelock {
 namespace {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "catalogue/state.h"
-#include "node/node.h"
+#include "node/versions.h"
 
 namespace framelock {
 
@@ -30,7 +30,7 @@ class Candidates {
     /// These three are set once it has all come, and been checked.
     std::optional<std::set<Id>> asked;
     Parts held;
-    std::optional<RecordSave> save;  ///< Empty if it was read from the disk.
+    std::optional<SavingRecord> save;  ///< Empty if it was read from the disk.
   };
 
   Node& node_;

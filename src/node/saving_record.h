@@ -9,9 +9,9 @@
 namespace framelock {
 
 /// Saves a record, and wakes a thread when it is on disk. It may be destroyed before then.
-class RecordSave {
+class SavingRecord {
  public:
-  RecordSave(Records& records, std::string name, Buffer value, Port& thread) {
+  SavingRecord(Records& records, std::string name, Buffer value, Port& thread) {
     records.put(std::move(name), std::move(value), [done = done_, &thread] {
       *done = true;
       thread.wake();
