@@ -66,12 +66,6 @@ bool has_bundle(const Show& show, const NodeConfig& node) {
   return objection([&] { load_bundle(show, node); }).empty();
 }
 
-bool sends_any(const Show& show, const NodeConfig& node, const DroppedSources& dropped) {
-  return std::ranges::any_of(dropped, [&](const auto& loser) {
-    return std::ranges::any_of(
-        loser.second, [&](Id id) { return show.flows.contains(id) && node.sends(show.flows.at(id)); });
-  });
-}
 
 bool have_same_bytes(const fs::path& one, const fs::path& other) {
   std::ifstream first(one, std::ios::binary);
@@ -153,7 +147,7 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
       follows_crash() && last.text != next.text && !have_stores_moved(from, to, *was, *self);
   // Silence may mean that this node is cut off. What it sends may then be on air, and it can follow later.
   const bool may_be_on_air =
-      word.is_old_on_air || must_resume || (bar.empty() && sends_any(from, *was, dropped));
+      word.is_old_on_air || must_resume;
   if (word.is_taken || cause.empty() || !may_be_on_air) return;
   if (differs) put_off_ = next;
   if (!word.is_old_on_air) last_resort_ = next;

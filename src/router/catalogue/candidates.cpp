@@ -19,9 +19,10 @@ Candidates::Candidates(Node& node, Records& records) : node_(node), records_(rec
   for (const std::string& name : records.names(kRecords)) {
     auto file = decode<ShowFile>(records.get(name).value());
     if (!file) continue;
-    Candidate candidate{.follows = file->approval.follows, .asked = file->approval.asked};
-    candidate.listing = node.versions().parts().shelf().put(*std::move(file), candidate.held);
-    candidates_.emplace(candidate.listing.key(), std::move(candidate));
+    Parts held;
+    const FileListing listing = node.versions().parts().shelf().put(*file, held);
+    candidates_[listing.key()] = {
+        .listing = listing, .follows = file->approval.follows, .asked = file->approval.asked, .held = held};
   }
 }
 

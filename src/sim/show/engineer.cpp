@@ -10,7 +10,7 @@ Engineer::Engineer(std::uint64_t seed, const std::string& text)
   for (std::uint64_t drawn = 0; std::uint8_t & byte : key_.seed)
     byte = static_cast<std::uint8_t>(Chance::bits_at(seed, ++drawn));
   first_.file.show_key = key_.public_key();
-  sign(first_.file, first_.show, key_);
+  sign(first_.file);
 }
 
 ShowFile Engineer::approve(const Version& in_force, std::string text, Insistence insistence) {
@@ -18,7 +18,7 @@ ShowFile Engineer::approve(const Version& in_force, std::string text, Insistence
   file.approval = {.follows = in_force.number, .is_off_air = insistence == Insistence::kOffAir, .by = "sim"};
   if (insistence != Insistence::kForce)
     file.approval.asked = productions_to_ask(*read(in_force), *read_show({.file = file}));
-  sign(file, first_.show, key_);
+  sign(file);
   return file;
 }
 

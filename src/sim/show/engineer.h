@@ -16,6 +16,7 @@ class Engineer {
   const Version& first_version() const { return first_; }
   /// Signed, to follow that version.
   ShowFile approve(const Version& in_force, std::string text, Insistence insistence);
+  void sign(ShowFile& file) const { framelock::sign(file, first_.show, key_); }
   /// As a node reads it. Nodes share the result, which is most of the cost of a small simulation.
   const ShowPtr& read(const Version& version);
   /// What a node runs on that file while it has no version.

@@ -114,7 +114,7 @@ void SimCluster::start(SimNode& sim_node) {
       machine.start<Desk>(show);
       break;
   }
-  machine.node()->set_on_version([this, &sim_node](const VersionPtr& version) {
+  machine.node()->set_on_version([this, &sim_node](const VersionPtr& /*version*/) {
     world_.after(from_ms(kReloadWithinMs * chance_.share()), [this, &sim_node, run = sim_node.machine.runs()] {
       const Node* node = sim_node.machine.node();
       if (node != nullptr && sim_node.machine.runs() == run) use_version(sim_node, *node->version());
