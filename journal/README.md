@@ -59,6 +59,7 @@ The last column names what a later entry has replaced.
 | [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
+| [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
 
 | operators | | replaced |

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "access/token_file.h"
+#include "migration/pages.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
 #include "show/setting.h"
@@ -14,38 +15,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Format1Book {
-  std::uint64_t version = 0;
-  Pages pages;
+/// Damage that raised a version would spread to every router, but for the checksum.
+struct PageFile {
+  std::uint64_t checksum = 0;
+  Buffer book;
 };
 
-/// Each format seeds the checksum in its own way, so none passes for another.
-constexpr std::uint64_t kFormat1Seed = 0;
-constexpr std::uint64_t kFormat2Seed = 2;
-
-/// A book after its checksum. Damage that raised a version would otherwise spread to every router.
-template <class Book>
-Buffer seal(const Book& book, std::uint64_t seed) {
-  const Buffer bytes = encode(book);
-  return encode(std::pair<std::uint64_t, Book>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed), book));
-}
-
-template <class Book>
-std::optional<Book> unseal(const Buffer& bytes, std::uint64_t seed) {
-  const auto sealed = decode<std::pair<std::uint64_t, Book>>(bytes);
-  if (!sealed || seal(sealed->second, seed) != bytes) return std::nullopt;
-  return sealed->second;
-}
+std::uint64_t checksum_of(const Buffer& book) { return XXH3_64bits(book.data(), book.size()); }
 
 /// Pages are no secret, and a backup may not have kept their files' modes.
 PageBook read_book(const fs::path& file) {
   const std::string text = read_text_file(file);
   const Buffer bytes(text.begin(), text.end());
-  if (auto book = unseal<PageBook>(bytes, kFormat2Seed)) return *std::move(book);
-  const auto old = unseal<Format1Book>(bytes, kFormat1Seed);
+  if (const auto held = decode<PageFile>(bytes); held && held->checksum == checksum_of(held->book)) {
+    if (auto book = decode<PageBook>(held->book)) return *std::move(book);
+  }
+  const auto old = migration::read_old_pages(bytes);
   if (!old) throw InputError(file.string() + ": it is damaged");
-  PageBook book{.format1_version = old->version};
-  for (const auto& [name, cameras] : old->pages) book.entries[name] = {0, cameras};
+  PageBook book{.format1_version = old->format1_version};
+  for (const auto& [name, page] : old->entries) book.entries[name] = {page.version, page.cameras};
   return book;
 }
 
@@ -79,7 +67,8 @@ PageBook PageFolder::read(const std::string& file) const {
 }
 
 void PageFolder::write(const std::string& file, const PageBook& book) const {
-  const Buffer bytes = seal(book, kFormat2Seed);
+  const Buffer encoded = encode(book);
+  const Buffer bytes = encode(PageFile{checksum_of(encoded), encoded});
   write_private_file(folder_ / file, std::string(bytes.begin(), bytes.end()));
 }
 

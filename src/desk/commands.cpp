@@ -1,6 +1,7 @@
 #include "desk/commands.h"
 
 #include <algorithm>
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -61,11 +62,11 @@ std::uint32_t fingerprint_of(const Press& press) {
     if (!press.salvo.empty()) take->changes.clear();
     if (!take->exact &&
         (take->not_before != 0 || take->not_after != kForever || press.patience != kUsualPatience))
-      details = encode(std::array{take->not_before, take->not_after, press.patience.count()});
+      details = pack(std::array{take->not_before, take->not_after, press.patience.count()});
   }
   // A cancel may name no output, and an answer names no production.
   if (std::holds_alternative<Cancel>(action) || std::holds_alternative<CancelAt>(action))
-    details = encode(press.production);
+    details = pack(press.production);
   details.insert(details.end(), press.salvo.begin(), press.salvo.end());
   return fingerprint_of(press.operator_name, std::move(action),
                         details.empty() ? 0 : XXH32(details.data(), details.size(), 0));

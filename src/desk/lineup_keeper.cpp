@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "show/private_file.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kCheckPeriod = 500ms;
 Lineups read_lineups(const std::filesystem::path& file) try {
   if (!std::filesystem::exists(file)) return {};
   const std::string text = read_private_file(file);
-  const auto lineups = decode<Lineups>(Buffer(text.begin(), text.end()));
+  const auto lineups = unpack<Lineups>(Buffer(text.begin(), text.end()));
   if (!lineups || !is_well_formed(*lineups)) throw std::runtime_error(file.string() + " is damaged");
   return *lineups;
 } catch (const std::runtime_error& error) {
@@ -39,7 +40,7 @@ LineupKeeper::~LineupKeeper() {
 void LineupKeeper::save_if_changed() try {
   const auto seen = lineups_.seen().get();
   if (seen == saved_) return;
-  const Buffer bytes = encode(*seen);
+  const Buffer bytes = pack(*seen);
   write_private_file(file_, std::string(bytes.begin(), bytes.end()));
   saved_ = seen;
 } catch (const std::exception& error) {

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -25,13 +25,13 @@ std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
 /// SQLite checks its own structure, but not what is in it. The last byte is `is_rebuilt`, which is stored as
 /// the weight, and so is checked by the hour's sum.
 std::int32_t checksum(const AsRun& entry) {
-  const Buffer bytes = encode(entry);
+  const Buffer bytes = pack(entry);
   return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size() - 1));
 }
 
 template <class T>
 T decoded(Bytes bytes) {
-  auto value = decode<T>(bytes);
+  auto value = unpack<T>(bytes);
   if (!value) throw CorruptStore("a record makes no sense");
   return *std::move(value);
 }
@@ -122,7 +122,7 @@ void AsRunDay::add(std::span<const AsRun> entries) {
       std::string sources = ",";
       for (const NameOfTheDay& source : entry.sources) sources += std::to_string(key_of(source)) + ',';
       put.with(at, number_of(entry.output.id), entry.weight(),
-               production_key(entry.production.name, encode(entry.production)), key_of(entry.output), sources,
+               production_key(entry.production.name, pack(entry.production)), key_of(entry.output), sources,
                static_cast<int>(entry.cause), name_key(entry.operator_name, 0), name_key(entry.id.sender, 0),
                static_cast<std::int64_t>(entry.id.sequence), checksum(entry), int{entry.sound_levels})
           .step();
@@ -132,8 +132,7 @@ void AsRunDay::add(std::span<const AsRun> entries) {
         "INSERT INTO hours VALUES (?1, ?2, ?3, ?4, ?5) "
         "ON CONFLICT DO UPDATE SET weight = weight + ?3, digest = digest + ?4, routers = ?5");
     for (const auto& [hour, sum] : gains)
-      gain.with((hour.first - start_).count(), hour.second, sum.weight, sum.digest, encode(sum.routers))
-          .step();
+      gain.with((hour.first - start_).count(), hour.second, sum.weight, sum.digest, pack(sum.routers)).step();
   }
   database_.execute("COMMIT");
 }

@@ -7,23 +7,13 @@
 namespace framelock {
 namespace {
 
-// A production's records have positions from 0, with no gap: these two, then its ticks. From format 4
-// on, the first has the custody too.
+// A production's records have positions from 0, with no gap: these two, then its ticks.
 constexpr std::int64_t kRosterPosition = 0;
 constexpr std::int64_t kSnapshotPosition = 1;
 
 std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
 
 using Head = std::pair<schedule::Roster, schedule::Custody>;
-
-Head read_head(std::int64_t version, Bytes bytes) {
-  if (version < 4) {
-    if (const auto roster = decode<schedule::Roster>(bytes)) return {*roster, schedule::Custody::kKept};
-  } else if (const auto head = decode<Head>(bytes)) {
-    return *head;
-  }
-  throw CorruptStore("a roster makes no sense");
-}
 
 }  // namespace
 
@@ -47,28 +37,35 @@ StoreFile::StoreFile(const std::filesystem::path& path)
     throw CorruptStore("it has no version");
 }
 
-std::map<Id, schedule::Stored> StoreFile::read() {
-  std::map<Id, schedule::Stored> productions;
+std::map<Id, std::vector<Buffer>> StoreFile::read_records() {
+  std::map<Id, std::vector<Buffer>> productions;
   if (version_ == 0) return productions;
   database_.check_integrity();
-  std::map<Id, std::int64_t> counts;
   Statement rows =
       database_.prepare("SELECT production, position, checksum, bytes FROM records ORDER BY 1, 2");
   while (rows.step()) {
     const Id production{static_cast<std::uint32_t>(rows.number(0))};
-    const std::int64_t position = counts[production]++;
+    std::vector<Buffer>& records = productions[production];
+    const std::int64_t position = std::ssize(records);
     const Bytes bytes = rows.bytes(3);
     if (rows.number(1) != position || rows.number(2) != record_checksum(production, position, bytes)) {
       throw CorruptStore("a record is missing, or fails its checksum");
     }
+    records.emplace_back(bytes.begin(), bytes.end());
+  }
+  return productions;
+}
+
+std::map<Id, schedule::Stored> StoreFile::read() {
+  std::map<Id, schedule::Stored> productions;
+  for (const auto& [production, records] : read_records()) {
+    const auto head = decode<Head>(records.front());
+    if (!head) throw CorruptStore("a roster makes no sense");
     schedule::Stored& stored = productions[production];
-    if (position == kRosterPosition) {
-      std::tie(stored.roster, stored.custody) = read_head(version_, bytes);
-    } else if (position == kSnapshotPosition) {
-      stored.snapshot.assign(bytes.begin(), bytes.end());
-    } else {
-      stored.ticks.emplace_back(bytes.begin(), bytes.end());
-    }
+    std::tie(stored.roster, stored.custody) = *head;
+    if (std::ssize(records) <= kSnapshotPosition) continue;
+    stored.snapshot = records[kSnapshotPosition];
+    stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());
   }
   return productions;
 }

@@ -11,7 +11,7 @@ namespace framelock {
 /// Covers the tables, the files of the as-run log, and the encoding of all that is in them.
 /// tests/store/fixtures has a store of each released one. It also covers the rules of the state machine,
 /// since stored ticks are replayed.
-inline constexpr int kStoreVersion = 4;
+inline constexpr int kStoreVersion = 5;
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
 /// The part of its log that saves of the usual size go round in.
@@ -38,6 +38,8 @@ class StoreFile {
   void migrate(const Show& show, const std::filesystem::path& folder);
 
  private:
+  /// By production, in the order of their positions.
+  std::map<Id, std::vector<Buffer>> read_records();
   void put(Id production, std::int64_t position, Bytes bytes);
 
   Database database_;

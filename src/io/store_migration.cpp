@@ -4,13 +4,35 @@
 
 #include "io/store_file.h"
 #include "io/store_keys.h"
-#include "schedule/format1.h"
-#include "schedule/format3/convert.h"
+#include "migration/format1.h"
+#include "migration/format3/convert.h"
+#include "migration/format4/rules.h"
+#include "migration/replay.h"
+#include "migration/to_present.h"
 #include "schedule/retime.h"
 #include "wire/codec.h"
 
 namespace framelock {
 namespace {
+
+using OldRecords = std::map<Id, format4::Stored>;
+
+/// A key's records are its roster, its snapshot and then its ticks. In format 4 the first has the custody
+/// too.
+OldRecords read_old(std::int64_t format, const std::map<Id, std::vector<Buffer>>& keys) {
+  OldRecords old;
+  for (const auto& [key, records] : keys) {
+    Buffer bytes = records.front();
+    if (format < 4) packed::write(bytes, format4::Custody::kKept);
+    const auto head = unpack<std::pair<format4::Roster, format4::Custody>>(bytes);
+    if (!head) throw CorruptStore("a roster makes no sense");
+    format4::Stored& stored = old[key] = {.roster = head->first, .custody = head->second};
+    if (records.size() < 2) continue;
+    stored.snapshot = records[1];
+    stored.ticks.assign(records.begin() + 2, records.end());
+  }
+  return old;
+}
 
 AsRun row_of(const Show& show, const ProductionOfTheDay& production, Id output, FrameNumber frame,
              const Switch& cut) {
@@ -33,14 +55,15 @@ std::vector<AsRun> read_log(Database& database, const Show& show, Id key,
   Statement rows = database.prepare("SELECT frame, output, checksum, cut FROM as_run WHERE production = ?");
   for (rows.with(static_cast<std::uint32_t>(key)); rows.step();) {
     const FrameNumber frame = rows.number(0);
-    const auto cut = schedule::format1::read_cut(rows.bytes(3));
+    const auto cut = format1::read_cut(rows.bytes(3));
     if (!cut || rows.number(2) != (record_checksum(key, frame, rows.bytes(3)) ^ rows.number(1)) ||
         frame >= production.rate.frame_at(kEndOfTime)) {
       spdlog::error("the cut at frame {} of {} is damaged, and is left to the other routers", frame,
                     production.name);
       continue;
     }
-    entries.push_back(row_of(show, production, static_cast<Id>(rows.number(1)), frame, *cut));
+    entries.push_back(
+        row_of(show, production, static_cast<Id>(rows.number(1)), frame, migration::to_present(*cut)));
   }
   return entries;
 }
@@ -53,6 +76,18 @@ struct Converted {
 
   ShowTime last_ran() const { return ledger ? ledger->state.rate.capture(ledger->next) : ShowTime{}; }
 };
+
+Converted convert(const format4::Stored& old, const std::optional<format4::Ledger>& replayed) {
+  return {migration::to_present(old),
+          replayed ? std::optional(migration::to_present(*replayed)) : std::nullopt};
+}
+
+/// Its peers have the schedule.
+void count_as_lost(Converted& run) {
+  run.stored.snapshot.clear();
+  run.stored.ticks.clear();
+  run.stored.custody = schedule::Custody::kLost;
+}
 
 /// By their old keys.
 using Conversions = std::map<Id, Converted>;
@@ -77,8 +112,8 @@ void inherit(AsRunFolder& folder, std::vector<AsRun> log) {
   folder.add(std::move(log));
 }
 
-Conversions from_format1(Database& database, const std::map<Id, schedule::Stored>& schedules,
-                         const Show& show, const std::filesystem::path& folder) {
+Conversions from_format1(Database& database, const OldRecords& schedules, const Show& show,
+                         const std::filesystem::path& folder) {
   std::set<Id> keys;
   for (const auto& [key, old] : schedules) keys.insert(key);
   for (Statement logged = database.prepare("SELECT DISTINCT production FROM as_run"); logged.step();)
@@ -87,15 +122,15 @@ Conversions from_format1(Database& database, const std::map<Id, schedule::Stored
   Conversions converted;
   for (AsRunFolder days(folder); const auto& [key, production] : recognise_store_keys(show, keys)) {
     std::vector<AsRun> log = read_log(database, show, key, production);
-    if (const schedule::Stored* old = lookup(schedules, key)) {
-      Converted run{{old->roster}, schedule::format1::convert(*old, production.rate)};
+    if (const format4::Stored* old = lookup(schedules, key)) {
+      Converted run = convert(*old, format1::convert(*old, production.rate));
       Id new_key = key;
       if (run.ledger) {
         make_rate_exact(show, production, *run.ledger, log);
         if (run.ledger->state.rate != production.rate)
           new_key = old_store_key(production.name, run.ledger->state.rate);
       } else if (!old->snapshot.empty()) {
-        run.stored.custody = schedule::Custody::kLost;
+        count_as_lost(run);
       }
       // If a production has run at two rates that are now one, the later run stands.
       if (Converted& held = converted[new_key]; run.last_ran() >= held.last_ran()) held = std::move(run);
@@ -106,14 +141,26 @@ Conversions from_format1(Database& database, const std::map<Id, schedule::Stored
   return converted;
 }
 
-Conversions from_format3(const std::map<Id, schedule::Stored>& records) {
+Conversions from_format3(const OldRecords& records) {
   Conversions converted;
   for (const auto& [key, old] : records) {
-    Converted& run = converted[key] = {old};
     // Rows that wait for the as-run log have no roster, and stay as they are.
-    if (old.roster == schedule::Roster{} || old.snapshot.empty()) continue;
-    run.ledger = schedule::format3::convert(old);
-    if (!run.ledger) throw CorruptStore("a schedule makes no sense");
+    const bool is_schedule = old.roster != format4::Roster{} && !old.snapshot.empty();
+    converted[key] = convert(old, is_schedule ? format3::convert(old) : std::nullopt);
+    if (is_schedule && !converted[key].ledger) throw CorruptStore("a schedule makes no sense");
+  }
+  return converted;
+}
+
+Conversions from_format4(const OldRecords& records) {
+  Conversions converted;
+  for (const auto& [key, old] : records) {
+    // What is not a schedule has no roster, and stays as it is.
+    Converted& run = converted[key] =
+        convert(old, migration::replay<format4::Ledger, format4::CommandBatch>(old));
+    if (run.ledger || old.roster == format4::Roster{} || old.snapshot.empty()) continue;
+    spdlog::error("a stored schedule makes no sense, and is left to the other routers");
+    count_as_lost(run);
   }
   return converted;
 }
@@ -145,8 +192,8 @@ void list_productions(Conversions& converted, const Show& show) {
     if (is_unclaimed || show.productions.contains(key)) last.insert(key);
   }
   std::ranges::sort(unclaimed, std::greater(), [&](Id key) { return converted.at(key).last_ran(); });
-  converted[last_productions_key()].stored.snapshot = encode(last);
-  converted[unclaimed_schedules_key()].stored.snapshot = encode(unclaimed);
+  converted[last_productions_key()].stored.snapshot = pack(last);
+  converted[unclaimed_schedules_key()].stored.snapshot = pack(unclaimed);
 }
 
 }  // namespace
@@ -156,15 +203,20 @@ void list_productions(Conversions& converted, const Show& show) {
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   const std::int64_t was = version_;
   if (is_new() || was == kStoreVersion) return;
-  Conversions converted = was == 1 ? from_format1(database_, read(), show, folder) : from_format3(read());
-  for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
-  list_productions(converted, show);
+  const OldRecords old = read_old(was, read_records());
+  Conversions converted = was == 1  ? from_format1(database_, old, show, folder)
+                          : was < 4 ? from_format3(old)
+                                    : from_format4(old);
+  if (was < 4) {
+    for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
+    list_productions(converted, show);
+  }
 
   begin();
   database_.execute(fmt::format("DROP TABLE IF EXISTS as_run; DELETE FROM records; PRAGMA user_version = {}",
                                 kStoreVersion));
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger)};
+    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger), {}, run.stored.custody};
     add(key, run.stored.whole());
   }
   commit();

@@ -119,7 +119,11 @@ std::optional<std::map<Id, schedule::Stored>> contents_of(const fs::path& store,
     for (const char* file : {"schedule.db", "schedule.db-wal"}) {
       if (fs::exists(store / file)) fs::copy_file(store / file, scratch / file);
     }
-    contents = StoreFile(scratch / "schedule.db").read();
+    const bool has_notes = Database(scratch / "schedule.db").number("PRAGMA user_version") >= 4;
+    StoreFile copy(scratch / "schedule.db");
+    copy.migrate(Show(), scratch / "as-run");
+    contents = copy.read();
+    if (!has_notes) contents->erase(last_productions_key());
   } catch (const std::exception& error) {
     spdlog::warn("{} cannot be read, so it may hold any production: {}", store.string(), error.what());
   }

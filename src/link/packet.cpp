@@ -3,7 +3,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -61,7 +61,7 @@ bool earns_version_notice(const ControlHeader& header, Bytes packet) {
 Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents) {
   Buffer plain;
   plain.reserve(256);
-  codec::write(plain, contents);
+  packed::write(plain, contents);
   Buffer packet(kControlHeaderBytes + plain.size() + kTagBytes);
   packet[0] = kWireVersion;
   boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
@@ -82,7 +82,7 @@ std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHead
 }
 
 std::optional<Contents> read_contents(Bytes plain) {
-  auto contents = decode<Contents>(plain);
+  auto contents = unpack<Contents>(plain);
   if (!contents || !sane(contents->sent) || !sane(contents->echo.time)) return std::nullopt;
   const auto* probe = std::get_if<Probe>(&contents->body);
   const auto* fragments = std::get_if<Fragments>(&contents->body);
@@ -93,7 +93,7 @@ std::optional<Contents> read_contents(Bytes plain) {
 void pad_filler(Contents& contents, std::size_t packet_bytes) {
   Buffer& padding = std::get<Filler>(contents.body).padding;
   padding.resize(packet_bytes);
-  const std::size_t excess = kControlHeaderBytes + encode(contents).size() + kTagBytes - packet_bytes;
+  const std::size_t excess = kControlHeaderBytes + pack(contents).size() + kTagBytes - packet_bytes;
   padding.resize(packet_bytes - excess);
 }
 

@@ -38,6 +38,8 @@ struct ProbeEcho {
 
 /// Each end sends these at its own pace on each path, and each answers the other's last, as in BFD.
 struct Probe {
+  static constexpr bool kIsTagged = true;
+
   Path path = kLan;
   std::uint64_t sequence = 0;
   std::uint16_t pace_ms = 0;      ///< How often they come, at the least.

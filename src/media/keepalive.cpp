@@ -1,5 +1,7 @@
 #include "media/keepalive.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 
 void send_keepalives(WorkerKit& kit, const Show& show, const NodeConfig& router, ShowTime now) {
@@ -8,7 +10,7 @@ void send_keepalives(WorkerKit& kit, const Show& show, const NodeConfig& router,
     if (!self.dials_out(path)) continue;
     for (int worker = 0; worker < router.workers; ++worker) {
       kit.encryptor.begin({.kind = PacketKind::kKeepalive}, now);
-      kit.encryptor.add(0, encode(Keepalive{{router.id, worker, kit.self, kit.index, path}, now}));
+      kit.encryptor.add(0, pack(Keepalive{{router.id, worker, kit.self, kit.index, path}, now}));
       kit.port.send(
           kit.encryptor.batch(path, Lane::to(router, path, router.paths[path].address, worker).address));
     }
@@ -21,7 +23,7 @@ std::optional<Keepalive> open_keepalive(WorkerKit& kit, const Show& show, const 
   if (sender == nullptr || sender->role != Role::kReceiver) return std::nullopt;
   Buffer bytes(packet.payload_bytes());
   if (!kit.decryptor.decrypt(packet, bytes.data())) return std::nullopt;
-  const auto keepalive = decode<Keepalive>(bytes);
+  const auto keepalive = unpack<Keepalive>(bytes);
   if (!keepalive || keepalive->sent < now - kMaxDelay || keepalive->sent > now + kMaxDelay)
     return std::nullopt;
   const int worker = keepalive->sockets.receiver_worker;

@@ -1,5 +1,7 @@
 #include "receiver/twin_leg.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 namespace {
 
@@ -24,7 +26,7 @@ std::optional<Body> TwinLeg::open(const Packet& packet, bool is_from_its_sender,
   Buffer bytes(packet.payload_bytes());
   if (!is_from_its_sender || !kit_->decryptor.decrypt(packet, bytes.data())) {
     kit_->counters.add(Count::kForged);
-  } else if (const std::optional<Body> body = decode<Body>(bytes); !body || !is_valid(*body)) {
+  } else if (const std::optional<Body> body = unpack<Body>(bytes); !body || !is_valid(*body)) {
     kit_->counters.add(Count::kMalformed);
   } else if (!window.contains(body->frame)) {
     kit_->counters.add(Count::kUntimely);
@@ -56,7 +58,7 @@ void TwinLeg::announce(ShowTime now, FrameNumber frame) {
   // Each twin places its own outputs. A note names its worker, and goes to all until one has come back.
   const Lane lane = Lane::to(*twin_, kLan, twin_->paths[kLan].address, twins_worker_);
   kit_->encryptor.begin(PacketHeader::of(PacketKind::kTwinNote, flow_, frame), now, lane.key);
-  kit_->encryptor.add(kit_->index, encode(agreement_.note(frame)));
+  kit_->encryptor.add(kit_->index, pack(agreement_.note(frame)));
   for (int worker = 0; worker < lane.workers; ++worker)
     kit_->port.send(kit_->encryptor.batch(lane.path, lane.address.plus(worker)));
 }

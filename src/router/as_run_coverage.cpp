@@ -2,6 +2,7 @@
 
 #include "schedule/machine.h"
 #include "schedule/unknown_lineup.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -22,7 +23,7 @@ AsRunCoverage::AsRunCoverage(Node& node, schedule::Store& store)
       store_(store),
       first_edition_(node.host().random()),
       kept_edition_(edition()),
-      lineups_(decode<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())),
+      lineups_(unpack<Lineups>(store.load(lineups_key()).snapshot).value_or(Lineups())),
       has_run_a_show_(!lineups_.empty()),
       seals_(node.self().id, store),
       gaps_(store) {
@@ -91,8 +92,7 @@ void AsRunCoverage::review(ShowTime now) {
   for (const auto& [lineup, end] : lineups_) productions.insert(lineup.first);
   seals_.keep_only(productions);
   gaps_.expire(now - show.as_run_life);
-  if (std::exchange(has_new_lineups_, false))
-    store_.save(lineups_key(), {.snapshot = encode(lineups_)}, [] {});
+  if (std::exchange(has_new_lineups_, false)) store_.save(lineups_key(), {.snapshot = pack(lineups_)}, [] {});
 
   // A production that has come back is followed afresh.
   std::erase_if(kept_, [&](const auto& kept) {

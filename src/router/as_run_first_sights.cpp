@@ -1,5 +1,7 @@
 #include "router/as_run_first_sights.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 namespace {
 
@@ -21,7 +23,7 @@ FirstSights::FirstSights(Node& node, schedule::Store& store, Read read, Log log)
       store_(store),
       read_(std::move(read)),
       log_(std::move(log)),
-      without_rows_(decode<Carried>(store.load(sights_key()).snapshot).value_or(Carried())),
+      without_rows_(unpack<Carried>(store.load(sights_key()).snapshot).value_or(Carried())),
       saved_(without_rows_) {}
 
 void FirstSights::look_again() {
@@ -39,7 +41,7 @@ void FirstSights::poll(MonoTime now) {
       notices_.pop_front();
       next_lookup_ = MonoTime::min();
       if (notices_.empty() && std::exchange(saved_, without_rows_) != without_rows_)
-        store_.save(sights_key(), {.snapshot = encode(saved_)}, [] {});
+        store_.save(sights_key(), {.snapshot = pack(saved_)}, [] {});
     });
   });
 }

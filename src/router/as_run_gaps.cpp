@@ -1,7 +1,7 @@
 #include "router/as_run_gaps.h"
 
 #include "show/show.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -18,8 +18,8 @@ void widen(TimeSpans& spans, const std::string& production, TimeSpan span) {
 
 AsRunGaps::AsRunGaps(schedule::Store& store)
     : store_(store),
-      gaps_(decode<TimeSpans>(store.load(gaps_key()).snapshot).value_or(TimeSpans())),
-      saved_(encode(gaps_)) {}
+      gaps_(unpack<TimeSpans>(store.load(gaps_key()).snapshot).value_or(TimeSpans())),
+      saved_(pack(gaps_)) {}
 
 std::optional<TimeSpan> AsRunGaps::of(const std::string& production) const {
   const TimeSpan* gap = lookup(gaps_, production);
@@ -32,7 +32,7 @@ void AsRunGaps::expire(ShowTime before) {
 
 void AsRunGaps::save(TimeSpans in_memory_only) {
   for (const auto& [production, gap] : gaps_) widen(in_memory_only, production, gap);
-  if (Buffer record = encode(in_memory_only); record != saved_) {
+  if (Buffer record = pack(in_memory_only); record != saved_) {
     saved_ = std::move(record);
     store_.save(gaps_key(), {.snapshot = saved_}, [] {});
   }

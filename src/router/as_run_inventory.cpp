@@ -1,5 +1,7 @@
 #include "router/as_run_inventory.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 namespace {
 
@@ -15,7 +17,7 @@ Id inventory_key() { return id_of("as-run inventory"); }
 AsRunInventory::AsRunInventory(Node& node, schedule::Store& store)
     : node_(node),
       store_(store),
-      saved_(decode<Weights>(store.load(inventory_key()).snapshot).value_or(Weights())) {}
+      saved_(unpack<Weights>(store.load(inventory_key()).snapshot).value_or(Weights())) {}
 
 void AsRunInventory::add(std::vector<AsRun> entries, std::function<void()> done) {
   std::set<ShowTime> days;
@@ -75,7 +77,7 @@ void AsRunInventory::recount(MonoTime now) {
 void AsRunInventory::save() {
   if (!is_checked_ || saved_ == counted_) return;
   saved_ = counted_;
-  store_.save(inventory_key(), {.snapshot = encode(saved_)}, [] {});
+  store_.save(inventory_key(), {.snapshot = pack(saved_)}, [] {});
 }
 
 }  // namespace framelock

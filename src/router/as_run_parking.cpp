@@ -1,6 +1,6 @@
 #include "router/as_run_parking.h"
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -39,11 +39,11 @@ struct PlainRow {
 class Unpacker {
  public:
   void read(Bytes bytes) {
-    for (const PlainRow& row : decode<std::vector<PlainRow>>(bytes).value_or(std::vector<PlainRow>())) {
+    for (const PlainRow& row : unpack<std::vector<PlainRow>>(bytes).value_or(std::vector<PlainRow>())) {
       rows.push_back({row.time, row.production, row.output, row.sources, row.cause, row.operator_name, row.id,
                       row.sound_levels});
     }
-    const Record record = decode<Record>(bytes).value_or(Record{});
+    const Record record = unpack<Record>(bytes).value_or(Record{});
     std::ranges::copy(record.new_names, std::back_inserter(names_));
     std::ranges::copy(record.new_productions, std::back_inserter(productions_));
     for (const PackedRow& row : record.rows) add(row);
@@ -91,7 +91,7 @@ Buffer RowPacker::pack(std::span<const AsRun* const> rows) {
     return number_for(names_, std::pair(thing.id, thing.name), thing, record.new_names);
   };
   for (const AsRun* row : rows) {
-    const Buffer production = encode(row->production);
+    const Buffer production = framelock::pack(row->production);
     PackedRow packed{
         row->time,
         number_for(productions_, std::string(production.begin(), production.end()), row->production,
@@ -104,7 +104,7 @@ Buffer RowPacker::pack(std::span<const AsRun* const> rows) {
     std::ranges::transform(row->sources, std::back_inserter(packed.names), number_of);
     record.rows.push_back(std::move(packed));
   }
-  return encode(record);
+  return framelock::pack(record);
 }
 
 std::vector<AsRun> unpack_rows(const schedule::Stored& parked) {

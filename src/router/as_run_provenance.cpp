@@ -1,5 +1,7 @@
 #include "router/as_run_provenance.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 namespace {
 
@@ -28,7 +30,7 @@ std::optional<schedule::Origin> lasting_origin(const schedule::Stored& stored) {
 
 AsRunProvenance::AsRunProvenance(Node& node, schedule::Store& store, std::vector<AsRunQuery> last_cuts)
     : node_(node), store_(store), last_cuts_(std::move(last_cuts)) {
-  const Record record = decode<Record>(store.load(provenance_key()).snapshot).value_or(Record());
+  const Record record = unpack<Record>(store.load(provenance_key()).snapshot).value_or(Record());
   if (!record) return;
   is_held_back_ = true;
   last_cuts_.clear();
@@ -91,7 +93,7 @@ void AsRunProvenance::save() {
     for (const AsRunQuery& cut : last_cuts_)
       record->push_back({*cut.search.productions.begin(), cut.search.from});
   }
-  store_.save(provenance_key(), {.snapshot = encode(record)}, [] {});
+  store_.save(provenance_key(), {.snapshot = pack(record)}, [] {});
 }
 
 void AsRunProvenance::add_status(Status& status) const {

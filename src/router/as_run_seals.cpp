@@ -2,7 +2,7 @@
 
 #include "schedule/machine.h"
 #include "show/show.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -22,7 +22,7 @@ struct Record {
 }  // namespace
 
 AsRunSeals::AsRunSeals(Id self, schedule::Store& store) : self_(self), store_(store) {
-  const Record record = decode<Record>(store.load(seals_key()).snapshot).value_or(Record());
+  const Record record = unpack<Record>(store.load(seals_key()).snapshot).value_or(Record());
   if (record.router != Id{}) former_owner_ = record.router;
   has_news_ = record.router != self;
   for (const auto& [production, seal] : record.seals) held_[production] = {seal, seal.last_cut == ShowTime()};
@@ -104,7 +104,7 @@ void AsRunSeals::save() {
   has_news_ = false;
   Record record{self_};
   for (const auto& [production, held] : held_) record.seals[production] = held.seal;
-  store_.save(seals_key(), {.snapshot = encode(record)}, [] {});
+  store_.save(seals_key(), {.snapshot = pack(record)}, [] {});
 }
 
 }  // namespace framelock

@@ -7,6 +7,7 @@
 #include "router/production/cold_frames.h"
 #include "schedule/cold_start.h"
 #include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 using schedule::Custody;
 
 std::vector<Id> unclaimed_in(schedule::Store& store) {
-  return decode<std::vector<Id>>(store.load(unclaimed_schedules_key()).snapshot).value_or(std::vector<Id>());
+  return unpack<std::vector<Id>>(store.load(unclaimed_schedules_key()).snapshot).value_or(std::vector<Id>());
 }
 
 /// A migration can give its production's key only to a schedule that the show file names. One that it passed
@@ -73,7 +74,7 @@ Custodian::Custodian(schedule::Store& store, Id self)
     : store_(store),
       self_(self),
       productions_(
-          decode<std::set<Id>>(store.load(last_productions_key()).snapshot).value_or(std::set<Id>())) {}
+          unpack<std::set<Id>>(store.load(last_productions_key()).snapshot).value_or(std::set<Id>())) {}
 
 /// Saves reach the disk in order, so after a power cut midway the next start finishes the work.
 void Custodian::on_show(const Show& show, ShowTime now) {
@@ -107,7 +108,7 @@ void Custodian::on_show(const Show& show, ShowTime now) {
   for (const Id id : removed) store_.set_custody(id, Custody::kRemoved);
   note_level_moves(store_, show, now, std::exchange(is_start_, false));
   if (std::exchange(productions_, productions) != productions)
-    store_.save(last_productions_key(), {.snapshot = encode(productions)}, [] {});
+    store_.save(last_productions_key(), {.snapshot = pack(productions)}, [] {});
 }
 
 }  // namespace framelock

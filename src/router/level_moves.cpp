@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "schedule/cold_start.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -64,7 +64,7 @@ bool has_breakaway_from(OutputState output, FrameNumber frame) {
 
 void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bool is_start) {
   const Buffer before = store.load(levels_key()).snapshot;
-  const Record old = decode<Record>(before).value_or(Record{});
+  const Record old = unpack<Record>(before).value_or(Record{});
   Record record;
   // A start on a file that lacks an output may only wait, and the schedule then keeps that output.
   for (const auto& [output, levels] : old.last) {
@@ -100,14 +100,14 @@ void note_level_moves(schedule::Store& store, const Show& show, ShowTime now, bo
         id, ledger && std::ranges::any_of(moved, is_broken_away) ? Custody::kLevelsMoved : Custody::kKept);
   }
   const bool is_needless = before.empty() && record.last.empty();
-  if (Buffer after = encode(record); !is_needless && after != before)
+  if (Buffer after = pack(record); !is_needless && after != before)
     store.save(levels_key(), {.snapshot = std::move(after)}, [] {});
 }
 
 std::vector<Id> moved_breakaways(schedule::Store& store, Id production, const ScheduleState& state,
                                  FrameNumber from) {
   std::vector<Id> outputs;
-  for (const Record record = decode<Record>(store.load(levels_key()).snapshot).value_or(Record{});
+  for (const Record record = unpack<Record>(store.load(levels_key()).snapshot).value_or(Record{});
        const auto& [id, levels] : record.meant) {
     const OutputState* held = lookup(state.outputs, id);
     if (held != nullptr && has_breakaway_from(*held, from)) outputs.push_back(id);

@@ -1,5 +1,7 @@
 #include "router/output_sender.h"
 
+#include "wire/packed.h"
+
 namespace framelock {
 namespace {
 
@@ -115,7 +117,7 @@ ShowTime OutputSender::vouch(ShowTime now, const RouterPlan& plan, const Output&
     const Id fenced = std::ranges::count(routes, receiver->twin, receiver_of) == 0 ? receiver->twin : Id{};
     if (const auto word = is_new ? witness.word(frame, fenced) : std::nullopt) {
       witness.on_sent(receiver->id, frame);
-      send_small(now, route, PacketHeader::of(PacketKind::kWord, id, frame), encode(*word));
+      send_small(now, route, PacketHeader::of(PacketKind::kWord, id, frame), pack(*word));
     }
     wake = std::min(wake, timeline_of(show, output, witness.next_word(open, fenced)).last_picture());
   }

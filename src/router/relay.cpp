@@ -1,6 +1,7 @@
 #include "router/relay.h"
 
 #include "media/nack.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -33,7 +34,7 @@ void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wante
   for (const Nack& nack : wanted) {
     for (const Nack& part : nack.split(symbol_bytes(show))) {
       kit_.encryptor.begin(PacketHeader::of(PacketKind::kFetch, nack.flow, nack.frame), now);
-      kit_.encryptor.add(0, encode(part));
+      kit_.encryptor.add(0, pack(part));
       for (const Id id : show.sites.at(kit_.site).routers) {
         if (id != kit_.self) fetches_.add(lane_to(show, show.nodes.at(id), nack));
       }
@@ -45,7 +46,7 @@ void Relay::fetch(ShowTime now, const Show& show, const std::vector<Nack>& wante
 void Relay::answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded) {
   Buffer plain(fetch.bytes.size());
   if (!kit_.decryptor.decrypt(fetch, plain.data())) return kit_.counters.add(Count::kForged);
-  auto nack = decode<Nack>(Bytes(plain).first(fetch.payload_bytes()));
+  auto nack = unpack<Nack>(Bytes(plain).first(fetch.payload_bytes()));
   if (!nack) return kit_.counters.add(Count::kMalformed);
   const Lane lane = lane_to(*kit_.show, neighbour, *nack);
   send_symbols(now, lane, *nack, is_crowded);

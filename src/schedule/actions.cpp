@@ -8,7 +8,7 @@
 #include "schedule/warmth.h"
 #include "show/show.h"
 #include "time/invariant.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -25,7 +25,7 @@ void carry_forward(OutputState& output, FrameNumber from) {
 }
 
 std::uint64_t hash_of(const Action& cancel, const std::string& operator_name = "") {
-  const Buffer bytes = encode(cancel);
+  const Buffer bytes = pack(cancel);
   return XXH64(bytes.data(), bytes.size(), hash_of_sender(operator_name));
 }
 

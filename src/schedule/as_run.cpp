@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -95,7 +95,7 @@ AsRunPage read_page(const std::map<AsRunPlace, AsRun>& log, const AsRunQuery& qu
 
 /// Names are left out of the digest, since routers take up a rename at different moments.
 void HourSummary::count(const AsRun& entry, int sign) {
-  const Buffer place = encode(entry.place());
+  const Buffer place = pack(entry.place());
   const std::int64_t signed_weight = std::int64_t{sign} * entry.weight();
   weight += signed_weight;
   digest += signed_weight * XXH32(place.data(), place.size(), 0);

@@ -6,7 +6,7 @@
 
 #include "schedule/machine.h"
 #include "show/show.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -18,7 +18,7 @@ bool is_name(const std::string& name) { return !name.empty() && name.size() <= k
 std::uint32_t fingerprint_of(const std::string& operator_name, Action action, std::uint32_t details) {
   if (auto* take = std::get_if<Take>(&action); take != nullptr && !take->exact)
     take->not_before = take->not_after = 0;
-  const Buffer bytes = encode(std::pair(operator_name, std::move(action)));
+  const Buffer bytes = pack(std::pair(operator_name, std::move(action)));
   return XXH32(bytes.data(), bytes.size(), details);
 }
 

@@ -1,6 +1,6 @@
 #include "show/digest.h"
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -27,7 +27,7 @@ void add(Buffer& out, const T& value) {
   } else if constexpr (std::is_aggregate_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { add(out, field); });
   } else {
-    codec::write(out, value);
+    packed::write(out, value);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "venue/venue_worker.h"
 
 #include "media/synthetic.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -204,7 +205,7 @@ void VenueWorker::capture_synthetic(MonoTime now) {
       const std::size_t bytes = synthetic_bytes(camera, source, show.rate, frame);
       const SyntheticLabel label{frame, show.rate.capture(frame) - clock_error, camera.id,
                                  static_cast<std::uint32_t>(bytes)};
-      Captured captured{camera.id, frame, make_synthetic(kit_.pool, version_of(encode(label)), label)};
+      Captured captured{camera.id, frame, make_synthetic(kit_.pool, version_of(pack(label)), label)};
       source.scans&& captured.grain ? scan_synthetic(std::move(captured)) : keep(now, std::move(captured));
     }
   }

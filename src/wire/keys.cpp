@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -18,7 +18,7 @@ struct Purpose {
 
 /// Secrets are uniformly random, so one HMAC is all of HKDF that is needed (RFC 5869, section 3.3).
 Secret expand(const Secret& secret, const Purpose& purpose) {
-  const Buffer info = encode(purpose);
+  const Buffer info = pack(purpose);
   Secret derived;
   HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), info.data(), info.size(), derived.data(),
        nullptr);

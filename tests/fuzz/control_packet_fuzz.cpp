@@ -3,6 +3,7 @@
 
 #include "link/packet.h"
 #include "link/rig.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -34,7 +35,7 @@ void fuzz(Bytes input) {
   for (std::uint64_t counter = 1; input.size() >= 2 && counter < 64; ++counter) {
     const std::uint8_t choice = input[0];
     input = input.subspan(1);
-    auto contents = decode<Contents>(take_piece(input));
+    auto contents = unpack<Contents>(take_piece(input));
     if (!contents) continue;
     contents->echo = {session, machine.now()};  // No fuzzer would guess it.
     const NodeConfig& sender = show->nodes.at(id_of((choice & 1) != 0 ? "v1" : "madrid/r1"));

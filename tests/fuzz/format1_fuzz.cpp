@@ -1,12 +1,15 @@
 // Whatever a store of an older format holds, converting it is safe, and so is restoring the result.
-#include "schedule/format1.h"
-#include "schedule/format3/convert.h"
+#include "migration/format1.h"
+#include "migration/format3/convert.h"
+#include "migration/format4/rules.h"
+#include "migration/replay.h"
+#include "migration/to_present.h"
 #include "wire/codec.h"
 
 namespace {
 
 struct Records {
-  framelock::schedule::Roster roster{};
+  framelock::format4::Roster roster{};
   framelock::Buffer snapshot;
   std::vector<framelock::Buffer> ticks;
 };
@@ -15,12 +18,13 @@ struct Records {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace framelock;
-  schedule::format1::read_cut({data, size});
-  const auto records = decode<Records>({data, size});
+  format1::read_cut({data, size});
+  const auto records = unpack<Records>({data, size});
   if (!records) return 0;
-  const schedule::Stored stored{records->roster, records->snapshot, records->ticks};
-  for (const auto& ledger : {schedule::format1::convert(stored, {}), schedule::format3::convert(stored)}) {
-    if (ledger) schedule::Ledger::read(encode(*ledger));
+  const format4::Stored stored{records->roster, records->snapshot, records->ticks};
+  for (const auto& ledger : {format1::convert(stored, {}), format3::convert(stored),
+                             migration::replay<format4::Ledger, format4::CommandBatch>(stored)}) {
+    if (ledger) schedule::Ledger::read(encode(migration::to_present(*ledger)));
   }
   return 0;
 }

@@ -3,10 +3,11 @@
 
 #include "schedule/view.h"
 #include "wire/codec.h"
+#include "wire/packed.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace framelock;
-  codec::Reader reader({data, size});
+  packed::Reader reader({data, size});
   ScheduleState state = reader.read<bool>() ? reader.read<ScheduleState>() : ScheduleState();
   if (!is_well_formed(state)) return 0;
   FrameNumber tick = 1;

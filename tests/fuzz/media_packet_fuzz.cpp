@@ -5,6 +5,7 @@
 #include "media/decryptor.h"
 #include "media/encryptor.h"
 #include "receiver/twin_agreement.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -31,12 +32,12 @@ void fuzz(Bytes input) {
     header.frame_bytes =
         draws.one_of<std::uint32_t>({real.frame_bytes, 0, 1, 900, 6000, kMaxGrainBytes, ~0U});
     Buffer payload = header.kind == PacketKind::kFetch && draws.byte() > 0
-                         ? encode(air.draw_nack(draws, header.version))
+                         ? pack(air.draw_nack(draws, header.version))
                          : draws.bytes(draws.byte() % 40);
     if (header.kind != PacketKind::kFetch && draws.byte() < 240)
       payload.resize(payload_bytes(header.frame_bytes, symbol_bytes(*air.show)));
-    if (header.kind == PacketKind::kTwinNote) payload = encode(inventor.make<TwinNote>());
-    if (header.kind == PacketKind::kWord) payload = encode(inventor.make<ReplicaWord>());
+    if (header.kind == PacketKind::kTwinNote) payload = pack(inventor.make<TwinNote>());
+    if (header.kind == PacketKind::kWord) payload = pack(inventor.make<ReplicaWord>());
 
     sim::Machine& target = air.draw_machine(draws);
     Encryptor encryptor(Bundle{}, air.draw_machine(draws).config().id, session / 2);

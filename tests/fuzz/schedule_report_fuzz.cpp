@@ -3,6 +3,7 @@
 
 #include "schedule/member.h"
 #include "wire/codec.h"
+#include "wire/packed.h"
 
 using namespace framelock;
 using namespace framelock::schedule;
@@ -52,7 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   // codec.
   Buffer bytes(data, data + size);
   bytes.resize(size + 256);
-  codec::Reader reader(bytes);
+  packed::Reader reader(bytes);
   Subject subject;
   for (std::size_t count = size / 32 + 1; count > 0; --count) {
     const bool current = !reader.read<bool>();

@@ -194,12 +194,30 @@ TEST(FactFile, KeepsTheNewestVersionsAndSetsDamageAside) {
   EXPECT_NE(FactFile(scratch / "gone").save({version(1, 1)}, {}).failure, "");
 }
 
-TEST(FactFile, AChangeToAFactsFieldsNeedsANewFormat) {
-  const Fact fact{{Id{1}, 2, 3}, 4,    "w", "k",
-                  "s",           "a",  "t", ShowTime(5ns),
-                  ShowTime(6ns), true, 7,   {Role::kDesk, 8, true, 0, {{"p", {"m"}, {"o"}}}, {"q"}, {"u"}}};
-  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode(fact), "")),
-            "010203040177016b0173016101740a0c01070308010001017001016d01016f010171010175");
+const Fact kEveryField{
+    {Id{1}, 2, 3}, 4,    "w", "k",
+    "s",           "a",  "t", ShowTime(5ns),
+    ShowTime(6ns), true, 7,   {Role::kDesk, 8, true, 0, {{"p", {"m"}, {"o"}}}, {"q"}, {"u"}}};
+
+TEST(FactFile, AFactsFieldsKeepTheirPlaces) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode(kEveryField), "")),
+            "0a0608011002180310041a017722016b2a01733201613a0174400a480c5001580762170803100818012a090a01701201"
+            "6d1a016f3201713a0175");
+}
+
+TEST(FactFile, TheFirstFormatOpensWholeBeforeAndAfterASave) {
+  const Scratch scratch;
+  Database(scratch / "incidents.db")
+      .execute(
+          "CREATE TABLE facts (id BLOB PRIMARY KEY, version INTEGER, fact BLOB); PRAGMA user_version = 1; "
+          "INSERT INTO facts VALUES (x'010203', 4, "
+          "x'010203040177016b0173016101740a0c01070308010001017001016d01016f010171010175')");
+  for (const std::size_t rows : {1, 2}) {
+    const std::vector<Fact> found =
+        FactFile(scratch.path()).save({std::make_shared<const Fact>(Fact{.id = {Id{9}}})}, {}).found;
+    ASSERT_EQ(found.size(), rows);
+    EXPECT_EQ(encode(found[0]), encode(kEveryField));
+  }
 }
 
 TEST(PathHistory, KeepsTheWorstOfEachStepAndLeavesGaps) {

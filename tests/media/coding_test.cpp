@@ -9,6 +9,7 @@
 #include "media/packet.h"
 #include "media/pictures.h"
 #include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -100,7 +101,7 @@ RC_GTEST_PROP(Nack, AreFilledByTheFewestSymbolsEvenInParts, (std::uint64_t seed)
   const auto offer = [&](std::uint32_t /*block*/) { return draw_rows(random, 2 * shape.data_rows); };
   std::size_t sent = 0;
   for (const Nack& part : nack.split(symbol_bytes_at(576))) {
-    RC_ASSERT(encode(part).size() <= symbol_bytes_at(576));
+    RC_ASSERT(pack(part).size() <= symbol_bytes_at(576));
     RC_ASSERT(part.fill(shape, 2, offer).empty());
     for (const std::uint32_t index : part.fill(shape, nack.version, offer)) {
       frame.give(index);

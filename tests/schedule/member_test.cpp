@@ -69,7 +69,7 @@ TEST_F(MemberTest, AQuietProductionSendsOneSmallReportATickAndSavesNothing) {
   run(2s);
   const std::size_t reports = cluster.traffic().reports - before.reports;
   EXPECT_EQ(reports, 100 * kMembers * 2);
-  EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 150);
+  EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 190);
   EXPECT_EQ(cluster.traffic().saved_bytes, before.saved_bytes);
 }
 

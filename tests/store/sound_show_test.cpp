@@ -1,10 +1,10 @@
-// Earlier commits ran a show with sound levels, and wrote these stores: 5b4627a of format 2, and d6471da of
-// format 3. as-told.json is what the desk answered, last showed and gave as the log. The routers were
-// restarted halfway, so the snapshot and the ticks after it each hold a salvo, a breakaway, bookings, a
-// cancel, a refusal, previews, a lock and a fallback.
+// Earlier commits ran a show with sound levels, and wrote these stores: 5b4627a of format 2, d6471da of
+// format 3, and d0140889 of format 4. as-told.json is what the desk answered, last showed and gave as the
+// log. The routers were restarted halfway, so the snapshot and the ticks after it each hold a salvo, a
+// breakaway, bookings, a cancel, a refusal, previews, a lock and a fallback.
 //
-// d6471da's also has takes of the preview, cancels by frame, an earlier show's schedule at 50 frames a
-// second, and rows that wait for a nearly full log.
+// The last two also have takes of the preview and cancels by frame. d6471da's has an earlier show's schedule
+// at 50 frames a second, and rows that wait for a nearly full log.
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -109,14 +109,15 @@ TEST_P(SoundShow, HasTheLogThatWasGiven) {
   json cuts = json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"];
   for (json& cut : cuts) {
     EXPECT_EQ(cut.at("output_id"), id_text(id_of(cut.at("output").get<std::string>())));
-    cut.erase("output_id");  // Those releases did not give it.
+    if (!told["cuts"][0].contains("output_id")) cut.erase("output_id");
   }
   EXPECT_EQ(cuts, told["cuts"]);
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, SoundShow,
                          testing::Values(SoundFixture{"5b4627a", {50, 1}, 18},
-                                         SoundFixture{"d6471da", {25, 1}, 26}),
+                                         SoundFixture{"d6471da", {25, 1}, 26},
+                                         SoundFixture{"d0140889", {50, 1}, 25}),
                          [](const auto& each) { return each.param.commit; });
 
 TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {

@@ -4,6 +4,7 @@
 #include "as_run_rig.h"
 #include "desk/lineups.h"
 #include "router/as_run_parking.h"
+#include "wire/packed.h"
 
 namespace framelock::sim {
 namespace {
@@ -395,7 +396,7 @@ TEST_F(PastProduction, IsMissedWhereAllItsRoutersHadNoRoom) {
   reload(studio, without);
   kill_its_routers();
   for (const Id router : early.routers) {
-    studio.cluster.disk(router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
+    studio.cluster.disk(router).contents.schedules[id_of("as-run gaps")] = {.snapshot = pack(gaps)};
     // A seal never passes a gap.
     studio.cluster.disk(router).contents.schedules.erase(id_of("as-run seals"));
     start(studio, without->name_of(router), without);
@@ -658,7 +659,7 @@ TEST_F(MoveToNewMachines, KnownBugAGapIsHandedOnWithTheLog) {
   const TimeSpans gaps{{"home", {studio.world.now() - 5s, studio.world.now() - 4s}}};
   start_on(moved(true));
   for (const std::string& router : kRouters) {
-    disk_of(studio, router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
+    disk_of(studio, router).contents.schedules[id_of("as-run gaps")] = {.snapshot = pack(gaps)};
     start(studio, router, moved(true));
   }
   studio.world.run_for(70s);

@@ -214,8 +214,8 @@ TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
   studio.world.run_for(1300ms);
   EXPECT_FALSE(studio.view().live);
   const Statuses statuses = studio.statuses();
-  EXPECT_FALSE(decode<Status>(statuses.at(id_of("a/r1"))));
-  EXPECT_TRUE(decode<Status>(statuses.at(id_of("v1"))));
+  EXPECT_TRUE(statuses.at(id_of("a/r1")).empty());
+  EXPECT_FALSE(decode<Status>(statuses.at(id_of("v1"))).value().metrics.empty());
   EXPECT_THAT(decode<Status>(statuses.at(id_of("a/r3"))).value().alarms,
               testing::Contains(testing::Field(&Alarm::kind, "schedule_stalled")));
   studio.world.run_for(5s);

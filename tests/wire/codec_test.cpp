@@ -1,58 +1,106 @@
 #include "wire/codec.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "wire/sample.h"
+#include "wire/draw_sample.h"
 
 namespace framelock {
 namespace {
 
-Sample draw_sample() {
-  Sample sample{*rc::gen::arbitrary<std::int64_t>(), *rc::gen::arbitrary<std::uint16_t>(),
-                *rc::gen::arbitrary<double>(), Duration(*rc::gen::arbitrary<std::int64_t>())};
-  if (*rc::gen::arbitrary<bool>()) sample.id = Id{*rc::gen::arbitrary<std::uint32_t>()};
-  if (*rc::gen::arbitrary<bool>()) sample.choice = *rc::gen::arbitrary<std::string>();
-  sample.table = *rc::gen::scale(0.2, rc::gen::arbitrary<decltype(sample.table)>());
-  sample.pair = *rc::gen::arbitrary<decltype(sample.pair)>();
-  return sample;
-}
-
-RC_GTEST_PROP(Codec, AValueComesBackButNotFromFewerOrMoreBytes, ()) {
+RC_GTEST_PROP(Codec, AValueComesBack, ()) {
   const Sample sample = draw_sample();
-  Buffer bytes = encode(sample);
-  RC_ASSERT((decode<Sample>(bytes) == sample));
-  for (std::size_t size = 0; size < bytes.size(); ++size)
-    RC_ASSERT(!decode<Sample>(Bytes(bytes).first(size)).has_value());
-  bytes.push_back(0);
-  RC_ASSERT(!decode<Sample>(bytes).has_value());
+  RC_ASSERT((decode<Sample>(encode(sample)) == sample));
 }
 
-TEST(Codec, TheFormatIsFixed) {
-  const Sample sample{-2, 300, 0, 64ns, Id{7}, "hi", {{1, {-1}}}, {true, false}};
-  EXPECT_EQ(encode(sample), (Buffer{3, 0xac, 2, 0, 0x80, 1, 1, 7, 1, 2, 'h', 'i', 1, 1, 1, 1, 1, 0}));
+// The bytes are what `protoc --encode=Sample` makes of this value, with this proto3 schema:
+//
+//   message Sample {
+//     message Choice { oneof held { sint64 time = 1; string text = 2; } }
+//     message Row { uint64 key = 1; repeated sint64 value = 2; }
+//     sint64 wide = 1; uint64 narrow = 2; double real = 3; sint64 span = 4; optional uint64 id = 5;
+//     Choice choice = 6; repeated Row table = 7; bytes pair = 8;
+//   }
+TEST(Codec, TheFormatIsProtobuf) {
+  const Sample sample{-2, 300, 0.5, 0ns, Id{0}, "hi", {{0, {}}, {1, {-1, 0}}}, {false, true}};
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode(sample), "")),
+            "080310ac0219000000000000e03f28003204120268693a003a0608011202010042020001");
 }
 
-TEST(Codec, TheEndsOfEachRangeComeBack) {
-  const std::array ends{std::numeric_limits<std::int64_t>::min(), std::numeric_limits<std::int64_t>::max()};
-  EXPECT_EQ(decode<std::remove_const_t<decltype(ends)>>(encode(ends)), ends);
-  EXPECT_EQ(decode<std::int8_t>(encode(std::int8_t{-128})), -128);
-  EXPECT_EQ(decode<std::uint64_t>(encode(~std::uint64_t{0})), ~std::uint64_t{0});
+struct Released {
+  struct Part {
+    std::string name;
+  };
+  std::vector<Part> parts;
+  int count = 7;
+};
+
+struct Later {
+  struct Part {
+    std::string name;
+    std::optional<double> gain;
+  };
+  std::vector<Part> parts;
+  int count = 7;
+  Sample extra;
+  int limit = 9;
+};
+
+TEST(Codec, AnEarlierReleaseSkipsMembersThatALaterOneHasAdded) {
+  const auto read = decode<Released>(encode(Later{{{"a", 0.5}, {"b", 1}}, 3, {.wide = 4}, 5})).value();
+  ASSERT_EQ(read.parts.size(), 2);
+  EXPECT_EQ(read.parts[1].name, "b");
+  EXPECT_EQ(read.count, 3);
+}
+
+TEST(Codec, AMissingMemberIsZeroWhateverItsInitialiser) {
+  const auto read = decode<Later>(encode(Released{{{"a"}}, 0})).value();
+  EXPECT_EQ(read.parts.at(0).name, "a");
+  EXPECT_FALSE(read.parts[0].gain);
+  EXPECT_EQ(read.count, 0);
+  EXPECT_EQ(read.extra, Sample{});
+  EXPECT_EQ(read.limit, 0);
+}
+
+TEST(Codec, AChoiceThatOnlyALaterReleaseKnowsIsRefused) {
+  using Known = std::variant<int, std::string>;
+  using More = std::variant<int, std::string, bool>;
+  EXPECT_EQ(decode<std::vector<Known>>(encode(std::vector<More>{0, ""})), (std::vector<Known>{0, ""}));
+  EXPECT_FALSE(decode<std::vector<Known>>(encode(std::vector<More>{0, false})));
+}
+
+TEST(Codec, EmptyListsAndOptionalsKeepTheirPlacesInsideOthers) {
+  using Nested = std::vector<std::optional<std::vector<std::vector<int>>>>;
+  const Nested nested{std::nullopt, std::vector<std::vector<int>>{}, std::vector<std::vector<int>>{{}, {0}}};
+  EXPECT_EQ(decode<Nested>(encode(nested)), nested);
 }
 
 TEST(Codec, RefusesWhatDoesNotFitItsType) {
-  EXPECT_FALSE(decode<bool>(Buffer{2}));
+  EXPECT_FALSE(decode<bool>(encode(2U)));
   EXPECT_FALSE(decode<std::uint8_t>(encode(256U)));
   EXPECT_FALSE(decode<std::int8_t>(encode(128)));
-  EXPECT_FALSE(decode<std::uint64_t>(Buffer{0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 2}));
-  EXPECT_FALSE(decode<std::uint64_t>(Buffer(11, 0x80)));
-  EXPECT_FALSE(decode<decltype(Sample::choice)>(Buffer{2, 0}));
+  EXPECT_FALSE(decode<int>(encode(std::string("1"))));
+  EXPECT_FALSE(decode<std::string>(encode(1)));
+  EXPECT_FALSE((decode<std::array<std::uint8_t, 2>>(encode(Buffer{1, 2, 3}))));
+  EXPECT_EQ(decode<std::int8_t>(encode(-128)), -128);
+  EXPECT_EQ(decode<std::uint64_t>(encode(~std::uint64_t{0})), ~std::uint64_t{0});
 }
 
-TEST(Codec, ALengthBeyondTheInputAllocatesNothing) {
-  const Buffer length = encode(std::uint64_t{1} << 60);
-  EXPECT_FALSE(decode<std::string>(length));
-  EXPECT_FALSE(decode<std::vector<Sample>>(length));
+TEST(Codec, RefusesAFieldThatIsCutShort) {
+  Buffer bytes = encode(std::string("text"));
+  bytes.pop_back();
+  EXPECT_FALSE(decode<std::string>(bytes));
+}
+
+TEST(Codec, ASmallMessageCannotFillTheMemory) {
+  using Large = std::array<std::uint8_t, 1 << 16>;
+  const auto empty_items = [](std::size_t count) { return encode(std::vector<std::optional<Large>>(count)); };
+  const Buffer hundred = empty_items(100);
+  Buffer many;
+  for (int copy = 0; copy < 50; ++copy) many.insert(many.end(), hundred.begin(), hundred.end());
+  EXPECT_TRUE(decode<std::vector<std::optional<Large>>>(hundred));
+  EXPECT_FALSE(decode<std::vector<std::optional<Large>>>(many));
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ std::string report_status(const Snapshot& snapshot, const Statuses& statuses, co
     if (!scope.sees(id)) continue;
     const NodeConfig& node = show.nodes.at(id);
     const Buffer* bytes = lookup(statuses, id);
-    std::optional<Status> status = bytes == nullptr ? std::nullopt : decode<Status>(*bytes);
+    std::optional<Status> status = bytes == nullptr || bytes->empty() ? std::nullopt : decode<Status>(*bytes);
     const bool up = status.has_value();
     if (!status) status.emplace().alarm("node_silent", node.name, "it does not answer this desk");
     cut_down(*status, scope);

@@ -4,7 +4,7 @@
 
 #include "router/level_moves.h"
 #include "show/sources.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock {
 namespace {
@@ -49,7 +49,7 @@ Losses::Losses(schedule::Store& store, Id production, int place)
       production_(production),
       place_(place),
       accepted_(
-          decode<std::set<Id>>(store.load(accepted_key(production)).snapshot).value_or(std::set<Id>())) {}
+          unpack<std::set<Id>>(store.load(accepted_key(production)).snapshot).value_or(std::set<Id>())) {}
 
 std::string Losses::at_cold_start(const Show& show, const ScheduleState& state, FrameNumber from) const {
   std::vector<std::string> sentences = of_outputs(show, state, from, 0);
@@ -77,7 +77,7 @@ void Losses::accept(const Show& show, const ScheduleState& state, FrameNumber fr
   std::set<Id> sources;
   for (const SpoiltBooking& booking : spoilt_bookings(show, state, from)) sources.insert(booking.source);
   if (std::exchange(accepted_, sources) != sources)
-    store_.save(accepted_key(production_), {.snapshot = encode(sources)}, [] {});
+    store_.save(accepted_key(production_), {.snapshot = pack(sources)}, [] {});
 }
 
 std::vector<std::string> Losses::of_outputs(const Show& show, const ScheduleState& state, FrameNumber from,

@@ -3,11 +3,11 @@
 #include <set>
 #include <utility>
 
-#include "schedule/format3/layout.h"
+#include "migration/format3/layout.h"
 #include "show/show.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
-namespace framelock::schedule::format3 {
+namespace framelock::format3 {
 namespace {
 
 constexpr Duration kAnswerLife = 30s;
@@ -38,6 +38,7 @@ bool is_held_by_all(const Leases& leases, FrameNumber tick, const Held& held) {
   });
 }
 
+bool is_frame(FrameNumber number) { return number >= 0 && number <= kForever; }
 bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxSenderBytes; }
 
 CommandKey key_of(const Command& command) {
@@ -45,7 +46,7 @@ CommandKey key_of(const Command& command) {
   if (auto* take = std::get_if<Take>(&action); take != nullptr && !take->exact) {
     take->not_before = take->not_after = 0;
   }
-  const Buffer bytes = encode(std::pair(command.operator_name, action));
+  const Buffer bytes = pack(std::pair(command.operator_name, action));
   return {command.id, XXH32(bytes.data(), bytes.size(), 0)};
 }
 
@@ -216,4 +217,4 @@ void apply_slot(ScheduleState& state, FrameNumber tick, int owner, const Command
   change_holders(state.leases, tick, batch.holders);
 }
 
-}  // namespace framelock::schedule::format3
+}  // namespace framelock::format3

@@ -3,10 +3,10 @@
 #include <set>
 #include <utility>
 
-#include "schedule/format3/layout.h"
+#include "migration/format3/layout.h"
 #include "show/show.h"
 
-namespace framelock::schedule::format3 {
+namespace framelock::format3 {
 namespace {
 
 constexpr std::size_t kMaxCuts = 6000;
@@ -354,4 +354,4 @@ Remembered carry_out(ScheduleState& state, FrameNumber tick, const JudgedCommand
           .warnings = done ? judged.warnings : Warnings{}};
 }
 
-}  // namespace framelock::schedule::format3
+}  // namespace framelock::format3

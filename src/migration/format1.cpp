@@ -1,15 +1,18 @@
 // Format 1 is a snapshot and the commands after it. Where a take landed is not stored: it follows from the
 // rules of the day. So those rules are part of the format, and are frozen here with its structs. Never edit
 // either.
-#include "schedule/format1.h"
+#include "migration/format1.h"
 
 #include <algorithm>
 
+#include "migration/format4/rules.h"
 #include "show/show.h"
-#include "wire/codec.h"
+#include "wire/packed.h"
 
-namespace framelock::schedule::format1 {
+namespace framelock::format1 {
 namespace {
+
+using namespace format4;  // NOLINT(google-build-using-namespace): it reads into those structs.
 
 using Ids = std::vector<Id>;
 using OldChanges = std::map<Id, Ids>;
@@ -67,7 +70,7 @@ struct OldAnswer {
   bool no_signal = false;
 };
 struct OldLedger {
-  Generation generation{};
+  Roster generation{};
   FrameNumber first = 0, next = 0, changed = 0;
   std::uint64_t commands = 0;
   FrameNumber remembers = 0;
@@ -215,7 +218,7 @@ void forget_before(OldLedger& state, FrameNumber pressed) {
 void replay(OldLedger& state, FrameNumber tick, const OldCommand& command) {
   auto action = command.action;
   if (auto* take = std::get_if<OldTake>(&action); take != nullptr && !take->exact) *take = {take->changes};
-  const Buffer print = encode(std::pair(command.operator_name, action));
+  const Buffer print = pack(std::pair(command.operator_name, action));
   const OldKey key{command.id, XXH32(print.data(), print.size(), 0)};
   if (state.answers.contains(key)) return;
   if (state.answers.size() >= 6000) {
@@ -263,16 +266,16 @@ void declare(OldLedger& state, int member, const OldChanges& outputs, FrameNumbe
 }
 
 std::optional<OldLedger> restore(const Stored& stored) {
-  auto state = decode<OldLedger>(stored.snapshot);
+  auto state = unpack<OldLedger>(stored.snapshot);
   if (!state ||
       std::ranges::any_of(state->outputs, [](const auto& output) { return output.second.cuts.empty(); }))
     return std::nullopt;
   for (const Buffer& bytes : stored.ticks) {
-    const auto committed = decode<std::pair<FrameNumber, PerMember<Buffer>>>(bytes);
+    const auto committed = unpack<std::pair<FrameNumber, std::array<Buffer, 3>>>(bytes);
     if (!committed || committed->first < state->next || committed->first >= kLastTick) return std::nullopt;
     const FrameNumber tick = committed->first;
-    for (int member = 0; member < kMembers; ++member) {
-      const auto batch = decode<OldBatch>(committed->second[member]);
+    for (int member = 0; member < 3; ++member) {
+      const auto batch = unpack<OldBatch>(committed->second[member]);
       if (!batch) continue;
       if (tick / 25 != std::exchange(state->changed, tick) / 25) tidy(*state, tick);
       if (batch->declaration) declare(*state, member, batch->declaration->first, batch->declaration->second);
@@ -284,21 +287,19 @@ std::optional<OldLedger> restore(const Stored& stored) {
   return state;
 }
 
-// From here on, the code follows today's structs.
+CommandId newer(const OldId& id) { return {id.first, id.second}; }
 
-CommandId today(const OldId& id) { return {id.first, id.second}; }
-
-Switch today(const OldCut& cut) {
+Switch newer(const OldCut& cut) {
   return {
-      .cameras = cut.cameras, .id = today(cut.id), .operator_name = cut.operator_name, .exact = cut.exact};
+      .cameras = cut.cameras, .id = newer(cut.id), .operator_name = cut.operator_name, .exact = cut.exact};
 }
 
-OutputState today(const OldOutput& old, const OldLedger& ledger) {
+OutputState newer(const OldOutput& old, const OldLedger& ledger) {
   OutputState output{.locked_by = old.locked_by, .warm_from = old.warm_from, .listed = old.listed};
-  for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = today(cut);
+  for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = newer(cut);
   for (const OldPreview& preview : old.previews) {
     for (std::size_t level = 0; level < preview.cameras.size(); ++level) {
-      output.previews.push_back({static_cast<Level>(level), preview.cameras[level], today(preview.id),
+      output.previews.push_back({static_cast<Level>(level), preview.cameras[level], newer(preview.id),
                                  preview.warm_from, preview.until});
     }
   }
@@ -326,9 +327,9 @@ std::optional<Ledger> convert(const Stored& stored, Rate rate) {
                           .lead = old->lead,
                           .rate = rate},
                 .origin = kOriginOfOlderFormats};
-  for (const auto& [id, output] : old->outputs) ledger.state.outputs[id] = today(output, *old);
+  for (const auto& [id, output] : old->outputs) ledger.state.outputs[id] = newer(output, *old);
   for (const auto& [key, answer] : old->answers) {
-    ledger.state.answers[{today(key.first), key.second}] = {.pressed = answer.pressed,
+    ledger.state.answers[{newer(key.first), key.second}] = {.pressed = answer.pressed,
                                                             .tick = answer.tick,
                                                             .result = answer.result,
                                                             .reason = answer.reason,
@@ -339,8 +340,8 @@ std::optional<Ledger> convert(const Stored& stored, Rate rate) {
 }
 
 std::optional<Switch> read_cut(Bytes bytes) {
-  const auto cut = decode<OldCut>(bytes);
-  return cut ? std::optional(today(*cut)) : std::nullopt;
+  const auto cut = unpack<OldCut>(bytes);
+  return cut ? std::optional(newer(*cut)) : std::nullopt;
 }
 
-}  // namespace framelock::schedule::format1
+}  // namespace framelock::format1

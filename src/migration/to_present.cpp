@@ -1,0 +1,106 @@
+// This file follows today's structs. A member that they gain starts at its initialiser, unless it is set
+// here.
+#include "migration/to_present.h"
+
+namespace framelock::migration {
+namespace {
+
+CommandId present(const format4::CommandId& id) { return {.sender = id.sender, .sequence = id.sequence}; }
+
+LastPress present(const format4::LastPress& last) {
+  return {last.frame, last.connection, last.otherwise, last.sender, last.sequence};
+}
+
+OutputState present(const format4::OutputState& old) {
+  const format4::LastClear& clear = old.pressed.clear;
+  OutputState output{.locked_by = old.locked_by,
+                     .warm_from = old.warm_from,
+                     .listed = old.listed,
+                     .first_frame = old.first_frame,
+                     .sound_levels = old.sound_levels,
+                     .pressed = {.lock = present(old.pressed.lock),
+                                 .booking = present(old.pressed.booking),
+                                 .cancel = present(old.pressed.cancel),
+                                 .clear = {present(clear.press), clear.sender, clear.otherwise}},
+                     .dropped = old.dropped};
+  for (const auto& [level, last] : old.pressed.previews) output.pressed.previews[level] = present(last);
+  for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = to_present(cut);
+  for (const format4::Previewed& preview : old.previews) {
+    output.previews.push_back({.level = preview.level,
+                               .source = preview.source,
+                               .id = present(preview.id),
+                               .warm_from = preview.warm_from,
+                               .until = preview.until});
+  }
+  for (const auto& [from, last] : old.last_takes)
+    output.last_takes[from] = {.sequence = last.sequence, .frame = last.frame};
+  return output;
+}
+
+/// Result and Reason have kept their numbers.
+Remembered present(const format4::Remembered& answer) {
+  return {.pressed = answer.pressed,
+          .tick = answer.tick,
+          .result = static_cast<Result>(answer.result),
+          .reason = static_cast<Reason>(answer.reason),
+          .frame = answer.frame,
+          .warnings = {.no_signal = answer.warnings.no_signal,
+                       .venue_down = answer.warnings.venue_down,
+                       .beyond_delay = answer.warnings.beyond_delay}};
+}
+
+ScheduleState present(const format4::ScheduleState& old) {
+  ScheduleState state{.changed = old.changed,
+                      .commands = old.commands,
+                      .remembers = old.remembers,
+                      .lead = old.lead,
+                      .rate = old.rate,
+                      .leases = {.holders = old.leases.holders, .unlisted_at = old.leases.unlisted_at},
+                      .turns = old.turns,
+                      .outlived = old.outlived};
+  for (const auto& [id, output] : old.outputs) state.outputs[id] = present(output);
+  for (const auto& [key, answer] : old.answers) {
+    state.answers[{.id = present(key.id), .fingerprint = key.fingerprint, .dated = key.dated}] =
+        present(answer);
+  }
+  for (const auto& [cancel, last] : old.cancels) state.cancels[cancel] = present(last);
+  return state;
+}
+
+schedule::Roster present(const format4::Roster& old) {
+  schedule::Roster roster;
+  std::ranges::transform(old, roster.begin(), [](const format4::Incarnation& each) {
+    return schedule::Incarnation{each.number, each.tag, each.freezes};
+  });
+  return roster;
+}
+
+}  // namespace
+
+Switch to_present(const format4::Switch& cut) {
+  return {.cameras = cut.cameras,
+          .id = present(cut.id),
+          .operator_name = cut.operator_name,
+          .exact = cut.exact,
+          .distant = cut.distant,
+          .kept = cut.kept,
+          .fallback = cut.fallback,
+          .lost = cut.lost};
+}
+
+schedule::Ledger to_present(const format4::Ledger& ledger) {
+  return {.generation = present(ledger.generation),
+          .first = ledger.first,
+          .next = ledger.next,
+          .state = present(ledger.state),
+          .origin = ledger.origin};
+}
+
+schedule::Stored to_present(const format4::Stored& stored) {
+  return {.roster = present(stored.roster),
+          .snapshot = stored.snapshot,
+          .ticks = stored.ticks,
+          .custody = static_cast<schedule::Custody>(stored.custody)};
+}
+
+}  // namespace framelock::migration
