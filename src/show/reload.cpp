@@ -96,7 +96,7 @@ void check_sound_levels(const Output& was, const Output& output) {
     for (const RtpOutput& rtp : delivery.rtp) {
       const auto old = std::ranges::find(before->rtp, rtp.layers, &RtpOutput::layers);
       if (old == before->rtp.end() || old->flow == rtp.flow || !is_level(*old)) continue;
-      throw InputError(fmt::format("{} would move from {} to {}; on air, add sound levels only at the end",
+      throw InputError(fmt::format("{} would move from {} to {}; on air, a sound level keeps its place if it keeps its address",
                                    rtp.layers.front().to_string(), old->name, rtp.name));
     }
   }

@@ -8,7 +8,7 @@
 #include "media/receipt.h"
 #include "media/subscription.h"
 #include "node/air.h"
-#include "node/camera_use.h"
+#include "catalogue/messages.h"
 #include "node/heard.h"
 #include "node/reach.h"
 #include "router/fallback_watch.h"
@@ -41,7 +41,7 @@ void fuzz(Draws draws) {
         form<HolderMessage>(Topic::kHolder),       form<Id>(Topic::kSilentLeg),
         form<WorkerPlacement>(Topic::kPlacement),  form<std::vector<Receipt>>(Topic::kReceipts),
         form<Allowances>(Topic::kAllowances),      form<SightingsMessage>(Topic::kSightings),
-        form<CameraUseMessage>(Topic::kCameraUse), form<InHandMessage>(Topic::kInHand),
+        form<VersionRequest>(Topic::kVersionRequest), form<VersionListing>(Topic::kVersion), form<PartRequest>(Topic::kPartRequest), form<PartPiece>(Topic::kPart), form<ApplyRequest>(Topic::kApply), form<ApplyReply>(Topic::kApplyAnswer), form<AdoptionRequest>(Topic::kAdoptionRequest), form<AdoptionReply>(Topic::kAdoption), form<InHandMessage>(Topic::kInHand),
         form<MonoTime>(Topic::kAirRequest),        form<AirReport>(Topic::kAir),
         form<ReachRequest>(Topic::kReachRequest),  form<Reach>(Topic::kReach),
         form<SoundRequest>(Topic::kSoundRequest),  form<SoundReport>(Topic::kSound),

@@ -109,7 +109,7 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
                                                    Topic::kHolder, Topic::kReceipts, Topic::kSilentLeg,
                                                    Topic::kPlacement, Topic::kAllowances, Topic::kAir,
                                                    Topic::kFacts, Topic::kHistory, Topic::kSound,
-                                                   Topic::kSourceStatus, Topic::kCameraUse));
+                                                   Topic::kSourceStatus));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {

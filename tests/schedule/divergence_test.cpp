@@ -5,6 +5,7 @@
 
 #include "schedule/member.h"
 #include "wire/codec.h"
+#include "support/adopt.h"
 
 namespace framelock::schedule {
 namespace {
@@ -93,7 +94,7 @@ class Divergence : public testing::Test {
   MonoTime now{1h};
   Timebase timebase{.locked = true, .mono_origin = now, .show_origin = ShowTime(1'800'000'000s)};
   PerMember<std::optional<Member>> members;
-  CommandBatch next_batch{.declaration = Declaration{{{kOutput, {Id{10}}}}}};
+  CommandBatch next_batch{.adopt = adopt_of({{kOutput, {Id{10}}}})};
   std::uint64_t sequence = 0;
   std::function<void(Buffer&)> spoil;
   int spoiled = 1;

@@ -14,6 +14,7 @@
 #include "show/show_file.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
+#include "support/adopt.h"
 
 namespace framelock {
 namespace {
@@ -59,9 +60,7 @@ TEST(Migration, SoundCanBeAddedToAnOldSchedule) {
   for (const auto& [id, output] : before.outputs)
     (declared[id] = show->outputs.at(id).initial).push_back(kFollow);
   ScheduleState state = before;
-  ASSERT_TRUE(needs_declaring(state, 0, declared));
-  apply_slot(state, state.changed, 0, {.declaration = Declaration{declared}});
-  EXPECT_FALSE(needs_declaring(state, 0, declared));
+  apply_slot(state, state.changed, 0, {.adopt = adopt_of(declared)});
   EXPECT_TRUE(is_well_formed(state));
   for (const auto& [id, output] : before.outputs) {
     for (auto [frame, cut] : output.cuts) {
