@@ -42,7 +42,12 @@ void keep_what_is_shared(NodeConfig& node) {
 
 std::uint64_t digest_of(const Show& show) {
   Show shared = show;
-  shared.digest = 0;
+  shared.digest = shared.version = 0;
+  shared.id = {};
+  shared.applied_by.clear();
+  shared.applied_at = {};
+  shared.is_proposed_off_air = false;
+  for (auto& [id, still] : shared.stills) still.bytes.clear();
   for (auto& [id, node] : shared.nodes) keep_what_is_shared(node);
   Buffer bytes;
   add(bytes, shared);

@@ -90,7 +90,39 @@ std::optional<std::string> with_counters(std::string_view text, int turn) {
   return filled.append(text);
 }
 
+std::string as_written(const toml::node& node) {
+  if (!node.is_array()) return describe(node);
+  std::vector<std::string> items;
+  for (const toml::node& item : *node.as_array()) items.push_back(as_written(item));
+  return fmt::format("[{}]", fmt::join(items, ", "));
+}
+
+void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings& flat) {
+  const auto is_table = [](const toml::node& item) { return item.is_table(); };
+  if (const auto* table = node.as_table()) {
+    for (key.emplace_back(); const auto& [word, value] : *table) {
+      key.back() = word.str();
+      flatten(value, key, flat);
+    }
+  } else if (const auto* items = node.as_array(); items != nullptr && std::any_of(items->begin(), items->end(), is_table)) {
+    const std::string kind = key.back();
+    for (int place = 1; const toml::node& item : *items) {
+      const toml::node_view entry(item);
+      key.back() = kind + " " + entry["id"].value_or(entry["name"].value_or(std::to_string(place++)));
+      flatten(item, key, flat);
+    }
+  } else {
+    flat[key] = as_written(node);
+  }
+}
+
 }  // namespace
+
+FlatSettings flatten_settings(std::string_view text) {
+  FlatSettings flat;
+  flatten(toml::parse(text), {}, flat);
+  return flat;
+}
 
 std::string read_text_file(const std::filesystem::path& file) {
   std::error_code error;

@@ -229,6 +229,8 @@ struct Production {
 struct Show {
   ShowId id{};
   std::uint64_t version = 0;  ///< Zero for a file that is read by itself (show/version.h).
+  std::string applied_by;
+  ShowTime applied_at{};
   std::string name;
   std::filesystem::path secrets;  ///< The folder of the nodes' bundles.
   Rate rate;

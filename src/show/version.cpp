@@ -48,6 +48,7 @@ std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& or
 Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
   Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
   Show show = parse_pinned_show(file.text, local.origin, &hosts, file.pins);
+  lay_over(show, local);
   show.id = id;
   show.version = number;
   show.digest = 0;
@@ -94,12 +95,19 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   return packed;
 }
 
+ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
+                                  const NameService& names) {
+  return pack(read_text_file(file), file, in_force, names).first;
+}
+
 ShowFile pack_show_text(std::string text, const ShowFile* in_force) {
   return pack(std::move(text), LocalSettings{}.origin, in_force, no_names).first;
 }
 
 ShowPtr read_show(const Version& version, const LocalSettings& local) {
   Show show = read_file(version.file, version.show, version.number, local);
+  show.applied_by = version.file.approval.by;
+  show.applied_at = version.applied_at;
   if (version.proposed) {
     show.proposed =
         std::make_shared<const Show>(read_file(*version.proposed, version.show, version.number + 1, local));

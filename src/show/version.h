@@ -5,6 +5,7 @@
 #include <set>
 
 #include "show/hosts.h"
+#include "show/local_settings.h"
 #include "show/pins.h"
 #include "show/show.h"
 #include "wire/signature.h"
@@ -65,14 +66,11 @@ bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key);
 /// there is one, and its stills and addresses of hosts that cannot be found now.
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
                    const NameService& names = ask_system);
+/// The same, with no stills, which may be slow to read.
+ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
+                                  const NameService& names = ask_system);
 /// The same with no disk or name service, so with no stills' files and no host names.
 ShowFile pack_show_text(std::string text, const ShowFile* in_force = nullptr);
-
-/// What one machine lays over a version.
-struct LocalSettings {
-  /// It names the text in errors, and relative paths start from its folder. It need not exist.
-  std::filesystem::path origin = "show.toml";
-};
 
 /// Touches no disk or name service.
 ShowPtr read_show(const Version& version, const LocalSettings& local = {});
