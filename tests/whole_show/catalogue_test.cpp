@@ -1,4 +1,6 @@
 // How a file comes into force, and reaches every node.
+#include <numeric>
+
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -31,7 +33,7 @@ TEST(Catalogue, AFileThatOnlyAddsIsOneVersionAtEveryNodeAndCostsNoFrame) {
   Studio studio;
   const FrameNumber first = studio.leaving_in(0s);
   const std::string next = with_camera(text_at(studio), 5);
-  const ApplyAnswer answer = apply(studio, next, Insistence::kAsk, "b/desk");
+  const ApplyAnswer answer = apply_text(studio, next, Insistence::kAsk, "b/desk");
   EXPECT_EQ(answer.result, ApplyResult::kApplied);
   EXPECT_EQ(answer.version, 2);
   EXPECT_THAT(answer.frames, ElementsAre(testing::Pair(kHome, testing::Gt(first))));
@@ -53,7 +55,7 @@ TEST(Catalogue, ANewCameraCanBeTakenAsSoonAsTheDeskHasIt) {
 
 TEST(Catalogue, TheFileInForceMakesNoNewVersion) {
   Studio studio;
-  const ApplyAnswer answer = apply(studio, text_at(studio));
+  const ApplyAnswer answer = apply_text(studio, text_at(studio));
   EXPECT_EQ(answer.result, ApplyResult::kApplied);
   EXPECT_EQ(answer.version, 1);
 }
@@ -102,13 +104,13 @@ TEST(Catalogue, MakesNoVersionUntilTwoDisksHaveTheFile) {
   Studio studio;
   const std::string before = text_at(studio);
   for (const char* router : {"a/r1", "a/r3"}) ++studio.cluster.disk(id_of(router)).full;
-  EXPECT_EQ(apply(studio, with_camera(before, 5)).result, ApplyResult::kUnknown);
+  EXPECT_EQ(apply_text(studio, with_camera(before, 5)).result, ApplyResult::kUnknown);
   studio.world.run_for(2s);
   --studio.cluster.disk(id_of("a/r1")).full;
   studio.world.run_for(5s);
   expect_all_on(studio, 1, before);  // Whoever applied it has given up.
 
-  EXPECT_EQ(apply(studio, with_camera(before, 5)).result, ApplyResult::kApplied);
+  EXPECT_EQ(apply_text(studio, with_camera(before, 5)).result, ApplyResult::kApplied);
   studio.world.run_for(1s);
   expect_all_on(studio, 2, with_camera(before, 5));
   EXPECT_THAT(alarms(studio, "a/r3", "show_unsaved"), HasSubstr("Version 2"));
@@ -143,7 +145,7 @@ TEST(Catalogue, ANodeThatWasAwaySkipsToTheNewestVersionWhateverItsDisk) {
       Studio studio;
       stop(studio, {node});
       if (is_emptied) studio.cluster.disk(id_of(node)).contents = {};
-      for (const int camera : {5, 6}) apply(studio, with_camera(text_at(studio), camera));
+      for (const int camera : {5, 6}) apply_text(studio, with_camera(text_at(studio), camera));
       start(studio, {node});
       studio.world.run_for(3s);
       expect_all_on(studio, 3, text_at(studio));
@@ -154,7 +156,7 @@ TEST(Catalogue, ANodeThatWasAwaySkipsToTheNewestVersionWhateverItsDisk) {
 
 TEST(Catalogue, ANodeThatStartsCutOffRunsItsSavedVersion) {
   Studio studio;
-  apply(studio, with_camera(text_at(studio), 5));
+  apply_text(studio, with_camera(text_at(studio), 5));
   isolate(studio, {"v1"}, 1min);
   restart(studio, {"v1"});
   EXPECT_EQ(version_at(studio, "v1"), 2);
@@ -163,7 +165,7 @@ TEST(Catalogue, ANodeThatStartsCutOffRunsItsSavedVersion) {
 TEST(Catalogue, ANodeThatStaysBehindIsNamed) {
   Studio studio;
   machine_of(studio, "v1").node()->set_on_version([](const VersionPtr& /*version*/) {});
-  apply(studio, with_camera(text_at(studio), 5));
+  apply_text(studio, with_camera(text_at(studio), 5));
   EXPECT_THAT(alarms(studio, "a/r1", "show_differs"), IsEmpty());
   studio.world.run_for(5s);
   EXPECT_EQ(alarms(studio, "a/r1", "show_differs"), "v1 runs version 1 of the show, and this node version 2.");
@@ -176,7 +178,7 @@ TEST(Catalogue, ThatIsDownChangesNothingAndCostsNoFrame) {
   const std::string survivor = show.name_of(show.catalogue[2]);
   const FrameNumber first = studio.leaving_in(0s);
   for (const Id router : std::span(show.catalogue).first(2)) studio.cluster.stop(router);
-  EXPECT_EQ(apply(studio, with_camera(text_at(studio), 5)).result, ApplyResult::kUnknown);
+  EXPECT_EQ(apply_text(studio, with_camera(text_at(studio), 5)).result, ApplyResult::kUnknown);
   EXPECT_THAT(alarms(studio, survivor, "catalogue_down"), HasSubstr("not in touch"));
   EXPECT_EQ(version_at(studio, survivor), 1);
   EXPECT_EQ(repeats_from(studio, first, apart), 0);
@@ -216,7 +218,7 @@ TEST(Catalogue, ARouterOnAnotherShowsDiskIsNotHeardAndBothSidesSaySo) {
   studio.world.run_for(4s);
   EXPECT_THAT(alarms(studio, "a/r1", "other_show"), HasSubstr("a/r2"));
   EXPECT_THAT(alarms(studio, "a/r2", "other_show"), HasSubstr("a/r1"));
-  EXPECT_EQ(apply(studio, with_camera(text_at(studio), 5)).version, 2);
+  EXPECT_EQ(apply_text(studio, with_camera(text_at(studio), 5)).version, 2);
   EXPECT_EQ(version_at(studio, "a/r2"), 7);
 }
 

@@ -49,7 +49,7 @@ inline ApplyAnswer await(Studio& studio, const std::shared_ptr<std::optional<App
 }
 
 /// Also lets the version reach the nodes that are in touch.
-inline ApplyAnswer apply(Studio& studio, const std::string& text, Insistence insistence = Insistence::kAsk,
+inline ApplyAnswer apply_text(Studio& studio, const std::string& text, Insistence insistence = Insistence::kAsk,
                          const std::string& through = "a/desk") {
   ApplyAnswer answer = await(studio, begin_apply(studio, text, insistence, through));
   studio.world.run_for(600ms);

@@ -14,7 +14,7 @@ using testing::StartsWith;
 using testing::UnorderedElementsAre;
 
 ApplyAnswer remove_camera(Studio& studio, int camera, Insistence insistence = Insistence::kAsk) {
-  return apply(studio, without_camera(text_at(studio), camera), insistence);
+  return apply_text(studio, without_camera(text_at(studio), camera), insistence);
 }
 
 /// Of enough tries for any router to have judged one.
@@ -32,7 +32,7 @@ TEST(CameraRemoval, IsRefusedByNameUntilNothingUsesIt) {
   EXPECT_THAT(remove_camera(studio, 1).objections,
               ElementsAre(R"(v1/cam1 is on air on home/out1, so it cannot be removed yet; to rename it instead, )"
                           R"(give it id = "cam1")"));
-  const ApplyAnswer refused = apply(studio, without_camera(without_camera(text_at(studio), 2), 3));
+  const ApplyAnswer refused = apply_text(studio, without_camera(without_camera(text_at(studio), 2), 3));
   EXPECT_EQ(refused.result, ApplyResult::kRefused);
   EXPECT_THAT(refused.objections,
               UnorderedElementsAre(StartsWith(fmt::format("v1/cam2 is booked by anna for frame {} on", later)),
@@ -195,9 +195,9 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
                "initial = [\"v1/cam1\"]");
   take("third", "third/out1", "home/out1");
   take("away", "away/out1", "home/out1");
-  EXPECT_THAT(apply(studio, next).objections, ElementsAre(StartsWith("home/out1 is on air on away/out1")));
+  EXPECT_THAT(apply_text(studio, next).objections, ElementsAre(StartsWith("home/out1 is on air on away/out1")));
   take("away", "away/out1", "v1/cam2");
-  EXPECT_EQ(apply(studio, next).result, ApplyResult::kApplied);
+  EXPECT_EQ(apply_text(studio, next).result, ApplyResult::kApplied);
 }
 
 /// The production's one output has another name in the next file.
@@ -212,13 +212,13 @@ class OutputRemoval : public testing::Test {
 
 TEST_F(OutputRemoval, IsRefusedOverItsLockAndEachBookingOnAirOrOff) {
   for (const Insistence insistence : {Insistence::kAsk, Insistence::kOffAir}) {
-    EXPECT_THAT(apply(studio, next, insistence).objections,
+    EXPECT_THAT(apply_text(studio, next, insistence).objections,
                 ElementsAre("home/out1 is locked by anna, so it cannot be removed yet",
                             HasSubstr(fmt::format("home/out1 is booked by anna for frame {}", booking))));
   }
   studio.press(CancelAt{booking});
   studio.press(Lock{.output = kOutput, .locked = false});
-  EXPECT_EQ(apply(studio, next).result, ApplyResult::kApplied);
+  EXPECT_EQ(apply_text(studio, next).result, ApplyResult::kApplied);
   EXPECT_THAT(studio.view().view->outputs, ElementsAre(testing::Key(id_of("home/other"))));
 }
 
@@ -227,7 +227,7 @@ TEST_F(OutputRemoval, SoIsThatOfItsProductionOrANewNumberOfLayers) {
   const std::string two_layers =
       replaced(replaced(text, "layers = 1", "layers = 2"), R"(["v1/cam1"])", R"(["v1/cam1", "v1/cam4"])");
   for (const std::string& file : {replaced(text, R"(name = "home")", R"(name = "final")"), two_layers})
-    EXPECT_THAT(apply(studio, file, Insistence::kOffAir).objections, Contains(HasSubstr("locked by anna")));
+    EXPECT_THAT(apply_text(studio, file, Insistence::kOffAir).objections, Contains(HasSubstr("locked by anna")));
   const OutputView output = studio.view().view->outputs.at(kOutput);
   EXPECT_EQ(output.locked_by, "anna");
   EXPECT_TRUE(output.cuts.contains(booking));
@@ -238,7 +238,7 @@ TEST_F(OutputRemoval, ThatIsForcedHasItsLockAndBookingsInEachRoutersLog) {
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_mt>(text)));
-  const ApplyAnswer answer = apply(studio, next, Insistence::kForce);
+  const ApplyAnswer answer = apply_text(studio, next, Insistence::kForce);
   spdlog::set_default_logger(usual);
   EXPECT_EQ(answer.result, ApplyResult::kApplied);
   for (const std::string& loss : {std::string("locked by anna"), fmt::format("booked by anna for frame {}", booking)})
