@@ -6,6 +6,7 @@ import { Socket, STALE_AFTER_MS } from "./socket.js";
 /** Longer than the desk waits for routers, and shorter than they keep an answer. */
 const ANSWER_TIMEOUT_MS = 12_000;
 const PAST_CUTS_KEPT = 16;
+const SENDERS_KEPT = 32;
 
 /** What the desk has said of the show, and the way to send it commands. */
 export class Desk {
@@ -28,6 +29,8 @@ export class Desk {
   /** @type {(cause: string) => void} */
   onDenied = () => {};
 
+  /** Those of the pages that this tab had before it was reloaded. @type {string[]} */
+  #formerSenders = JSON.parse(sessionStorage.getItem("senders") ?? "[]");
   #socket;
   #sequence = 0;
   /** The messages hold ids. @type {Map<number, {message: {type: string}, isRetried?: boolean, settle: (answer: Answer) => void}>} */
@@ -43,6 +46,10 @@ export class Desk {
   /** @param {string} token */
   constructor(token) {
     this.token = token;
+    // Only as the page ends, since a copy of the tab gets a copy of its storage.
+    addEventListener("pagehide", () => {
+      sessionStorage.setItem("senders", JSON.stringify([...this.#formerSenders, this.sender].slice(-SENDERS_KEPT)));
+    });
     this.#socket = new Socket("/v1/events", token, {
       open: () => (this.#isNewSocket = true),
       message: (data) => this.#receive(JSON.parse(String(data))),
@@ -53,6 +60,12 @@ export class Desk {
   /** False also when events still come, but have been held up on the way. */
   get connected() {
     return performance.now() - this.#heardAt < STALE_AFTER_MS;
+  }
+
+  /** This tab's senders, before and since a reload, among those that the desk names. @param {string[]} names */
+  ownSendersIn(names) {
+    const isNamed = (/** @type {string} */ sender) => names.includes(`${this.grant?.operator}/${sender}`);
+    return [...this.#formerSenders, this.sender].filter(isNamed);
   }
 
   get isAllLive() {
@@ -72,12 +85,7 @@ export class Desk {
 
   /** The frame that the cameras are capturing, less the way from the desk. */
   get frame() {
-    return this.#frameAt(performance.now());
-  }
-
-  /** @param {number} pageMs */
-  #frameAt(pageMs) {
-    return Math.floor((pageMs + this.#offsetMs) / this.periodMs);
+    return Math.floor((performance.now() + this.#offsetMs) / this.periodMs);
   }
 
   /** As the desk last gave it. While the desk is away, this page's clock counts the seconds. @returns {Moment | null} */
@@ -168,7 +176,7 @@ export class Desk {
       id,
       sender: this.sender,
       sequence: id,
-      pressed_frame: this.#frameAt(pressedAt),
+      pressed_ms: Math.floor(pressedAt + this.#offsetMs),
       ...fields,
     };
     return new Promise((resolve) => {
@@ -230,7 +238,7 @@ export class Desk {
     } else if (event.type === "show") {
       this.#follow(event);
     } else {
-      this.#setClock(event.frame);
+      this.#setClock(event.ms);
       if (event.frame && event.timecode)
         this.#told = { frame: event.frame, timecode: event.timecode, at: performance.now() };
     }
@@ -241,17 +249,17 @@ export class Desk {
     this.onChange();
   }
 
-  /** @param {number | null | undefined} frame */
-  #setClock(frame) {
+  /** @param {number | null | undefined} showMs */
+  #setClock(showMs) {
     const now = performance.now();
     this.#heardAt = now;
-    if (typeof frame !== "number") {
+    if (typeof showMs !== "number") {
       this.#offsetMs = -Infinity;
       return;
     }
     // The offset sinks a little each time, so that it follows a clock that drifts.
-    this.#offsetMs = Math.max(this.#offsetMs - 0.1, frame * this.periodMs - now);
-    this.#heardAt = frame * this.periodMs - this.#offsetMs;
+    this.#offsetMs = Math.max(this.#offsetMs - 0.1, showMs - now);
+    this.#heardAt = showMs - this.#offsetMs;
   }
 
   /** Pictures may be older than what is on air, so the last few cuts are kept. @param {Output} output */

@@ -126,7 +126,8 @@ export class Switcher {
   otherPreviewOf(output) {
     const own = this.#shotOf(output.name);
     const isOwn =
-      output.previewed_by === this.#desk.grant?.operator || String(own) === String(output.preview);
+      this.#desk.ownSendersIn(output.preview_senders).length === output.preview_senders.length ||
+      String(own) === String(output.preview);
     return own && isOwn ? [] : output.preview;
   }
 
@@ -397,14 +398,14 @@ export class Switcher {
   #withdraw(name, dropped) {
     const output = this.#desk.outputs.get(name);
     if (!output || !dropped.some(Boolean)) return;
-    const [id, operator] = [this.#ids.toIds(name), this.#desk.grant?.operator ?? ""];
-    const setters = output.previewed_by?.split(" + ") ?? [];
+    const [id, senders] = [this.#ids.toIds(name), output.preview_senders];
     // A clear from a sender that has no preview there clears everyone's.
-    const stands =
-      this.#previewed.has(id) &&
-      setters.includes(operator) &&
-      dropped.some((camera, layer) => camera && camera === output.preview[layer]);
-    if (stands || setters.every((setter) => setter === operator)) this.#preview({ [id]: [] });
+    const isOnItsWay = senders.length === 0 && this.#previewed.has(id);
+    for (const sender of isOnItsWay ? [this.#desk.sender] : this.#desk.ownSendersIn(senders)) {
+      if (sender === this.#desk.sender) this.#preview({ [id]: [] });
+      // The time is past any number that a former page reached.
+      else this.#desk.command("preview", { changes: { [name]: [] }, sender, sequence: Date.now() });
+    }
   }
 
   /**

@@ -61,6 +61,7 @@ export interface Output {
   lost: Shot;
   preview: Shot;
   previewed_by: string | null;
+  preview_senders: string[];
   cuts: Cut[];
   bookings: Cut[];
   locked_by: string | null;
@@ -105,7 +106,7 @@ export interface Answer {
   warnings?: string[];
 }
 
-export type DeskEvent = { frame?: number | null; timecode?: string | null } & (
+export type DeskEvent = { ms?: number | null; frame?: number | null; timecode?: string | null } & (
   | ({ type: "hello" } & Grant)
   | ({ type: "show" } & Show)
   | { type: "clock" }

@@ -43,15 +43,10 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | commands and reloads | test |
 | --- | --- |
-| Undated takes | "with no date are refused" in `stale-takes.test.js`, `undated_take_crosses_a_swap_of_names`, `fresh_take_refused_with_an_old_one` |
-| Commands change places at a stalled desk | `StallQueue.KnownBug*` |
+| Undated takes | "with no date are refused" in `stale-takes.test.js`, `fresh_take_refused_with_an_old_one` |
 | A press within the lead at a slow rate | `SlowRate.KnownBug*` |
-| A cold take with no backlog at a long delay | `LongDelay.KnownBug*` |
-| A take past its patience at a slow rate | `take_is_late_at_one_frame_a_second` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
-| A retry undoes a newer command | `retry_at_the_same_desk_undoes_a_lock` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two consoles under one name | "under the same name" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A router that missed edits of sound stays out | `BreakawayWithAddresses.KnownBugIsNotMoved*`, `Breakaway.KnownBugKeepsOut*` |

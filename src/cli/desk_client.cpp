@@ -103,12 +103,8 @@ nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json 
     if (response.status != 200) return std::nullopt;
     const auto clock = nlohmann::json::parse(response.body);
     // A desk that has no clock says so in its answer to the command.
-    if (!clock.at("frame").is_null()) {
-      const Rate rate{clock.at("rate").at("frames"), clock.at("rate").at("seconds")};
-      // The desk's frame is rounded down already, so only whole periods of the wait come off it.
-      const ShowTime waited(std::chrono::steady_clock::now() - pressed);
-      body["pressed_frame"] = clock.at("frame").get<FrameNumber>() - rate.frame_at(waited);
-    }
+    if (const nlohmann::json ms = clock.value("ms", nlohmann::json()); !ms.is_null())
+      body["pressed_ms"] = ms.get<std::int64_t>() - (std::chrono::steady_clock::now() - pressed) / 1ms;
     was_sent = true;
     return json_post(target, body);
   };

@@ -65,6 +65,10 @@ struct Request {
     });
   }
 
+  void add_patience(const std::string& description = "Obey it even if it is held up for this long (1000)") {
+    add_field<std::int64_t>("--patience-ms", "/patience_ms", description);
+  }
+
   void add_moment(const std::string& frame_description) {
     add_field<std::int64_t>("--frame", "/frame", frame_description);
     add_field<std::string>("--at", "/timecode", "The same by timecode in UTC, such as 19:30:00:12");
@@ -123,8 +127,9 @@ void add_cancel(CLI::App& app) {
   sender->needs(
       cancel.add_field<std::int64_t>("sequence", "/booking/sequence", "The number after the sender"));
   cancel.add_moment("Whatever is booked on this frame");
+  cancel.add_patience();
   cancel.command.parse_complete_callback([&cancel] {
-    if (cancel.body.size() == 1) throw CLI::RequiredError("--at, --frame, or a sender and sequence");
+    if (cancel.body.size() == 1 + cancel.body.count("patience_ms")) throw CLI::RequiredError("--at, --frame, or a sender and sequence");
   });
 }
 
@@ -135,6 +140,7 @@ void add_lock(CLI::App& app, const std::string& name, const std::string& descrip
   lock.command.add_flag_callback(
       "--force", [&lock] { lock.body["force"] = true; },
       "Even if another operator holds it (supervisors only)");
+  lock.add_patience();
 }
 
 }  // namespace
@@ -150,11 +156,12 @@ void add_take(CLI::App& app) {
   take.add_moment("This frame and no other; far ahead, it is a booking");
   take.add_field<std::int64_t>("--not-before", "/not_before", "The first frame that will do");
   take.add_field<std::int64_t>("--not-after", "/not_after", "The last frame that will do");
-  take.add_field<std::int64_t>("--patience-ms", "/patience_ms",
-                               "Refuse rather than cut later than this (1000)");
+  take.add_patience("Refuse rather than cut later than this; a booking may be held up for this long");
 
-  add_request(app, "preview", "Keep cameras warm, ready for a take", "/v1/previews", "on preview")
-      .add_changes("An output and its camera, or `none` to clear its preview");
+  Request& preview =
+      add_request(app, "preview", "Keep cameras warm, ready for a take", "/v1/previews", "on preview");
+  preview.add_changes("An output and its camera, or `none` to clear its preview");
+  preview.add_patience();
 
   add_cancel(app);
 

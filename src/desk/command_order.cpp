@@ -1,16 +1,6 @@
 #include "desk/command_order.h"
 
 namespace framelock {
-namespace {
-
-std::vector<Id> outputs_of(const Command& command) {
-  if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
-  std::vector<Id> outputs;
-  for (const auto& change : changes_of(command)) outputs.push_back(change.first);
-  return outputs;
-}
-
-}  // namespace
 
 void CommandOrder::add(const Production& production, const Command& command) {
   const Order& order = command.order;

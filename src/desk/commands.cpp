@@ -7,10 +7,7 @@ namespace {
 
 constexpr Duration kFirstRetry = 100ms;
 constexpr Duration kLongestRetry = 500ms;
-constexpr Duration kLongestPatience = 24h;
 constexpr Duration kMostJitter = 10ms;
-/// For a client whose idea of the frame being captured is a little out.
-constexpr Duration kPressError = 100ms;
 /// Routers stop offering a command this long before the desk gives it up, and lets later ones go ahead.
 constexpr Duration kExpiryMargin = 250ms;
 /// The weight of the commands that travel together: eight takes, or one of the widest salvos.
@@ -45,12 +42,6 @@ Duration spread(Node& node, MonoTime now, const Production& production, Id route
   return std::max(0ns, last - quickest_path(node.link(now, router)));
 }
 
-bool is_spent(const Press& press, Duration age) {
-  const auto* take = std::get_if<Take>(&press.action);
-  return take != nullptr && take->not_before == 0 && take->not_after == kForever &&
-         age > std::max(press.patience, kUsualPatience);
-}
-
 /// Of the client's own words, since what the desk makes of them changes with its clock and its show file.
 std::uint32_t fingerprint_of(const Press& press) {
   Action action = press.action;
@@ -59,9 +50,9 @@ std::uint32_t fingerprint_of(const Press& press) {
     preview->changes.clear();
   if (auto* take = std::get_if<Take>(&action)) {
     if (!press.salvo.empty()) take->changes.clear();
-    if (!take->exact &&
-        (take->not_before != 0 || take->not_after != kForever || press.patience != kUsualPatience))
-      details = encode(std::array{take->not_before, take->not_after, press.patience.count()});
+    const Duration patience = press.patience.value_or(kUsualPatience);
+    if (!take->exact && (take->not_before != 0 || take->not_after != kForever || patience != kUsualPatience))
+      details = encode(std::array{take->not_before, take->not_after, patience.count()});
   }
   // A cancel may name no output, and an answer names no production.
   if (std::holds_alternative<Cancel>(action) || std::holds_alternative<CancelAt>(action))
@@ -86,33 +77,27 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   if (find_mistake(node_.show(), production, press.action))
     return answer_here(may_be_retry ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
   if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);
+  const ShowTime time = node_.timebase().show(now);
+  const PressTimes times = times_of(node_.show().rate, node_.show().productions.at(production), press,
+                                    time - (now - press.arrived.value_or(now)), time);
   // Routers may have to call these `unknown`. But of one that it has just numbered, the desk knows that it
   // has not aired.
-  const Duration age = node_.timebase().show(now) - time_of(now, press).second;
-  if (!may_be_retry && is_spent(press, age)) return answer_here(Result::kRefused, Reason::kTooLate);
-  if (!may_be_retry && age < -kMaxPressAhead) return answer_here(Result::kRefused, Reason::kPressedInFuture);
+  if (!may_be_retry && time > times.expires) return answer_here(Result::kRefused, Reason::kHeldUp);
+  if (!may_be_retry && times.pressed > time + kMaxPressAhead)
+    return answer_here(Result::kRefused, Reason::kPressedInFuture);
   if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
 
-  const bool predates_connection = press.pressed_frame && now - age + kPressError < press.connected;
   std::string token_hash = std::move(press.token_hash);
-  Command command = make_command(now, std::move(press), key);
+  Command command = make_command(now, std::move(press), key, times);
+  if (!may_be_retry && key.dated != 0) command.order.pressed = times.pressed;
   if (!is_well_formed(command)) return answer_here(Result::kRefused, Reason::kMalformed);
   if (std::holds_alternative<Take>(command.action) &&
       std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
     last_takes_.push_back({key, now});
   const std::uint64_t turn = command.order.turn;
-  // A first try may have been lost with an earlier connection.
-  const bool counts_as_retry =
-      may_be_retry && (is_retry(key) || (predates_connection && !is_in_turn(command)));
-  if (may_be_retry && key.dated == 0)
-    undated_.push_back({command.order.connection, hash_of_sender(key.id.sender)});
   turns_.emplace(key, turn);
   order_.add(node_.show().productions.at(production), command);
   command.order.after = order_.waited_for_by(turn);
-  // It is no newer than what its connection has sent since, so retries count as a connection of their own. A
-  // live take has its patience for that.
-  if (counts_as_retry && (command.is_booking() || !std::holds_alternative<Take>(command.action)))
-    command.order.connection = 0 - command.order.connection;
   InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
                                          kFirstRetry, std::move(done),    std::move(token_hash)};
   send(now, flight);
@@ -133,33 +118,8 @@ void DeskCommands::number(MonoTime now, Press& press) {
   press.sender += (is_sure ? "@" : "#") + node_.self().name;
 }
 
-std::pair<ShowTime, ShowTime> DeskCommands::time_of(MonoTime now, const Press& press) const {
-  const Rate rate = node_.show().rate;
-  const ShowTime time = node_.timebase().show(now);
-  const ShowTime arrived = time - (now - press.arrived.value_or(now));
-  if (!press.pressed_frame) return {arrived, arrived};
-  // Held to the frames that have a capture time.
-  const FrameNumber frame = std::clamp(*press.pressed_frame, rate.frames_in(1h), rate.frame_at(time + 24h));
-  return {rate.capture(frame), std::clamp(time, rate.capture(frame), rate.capture(frame + 1) - 1ns)};
-}
-
-Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key) {
-  const Rate rate = node_.show().rate;
-  const Production& production = node_.show().productions.at(press.production);
-  const auto [pressed, pressed_by] = time_of(now, press);
-  const FrameNumber leaving = production.first_due_from(rate, pressed);
-  auto* take = std::get_if<Take>(&press.action);
-  // Its sender's next take would be refused behind it, and it is not a cut on a frame that was on screen.
-  const bool distant =
-      take != nullptr && !take->exact &&
-      take->not_before >= std::max(production.first_due_from(rate, pressed + kUsualPatience) - 1,
-                                   rate.frame_from(pressed + kPressError));
-  if (take != nullptr && take->not_after == kForever) {
-    const Duration patience = std::clamp(press.patience, 0ns, kLongestPatience);
-    take->not_after = take->not_before > leaving
-                          ? std::min(kForever, take->not_before + rate.frame_at(ShowTime(patience)))
-                          : production.first_due_from(rate, pressed_by + patience + 1ns) - 1;
-  }
+Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key, const PressTimes& times) {
+  if (auto* take = std::get_if<Take>(&press.action)) take->not_after = times.not_after;
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,
                         static_cast<std::uint64_t>(time.time_since_epoch() / 1us) * kTurnsPerMicrosecond +
@@ -167,16 +127,17 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
   if (first_turn_ == 0) first_turn_ = last_turn_;
   return {.id = key.id,
           .operator_name = std::move(press.operator_name),
-          .pressed = leaving,
+          .pressed = times.leaving,
           .action = std::move(press.action),
-          .distant = distant,
+          .distant = times.distant,
           .fingerprint = key.fingerprint,
           .dated = key.dated,
           .order = {.turn = last_turn_,
                     .connection = press.connection == 0
                                       ? 0
                                       : XXH64(&press.connection, sizeof press.connection, first_turn_),
-                    .expires = time + kAnswerTimeout - kExpiryMargin}};
+                    .expires = time + kAnswerTimeout - kExpiryMargin},
+          .patience = times.patience};
 }
 
 std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {
@@ -248,25 +209,7 @@ MonoTime DeskCommands::poll(MonoTime now) {
 
 void DeskCommands::finish(const Answer& answer, const Done& done) {
   ++answers_[answer.result];
-  if (answer.result == Result::kUnknown) unknown_.push_back(answer.key);
   done(answer);
-}
-
-bool DeskCommands::is_retry(const CommandKey& key) const {
-  const auto in_hand = turns_.lower_bound({key, 0});
-  const auto is_same = [&](const CommandKey& other) {
-    return other.id.sequence == key.id.sequence && other == key;
-  };
-  return (in_hand != turns_.end() && in_hand->first == key) || std::ranges::any_of(unknown_, is_same);
-}
-
-bool DeskCommands::is_in_turn(const Command& command) const {
-  const std::uint64_t connection = command.order.connection;
-  const auto is_before = [&](const auto& flight) {
-    return flight.second.command.order.connection == connection;
-  };
-  return std::ranges::any_of(in_flight_, is_before) ||
-         std::ranges::count(undated_, std::pair(connection, hash_of_sender(command.id.sender))) > 0;
 }
 
 void DeskCommands::add_status(Status& status) const {

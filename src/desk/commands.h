@@ -4,6 +4,7 @@
 
 #include "desk/command_order.h"
 #include "desk/desk.h"
+#include "desk/press_times.h"
 
 namespace framelock {
 
@@ -42,30 +43,20 @@ class DeskCommands {
 
   /// Gives a command that has no sequence number one of the desk's.
   void number(MonoTime now, Press& press);
-  /// The earliest and the latest that it can have been pressed. A client's date is good only to a frame.
-  std::pair<ShowTime, ShowTime> time_of(MonoTime now, const Press& press) const;
-  Command make_command(MonoTime now, Press press, const CommandKey& key);
+  /// With the next turn.
+  Command make_command(MonoTime now, Press press, const CommandKey& key, const PressTimes& times);
   /// It, and a few that it waits for, in case their own packets were lost.
   std::vector<InFlight*> train_of(InFlight& flight);
   void send(MonoTime now, InFlight& flight);
   /// Takes it out of flight.
   Done land(std::uint64_t turn);
   void finish(const Answer& answer, const Done& done);
-  /// Whether this desk has an earlier try in hand, or has called one `unknown`.
-  bool is_retry(const CommandKey& key) const;
-  /// Whether something shows that it is in its turn on its connection: it came before the last one's answer,
-  /// as from a queue, or its number can be compared with that of an undated one.
-  bool is_in_turn(const Command& command) const;
 
   Node& node_;
   const TokenSync& tokens_;
   Flights in_flight_;
   std::set<std::pair<CommandKey, std::uint64_t>>
       turns_;  ///< A client's retry may find its first try still here.
-  /// The last that it has called `unknown`.
-  boost::circular_buffer<CommandKey> unknown_{kMaxAnswers};
-  /// The connections and senders' hashes of the last commands that clients numbered, and did not date.
-  boost::circular_buffer<std::pair<std::uint64_t, std::uint64_t>> undated_{kMaxAnswers};
   CommandOrder order_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.

@@ -17,7 +17,6 @@ namespace framelock {
 
 /// A command that no router has answered by then is `unknown`.
 inline constexpr Duration kAnswerTimeout = 8s;
-inline constexpr Duration kUsualPatience = 1s;
 inline constexpr std::size_t kMaxCommandsInFlight = 8192;
 
 /// A command as an operator gives it. The desk fills in the rest.
@@ -29,15 +28,16 @@ struct Press {
   std::optional<std::uint64_t> sequence;
   std::optional<FrameNumber>
       pressed_frame;  ///< The frame being captured at the press. By default, at `arrived`.
-  /// A take with no `not_after` accepts frames that leave within this time of the press or of `not_before`.
-  Duration patience = kUsualPatience;
+  /// If it is longer than usual, the command may wait this long. A take with no `not_after` also accepts only
+  /// frames that leave within this time of the press or of `not_before`.
+  std::optional<Duration> patience;
   Id production{};
   Action action;
   std::string token_hash;                ///< Under which it came in. A panel has none.
   std::optional<MonoTime> arrived;       ///< When it reached the desk's machine. By default, now.
   std::uint64_t connection = 0;          ///< Commands with one number keep their order. Zero for none.
   std::string salvo;                     ///< The name by which the client asked for its changes, if any.
-  MonoTime connected = MonoTime::min();  ///< When its connection was made, if that is known.
+  std::optional<ShowTime> pressed_time;  ///< Within `pressed_frame`, if the client says when.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

@@ -8,10 +8,12 @@
 #include "schedule/warmth.h"
 #include "show/show.h"
 #include "time/invariant.h"
-#include "wire/codec.h"
 
 namespace framelock {
 namespace {
+
+/// Two dates of one sender tell their order only if they are further apart than a client's clock may stray.
+constexpr Duration kDateError = 100ms;
 
 /// After a cut has come or gone, gives the levels that later cuts keep their new sources.
 void carry_forward(OutputState& output, FrameNumber from) {
@@ -24,11 +26,6 @@ void carry_forward(OutputState& output, FrameNumber from) {
   }
 }
 
-std::uint64_t hash_of(const Action& cancel, const std::string& operator_name = "") {
-  const Buffer bytes = encode(cancel);
-  return XXH64(bytes.data(), bytes.size(), hash_of_sender(operator_name));
-}
-
 /// Each action gives the reason to refuse it, or kNone once it is done.
 struct Step {
   ScheduleState& state;
@@ -37,6 +34,37 @@ struct Step {
   const Command& command = judged.command;
   FrameNumber frame = tick;
 
+  Reason run() {
+    if (has_expired(command, tick, state.rate, state.lead)) return Reason::kHeldUp;
+    // A booking airs on its own frame, so it stands apart from its sender's order.
+    const std::vector<Id> in_order = command.is_booking() ? std::vector<Id>() : outputs_of(command);
+    if (std::ranges::any_of(in_order, [&](Id id) { return is_overtaken_on(id); })) return Reason::kOvertaken;
+    const Reason reason = std::visit(*this, command.action);
+    if (reason != Reason::kNone || command.replaces) return reason;
+    for (const Id id : in_order) note_as_last(state.outputs.at(id));
+    return reason;
+  }
+
+  bool is_overtaken_on(Id id) const {
+    const OutputState* output = lookup(state.outputs, id);
+    const LastCommand* last =
+        output != nullptr ? lookup(output->last_commands, hash_of_sender(command.id.sender)) : nullptr;
+    const auto is_pressed_before = [&](ShowTime other) {
+      return command.order.pressed && *command.order.pressed < other - kDateError;
+    };
+    return last != nullptr && (command.id.sequence < last->sequence || is_pressed_before(last->pressed));
+  }
+
+  void note_as_last(OutputState& output) const {
+    LastCommand& last = output.last_commands[hash_of_sender(command.id.sender)];
+    last.sequence = command.id.sequence;
+    last.tick = tick;
+    last.pressed = std::max(last.pressed, command.order.pressed.value_or(last.pressed));
+    if (!std::holds_alternative<Take>(command.action)) return;
+    last.frame = frame;
+    if (command.order.connection != 0) output.last_commands[command.order.connection] = {.frame = frame};
+  }
+
   Reason operator()(const Take& take) {
     const Changes changes = changes_in(state, command);
     for (const auto& [id, sources] : changes) {
@@ -44,10 +72,6 @@ struct Step {
         if (const Reason reason = check_preview(id); reason != Reason::kNone) return reason;
       }
       if (const Reason reason = check(id, sources); reason != Reason::kNone) return reason;
-      if (command.is_booking() && is_older_than(state.outputs.at(id).pressed.cancel)) return Reason::kHeldUp;
-      const LastTake* last = lookup(state.outputs.at(id).last_takes, hash_of_sender(command.id.sender));
-      if (!command.is_booking() && last != nullptr && last->sequence > command.id.sequence)
-        return Reason::kOvertaken;
     }
     const FrameNumber warm = first_warm_frame(state, judged);
     // Never before the press, so that any take that has aired was pressed before the next cold start.
@@ -60,67 +84,41 @@ struct Step {
     const FrameNumber landing = first_free_frame(state, command, std::max(soonest, warm), take.not_after);
     if (landing > take.not_after) return Reason::kFrameTaken;
     if (is_superseded(state, command, landing)) return Reason::kSuperseded;
-    if (command.is_booking() && was_cancelled_on_its_way(landing)) return Reason::kHeldUp;
 
     frame = landing;
     for (const auto& [id, sources] : changes) add_cut(state.outputs.at(id), sources, take.exact);
     return Reason::kNone;
   }
 
-  /// One that was held up leaves the levels that newer ones have changed, as if it had come before them.
   Reason operator()(const Preview& preview) {
-    struct Change {
-      Id output{};
-      Level level = 0;
-      Id source = kNotNamed;  ///< None in a clear.
-      bool has_own = false;
-    };
-    std::vector<Change> changes;
-    std::set<Id> cleared_of_own;
-    bool gives_way = false;
     for (const auto& [id, sources] : preview.changes) {
       if (const Reason reason = sources.empty() ? check(id) : check(id, sources); reason != Reason::kNone) {
         return reason;
       }
-      const OutputState& output = state.outputs.at(id);
-      std::set<Level> own;
-      for (const Previewed& old : output.previews) {
-        if (!is_own(old)) continue;
-        own.insert(old.level);
-        const bool is_changed = sources.empty() || is_named(sources, old.level);
-        if (is_changed && old.id.sequence > command.id.sequence) return Reason::kOvertaken;
-      }
-      for (std::size_t at = 0; at < output.levels(); ++at) {
-        const auto level = static_cast<Level>(at);
-        // Clearing one's own preview leaves another sender's.
-        if (sources.empty() ? !own.empty() && !own.contains(level) : !is_named(sources, level)) continue;
-        const LastPress* last = lookup(output.pressed.previews, level);
-        if ((last != nullptr && is_older_than(*last)) ||
-            (!sources.empty() && is_older_than(output.pressed.clear))) {
-          gives_way = true;
-        } else {
-          changes.push_back({id, level, sources.empty() ? kNotNamed : sources[level], own.contains(level)});
-        }
-      }
-      if (sources.empty() && !own.empty()) cleared_of_own.insert(id);
     }
-    if (gives_way && changes.empty()) return Reason::kHeldUp;
-
     // Worked out before any preview goes, so that a camera that moves between outputs stays warm.
     const std::map<Id, FrameNumber> warm = first_warm_frames(state, judged, preview.changes);
-    for (const Id id : cleared_of_own) note_press(state.outputs.at(id).pressed.clear);
-    for (const Change& change : changes) {
-      OutputState& output = state.outputs.at(change.output);
-      note_press(output.pressed.previews[change.level]);
-      std::erase_if(output.previews,
-                    [&](const Previewed& old) { return old.level == change.level && is_own(old); });
-      if (change.source != kNotNamed || !change.has_own) displace(output.previews, change.level);
-      if (change.source == kNotNamed) continue;
-      const FrameNumber* from = lookup(warm, change.source);
-      add_preview(output.previews,
-                  {change.level, change.source, command.id, from != nullptr ? std::max(tick, *from) : tick});
+    for (const auto& [id, sources] : preview.changes) {
+      OutputState& output = state.outputs.at(id);
+      if (sources.empty()) clear_previews(output);
+      for (std::size_t at = 0; at < sources.size(); ++at) {
+        if (!is_named(sources, at)) continue;
+        const auto level = static_cast<Level>(at);
+        std::erase_if(output.previews, [&](const Previewed& old) { return old.level == level && is_own(old); });
+        displace(output.previews, level);
+        const FrameNumber* from = lookup(warm, sources[level]);
+        add_preview(output.previews,
+                    {level, sources[level], command.id, from != nullptr ? std::max(tick, *from) : tick});
+      }
     }
     return Reason::kNone;
+  }
+
+  /// A sender that has previews there clears only those. Any other clears everyone's.
+  void clear_previews(OutputState& output) const {
+    if (std::erase_if(output.previews, [&](const Previewed& old) { return is_own(old); }) > 0) return;
+    for (std::size_t level = 0; level < output.levels(); ++level)
+      displace(output.previews, static_cast<Level>(level));
   }
 
   Reason operator()(const Cancel& cancel) {
@@ -145,10 +143,10 @@ struct Step {
       for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
         if (!cut->second.is_booking() || !is_meant(*cut)) continue;
         if (const Reason reason = check(id); reason != Reason::kNone) return reason;
-        // One that names a frame would find whatever has been booked there since.
-        if (std::holds_alternative<CancelAt>(command.action) && is_older_than(output.pressed.booking) &&
-            is_older_than(cut->second.id))
-          return Reason::kHeldUp;
+        const CommandId& booking = cut->second.id;
+        if (std::holds_alternative<CancelAt>(command.action) && booking.sender == command.id.sender &&
+            booking.sequence > command.id.sequence)
+          return Reason::kOvertaken;
         // The sources that it replaces would stay on, but nobody has asked for their frames from the booking
         // on.
         const Switch& before = std::prev(cut)->second;
@@ -166,78 +164,15 @@ struct Step {
     for (const auto& [id, at] : booked) {
       state.outputs.at(id).cuts.erase(at);
       carry_forward(state.outputs.at(id), at);
-      note_press(state.outputs.at(id).pressed.cancel);
     }
-    for (const std::string& name : {std::string(), command.operator_name})
-      note_press(state.cancels[hash_of(command.action, name)],
-                 std::holds_alternative<Cancel>(command.action));
     return booked.empty() ? Reason::kNoSuchBooking : Reason::kNone;
-  }
-
-  bool was_cancelled_on_its_way(FrameNumber landing) const {
-    if (state.cancels.empty()) return false;
-    std::vector<Action> cancels{Cancel{command.id}, CancelAt{landing}};
-    FrameNumber locked_since = kForever;  // Others' cancels would have been refused from then on.
-    for (const auto& change : changes_of(command)) {
-      cancels.emplace_back(CancelAt{landing, change.first});
-      const OutputState& output = state.outputs.at(change.first);
-      if (!output.locked_by.empty()) locked_since = std::min(locked_since, output.pressed.lock.frame);
-    }
-    return std::ranges::any_of(cancels, [&](const Action& cancel) {
-      const LastPress* last = lookup(state.cancels, hash_of(cancel));
-      if (last != nullptr && last->frame > locked_since)
-        last = lookup(state.cancels, hash_of(cancel, command.operator_name));
-      return last != nullptr && is_older_than(*last);
-    });
   }
 
   Reason operator()(const Lock& lock) {
     const Reason reason = check(lock.output);
     if (reason != Reason::kNone && !(reason == Reason::kLocked && lock.force)) return reason;
-    OutputState& output = state.outputs.at(lock.output);
-    if (is_older_than(output.pressed.lock)) return Reason::kHeldUp;
-    note_press(output.pressed.lock);
-    output.locked_by = lock.locked ? command.operator_name : "";
+    state.outputs.at(lock.output).locked_by = lock.locked ? command.operator_name : "";
     return Reason::kNone;
-  }
-
-  /// A command that was held up must not undo a newer one. A live take has its patience for that. Clients'
-  /// dates may be as far out as a press may be ahead.
-  bool is_older_than(FrameNumber press) const {
-    return command.pressed + state.rate.frames_in(kMaxPressAhead) < press;
-  }
-  /// A command whose answer has been forgotten is older than any that is still carried out.
-  bool is_older_than(const CommandId& other) const {
-    for (auto at = state.answers.lower_bound({other}); at != state.answers.end() && at->first.id == other;
-         ++at) {
-      if (is_older_than(at->second.pressed)) return true;
-    }
-    return false;
-  }
-  bool is_older_than(const LastPress& last) const {
-    // A retry comes later on its connection too, but keeps its number.
-    const bool is_retry =
-        last.sender == hash_of_sender(command.id.sender) && command.id.sequence < last.sequence;
-    const bool follows_it = last.connection != 0 && last.connection == command.order.connection && !is_retry;
-    return is_older_than(follows_it ? last.otherwise : last.frame);
-  }
-  bool is_older_than(const LastClear& last) const {
-    return is_older_than(last.otherwise) ||
-           (last.sender == hash_of_sender(command.id.sender) && is_older_than(last.press));
-  }
-  void note_press(LastClear& last) const {
-    if (const std::uint64_t sender = hash_of_sender(command.id.sender); sender != last.sender)
-      last = {.sender = sender, .otherwise = std::max(last.otherwise, last.press.frame)};
-    note_press(last.press);
-  }
-  void note_press(LastPress& last, bool names_a_booking = false) const {
-    const FrameNumber press = std::min(command.pressed, tick);
-    // A cancel that names a booking was pressed after it, however they came.
-    const bool is_in_doubt = command.dated == 0 && !names_a_booking;
-    const std::uint64_t connection = is_in_doubt ? command.order.connection : 0;
-    if (connection != last.connection) last.otherwise = std::max(last.otherwise, std::min(last.frame, press));
-    if (press >= last.frame)
-      last = {press, connection, last.otherwise, hash_of_sender(command.id.sender), command.id.sequence};
   }
 
   Reason check(Id id) const {
@@ -255,15 +190,9 @@ struct Step {
     return judged.unknown_camera ? Reason::kUnknownCamera : Reason::kNone;
   }
 
-  /// A preview that the sender made after this take is not the one that it meant.
   Reason check_preview(Id id) const {
     if (const Reason reason = check(id); reason != Reason::kNone) return reason;
-    const OutputState& output = state.outputs.at(id);
-    const auto is_later = [&](const Previewed& preview) {
-      return is_own(preview) && preview.id.sequence > command.id.sequence;
-    };
-    if (std::ranges::any_of(output.previews, is_later)) return Reason::kOvertaken;
-    return output.preview().empty() ? Reason::kNothingOnPreview : Reason::kNone;
+    return state.outputs.at(id).preview().empty() ? Reason::kNothingOnPreview : Reason::kNone;
   }
 
   /// Bookings and live takes have a limit each, so that neither can crowd out the other.
@@ -292,10 +221,6 @@ struct Step {
     }
     void_fallbacks_after(output.cuts, frame);
     carry_forward(output, frame);
-    if (command.is_booking()) note_press(output.pressed.booking);
-    if (command.is_booking() || cut.fallback) return;
-    output.last_takes[hash_of_sender(command.id.sender)] = {command.id.sequence, frame};
-    if (command.order.connection != 0) output.last_takes[command.order.connection] = {.frame = frame};
   }
 
   bool is_own(const Previewed& preview) const { return preview.id.sender == command.id.sender; }
@@ -341,7 +266,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
     if (output == nullptr) continue;
     outputs.push_back(&output->cuts);
     for (const std::uint64_t from_where : {sender, take.order.connection}) {
-      const LastTake* earlier = lookup(output->last_takes, from_where);
+      const LastCommand* earlier = lookup(output->last_commands, from_where);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
     }
   }
@@ -356,7 +281,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
 
 Remembered carry_out(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
   Step step{state, tick, judged};
-  const Reason reason = std::visit(step, judged.command.action);
+  const Reason reason = step.run();
   const bool done = reason == Reason::kNone;
   invariant(done || step.frame == tick, "a take that is refused has no frame");
   return {.pressed = judged.command.pressed,

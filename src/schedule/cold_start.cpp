@@ -117,8 +117,7 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
       preview.warm_from = tick;
       preview.id.sequence = 0;  // A desk numbers commands by the time, so all to come would seem older.
     }
-    output.last_takes.clear();
-    output.pressed = {};
+    output.last_commands.clear();
     output.warm_from = std::min(output.warm_from, tick);
     output.first_frame = std::min(output.first_frame, tick);
   }

@@ -37,6 +37,18 @@ const Changes& changes_of(const Command& command) {
   return none;
 }
 
+std::vector<Id> outputs_of(const Command& command) {
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
+  std::vector<Id> outputs;
+  for (const auto& change : changes_of(command)) outputs.push_back(change.first);
+  return outputs;
+}
+
+bool has_expired(const Command& command, FrameNumber tick, Rate rate, Duration lead) {
+  const Duration patience = std::clamp<Duration>(command.patience, kNoPatience, kMaxAhead) + lead;
+  return tick - command.pressed > rate.frame_at(ShowTime(patience));
+}
+
 bool is_well_formed(const Command& command) {
   const Changes& changes = changes_of(command);
   if (!is_name(command.id.sender) || !is_name(command.operator_name) || !is_frame(command.pressed) ||
@@ -130,7 +142,7 @@ std::string explain(Reason reason) {
     case Reason::kNothingOnPreview:
       return "an output has nothing on preview";
     case Reason::kHeldUp:
-      return "it was held up, and could undo a newer command on the output";
+      return "too late: it was held up for longer than its patience";
   }
   return "for a reason that this version does not know";
 }

@@ -17,6 +17,11 @@ namespace framelock {
 
 inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, and of an operator's.
 
+/// How long after its press a command may still be decided, unless its client asks for longer.
+inline constexpr Duration kUsualPatience = 1s;
+/// The patience of a command that is known to have expired, whatever any clock says.
+inline constexpr Duration kNoPatience = -24h;
+
 constexpr bool is_frame(FrameNumber number) { return number >= 0 && number <= kForever; }
 
 /// Fixed before the first try, so that every copy and retry gets the one first answer.
@@ -68,6 +73,8 @@ struct Order {
   std::vector<std::uint64_t> after;    ///< The turns that must be decided first.
   std::uint64_t connection = 0;        ///< A live take lands after the last from there. Zero for none.
   ShowTime expires = ShowTime::max();  ///< No router offers it from then on.
+  /// The client's date of a command that the desk numbered, since the desk may have read it out of turn.
+  std::optional<ShowTime> pressed;
 };
 
 struct Command {
@@ -80,8 +87,10 @@ struct Command {
   std::optional<FrameNumber> replaces;
   std::optional<std::uint32_t>
       fingerprint;        ///< Of what the client asked, before the desk filled anything in.
-  FrameNumber dated = 0;  ///< The client's `pressed_frame`, or zero.
+  FrameNumber dated = 0;  ///< The frame that was being captured at the press, if the client says, or zero.
   Order order;
+  /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
+  Duration patience = kUsualPatience;
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {
@@ -106,8 +115,12 @@ CommandKey key_of(const Command& command);
 std::uint64_t hash_of_sender(std::string_view sender);
 /// Within the limits on names, lists and frame numbers. No other command gets as far as a slot.
 bool is_well_formed(const Command& command);
+/// Whether the slots of `tick` close after the command's patience has run out. It is then refused.
+bool has_expired(const Command& command, FrameNumber tick, Rate rate, Duration lead);
 /// Empty unless it is a take or a preview.
 const Changes& changes_of(const Command& command);
+/// Those that it names. A cancel names none.
+std::vector<Id> outputs_of(const Command& command);
 bool takes_preview(const Command& command);
 bool is_cancel(const Command& command);
 /// What it costs to carry and to judge, in units of one output.
@@ -181,7 +194,7 @@ enum class Reason : std::uint8_t {
   kSuperseded,
   // Of a refusal again, since stores hold these by their number.
   kNothingOnPreview,
-  kHeldUp,
+  kHeldUp,  ///< It has expired.
 };
 
 struct Answer {

@@ -307,7 +307,7 @@ OutputState today(const OldOutput& old, const OldLedger& ledger) {
   for (auto cut = output.cuts.lower_bound(ledger.next); cut != output.cuts.end(); ++cut)
     cut->second.distant = !cut->second.exact;
   for (const auto& [sender, last] : old.last_takes) {
-    if (last.second < ledger.next) output.last_takes[hash_of_sender(sender)] = {last.first, last.second};
+    if (last.second < ledger.next) output.last_commands[hash_of_sender(sender)] = {last.first, last.second};
   }
   return output;
 }

@@ -17,7 +17,6 @@ void forget_before(ScheduleState& state, FrameNumber pressed) {
   state.remembers = std::max(state.remembers, pressed);
   std::erase_if(state.answers, [&](const auto& answer) { return answer.second.pressed < pressed; });
   std::erase_if(state.turns, [&](const auto& turn) { return turn.second < pressed; });
-  std::erase_if(state.cancels, [&](const auto& cancel) { return cancel.second.frame < pressed; });
 }
 
 void forget_oldest_answers(ScheduleState& state) {
@@ -37,9 +36,9 @@ void tidy(ScheduleState& state, FrameNumber tick) {
   for (auto& [id, output] : state.outputs) {
     output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - state.rate.frames_in(kHistory)));
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
-    // Any take that these could overtake was pressed so long ago that it is unknown.
-    std::erase_if(output.last_takes, [&](const auto& last) {
-      return last.second.frame + state.rate.frames_in(kMaxPressAhead) < oldest_press;
+    // Any command that these could overtake was pressed so long ago that it is unknown.
+    std::erase_if(output.last_commands, [&](const auto& last) {
+      return std::max(last.second.frame, last.second.tick) + state.rate.frames_in(kMaxPressAhead) < oldest_press;
     });
   }
 }
@@ -117,7 +116,7 @@ bool is_sound(const OutputState& output) {
   };
   return std::ranges::all_of(output.cuts, fits) &&
          std::ranges::all_of(output.previews, is_level, &Previewed::level) &&
-         std::ranges::all_of(output.last_takes, [](const auto& last) { return is_frame(last.second.frame); });
+         std::ranges::all_of(output.last_commands, [](const auto& last) { return is_frame(last.second.frame) && is_frame(last.second.tick); });
 }
 
 Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
@@ -219,7 +218,6 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
-  state.cancels.clear();  // They name frames, and the start may have changed the rate or the time.
   doubt_holders(state.leases, first_tick);
 }
 

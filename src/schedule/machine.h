@@ -61,49 +61,24 @@ struct Previewed {
   FrameNumber until = kForever;  ///< Earlier once it has been displaced.
 };
 
-/// The latest live take on an output, of a sender or of a connection.
-struct LastTake {
+/// What a sender or a connection last did on an output, bookings apart.
+struct LastCommand {
   std::uint64_t sequence = 0;
-  FrameNumber frame = 0;
-};
-
-/// A desk dates a command that has no date by its arrival, which may be long after the press of a dated one
-/// behind it. So such a date says nothing to later commands of the same connection, retries apart.
-struct LastPress {
-  FrameNumber frame = 0;
-  std::uint64_t connection = 0;  ///< Zero if the client dated it.
-  FrameNumber otherwise = 0;     ///< The latest, leaving out that connection's undated ones.
-  std::uint64_t sender = 0;      ///< As `hash_of_sender` gives it.
-  std::uint64_t sequence = 0;
-};
-
-/// A sender's clear of its own previews also stands against its older ones of any other level.
-struct LastClear {
-  LastPress press;
-  std::uint64_t sender = 0;   ///< As `hash_of_sender` gives it.
-  FrameNumber otherwise = 0;  ///< The latest of those before that sender's, whoever they were from.
-};
-
-/// The latest press of each kind that has changed an output.
-struct LastPresses {
-  std::map<Level, LastPress> previews;
-  LastPress lock;
-  LastPress booking;
-  LastPress cancel;
-  LastClear clear;
+  FrameNumber frame = 0;  ///< Of its last live take, or zero.
+  FrameNumber tick = 0;
+  ShowTime pressed;  ///< The latest Order::pressed.
 };
 
 struct OutputState {
   Cuts cuts;                        ///< Never empty. The first is in force from before the history begins.
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
-  std::map<std::uint64_t, LastTake> last_takes;  ///< By `hash_of_sender` and by Order::connection.
+  std::map<std::uint64_t, LastCommand> last_commands;  ///< By `hash_of_sender` and by Order::connection.
   FrameNumber warm_from = 0;                     ///< When its initial cameras began to arrive.
   std::array<bool, 3> listed{};                  ///< By which members' show files.
   FrameNumber first_frame =
       0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;  ///< The most that any member has declared.
-  LastPresses pressed;
   /// By which members, or given other layers. It ends when two have dropped it, or none lists it.
   std::array<bool, 3> dropped{};
 
@@ -138,9 +113,6 @@ struct ScheduleState {
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
   /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
   std::set<std::pair<std::uint8_t, Id>> outlived;
-  /// Each cancel, by a hash of what it named, and again by a hash of that and its operator. A booking that it
-  /// would have found may have been held up on its way.
-  std::map<std::uint64_t, LastPress> cancels;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -23,13 +23,8 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
       takes[{old_frame, cut.id}][id] = cut;
     }
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
-    for (auto& [sender, last] : output.last_takes) renumber(last.frame);
+    for (auto& [sender, last] : output.last_commands) renumber(last.frame, last.tick);
     renumber(output.warm_from, output.first_frame);
-    for (auto& [level, last] : output.pressed.previews) renumber(last.frame, last.otherwise);
-    LastPresses& pressed = output.pressed;
-    for (LastPress* last : {&pressed.lock, &pressed.booking, &pressed.cancel, &pressed.clear.press})
-      renumber(last->frame, last->otherwise);
-    renumber(pressed.clear.otherwise);
   }
   for (const auto& [take, cuts] : takes) {
     FrameNumber frame = take.first;

@@ -1,9 +1,5 @@
 #include "schedule/view.h"
 
-#include <fmt/format.h>
-
-#include <set>
-
 #include "show/show.h"
 
 namespace framelock {
@@ -25,11 +21,9 @@ View view_of(const ScheduleState& state, FrameNumber committed) {
     shown.cuts.insert(cut_in_force(output.cuts, committed - state.rate.frames_in(kHistory)),
                       output.cuts.end());
     shown.preview = output.preview();
-    std::set<std::string> setters;
     for (const Previewed& preview : output.previews) {
-      if (preview.until == kForever) setters.insert(preview.id.sender.substr(0, preview.id.sender.find('/')));
+      if (preview.until == kForever) shown.preview_senders.insert(preview.id.sender);
     }
-    shown.previewed_by = fmt::format("{}", fmt::join(setters, " + "));
     shown.locked_by = output.locked_by;
   }
   return view;

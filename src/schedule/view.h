@@ -18,7 +18,7 @@ struct OutputView {
   Cuts cuts;
   Sources preview;  ///< Empty if no level has one.
   std::string locked_by;
-  std::string previewed_by;  ///< The operators who put each level of `preview` there, joined by " + ".
+  std::set<std::string> preview_senders;  ///< Those that put the levels of `preview` there.
 
   /// The cut that is in force at a recent or future frame. There must be one.
   const std::pair<const FrameNumber, Switch>& cut_at(FrameNumber frame) const;

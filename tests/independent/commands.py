@@ -52,8 +52,11 @@ class Command:
         """Rules 1 and 2 of docs/switching.md. The press came somewhere within its frame."""
         leaving_at_press = self.body["pressed_frame"] - round(record.delay_s[self.production] * FPS)
         first = max(leaving_at_press, self.body.get("frame", self.body.get("not_before", 0)))
-        patience = self.body.get("patience_ms", 1000) * FPS // 1000
-        return range(first, self.body.get("frame", self.body.get("not_after", leaving_at_press + patience + 1)) + 1)
+        if "patience_ms" in self.body:
+            last = leaving_at_press + self.body["patience_ms"] * FPS // 1000 + 1
+        else:
+            last = self.body["pressed_frame"] + FPS + 1
+        return range(first, self.body.get("frame", self.body.get("not_after", last)) + 1)
 
     def is_booking(self, record: Record) -> bool:
         """Exact, or with a first frame that leaves a second or more after the press, to within a frame."""

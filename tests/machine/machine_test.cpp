@@ -152,7 +152,7 @@ TEST_F(MachineTest, SenderKeepsItsOrderThroughAColdStartForAsLongAsItsAnswersLas
   EXPECT_EQ(apply(lost).reason, Reason::kOvertaken);
   tick += state.rate.frames_in(kAnswerLife);
   press("ben", take(kOut2, 1));
-  EXPECT_TRUE(state.outputs.at(kOut1).last_takes.empty());
+  EXPECT_TRUE(state.outputs.at(kOut1).last_commands.empty());
 }
 
 TEST_F(MachineTest, TakeThatAiredUnsavedIsUnknownAfterAColdStartWhateverTheClocks) {
@@ -191,7 +191,7 @@ TEST_F(MachineTest, LimitsRefuseAndMemoryStaysBounded) {
   press("ben", Lock{kOut1});
   EXPECT_EQ(state.answers.size(), 1);
   EXPECT_EQ(state.outputs.at(kOut1).cuts.size(), 1);
-  EXPECT_TRUE(state.outputs.at(kOut2).last_takes.empty());
+  EXPECT_TRUE(state.outputs.at(kOut2).last_commands.empty());
 }
 
 TEST_F(MachineTest, RoutersWhoseShowFilesDifferDoNotFightOverAnOutput) {

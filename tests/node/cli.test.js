@@ -144,16 +144,17 @@ describe("the command line", () => {
   });
 });
 
-test("the command line takes only whole periods of its wait off the desk's frame", async (context) => {
-  let pressed;
-  // A frame lasts a minute here, so that no machine is slow enough to wait for a whole one.
+test("the command line dates its press by the desk's clock, less its wait for that", async (context) => {
+  let pressed = 0;
   const desk = http.createServer(async (request, response) => {
-    if (request.method === "POST") pressed = /** @type {any} */ (await json(request)).pressed_frame;
-    response.end(JSON.stringify({ frame: 1000, rate: { frames: 1, seconds: 60 } }));
+    if (request.method === "POST") pressed = /** @type {any} */ (await json(request)).pressed_ms;
+    else await new Promise((resolve) => setTimeout(resolve, 210));
+    response.end(JSON.stringify({ frame: 1000, ms: 1_000_900 }));
   });
   await once(desk.listen(8084, show.ip), "listening");
   context.after(() => desk.close());
   const words = ["take", "p/out1", "v1/cam2", "--desk", `http://${show.ip}:8084`];
+  const began = Date.now();
   await promisify(execFile)(PROGRAM, words, { env: { ...process.env, FRAMELOCK_TOKEN: "any" } });
-  assert.equal(pressed, 1000);
+  assert.ok(pressed <= 1_000_700 && pressed > 1_000_900 - (Date.now() - began) - 1, String(pressed));
 });

@@ -734,21 +734,13 @@ describe("a press acts on what the operator chose", () => {
     return (await show.output("world/split")).preview;
   }
 
-  test(
-    "a console that drops its preview leaves that of another under the same name",
-    { todo: true },
-    async () => {
-      assert.deepEqual(await previewLeftOf(["v1/cam2", null]), ["v1/cam2", null]);
-    },
-  );
+  test("a console that drops its preview leaves that of another under the same name", async () => {
+    assert.deepEqual(await previewLeftOf(["v1/cam2", null]), ["v1/cam2", null]);
+  });
 
-  test(
-    "a console that drops its layer leaves the other layer of one under the same name",
-    { todo: true },
-    async () => {
-      assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
-    },
-  );
+  test("a console that drops its layer leaves the other layer of one under the same name", async () => {
+    assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
+  });
 
   test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");

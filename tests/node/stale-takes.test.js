@@ -110,7 +110,7 @@ for (const scheme of ["http", "https"]) {
       assert.equal((await answer).result, "ack");
     });
 
-    // Nothing in it shows its age. See journal/bug-held-up-commands.md.
+    // Nothing in it shows its age. See journal/commands-expire.md.
     test(
       "with no date are refused if the network held them up whole",
       { todo: true, skip: scheme !== "http" },
@@ -171,7 +171,25 @@ for (const scheme of ["http", "https"]) {
       }
       show.signal("london/desk", "SIGCONT");
       const [older, newer] = /** @type {any[]} */ (await Promise.all(answers));
-      assert.ok(older.frame < newer.frame, JSON.stringify([older, newer]));
+      assert.equal(newer.result, "ack");
+      if (older.result === "ack") assert.ok(older.frame < newer.frame, JSON.stringify([older, newer]));
+      else assert.match(older.reason, /^a later command/);
+    });
+
+    test("are not the only commands that expire", { skip: scheme !== "http" }, async () => {
+      const pressed_ms = (await show.call("/v1/clock")).body.ms - HELD_MS;
+      const commands = {
+        "/v1/locks": { output: "world/out1", locked: false },
+        "/v1/previews": { changes: TAKE.changes },
+        "/v1/takes": { changes: TAKE.changes, not_before: Math.floor(pressed_ms / 20) + 90_000 },
+      };
+      let sequence = 0;
+      for (const [path, fields] of Object.entries(commands)) {
+        const body = { ...fields, pressed_ms, sender: "held" };
+        assert.match((await show.call(path, { ...body, sequence: ++sequence })).body.reason, /^too late/);
+        const patient = { ...body, sequence: ++sequence, patience_ms: 20_000 };
+        assert.equal((await show.call(path, patient)).body.result, "ack");
+      }
     });
 
     test("from the command line are unknown if their answer is lost", async (context) => {

@@ -39,7 +39,7 @@ TEST(Commands, PressThatWasStuckIsRefusedAndNotAired) {
   Studio studio;
   studio.world.run_for(1500ms);  // A press from before the cold start is answered `unknown` instead.
   const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now() - 1500ms);
-  EXPECT_EQ(studio.submit({"anna", "anna", 1, pressed, 1s, kHome, Take{to(2)}}).reason, Reason::kTooLate);
+  EXPECT_EQ(studio.submit({"anna", "anna", 1, pressed, 1s, kHome, Take{to(2)}}).reason, Reason::kHeldUp);
   EXPECT_EQ(studio.submit({"anna", "anna", 2, pressed + 1000, 1s, kHome, Take{to(2)}}).reason,
             Reason::kPressedInFuture);
   EXPECT_EQ(studio.shown(studio.leaving_in(1s)), "v1/cam1");

@@ -17,7 +17,7 @@ class InFlight : public testing::Test {
   void send(Action action, const std::string& sender = "anna/panel", std::uint64_t connection = 1) {
     send({.operator_name = "anna",
           .sender = sender,
-          .patience = 5s,
+          .patience = patience,
           .production = kHome,
           .action = std::move(action),
           .connection = connection});
@@ -46,6 +46,7 @@ class InFlight : public testing::Test {
 
   Studio studio{"", R"(, { name = "wide", outputs = 64 })"};
   std::vector<Answer> answers;
+  Duration patience = 5s;
 };
 
 TEST_F(InFlight, AnUnlockFollowsItsLock) {
@@ -129,6 +130,7 @@ class AfterAnOutage : public InFlight, public testing::WithParamInterface<int> {
 
 TEST_P(AfterAnOutage, ThatOutlastsAnswersASteadyClientIsObeyedAgain) {
   const int per_second = GetParam();
+  patience = kAnswerTimeout;
   cut_off_for(9s);
   for (int count = 0; count < 13 * per_second; ++count) {
     send(Preview{to(1 + count % 3)});
@@ -288,33 +290,64 @@ TEST(Dates, ARetryAfterUnknownUndoesNoUndatedCommandOfItsConnection) {
   EXPECT_EQ(studio.submit(unlock, "b").reason, Reason::kHeldUp);
 }
 
-/// An undated lock on a new connection, and then an unlock that was pressed before that was made.
-class OlderThanItsConnection : public InFlight {
- protected:
-  Result unlock_after(Duration pause, std::optional<std::uint64_t> number_of_lock = {}) {
-    const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now());
-    studio.world.run_for(3s);
-    Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}};
-    press.sequence = number_of_lock;
-    press.connection = 1;
-    studio.desk("b").post([&](MonoTime now) { press.connected = now; });
-    studio.world.run_for(1ms);
-    send(press);
-    studio.world.run_for(pause);
-    press.action = Lock{kOutput, false};
-    press.sequence = 2;
-    press.pressed_frame = pressed;
-    send(press);
-    studio.world.run_for(1s);
-    EXPECT_EQ(answers[0].result, Result::kAck);
-    return answers[1].result;
-  }
-};
+/// An undated lock, and then on the same connection an unlock that was pressed three seconds before.
+class OlderThanItsPatience : public InFlight, public testing::WithParamInterface<std::tuple<int, bool>> {};
 
-TEST_F(OlderThanItsConnection, ItIsARetryAndGivesWay) { EXPECT_EQ(unlock_after(1s), Result::kRefused); }
-TEST_F(OlderThanItsConnection, ItKeepsItsTurnInAQueue) { EXPECT_EQ(unlock_after(1ms), Result::kAck); }
-TEST_F(OlderThanItsConnection, ItFollowsALowerNumberOfItsSender) {
-  EXPECT_EQ(unlock_after(1s, 1), Result::kAck);
+TEST_P(OlderThanItsPatience, ACommandUndoesNothingWhateverCameBeforeIt) {
+  const auto [pause_ms, is_numbered] = GetParam();
+  const FrameNumber pressed = studio.show->rate.frame_at(studio.world.now());
+  studio.world.run_for(3s);
+  Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}};
+  if (is_numbered) press.sequence = 1;
+  press.connection = 1;
+  send(press);
+  studio.world.run_for(pause_ms * 1ms);
+  press.action = Lock{kOutput, false};
+  press.sequence = 2;
+  press.pressed_frame = pressed;
+  send(press);
+  studio.world.run_for(1s);
+  EXPECT_EQ(answers[0].result, Result::kAck);
+  EXPECT_EQ(answers[1].reason, Reason::kHeldUp);
+  EXPECT_EQ(output().locked_by, "anna");
+}
+
+INSTANTIATE_TEST_SUITE_P(PauseAndNumber, OlderThanItsPatience,
+                         testing::Combine(testing::Values(1, 1000), testing::Bool()));
+
+TEST_F(InFlight, ALockThatWaitsOutAnOutageIsRefusedUnlessItHasThePatience) {
+  cut_off_for(2s);
+  Press lock{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Lock{kOutput}};
+  send(lock);
+  lock.patience = 5s;
+  send(lock);
+  studio.world.run_for(4s);
+  EXPECT_EQ(answers[0].reason, Reason::kHeldUp);
+  EXPECT_EQ(answers[1].result, Result::kAck);
+}
+
+TEST_F(InFlight, ALiveTakeThatNamesItsLastFrameWaitsForThatAndABookingDoesNot) {
+  cut_off_for(2s);
+  Press press{.operator_name = "anna", .sender = "anna", .production = kHome};
+  for (const FrameNumber first : {FrameNumber{0}, studio.leaving_in(10s)}) {
+    press.action = Take{to(2), first, studio.leaving_in(15s)};
+    send(press);
+  }
+  studio.world.run_for(4s);
+  EXPECT_EQ(answers[0].result, Result::kAck);
+  EXPECT_EQ(answers[1].reason, Reason::kHeldUp);
+}
+
+TEST_F(InFlight, DatedCommandsThatTheDeskReadsOutOfTurnLeaveTheNewerStanding) {
+  Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(3)}};
+  press.pressed_frame = studio.show->rate.frame_at(studio.world.now());
+  send(press);
+  *press.pressed_frame -= 10;
+  press.action = Preview{to(2)};
+  send(press);
+  studio.world.run_for(1s);
+  EXPECT_EQ(answers[1].reason, Reason::kOvertaken);
+  EXPECT_EQ(output().preview, to(3).at(kOutput));
 }
 
 TEST(Dates, RetriesKeepTheirOrderAmongThemselves) {
@@ -323,6 +356,7 @@ TEST(Dates, RetriesKeepTheirOrderAmongThemselves) {
   Press first{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}};
   first.connection = 1;
   first.sequence = 1;
+  first.patience = 20s;
   Press second = first;
   second.action = Preview{to(3)};
   second.sequence = 2;
@@ -343,7 +377,7 @@ TEST(Dates, ATakeThatTheDeskNumbersIsJudgedByItsOwn) {
     });
   };
   EXPECT_EQ(submit(0s).result, Result::kAck) << "it waited only in the desk's own guess";
-  EXPECT_EQ(submit(-1min).reason, Reason::kTooLate);
+  EXPECT_EQ(submit(-1min).reason, Reason::kHeldUp);
   EXPECT_EQ(submit(5s).result, Result::kRefused);
 }
 

@@ -1,6 +1,4 @@
 // A take with the usual patience lands at the slowest rate, and behind a long delay.
-#include <gtest/gtest-spi.h>
-
 #include "studio.h"
 
 namespace framelock::sim {
@@ -32,9 +30,11 @@ struct Stage {
 
   /// The answer is filled in when it comes.
   const Answer& send(Action action, const std::string& name = "anna") {
+    return send({name, name, {}, show->rate.frame_at(world.now()), {}, kHome, std::move(action)});
+  }
+  const Answer& send(const Press& press) {
     Answer& answer = answers.emplace_back();
     Desk* desk = cluster.desk(id_of("a/desk"));
-    const Press press{name, name, {}, show->rate.frame_at(world.now()), 1s, kHome, std::move(action)};
     desk->post([=, &answer](MonoTime now) {
       desk->submit(now, press, [&answer](const Answer& given) { answer = given; });
     });
@@ -60,7 +60,7 @@ TEST(SlowRate, ATakePressedLateInItsFrameHasAllItsPatience) {
   EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
 }
 
-TEST(SlowRate, KnownBugATakeLandsThoughItIsPressedJustBeforeAFrameLeaves) {
+TEST(SlowRate, ATakeLandsThoughItIsPressedJustBeforeAFrameLeaves) {
   const auto answer_to_a_press = [](Duration before) {
     Stage stage(1, 200);
     const Rate rate = stage.show->rate;
@@ -72,7 +72,20 @@ TEST(SlowRate, KnownBugATakeLandsThoughItIsPressedJustBeforeAFrameLeaves) {
   };
   ASSERT_EQ(answer_to_a_press(100ms).result, Result::kAck);
   const Answer take = answer_to_a_press(5ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(take.result, Result::kAck) << explain(take.reason), "too late");
+  EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
+}
+
+TEST(SlowRate, ATakeThatIsDatedFinelyIsNeverObeyedPastItsPatience) {
+  Stage stage(1, 200);
+  for (int phase = 0; phase < 10; ++phase) {
+    // The desk leaves a numbered command for the routers to judge.
+    Press press{"anna", "anna", phase, {}, {}, kHome, Take{to(1)}};
+    press.pressed_time = stage.world.now() - 1510ms;
+    press.pressed_frame = stage.show->rate.frame_at(*press.pressed_time);
+    const Answer& take = stage.send(press);
+    stage.world.run_for(3100ms);
+    EXPECT_EQ(take.reason, Reason::kHeldUp) << phase;
+  }
 }
 
 class LongDelayInHubs : public testing::TestWithParam<bool> {};
@@ -86,6 +99,7 @@ TEST_P(LongDelayInHubs, ATakeOfAFreshPreviewLandsOnItsBacklog) {
     const Answer& take = stage.send(kOfPreview);
     stage.world.run_for(3s);
     ASSERT_EQ(take.result, Result::kAck) << explain(take.reason);
+    EXPECT_LT(stage.show->productions.at(kHome).due(stage.show->rate, take.frame), stage.world.now() - 2s);
     stage.expect_no_repeat_from(take.frame);
   }
 }
@@ -103,11 +117,27 @@ TEST_P(LongDelayInHubs, ABacklogVouchesForNoCameraThatIsPreviewedMeanwhile) {
   }
 }
 
-TEST(LongDelay, KnownBugAColdTakeWithAWarningIsObeyed) {
+TEST(LongDelay, AColdTakeWithAWarningIsObeyed) {
   Stage stage(50, 1200, R"({ at_s = 0, do = "camera_off", camera = "v1/cam3" })");
   const Answer& take = stage.send(Take{to(3)});
   stage.world.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take.reason, Reason::kCameraCold), "kCameraCold");
+  EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
+}
+
+TEST_P(LongDelayInHubs, ABurstOfColdTakesIsObeyed) {
+  Stage stage(50, 1200, "", GetParam());
+  const FrameNumber first = stage.rows().back().frame;
+  for (int count = 0; count < 20; ++count) stage.send(Take{to(2 + count % 3)});
+  stage.world.run_for(4s);
+  for (const Answer& take : stage.answers) EXPECT_EQ(take.result, Result::kAck) << explain(take.reason);
+  stage.expect_no_repeat_from(first);
+}
+
+TEST(LongDelay, APatienceThatIsAskedForBoundsTheLandingToo) {
+  Stage stage(50, 1200, R"({ at_s = 0, do = "camera_off", camera = "v1/cam3" })");
+  const Answer& take = stage.send({"anna", "anna", {}, {}, 1s, kHome, Take{to(3)}});
+  stage.world.run_for(3s);
+  EXPECT_EQ(take.reason, Reason::kCameraCold);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "desk/api/api_context.h"
 
 #include "desk/api/reports.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -9,6 +10,24 @@ namespace {
 bool may_predate(const DeskHandle& desk, const Press& press) {
   const ShowTime started = desk.best_time() - (desk.now() - desk.started());
   return press.sequence && press.pressed_frame.value_or(kForever) <= desk.show()->rate.frame_at(started);
+}
+
+/// A command with no date that comes just after a reload may have been pressed before it.
+void require_one_meaning(const DeskHandle& desk, const Grant& grant, std::string_view type, const Json& body,
+                         const Press& press) {
+  // A named salvo means whatever the file gives it.
+  if (press.pressed_frame || !press.salvo.empty()) return;
+  for (const DeskHandle::FormerShow& former : desk.former_shows()) {
+    if (desk.now() >= former.ended + kUsualPatience) return;
+    Press before;
+    try {
+      before = read_press(*former.show, grant, type, body, desk.snapshot().frame());
+    } catch (const ApiError&) {
+      continue;
+    }
+    if (before.production != press.production || encode(before.action) != encode(press.action))
+      reject(type, "a reload has just given one of its names to something else; check it, and send it again");
+  }
 }
 
 /// Names mean what they did at the press, so a dated command is read by the file that was then in use. A
@@ -81,8 +100,8 @@ ApiContext::ApiContext(Desk& desk, const Platform& clock)
 void ApiContext::command(const std::string& token_hash, const Grant& grant, std::string_view type,
                          const Json& body, WayIn way_in, std::function<void(Json)> done) {
   Press press = read_press_or_retry(desk_handle, grant, type, body);
+  require_one_meaning(desk_handle, grant, type, body, press);
   press.connection = way_in.connection;
-  press.connected = way_in.connected;
   press.token_hash = token_hash;
   const bool may_be_misread = may_predate(desk_handle, press);
   desk_handle.submit(std::move(press), way_in.arrived,

@@ -35,9 +35,6 @@ const std::pair<const FrameNumber, Switch>* Snapshot::program(const Output& outp
 
 DeskHandle::DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread)
     : desk_(desk), clock_(clock), thread_(thread), show_(desk.shared_show()) {
-  thread_.every(StallQueue::kBeat, [this] {
-    for (StallQueue::Entry& entry : stall_queue_.beat(now())) send_on(std::move(entry));
-  });
   thread_.every(kReloadCheckPeriod, [this] {
     desk_.post([this, held = show_](MonoTime /*now*/) {
       if (desk_.shared_show() != held)
@@ -62,21 +59,11 @@ Snapshot DeskHandle::snapshot() const {
   return snapshot;
 }
 
-MonoTime DeskHandle::time_of(ArrivedAt arrived) const {
-  const MonoTime read = clock_.now();  // First, so that a stall between the two clocks adds to the wait.
-  return read - (ArrivedAt::clock::now() - arrived);
-}
-
 void DeskHandle::submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done) {
-  press.arrived = time_of(arrived);
-  StallQueue::Entry entry{std::move(press), std::move(done)};
-  if (stall_queue_.is_gathering(now())) return stall_queue_.add(std::move(entry));
-  send_on(std::move(entry));
-}
-
-void DeskHandle::send_on(StallQueue::Entry entry) {
-  desk_.post([this, entry = std::move(entry)](MonoTime now) mutable {
-    desk_.submit(now, std::move(entry.press), [this, done = std::move(entry.done)](const Answer& answer) {
+  const MonoTime read = clock_.now();  // First, so that a stall between the two clocks adds to the wait.
+  press.arrived = read - (ArrivedAt::clock::now() - arrived);
+  desk_.post([this, press = std::move(press), done = std::move(done)](MonoTime now) mutable {
+    desk_.submit(now, std::move(press), [this, done = std::move(done)](const Answer& answer) {
       thread_.post([done, answer] { done(answer); });
     });
   });

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "desk/api/stall_queue.h"
 #include "desk/desk.h"
 #include "io/backlog.h"
 #include "io/platform.h"
@@ -42,7 +41,6 @@ class DeskHandle {
   DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread);
 
   MonoTime now() const { return clock_.now(); }
-  MonoTime time_of(ArrivedAt arrived) const;
   const ShowPtr& show() const { return show_; }
   /// Newest first.
   const std::deque<FormerShow>& former_shows() const { return former_shows_; }
@@ -66,13 +64,11 @@ class DeskHandle {
 
  private:
   void follow_show(ShowPtr show);
-  void send_on(StallQueue::Entry entry);
 
   Desk& desk_;
   const Platform& clock_;
   ServiceThread& thread_;
   MonoTime started_ = clock_.now();
-  StallQueue stall_queue_{started_};
   ShowPtr show_;
   std::deque<FormerShow> former_shows_;
   std::map<Id, MonoTime> followed_until_;

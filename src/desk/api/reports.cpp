@@ -55,6 +55,18 @@ std::string report_preview(const Show& show, const Output& output, const Sources
          sound_field(show, output, "sound_preview", preview, kNotNamed);
 }
 
+/// The operators who set the preview, and their clients.
+std::string previewer_fields(const OutputView& view) {
+  std::set<std::string_view> operators;
+  std::string senders;
+  for (const std::string& sender : view.preview_senders) {
+    operators.insert(std::string_view(sender).substr(0, sender.find('/')));
+    add_item(senders, json_string(sender));
+  }
+  return fmt::format(R"("previewed_by":{},"preview_senders":[{}])",
+                     text_or_null(fmt::format("{}", fmt::join(operators, " + "))), senders);
+}
+
 std::string cut_fields(const Show& show, const Output& output, FrameNumber frame, const Switch& cut) {
   return fmt::format(
       R"({},"cameras":{},"operator":{},"sender":{},"sequence":{},"exact":{},)"
@@ -217,7 +229,8 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
 }
 
 std::string clock_fields(const Snapshot& snapshot) {
-  return moment_fields(snapshot.show->rate, snapshot.frame());
+  return fmt::format(R"({},"ms":{})", moment_fields(snapshot.show->rate, snapshot.frame()),
+                     snapshot.time ? std::to_string(snapshot.time->time_since_epoch() / 1ms) : "null");
 }
 
 std::string report_production(const Snapshot& snapshot, const Production& production) {
@@ -245,12 +258,12 @@ std::string report_output(const Snapshot& snapshot, const Output& output) {
     add_item(cuts, text);
     if (cut.is_booking() && frame != program->first) add_item(bookings, text);
   }
-  return fmt::format(R"({{"name":{},"production":{},"live":{},"program":{},"preview":{},"previewed_by":{},)"
+  return fmt::format(R"({{"name":{},"production":{},"live":{},"program":{},"preview":{},{},)"
                      R"("locked_by":{},"lost":{},"air":{},"cuts":[{}],"bookings":[{}]}})",
                      json_string(output.name), json_string(show.name_of(output.production)),
                      program != nullptr && snapshot.is_live(output.production),
                      report_sources(show, cameras_in(output, on_air)) + sound_fields(show, output, on_air),
-                     report_preview(show, output, view.preview), text_or_null(view.previewed_by),
+                     report_preview(show, output, view.preview), previewer_fields(view),
                      text_or_null(view.locked_by),
                      program == nullptr ? "[]" : report_sources(show, lost_sources(output, program->second)),
                      report_air(lookup(*snapshot.airs, output.id)), cuts, bookings);

@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::int64_t kMaxJsonInteger = (std::int64_t{1} << 53) - 1;
 constexpr std::int64_t kMaxPatienceMs = 60'000;
+/// Times past the year 2200 are refused, since in nanoseconds they would soon overflow.
+constexpr ShowTime kLastTime{std::chrono::years(230)};
 constexpr int kMaxJsonDepth = 8;
 /// With a callback, the library takes time that is quadratic in the number of objects.
 constexpr int kMaxJsonObjects = 16;
@@ -67,9 +69,8 @@ class Fields {
   std::set<std::string> known_;
 };
 
-/// Frames past the year 2200 are refused, since their times in nanoseconds would soon overflow.
 std::optional<FrameNumber> read_frame(const Show& show, Fields& fields, const std::string& key) {
-  return fields.integer(key, show.rate.frame_at(ShowTime(std::chrono::years(230))));
+  return fields.integer(key, show.rate.frame_at(kLastTime));
 }
 
 /// From `frame`, or from `timecode` and perhaps `date`.
@@ -279,8 +280,6 @@ Take read_take(const Show& show, Fields& fields, std::optional<FrameNumber> now,
   const auto exact = read_exact_frame(show, fields, now);
   const auto first = read_frame(show, fields, "not_before");
   const auto last = read_frame(show, fields, "not_after");
-  const auto patience_ms = fields.integer("patience_ms", kMaxPatienceMs);
-  if (patience_ms) press.patience = std::chrono::milliseconds(*patience_ms);
   if (exact && (first || last)) fields.fail("frame", "an exact take has no not_before or not_after");
   if (exact) return {std::move(changes), *exact, *exact, true};
   if (first && last && *last < *first) fields.fail("not_after", "it is before not_before");
@@ -401,6 +400,11 @@ Press read_name_and_date(const Show& show, const Grant& grant, Fields& fields) {
   }
   press.sequence = fields.integer("sequence", kMaxJsonInteger);
   press.pressed_frame = read_frame(show, fields, "pressed_frame");
+  if (const auto ms = fields.integer("pressed_ms", kLastTime.time_since_epoch() / 1ms)) {
+    if (press.pressed_frame) fields.fail("pressed_ms", "it cannot go with pressed_frame");
+    press.pressed_time = ShowTime(std::chrono::milliseconds(*ms));
+    press.pressed_frame = show.rate.frame_at(*press.pressed_time);
+  }
   return press;
 }
 
@@ -411,6 +415,7 @@ Press read_command(const Show& show, const Grant& grant, std::string_view type, 
   // A retry repeats its press, and so means the same day by a timecode.
   press.action =
       read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
+  if (const auto ms = fields.integer("patience_ms", kMaxPatienceMs)) press.patience = std::chrono::milliseconds(*ms);
   fields.reject_unknown_keys();
   if (fields.find("salvo") != nullptr) press.salvo = fields.text("salvo");
   require_production(show, grant, press.production);

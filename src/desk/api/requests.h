@@ -32,7 +32,7 @@ Json id_in(std::string_view text);
 /// `type` is "take", "preview", "cancel" or "lock". `now` gives a timecode its day, if the body does not.
 Press read_press(const Show& show, const Grant& grant, std::string_view type, const Json& body,
                  std::optional<FrameNumber> now = {});
-/// Only whose command it is, its number and its `pressed_frame`. It is of no production.
+/// Only whose command it is, its number and its date. It is of no production.
 Press read_name_and_date(const Show& show, const Grant& grant, const Json& body);
 std::vector<Id> read_watch(const Show& show, const Grant& grant, const Json& body);
 /// The outputs whose meters a socket wants.

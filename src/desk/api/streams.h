@@ -36,7 +36,6 @@ class Streams {
     std::shared_ptr<http::Socket> socket;
     std::string token_hash;
     std::uint64_t number = 0;
-    MonoTime connected;
     Grant grant;
     Following following;
     std::vector<Id> cameras;  ///< That it watches.

@@ -22,6 +22,11 @@ bool is_in_one_hub(const Show& show, const Production& production) {
 
 }  // namespace
 
+FrameNumber last_prompt_frame(const Command& take, Rate rate) {
+  const Take& range = std::get<Take>(take.action);
+  return std::min(range.not_after, std::max(range.not_before, take.pressed) + rate.frames_in(kUsualPatience));
+}
+
 bool ColdTakes::consider(MonoTime now, const Production& production, const CommandKey& key,
                          const JudgedCommand& judged, const Changes& changes, Duration spread) {
   const Command& command = judged.command;
@@ -38,9 +43,9 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
             judged.cold};
   const FrameNumber without_backlog = landing(judged, changes, member_.committed() + 1);
   // A preview is on its way to being warm, and may change while its take waits. So that waits only if it
-  // must.
+  // would be long in landing.
   const bool gains = without_backlog >
-                     (takes_preview(command) ? take->not_after : std::min(wait.first + 1, take->not_after));
+                     (takes_preview(command) ? last_prompt_frame(command, show.rate) : std::min(wait.first + 1, take->not_after));
   if (!gains || wait.first > take->not_after) return false;
 
   wait.began = time;

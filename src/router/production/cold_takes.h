@@ -25,6 +25,9 @@ struct InHandMessage {
   std::map<CommandKey, InHand> takes;
 };
 
+/// The last frame of a take's range that is also within the usual patience of its first.
+FrameNumber last_prompt_frame(const Command& take, Rate rate);
+
 class ColdTakes {
  public:
   /// More than this at once is a burst. Its takes will queue, and their backlogs would load paths and routers

@@ -55,7 +55,7 @@ framelock::OutputState today(const OutputState& old) {
                                .until = preview.until});
   }
   for (const auto& [sender, last] : old.last_takes)
-    output.last_takes[hash_of_sender(sender)] = {.sequence = last.sequence, .frame = last.frame};
+    output.last_commands[hash_of_sender(sender)] = {.sequence = last.sequence, .frame = last.frame};
   return output;
 }
 

@@ -1,0 +1,71 @@
+# Every command expires
+
+## The problem
+
+Only a live take had a patience. A lock, preview, booking or cancel that was held up was judged against the **last press** of its kind on each
+output, which the machine had to remember. That took [one mend](bug-held-up-commands.md) and [five more](bug-mends-of-held-up-commands.md) for the holes
+in it, and a retry could still undo a newer lock. The cause is the same each time: an undated command has only its arrival for a date, so comparing two
+presses compares a fact with a guess.
+
+The take's patience had faults of its own, since it was only the end of its range:
+
+| how it showed | cause |
+| --- | --- |
+| At one frame a second, a take pressed within the lead before a frame left was refused. | No open frame left within a second. |
+| At a delay over a second, a cold take with no backlog was refused. | Its first frame left after the second. |
+| At one frame a second, the command line was obeyed 1.9 s after the press. | Two roundings to a frame added up. |
+
+## The rule
+
+A command is refused in any tick whose slots close after its press plus its patience. Each command is then judged by its own date alone, and no two dates are compared.
+The desk turns the expiry into a span from the due time of the pressed frame, so the machine needs only the rate and the lead, and rounds nothing.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the last presses, and mend the retry | Both readings of such a retry had been built, and each aired something wrong. |
+| The desk refuses what has expired | It may be the retry of a command that was obeyed, and routers may stall after the desk has sent it. The desk does so only for one that it has just numbered. |
+| A last tick, with the lead added in whole frames | At one frame a second, 30 ms of lead would add a second. |
+| **An expiry that the machine checks** | It deleted `LastPress`, `LastClear`, the table of cancels, the desk's two memories of retries and its queue for stalls. |
+
+[The first mend](bug-held-up-commands.md) had set this aside, since it refuses a rundown that takes over a second to load, and the retry of a booking after `unknown`.
+That is still the price. It is a refusal, which the client reads, and every command now takes `patience_ms`.
+
+## The range
+
+The plan was for the machine to stretch a default range to the first frame that the camera can make. On paper that fails the second cold take of an output in one tick, which
+needs the frame after. So the desk ends the range at the frame that is **captured** as the patience runs out. Any camera can make that one, a client can work it out, and the machine is unchanged.
+
+A `patience_ms` that the client gives still bounds the landing, since the manual had promised "refuse rather than cut later than this". For the same reason a live take with
+`not_after` waits as long as that frame does.
+
+Two rules had leant on the old range, and would have made a take at a long delay slower: when a take of a preview fetches a backlog, and when a take gives its backlog up for a cancel
+behind it. Both now ask whether it would land within a second. A router also stops waiting for frames or holds in a command's last tick.
+
+## Order
+
+The queue for stalls sorted what a desk read in the 50 ms after one. Without it, an older command can come second, and is refused as overtaken: by its number on each output, whatever its kind.
+
+That alone would have lost a case that worked, two runs of `framelock take`, which are dated and not numbered. Numbering such commands by their dates was set aside: one sender's undated
+command would then overtake its next dated one, which is the old comparison again. So the machine keeps a sender's last date beside its last number, and compares it only with other dates
+that the client gave, when they are over 100 ms apart.
+
+## Previews of two consoles
+
+Views now name a preview's senders. A console clears under each sender of its own that the view names, and such a clear removes only that sender's previews.
+A reloaded page is a new sender, so the page before it leaves its name in the tab's storage. It does so as it ends, or a copy of the tab would inherit the name of a page that is still open.
+
+## What cannot be helped
+
+| case | why | it costs |
+| --- | --- | --- |
+| The network holds up an undated command whole | It has the same bytes, and the same arrival, as a fresh one, so any rule that obeys one obeys the other. Pings would bound its age on a WebSocket, but a client that sleeps between commands answers none, and would always be refused. SW-P-08 has no such thing. | It is obeyed late. Its answer and the log name its true frame. |
+| An old and a fresh undated command wait on one connection of a stopped desk | [The kernel keeps one stamp](dating-a-press.md). | Time: both are refused. |
+| An undated command crosses a swap of names | Within a second of the reload it now gets an error. After that it is the first case. | Time. |
+| Two connections, with no number and no date | The client cannot know which arrived first either. | No order is promised. |
+| A near booking of a cold camera holds up its client's next lock, preview, booking or cancel | They were promised their order, and the booking cannot be decided until its frames are in hand. Deciding it sooner would refuse it. | Time: a round trip to the venue. |
+| Another operator's preview replaces a tab's own | An output has one preview, which a panel's Take button airs. A preview for each sender could be built, but nothing would end that of a closed tab. | The tab says whose preview stands, and still airs only its own. |
+
+## Tests
+
+`Expiry.*` and `Overtaking.*` replace `HeldUp*`, and one of them is the property: no command is obeyed after one that was pressed over its patience later. `SlowRate.*` and `LongDelay*` had been
+expected failures. `Queue.*` tests the router's queue, which now has no node around it.
