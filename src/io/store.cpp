@@ -4,9 +4,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-
-#include <fstream>
 
 #include "io/cores.h"
 #include "io/priority.h"
@@ -28,25 +25,13 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
   return lock;
 }
 
-/// A lock is one kernel's, on one inode. A copy of the store, or of the whole machine, has another.
-std::optional<schedule::LockId> name_of_lock(const Descriptor& lock) {
-  std::string boot;
-  struct stat directory {};
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || ::fstat(lock.get(), &directory) != 0)
-    return std::nullopt;
-  return static_cast<std::uint32_t>(
-             id_of(fmt::format("{} {} {}", boot, directory.st_dev, directory.st_ino))) %
-         schedule::kLockIds;
-}
-
 }  // namespace
 
 SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
     : path_(directory / "schedule.db"),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
-      lock_(lock_directory(directory)),
-      lock_id_(name_of_lock(lock_)) {
+      lock_(lock_directory(directory)) {
   const std::filesystem::path as_run_folder = directory / "as-run";
   try {
     file_.emplace(path_).migrate(show, as_run_folder);

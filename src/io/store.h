@@ -21,7 +21,6 @@ class SqliteStore final : public schedule::Store {
   /// from memory. `show` also gives names to what an older format held.
   SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show);
 
-  std::optional<schedule::LockId> lock() const override { return lock_id_; }
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *as_run_; }
@@ -44,7 +43,6 @@ class SqliteStore final : public schedule::Store {
   std::filesystem::path corrupt_path_;
   const Platform& platform_;
   Descriptor lock_;
-  std::optional<schedule::LockId> lock_id_;
   std::optional<StoreFile> file_;
   bool rewrite_ = false;  ///< The file is new, and lacks `contents_`.
 

@@ -14,11 +14,11 @@ constexpr std::int64_t kSnapshotPosition = 1;
 
 std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
 
-using Head = std::pair<schedule::Roster, schedule::Custody>;
+using Head = std::pair<schedule::Papers, schedule::Custody>;
 
 Head read_head(std::int64_t version, Bytes bytes) {
   if (version < 4) {
-    if (const auto roster = decode<schedule::Roster>(bytes)) return {*roster, schedule::Custody::kKept};
+    if (const auto roster = decode<schedule::Papers>(bytes)) return {*roster, schedule::Custody::kKept};
   } else if (const auto head = decode<Head>(bytes)) {
     return *head;
   }
@@ -63,7 +63,7 @@ std::map<Id, schedule::Stored> StoreFile::read() {
     }
     schedule::Stored& stored = productions[production];
     if (position == kRosterPosition) {
-      std::tie(stored.roster, stored.custody) = read_head(version_, bytes);
+      std::tie(stored.papers, stored.custody) = read_head(version_, bytes);
     } else if (position == kSnapshotPosition) {
       stored.snapshot.assign(bytes.begin(), bytes.end());
     } else {
@@ -85,7 +85,7 @@ void StoreFile::begin() {
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kRosterPosition, encode(Head(save.roster, save.custody)));
+  put(production, kRosterPosition, encode(Head(save.papers, save.custody)));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
                                   key_of(production), kRosterPosition));

@@ -88,7 +88,7 @@ Conversions from_format1(Database& database, const std::map<Id, schedule::Stored
   for (AsRunFolder days(folder); const auto& [key, production] : recognise_store_keys(show, keys)) {
     std::vector<AsRun> log = read_log(database, show, key, production);
     if (const schedule::Stored* old = lookup(schedules, key)) {
-      Converted run{{old->roster}, schedule::format1::convert(*old, production.rate)};
+      Converted run{{old->papers}, schedule::format1::convert(*old, production.rate)};
       Id new_key = key;
       if (run.ledger) {
         make_rate_exact(show, production, *run.ledger, log);
@@ -111,7 +111,7 @@ Conversions from_format3(const std::map<Id, schedule::Stored>& records) {
   for (const auto& [key, old] : records) {
     Converted& run = converted[key] = {old};
     // Rows that wait for the as-run log have no roster, and stay as they are.
-    if (old.roster == schedule::Roster{} || old.snapshot.empty()) continue;
+    if (old.papers == schedule::Papers{} || old.snapshot.empty()) continue;
     run.ledger = schedule::format3::convert(old);
     if (!run.ledger) throw CorruptStore("a schedule makes no sense");
   }
@@ -164,7 +164,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   database_.execute(fmt::format("DROP TABLE IF EXISTS as_run; DELETE FROM records; PRAGMA user_version = {}",
                                 kStoreVersion));
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger)};
+    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger)};
     add(key, run.stored.whole());
   }
   commit();

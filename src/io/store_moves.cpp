@@ -176,7 +176,7 @@ std::map<Id, Progress> productions_known(const std::set<fs::path>& stores, const
   // It may be any of them, under an old name or the key of an older format.
   const auto is_stray = [&](const auto& entry) {
     return !show.productions.contains(entry.first) && entry.second.custody == schedule::Custody::kKept &&
-           entry.second.roster != schedule::Roster{};
+           entry.second.papers != schedule::Papers{};
   };
   std::map<Id, Progress> known;
   for (const fs::path& store : stores) {

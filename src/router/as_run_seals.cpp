@@ -37,7 +37,7 @@ std::map<std::string, AsRunSeal> AsRunSeals::claims() const {
 }
 
 void AsRunSeals::begin(const std::string& production) {
-  has_news_ |= held_.try_emplace(production, Held{{.closed_under = schedule::Roster()}}).second;
+  has_news_ |= held_.try_emplace(production, Held{{.closed_under = schedule::Generation()}}).second;
 }
 
 /// It is saved at once, so that no disk has both a closed seal and a later tick.
@@ -66,7 +66,7 @@ void AsRunSeals::follow(const std::string& production, const AsRunProgress& prog
 void AsRunSeals::close(const std::string& production) {
   Held* held = lookup(held_, production);
   if (held == nullptr || !std::exchange(held->is_current, false)) return;
-  held->seal.closed_under = store_.load(id_of(production)).roster;
+  held->seal.closed_under = schedule::Generation{.number = store_.load(id_of(production)).papers.number};
   save();
 }
 

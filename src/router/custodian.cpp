@@ -29,7 +29,7 @@ void find_in_older_format(schedule::Store& store, const Production& production, 
     // Format 1 has its rate only in its key.
     if (key == old_store_key(production.name, rate)) ledger->state.rate = rate;
     if (key != old_store_key(production.name, ledger->state.rate)) continue;
-    return store.save(id, {.roster = old.roster, .snapshot = encode(*ledger), .custody = Custody::kRemoved},
+    return store.save(id, {.papers = old.papers, .snapshot = encode(*ledger), .custody = Custody::kRemoved},
                       [] {});
   }
 }

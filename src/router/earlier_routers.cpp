@@ -55,14 +55,14 @@ MonoTime EarlierRouters::poll(MonoTime now) {
   });
   const auto is_reached = [&](Id router) { return router == node_.self().id || node_.link(now, router).up; };
   for (auto& [production, asking] : asking_) {
-    if (!asking.since && std::ranges::all_of(show.productions.at(production).routers, is_reached))
+    if (!asking.since && std::ranges::count_if(show.productions.at(production).routers, is_reached) >= 2)
       asking.since = now;
     for (const Id router : asking.silent) {
       node_.keep(now, router, Attention::kSteady);
       if (asking.since) {
         if (is_reached(router)) asking.met.insert(router);
         node_.send(now, router, Topic::kSchedule,
-                   schedule::Report{.production = production, .to = schedule::kMembers});
+                   schedule::Report{.production = production, .wants_ledger = true});
       }
     }
   }
@@ -70,12 +70,12 @@ MonoTime EarlierRouters::poll(MonoTime now) {
 }
 
 bool EarlierRouters::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  if (report.to == schedule::kMembers) {
+  if (report.wants_ledger) {
     const FrameNumber last_start = last_start_of(store_.load(report.production).snapshot);
     node_.send(
         now, from, Topic::kSchedule,
         schedule::Report{
-            .production = report.production, .from = schedule::kMembers, .standing = {.next = last_start}});
+            .production = report.production, .standing = {.next = last_start}});
     return false;
   }
   Asking* asking = lookup(asking_, report.production);

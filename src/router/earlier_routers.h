@@ -12,7 +12,7 @@ namespace framelock {
 /// that starts asks the show's other routers, and each says when its own schedule of it last started, if it
 /// has one. A cold start waits a moment for those that are silent, and no longer, since they may be dead.
 ///
-/// Both messages are Reports, in which the router that is no member has the place kMembers.
+/// Both messages are Reports, with no life. The question wants a ledger.
 class EarlierRouters {
  public:
   EarlierRouters(Node& node, schedule::Store& store) : node_(node), store_(store) {}
@@ -22,9 +22,7 @@ class EarlierRouters {
   MonoTime poll(MonoTime now);
   bool are_awaited(MonoTime now, Id production) const;
 
-  static bool is_for_it(const schedule::Report& report) {
-    return report.from == schedule::kMembers || report.to == schedule::kMembers;
-  }
+  static bool is_for_it(const schedule::Report& report) { return report.standing.life == schedule::kNoLife; }
   /// Returns whether the disk has been marked. The production's member must then begin again, to read that.
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
 
@@ -34,7 +32,7 @@ class EarlierRouters {
     std::set<Id> silent;  ///< The routers that have yet to answer.
     std::set<Id> met;     ///< Those of them that it has had a link to.
     int later = 0;        ///< How many have said that theirs started after its own.
-    /// When it first reached both its peers. Until then the production could still run elsewhere.
+    /// When it first reached one of its peers. Until then the production could still run elsewhere.
     std::optional<MonoTime> since;
   };
 

@@ -68,7 +68,7 @@ schedule::Stored as_offered(schedule::Stored stored, const Show& show, const Pro
     if (const Output* config = lookup(show.outputs, id))
       replace_gone_sources(output, *config, frame, is_gone);
   }
-  return {.roster = stored.roster, .snapshot = encode(*ledger), .custody = stored.custody};
+  return {.papers = stored.papers, .snapshot = encode(*ledger), .custody = stored.custody};
 }
 
 }  // namespace framelock

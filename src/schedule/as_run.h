@@ -6,7 +6,7 @@
 #include <span>
 
 #include "schedule/command.h"
-#include "schedule/roster.h"
+#include "schedule/papers.h"
 
 namespace framelock {
 
@@ -180,7 +180,7 @@ struct AsRunSeal {
   ShowTime until;  ///< It has every cut up to then.
   ShowTime last_cut;
   /// The roster under which it left the schedule in good order, if it has not taken part since.
-  std::optional<schedule::Roster> closed_under;
+  std::optional<schedule::Generation> closed_under;
 };
 
 /// Whether two of a production's routers have every cut up to `end` between them. Either may be null.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "schedule/leases.h"
+#include "schedule/seats.h"
 #include "show/levels.h"
 #include "time/rate.h"
 
@@ -148,8 +149,9 @@ struct CommandBatch {
   std::optional<Duration> lead;
   std::vector<JudgedCommand> commands;
   Holders holders;  ///< Changes to the list of lease holders.
+  schedule::SeatChanges seats;
 
-  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty(); }
+  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty() && seats.empty(); }
 };
 
 enum class Result : std::uint8_t { kAck, kRefused, kUnknown };

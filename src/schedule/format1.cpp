@@ -67,7 +67,7 @@ struct OldAnswer {
   bool no_signal = false;
 };
 struct OldLedger {
-  Generation generation{};
+  std::array<std::array<std::uint64_t, 3>, 3> generation{};
   FrameNumber first = 0, next = 0, changed = 0;
   std::uint64_t commands = 0;
   FrameNumber remembers = 0;
@@ -317,7 +317,7 @@ OutputState today(const OldOutput& old, const OldLedger& ledger) {
 std::optional<Ledger> convert(const Stored& stored, Rate rate) {
   const auto old = restore(stored);
   if (!old) return std::nullopt;
-  Ledger ledger{.generation = old->generation,
+  Ledger ledger{.generation = {.number = old->generation[0][0]},
                 .first = old->first,
                 .next = old->next,
                 .state = {.changed = old->changed,

@@ -196,7 +196,7 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
 
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
-         is_frame(state.leases.unlisted_at.value_or(0)) &&
+         is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });
@@ -207,6 +207,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
+  change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
   if (batch.declaration) declare(state, tick, owner, *batch.declaration);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;

@@ -141,6 +141,7 @@ struct ScheduleState {
   /// Each cancel, by a hash of what it named, and again by a hash of that and its operator. A booking that it
   /// would have found may have been held up on its way.
   std::map<std::uint64_t, LastPress> cancels;
+  schedule::Seats seats;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

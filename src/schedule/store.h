@@ -7,7 +7,7 @@
 
 #include "node/status.h"
 #include "schedule/as_run.h"
-#include "schedule/roster.h"
+#include "schedule/papers.h"
 #include "schedule/view.h"
 #include "wire/bytes.h"
 #include "wire/id.h"
@@ -16,7 +16,7 @@ namespace framelock::schedule {
 
 /// One step on disk, which happens whole or not at all.
 struct Save {
-  Roster roster{};
+  Papers papers;
   std::optional<Buffer> snapshot;  ///< An encoded Ledger. It replaces the last, and all ticks before these.
   std::vector<Buffer> ticks;       ///< Encoded CommittedTicks, to go after those already there.
   Custody custody = Custody::kKept;
@@ -24,13 +24,13 @@ struct Save {
 
 /// All that the saves so far add up to. The default value is an empty disk.
 struct Stored {
-  Roster roster{};
+  Papers papers;
   Buffer snapshot;
   std::vector<Buffer> ticks;
   Custody custody = Custody::kKept;
 
   void add(const Save& save) {
-    roster = save.roster;
+    papers = save.papers;
     custody = save.custody;
     if (save.snapshot) {
       snapshot = *save.snapshot;
@@ -41,7 +41,7 @@ struct Stored {
 
   /// The one save that an empty disk needs to hold this.
   Save whole() const {
-    return {roster, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody};
+    return {papers, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody};
   }
 
   bool operator==(const Stored&) const = default;
@@ -52,8 +52,6 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  /// Empty if it cannot tell its lock from another's.
-  virtual std::optional<LockId> lock() const = 0;
   /// With the saves that still wait.
   virtual Stored load(Id production) = 0;
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
@@ -62,7 +60,7 @@ class Store {
   /// Notes what has become of a production's schedule, and changes nothing else.
   void set_custody(Id production, Custody custody) {
     if (const Stored stored = load(production); stored.custody != custody)
-      save(production, {.roster = stored.roster, .custody = custody}, [] {});
+      save(production, {.papers = stored.papers, .custody = custody}, [] {});
   }
   virtual AsRunDisk& as_run() = 0;
   virtual void add_status(Status& status) const = 0;

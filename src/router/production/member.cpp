@@ -46,6 +46,10 @@ std::string explain(schedule::Doubt doubt) {
       return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
              "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
              "twice.";
+    case schedule::Doubt::kThirdMissing:
+      return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
+             "switches, bookings and locks may be only on the third. Start that router, or order a start from "
+             "what these two hold.";
     case schedule::Doubt::kFileLoses:
     case schedule::Doubt::kRejoinLoses:
       return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
@@ -63,9 +67,10 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
+      member_(setup_of_member(),
               as_offered(store.load(production), node.show(), node.show().productions.at(production),
                          node.host().wall(now))),
+      store_(store),
       saver_(store, node.host().port(kControlThread)),
       losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
@@ -74,13 +79,12 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       watchers_(node, production),
       log_(log) {}
 
-schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime now) {
-  Host& host = node_.host();
-  const auto lock = store.lock();
-  return {.random = [&host] { return host.random(); },
-          .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
-          .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
+schedule::MemberSetup ProductionMember::setup_of_member() {
+  return {.production = id_,
+          .node = node_.self().id,
           .rate = node_.show().rate,
+          .random = [&host = node_.host()] { return host.random(); },
+          .batch_for = [this](FrameNumber tick) { return batch_for(tick); },
           .would_lose =
               [this](const ScheduleState& state) {
                 loss_ = losses_.at_cold_start(node_.show(), state, to_come(state));
@@ -128,12 +132,9 @@ void ProductionMember::log_removed_outputs() const {
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  for (const int peer : schedule::peers_of(place_)) {
-    if (production_->routers.at(peer) != from) continue;
-    member_.receive(now, peer, report);
-    return true;
-  }
-  return false;
+  if (std::ranges::count(production_->routers, from) == 0) return false;
+  member_.receive(now, from, report);
+  return true;
 }
 
 bool ProductionMember::on_in_hand(Id from, InHandMessage message) {
@@ -165,12 +166,21 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
   const schedule::Conditions conditions{
-      node_.timebase(), node_.show().rate,         *production_,  lead(), links_,
-      usual_hops_,      node_.is_time_confirmed(), may_cold_start};
+      .timebase = node_.timebase(),
+      .rate = node_.show().rate,
+      .production = *production_,
+      .lead = lead(),
+      .links = links_,
+      .usual = usual_hops_,
+      .is_time_confirmed = node_.is_time_confirmed(),
+      .may_cold_start = may_cold_start,
+      .ready = production_->routers,
+      .least_generation = static_cast<std::uint64_t>(std::max(node_.host().wall(now), ShowTime{}).time_since_epoch() / 1us)};
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
-    node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
+    if (std::ranges::count(production_->routers, report.to) > 0) node_.send(now, report.to, Topic::kSchedule, report);
   }
+  if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (effects.save) saver_.start(id_, std::move(*effects.save));
@@ -188,6 +198,19 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
   return std::min(effects.wake, now + 100ms);
+}
+
+/// It is rare, and someone must look at it, so the log says what it held.
+void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
+  forked_alarm_until_ = now + kMendedAlarmLasts;
+  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks", production_->name);
+  const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
+  for (const auto& [id, name] : output_names_) {
+    const OutputState* held = lookup(state.outputs, id);
+    if (const std::string work = held != nullptr ? lost_with(*held, state.changed) : ""; !work.empty())
+      spdlog::error("there, {} had {}", name, work);
+  }
+  store_.save(id_of("other history of " + production_->name), {.snapshot = std::move(ledger)}, [] {});
 }
 
 /// A link that is down gives a cautious guess. Waiting that long for a dead or restarting peer would overrun
@@ -224,7 +247,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
-    if (needs_declaring(member_.state(), place_, outputs_)) {
+    if (needs_declaring(member_.state(), member_.place(), outputs_)) {
       batch.declaration = {
           outputs_,
           first_cold_frame(node_, now_, *production_, outputs_, {node_.timebase().show(now_ + lead())}),
@@ -327,6 +350,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
+  if (now < forked_alarm_until_) {
+    status.alarm("schedule_forked", name,
+                 "This router held acknowledged commands that the running schedule lacks, as after a start on "
+                 "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+                 "against its log.");
+  }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
         "store_corrupt", name,
@@ -345,7 +374,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  explain(member_.doubt()) + (loss_.empty() ? "" : " ") + loss_);
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
-                 "This router is waiting for both of the production's other routers.");
+                 "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,

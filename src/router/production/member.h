@@ -52,10 +52,11 @@ class ProductionMember {
   const CutList& cut_list() const { return cut_list_; }
 
  private:
-  schedule::Life life_of(const schedule::Store& store, MonoTime now);
+  schedule::MemberSetup setup_of_member();
   /// The first frame that has yet to air.
   FrameNumber to_come(const ScheduleState& state) const;
   void log_removed_outputs() const;
+  void keep_other_history(MonoTime now, Buffer ledger);
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -71,6 +72,7 @@ class ProductionMember {
   int place_;
   MonoTime began_;
   schedule::Member member_;
+  schedule::Store& store_;
   Saver saver_;
   Losses losses_;
   std::string loss_;                  ///< What they said of the last state that it could have joined with.
@@ -99,6 +101,7 @@ class ProductionMember {
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
+  MonoTime forked_alarm_until_ = MonoTime::min();
 
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;

@@ -89,7 +89,7 @@ framelock::ScheduleState today(const ScheduleState& old) {
 std::optional<schedule::Ledger> convert(const Stored& stored) {
   const auto old = restore(stored);
   if (!old) return std::nullopt;
-  return schedule::Ledger{.generation = old->generation,
+  return schedule::Ledger{.generation = {.number = old->generation[0][0]},
                           .first = old->first,
                           .next = old->next,
                           .state = today(old->state),

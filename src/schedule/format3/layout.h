@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "schedule/command.h"
-#include "schedule/roster.h"
+#include "schedule/papers.h"
 
 namespace framelock::schedule::format3 {
 
@@ -179,7 +179,7 @@ struct ScheduleState {
 };
 
 struct Ledger {
-  Generation generation{};
+  std::array<std::array<std::uint64_t, 3>, 3> generation{};
   FrameNumber first = 0;
   FrameNumber next = 0;
   ScheduleState state;

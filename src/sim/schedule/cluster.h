@@ -10,14 +10,19 @@ using Disk = std::shared_ptr<Stored>;
 /// Orders what happens in a run, whatever the clocks say.
 using Step = std::int64_t;
 
+inline Id node_of(int member) { return Id{static_cast<std::uint32_t>(member + 1)}; }
+inline int member_of(Id node) { return static_cast<int>(node) - 1; }
+
 struct Packet {
   int from = 0;
   int to = 0;
   Step sent = 0;
   Buffer bytes;
+  /// It proposes that two routers start alone, one of them on a disk that has been rolled back unseen.
+  bool is_misled = false;
 };
 
-/// One life of one router: the production's member, and the least of a router around it.
+/// One process of one router: the production's member, and the least of a router around it.
 struct Process {
   struct Pending {
     std::uint64_t sequence = 0;
@@ -33,13 +38,15 @@ struct Process {
   Duration extra_lead{};  ///< As when it has learned of a new lead, and the others have not.
   std::optional<Save> saving;
   std::vector<Pending> inbox;
+  Duration host_clock_error{};
   MonoTime wake;
 
   // For the checker.
   std::size_t owed = 0;        ///< The answers that had been released when it started.
-  std::optional<Step> joined;  ///< When the replies that let it in were sent.
+  std::optional<Step> joined;  ///< When the life began in which it last joined.
   std::optional<Step> saving_joined;
-  PerMember<Step> replied{};
+  Life life;
+  Step life_began = 0;
   std::uint64_t joins = 0;
   FrameNumber seen_changed = kNoTick;
   FrameNumber seen_committed = kNoTick;
@@ -67,6 +74,7 @@ struct Press {
 struct Traffic {
   std::size_t reports = 0;
   std::size_t report_bytes = 0;
+  std::size_t saves = 0;
   std::size_t saved_bytes = 0;
 };
 
@@ -87,6 +95,8 @@ class Cluster {
 
   const std::vector<ProcessPtr>& processes() const { return processes_; }
   ProcessPtr start(int member, Disk disk);
+  /// Nothing on it shows that it has been put back. It counts as such until it has saved a generation.
+  void note_rollback(const Disk& disk) { rolled_back_.insert(disk); }
   /// A save that was under way is lost.
   void kill(const ProcessPtr& process);
   std::vector<Packet> poll(Process& process);
@@ -105,11 +115,15 @@ class Cluster {
     Disk disk;
   };
   const Home& home(int member) const { return homes_[member]; }
+  /// Whether a process on another of its disks has asked for its seat since then, and so may yet get it.
+  bool is_challenged(int member) const;
   /// Some of what the member's disks have held, from empty on.
   const std::vector<Stored>& past_disks(int member) const { return past_disks_[member]; }
   /// Counts starts, joins, first saves and answers: the moments at which a fault does the most harm.
   std::uint64_t milestones() const { return milestones_; }
   const Checker& checker() const { return checker_; }
+  /// How often a router has found that the schedule which it joined lacks acknowledged commands.
+  std::uint64_t forks() const { return forks_; }
   const Traffic& traffic() const { return traffic_; }
   /// Over every process so far.
   MemberCounters counters() const;
@@ -118,23 +132,26 @@ class Cluster {
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
-  Life life_on(const Disk& disk);
+  bool is_misled(const Report& report) const;
   void observe(Process& process);
   void release_answers(Process& process);
   void settle(const Process& process, Step joined);
 
   ClusterSetup setup_;
   Chance& chance_;
-  Production production_{.delay = 200ms};
+  Production production_{.routers = {node_of(0), node_of(1), node_of(2)}, .delay = 200ms};
   Checker checker_;
   MonoTime now_{1h};
   ShowTime show_time_{1'800'000'000s};
   Step step_ = 0;
   std::uint64_t milestones_ = 0;
+  std::uint64_t forks_ = 0;
   std::vector<ProcessPtr> processes_;
   MemberCounters of_the_dead_;
   Traffic traffic_;
-  std::vector<Disk> disks_;  ///< Each has a lock of its own.
+  std::set<Disk> rolled_back_;
+  std::set<std::uint64_t> misled_processes_;
+  PerMember<std::map<Disk, Step>> last_asked_;
   PerMember<Home> homes_;
   PerMember<std::vector<Stored>> past_disks_;
   std::vector<Press> presses_;

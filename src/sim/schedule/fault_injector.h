@@ -31,10 +31,15 @@ class FaultInjector {
   /// Ends all faults. All three members must then vote and answer, hold every answer, and be rid of zombies.
   void require_recovery();
 
+  /// Otherwise a proposal is lost if it would start two routers, one on a disk that has been rolled back
+  /// unseen. That is the limit of the promise.
+  bool allows_misled_starts = false;
+
  private:
   /// The member's processes, less the zombies that a settled one has replaced.
   std::vector<ProcessPtr> contenders(int member) const;
   void alarm(Process& victim);
+  void start_spoiled(int member, bool is_in_place);
   Disk spoiled_disk(int member);
   Stored disk_of_another_show();
   bool has_recovered(std::size_t first_fresh_press) const;

@@ -18,7 +18,7 @@ struct Mix {
 
   Chance& chance;
   std::vector<Mishap> mishaps;
-  /// At a low rate a ceiling is only a tick or two ahead, and so is often reached.
+  /// At a low rate the horizon is only a tick or two ahead, and so is often reached.
   Rate rate{pick(chance, {1, 2, 4, 4, 10, 50})};
   Duration stride = rate.period() / pick(chance, {2, 6, 20});
   Duration hop = pick(chance, {0ns, stride, 4 * stride});
@@ -46,7 +46,7 @@ class Storm {
 
   RunCounts run() {
     // Most of what can go wrong needs a generation to go wrong in.
-    for (int round = pick(chance_, {0, 8, 8, 8}); round > 0; --round)
+    for (int round = pick(chance_, {0, 12, 12, 12}); round > 0; --round)
       injector_.converse(cluster_.processes());
     int calm_steps = 0;
     for (int step = 0; step < kSteps; ++step) {

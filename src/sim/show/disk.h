@@ -17,9 +17,8 @@ class Disk final : public schedule::Store, public AsRunDisk {
     std::set<ShowTime> inherited_days;
   };
 
-  Disk(World& world, std::uint64_t seed) : world_(world), chance_(seed), lock_(seed % schedule::kLockIds) {}
+  Disk(World& world, std::uint64_t seed) : world_(world), chance_(seed) {}
 
-  std::optional<schedule::LockId> lock() const override { return lock_; }
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *this; }
@@ -58,7 +57,6 @@ class Disk final : public schedule::Store, public AsRunDisk {
 
   World& world_;
   Chance chance_;
-  schedule::LockId lock_;
   std::deque<Waiting> waiting_;
   std::size_t syncing_ = 0;
   std::uint64_t crashes_ = 0;

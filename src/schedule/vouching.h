@@ -1,0 +1,21 @@
+// Two routers cannot see that one of their disks has been rolled back, except by what the other had heard.
+#pragma once
+
+#include "schedule/report.h"
+
+namespace framelock::schedule {
+
+/// How far apart two disks may be and still start without the third. A power cut does not stop three
+/// machines at one instant.
+inline constexpr Duration kVouchingAllowance = 10s;
+
+/// Whether two routers may start alone, if `note` is the furthest point that either has heard of. An offer
+/// that is far past the note is of a history that the note's generation threw away.
+inline bool do_vouch(const Point& note, const Starting& one, const Starting& other) {
+  const auto is_near = [&](const Starting& offer) {
+    return std::chrono::abs(offer.age - note.age) <= kVouchingAllowance;
+  };
+  return is_near(one) && is_near(other) && std::max(one.number, other.number) >= note.generation;
+}
+
+}  // namespace framelock::schedule
