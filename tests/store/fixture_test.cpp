@@ -19,7 +19,8 @@ const Id kProduction = id_of("world");
 const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
 const Id kThird = id_of("world/out3");
-const Roster kRoster{{{4, 111, 0}, {2, 222, 1}, {7, 333, 0}}};
+/// What the older fixtures' roster comes to.
+const Generation kGeneration{.number = 1'300'001, .draw = 113'886};
 constexpr FrameNumber kFirst = 90'000'000'000;
 
 Id camera(int number) { return id_of("v1/cam" + std::to_string(number)); }
@@ -77,7 +78,7 @@ CommittedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Durati
 
 TEST(StoreFixture, DISABLED_Write) {
   Ledger ledger;
-  ledger.begin(kRoster, kFirst);
+  ledger.begin(kGeneration, kFirst);
   ledger.apply(tick_of(kFirst + 5, kInSnapshot, 30ms));
   const auto folder = kFixtures / ("version-" + std::to_string(kStoreVersion));
   std::filesystem::remove_all(folder);
@@ -87,7 +88,7 @@ TEST(StoreFixture, DISABLED_Write) {
     in_ticks.insert(in_ticks.end(), kSinceVersion3.begin(), kSinceVersion3.end());
     StoreFile file(folder / "schedule.db");
     file.begin();
-    file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
+    file.add(kProduction, {{.number = kGeneration.number}, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
     file.commit();
   }
   AsRunFolder(folder / "as-run").add(kAsRun);
@@ -115,8 +116,8 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
                           std::filesystem::copy_options::recursive);
     const Stored stored = SqliteStore(scratch.path(), real_platform(), show_of_the_day()).load(kProduction);
     const Ledger ledger = Ledger::restore(stored).value();
-    EXPECT_EQ(stored.roster, kRoster);
-    ASSERT_EQ(ledger.generation, kRoster);
+    EXPECT_EQ(stored.papers, Papers{.number = kGeneration.number});
+    ASSERT_EQ(ledger.generation, kGeneration);
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);

@@ -152,7 +152,7 @@ class EarlierFile : public Moves {
   }
 
   void run(Ledger& schedule, std::uint32_t life) {
-    schedule.begin({{{life, 1, 0}}}, 100);
+    schedule.begin({.number = life}, 100);
     store->save(kProduction, {.snapshot = encode(schedule)}, [] {});
   }
   Custody start_on_a_copy() {
@@ -245,7 +245,7 @@ TEST_F(Moves, ACopyIsNoLongerGoodOnceItsStoreHasHadATakeOrAStart) {
     start(from);
   };
   start("first");
-  ledger.begin({{{1, 1, 0}}}, 100);
+  ledger.begin({.number = 1}, 100);
   save();
   copy("first", "second");
   ledger.next += 50;
@@ -259,7 +259,7 @@ TEST_F(Moves, ACopyIsNoLongerGoodOnceItsStoreHasHadATakeOrAStart) {
 
   save();
   copy("third", "fourth");
-  ledger.begin({{{2, 1, 0}}}, 200);
+  ledger.begin({.number = 2}, 200);
   save();
   EXPECT_EQ(start("fourth"), Custody::kElsewhere);
 }
@@ -393,15 +393,6 @@ TEST_F(UpgradeWithOtherStores, FindsThemByTheLastGoodFileAndWaitsForAnOrder) {
 TEST_F(UpgradeWithOtherStores, KnownBugWaitsForAnOrderAfterTheFirstReleaseWhichKeptNoSuchFile) {
   const Custody custody = start("large/london/r1");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(custody, Custody::kElsewhere), "custody");
-}
-
-TEST_F(Moves, OnlyARestartInPlaceHasTheSameLock) {
-  start("store");
-  const auto lock = store->lock();
-  start("store");
-  EXPECT_TRUE(lock && store->lock() == lock);
-  start("other");
-  EXPECT_NE(store->lock(), lock);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
   for (std::uint8_t mark = 1; mark <= 14; ++mark) {
     // The log starts again within the first ten, and closing the store empties it.
     if (mark == 1 || mark == 11) store.emplace(disk.path() / kStore, real_platform(), Show());
-    schedule::Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(3000, mark), Buffer{mark}}};
+    schedule::Save save{.papers = {.number = mark}, .ticks = {Buffer(3000, mark), Buffer{mark}}};
     if (mark % 2 == 1) save.snapshot = Buffer(300'000, mark);
     history.push_back(history.back());
     history.back().add(save);

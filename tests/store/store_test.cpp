@@ -29,7 +29,7 @@ constexpr Id kWorld{0xfffffff0};
 constexpr Id kOther{7};
 
 Save save_of(std::uint8_t mark, bool snapshot) {
-  Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(100, mark), Buffer{mark}}};
+  Save save{.papers = {.number = mark}, .ticks = {Buffer(100, mark), Buffer{mark}}};
   if (snapshot) save.snapshot = Buffer(20'000, mark);
   return save;
 }
@@ -105,7 +105,7 @@ class StoreTest : public testing::Test {
 
 TEST_F(StoreTest, KeepsEachProductionsSavesOverARestart) {
   EXPECT_EQ(store->load(kWorld), Stored{});
-  save(kWorld, {.roster = {{{1, 1, 0}}}});
+  save(kWorld, {.papers = {.number = 1}});
   save(kOther, save_of(1, true));
   for (std::uint8_t mark = 2; mark < 9; ++mark) save(kWorld, save_of(mark, mark % 4 == 2));
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
@@ -275,9 +275,9 @@ TEST_F(StoreTest, AKillAtAnyMomentLeavesAWholeSaveNoOlderThanTheLastConfirmed) {
     waitpid(child, nullptr, 0);
 
     const Stored found = SqliteStore(directory, faults, Show()).load(kWorld);
-    ASSERT_GE(found.roster[0].number, confirmed);
+    ASSERT_GE(found.papers.number, confirmed);
     Stored whole;
-    for (std::uint8_t mark = 1; mark <= found.roster[0].number; ++mark)
+    for (std::uint8_t mark = 1; mark <= found.papers.number; ++mark)
       whole.add(save_of(mark, mark % 3 == 1));
     ASSERT_EQ(found, whole);
   }

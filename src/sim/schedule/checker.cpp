@@ -75,7 +75,7 @@ bool Checker::released(const Ledger& ledger, const Command& command, const Comma
 }
 
 void Checker::require_answers(const Ledger& ledger, std::size_t count) const {
-  for (const Released& owed : std::span(answers_).first(count)) {
+  for (const Released& owed : std::span(answers_).first(count).subspan(std::min(count, forgiven_))) {
     if (owed.answer.pressed < ledger.state.changed - ledger.state.rate.frames_in(kAnswerLife)) continue;
     const Remembered* held = lookup(ledger.state.answers, owed.key);
     if (held == nullptr || !same(*held, owed.answer)) {

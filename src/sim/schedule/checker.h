@@ -29,6 +29,8 @@ class Checker {
   bool released(const Ledger& ledger, const Command& command, const CommandKey& key,
                 const Remembered& answer);
 
+  /// For a test of what is not promised: the answers so far need not last.
+  void forgive_losses() { forgiven_ = answers_.size(); }
   std::size_t answers() const { return answers_.size(); }
   /// Durability: the ledger has the first `count` answers to have been released.
   void require_answers(const Ledger& ledger, std::size_t count) const;
@@ -68,6 +70,7 @@ class Checker {
   bool clocks_mostly_true_;
   std::map<Generation, Histories> generations_;
   std::vector<Released> answers_;
+  std::size_t forgiven_ = 0;
   std::map<std::uint64_t, std::size_t> answer_index_;  ///< By sequence number.
   std::set<Airing> airings_;
 };

@@ -122,6 +122,7 @@ class Cluster {
   /// Counts starts, joins, first saves and answers: the moments at which a fault does the most harm.
   std::uint64_t milestones() const { return milestones_; }
   const Checker& checker() const { return checker_; }
+  Checker& checker() { return checker_; }
   /// How often a router has found that the schedule which it joined lacks acknowledged commands.
   std::uint64_t forks() const { return forks_; }
   const Traffic& traffic() const { return traffic_; }
@@ -129,6 +130,8 @@ class Cluster {
   MemberCounters counters() const;
   /// A line for each process, to go with a failure.
   std::string describe() const;
+
+  PerMember<bool> has_harmful_file{};  ///< Its show file would lose something of any state.
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;

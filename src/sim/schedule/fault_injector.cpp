@@ -125,6 +125,7 @@ void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) 
         hitch == Hitch::kDisksStalled || (hitch == Hitch::kLastsDiskStalled && sender == group.back());
     if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
+      if (packet.is_misled && !allows_misled_starts && sender->alive) crash(sender, true);
       if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }

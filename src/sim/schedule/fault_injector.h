@@ -31,7 +31,7 @@ class FaultInjector {
   /// Ends all faults. All three members must then vote and answer, hold every answer, and be rid of zombies.
   void require_recovery();
 
-  /// Otherwise a proposal is lost if it would start two routers, one on a disk that has been rolled back
+  /// Otherwise a proposal is lost, and may crash its router, if it would start two routers, one on a disk that has been rolled back
   /// unseen. That is the limit of the promise.
   bool allows_misled_starts = false;
 
