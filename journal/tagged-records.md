@@ -41,3 +41,4 @@ A quiet production's report went from under 150 bytes to 182. Most of the rise i
 ## Format 4
 Stored ticks are replayed, so the state machine of `d0140889` is part of its format, and is frozen in `migration/format4/`. Formats 1 to 3 are brought
 to those structs, and one file, `to_present.cpp`, follows today's. `rich-show-d0140889` was written by the released program before anything changed.
+While the two machines were still meant to be the same, every slot of the machine's tests and of 300 storms was put through both: 73,301 slots, and no state differed.

@@ -109,6 +109,8 @@ template <class T>
 T zero() {
   if constexpr (kIs<T, std::variant>) {
     return T(std::in_place_index<0>, zero<std::variant_alternative_t<0, T>>());
+  } else if constexpr (kIs<T, std::pair>) {
+    return {zero<typename T::first_type>(), zero<typename T::second_type>()};
   } else {
     T value{};
     if constexpr (!Field<T>)
