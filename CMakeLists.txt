@@ -8,6 +8,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 # g++ 12 gives false -Wrestrict warnings when it optimises.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
+set(FRAMELOCK_UNTESTED_FOLDERS "" CACHE STRING "The folders of tests/ that this build leaves out")
+string(REGEX MATCH "-fsanitize" instrumented "${CMAKE_CXX_FLAGS}")
+
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(SQLite3 REQUIRED)
@@ -42,7 +45,7 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(framelock ${cli_sources})
 target_link_libraries(framelock PRIVATE sim CLI11::CLI11)
 # A node's threads take short turns on cold caches, where glibc's allocator is slow. A sanitizer has its own.
-if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+if(NOT instrumented)
   target_link_options(nodes INTERFACE "LINKER:--push-state,--no-as-needed,-lmimalloc,--pop-state")
 endif()
 set_property(SOURCE src/cli/main.cpp PROPERTY COMPILE_DEFINITIONS FRAMELOCK_VERSION="${PROJECT_VERSION}")

@@ -3,7 +3,7 @@
 # A compiler can take 1 GiB, so memory as well as cores limits how many run at once.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 2^20); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 BUILD = cmake --build build -j $(JOBS)
-CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
+TEST = tests/run.py --jobs $(JOBS)
 
 .PHONY: all bench demo test test-programs known-bugs package lint asan tsan fuzz asan-programs tsan-programs fuzz-programs clean
 .NOTPARALLEL:
@@ -28,13 +28,13 @@ test-programs: node_modules
 	@cmake --preset release -DBUILD_TESTING=ON --log-level=WARNING
 	$(BUILD)
 
-test: test-programs
-	tests/awake.py $(CTEST) --test-dir build -E '^Live(Drill|KnownBug)'
-	tests/awake.py $(CTEST) --test-dir build -R ^LiveDrill -j 1
+# WITH names more suites for the same run, as in `make test WITH="known-bugs asan"`.
+test: test-programs $(patsubst %,%-programs,$(filter-out known-bugs,$(WITH)))
+	@$(TEST) release $(WITH)
 
 # Each of these is expected to fail on the real program, and passes if it does.
 known-bugs: test-programs
-	tests/awake.py $(CTEST) --test-dir build -R ^LiveKnownBug
+	@$(TEST) $@
 
 # BENCH names the parts to run, as in `make bench BENCH="cost delay"`. All of them take about an hour, on 32 cores.
 bench: all node_modules
@@ -56,13 +56,8 @@ asan-programs tsan-programs fuzz-programs: %-programs:
 	@cmake --preset $* --log-level=WARNING
 	cmake --build build/$* -j $(JOBS) $(ONLY)
 
-# The simulators have one thread, so ThreadSanitizer could only slow them down.
-tsan: SKIPPED = -LE "whole_show|schedule_sim"
-asan tsan: %: node_modules %-programs
-	.ci/sanitize build/$@ -j $(JOBS) $(SKIPPED)
-
-fuzz: fuzz-programs
-	$(CTEST) --test-dir build/fuzz/tests/fuzz
+asan tsan fuzz: %: node_modules %-programs
+	@$(TEST) $@
 
 clean:
 	rm -rf build

@@ -45,5 +45,7 @@ def passes(file: str) -> bool:
 
 if __name__ == "__main__":
     PASSES.mkdir(parents=True, exist_ok=True)
+    # The largest start first, so that no core waits for them at the end.
+    files = sorted(sys.argv[2:], key=os.path.getsize, reverse=True)
     with ThreadPoolExecutor(int(sys.argv[1])) as pool:
-        sys.exit(not all(list(pool.map(passes, sys.argv[2:]))))
+        sys.exit(not all(list(pool.map(passes, files))))

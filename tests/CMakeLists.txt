@@ -2,8 +2,9 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-# A suite named Live* holds real processes or sockets to real deadlines, so CTest runs nothing beside it.
-# `make test` runs the drills after the rest, one at a time, since their stall watches stall each other.
+# A suite named Live* holds real processes or sockets to real deadlines, so CTest runs nothing beside it. run.py gives
+# it cores of its own instead. A drill has 16, which is the least on which a node keeps one core for its disk.
+set(drill_lane RUN_SERIAL ON PROCESSORS 16 COST 1000)
 function(discover_tests target label)
   set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 600)
   # The longest start first, so that no core waits for them at the end.
@@ -12,7 +13,19 @@ function(discover_tests target label)
   endif()
   gtest_discover_tests(${target} TEST_FILTER -Live* ${common} ${early})
   gtest_discover_tests(${target} TEST_FILTER Live*-LiveDrill.* ${common} RUN_SERIAL ON)
-  gtest_discover_tests(${target} TEST_FILTER LiveDrill.* ${common} PROCESSORS 6)
+  gtest_discover_tests(${target} TEST_FILTER LiveDrill.* ${common} ${drill_lane})
+endfunction()
+
+# Each mutant in the folder's mutants.toml is a test. Under a sanitizer it would be slow, and show nothing more.
+function(add_mutants folder group)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/mutants.py)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${folder}/mutants.toml)
+  execute_process(COMMAND ${script} --list ${group} OUTPUT_VARIABLE names COMMAND_ERROR_IS_FATAL ANY)
+  separate_arguments(names UNIX_COMMAND ${names})
+  foreach(name IN LISTS names)
+    add_test(NAME ${folder}.mutants.${name} COMMAND ${script} ${PROJECT_BINARY_DIR} ${name})
+    set_tests_properties(${folder}.mutants.${name} PROPERTIES LABELS ${folder} COST 40 TIMEOUT 900)
+  endforeach()
 endfunction()
 
 # Fails to link if any part of the nodes needs an instrument.
@@ -22,6 +35,7 @@ target_link_libraries(nodes_alone PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,nodes>)
 
 # Each folder is one test program, labelled with the folder's name, unless it has build rules of its own.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+list(REMOVE_ITEM folders ${FRAMELOCK_UNTESTED_FOLDERS})
 foreach(folder IN LISTS folders)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
@@ -37,11 +51,23 @@ foreach(folder IN LISTS folders)
   endif()
 endforeach()
 
-# Under a sanitizer the mutants would take many times as long, and show nothing more.
-if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  set(mutants ${CMAKE_CURRENT_SOURCE_DIR}/mutants.py ${PROJECT_BINARY_DIR})
-  add_test(NAME schedule_sim.mutants COMMAND ${mutants} schedule)
-  add_test(NAME whole_show.mutants COMMAND ${mutants} shows)
-  set_tests_properties(schedule_sim.mutants PROPERTIES LABELS schedule_sim PROCESSORS 4 COST 40 TIMEOUT 900)
-  set_tests_properties(whole_show.mutants PROPERTIES LABELS whole_show PROCESSORS 4 COST 40 TIMEOUT 900)
+# Each drill that is played live must also pass in the simulator, where no stall can fail it or excuse it.
+if("whole_show" IN_LIST folders)
+  file(GLOB drills CONFIGURE_DEPENDS drills/*.toml)
+  foreach(drill IN LISTS drills ITEMS ../drills/demo.toml ../drills/new-delay.toml ../drills/upgrade.toml)
+    cmake_path(GET drill STEM name)
+    add_test(NAME SimulatedDrill.${name} COMMAND framelock simulate ${drill} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(SimulatedDrill.${name} PROPERTIES LABELS whole_show COST 10 TIMEOUT 600)
+  endforeach()
+endif()
+
+if(instrumented)
+  # The nodes' threads must be watched at work. So a drill runs, and status 1, a missed deadline, is let pass.
+  add_test(NAME DemoDrill WORKING_DIRECTORY ${PROJECT_BINARY_DIR} COMMAND sh -c
+    [[rm -rf drill; "$0" drill "$1" --mbps 1 --out drill; test $? -le 1]]
+    $<TARGET_FILE:framelock> ${PROJECT_SOURCE_DIR}/drills/demo.toml)
+  set_tests_properties(DemoDrill PROPERTIES TIMEOUT 600 ${drill_lane})
+else()
+  add_mutants(schedule_sim schedule)
+  add_mutants(whole_show shows)
 endif()

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """mutants.py BUILD_DIR [schedule|shows|NAME...]: breaks the product in each way that a mutants.toml gives, and fails
-if its simulator misses one. Only the edited files are compiled. They are linked ahead of the build's own libraries."""
+if its simulator misses one. Only the edited files are compiled. They are linked ahead of the build's own libraries.
+With --list in place of BUILD_DIR it only prints their names."""
 
 import json
 import os
@@ -107,6 +108,9 @@ def hunt(name: str, build: Path) -> bool:
 
 if __name__ == "__main__":
     names = [name for word in sys.argv[2:] or GROUPS for name in GROUPS.get(word, [word])]
+    if sys.argv[1] == "--list":
+        print(*names)
+        sys.exit()
     with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
         caught = list(pool.map(lambda name: hunt(name, Path(sys.argv[1]).resolve()), names))
     sys.exit(0 if all(caught) else 1)

@@ -10,3 +10,5 @@ foreach(case IN LISTS cases)
   set_tests_properties(${name} PROPERTIES LABELS known_bugs PROCESSORS 2 SKIP_RETURN_CODE 77)
   math(EXPR port "${port} + 100")
 endforeach()
+
+add_test(NAME ExpectFailure COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/expect_failure_test.py)

@@ -1,0 +1,176 @@
+#!/usr/bin/env python3
+"""Runs the tests of several builds as one CTest project, in two blocks, and ends with a summary of both.
+
+The pool is every test that has no deadline, on all cores. The live block follows: each test in it has a lane, which
+is cores that no other test uses and a network namespace. See journal/ci-time.md.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+TOP = Path(__file__).resolve().parents[1]
+SUITES = {"release": "build", "known-bugs": "build", "asan": "build/asan", "tsan": "build/tsan",
+          "fuzz": "build/fuzz/tests/fuzz"}
+LANE_CORES = 8  # Unless the test has a PROCESSORS of its own.
+# A user who is not root keeps that name, and has rights over the new namespace only until its loopback is up.
+OWN_NETWORK = (["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "lane"] if os.geteuid() == 0 else
+               ["unshare", "--net", "--map-current-user", "--keep-caps", "sh", "-c",
+                'ip link set lo up && exec setpriv --ambient-caps=-all --inh-caps=-all "$@"', "lane"])
+# What a test that passed may still have to confess: a part that node:test skipped, or a stall that excused something.
+CONFESSION = re.compile(r"^ *(ok \d+ - .* # SKIP.*|EXCUSED: .*)$", re.MULTILINE)
+SLOWEST_SHOWN = 10
+LINES_OF_A_FAILURE = 60
+
+
+@dataclass
+class Test:
+    name: str
+    command: list[str]
+    properties: dict[str, Any]  # CTest's
+    is_live: bool
+
+
+@dataclass
+class Result:
+    name: str
+    verdict: str  # passed, failed or skipped
+    seconds: float
+    output: str
+
+
+def tests_of(suite: str, reports: Path) -> Iterator[Test]:
+    listing = subprocess.check_output(["ctest", "--test-dir", TOP / SUITES[suite], "--show-only=json-v1"])
+    for entry in json.loads(listing[listing.index(b"{"):])["tests"]:
+        name: str = entry["name"]
+        properties = {each["name"]: each["value"] for each in entry["properties"]}
+        is_live = name.startswith("Live") or "RUN_SERIAL" in properties
+        if name.startswith("LiveKnownBug") != (suite == "known-bugs"):
+            continue
+        if suite in ("asan", "tsan"):
+            # No instrumented build can meet their deadlines.
+            if name.startswith("Live"):
+                continue
+            name = f"{suite}:{name}"
+            # Any process of the test may write a report, though the test never learns of it.
+            log = "log_path=" + str(reports / re.sub(r"\W+", "_", name)[:120])
+            properties.setdefault("ENVIRONMENT", []).extend(
+                [f"ASAN_OPTIONS={log}", f"TSAN_OPTIONS={log}", f"UBSAN_OPTIONS={log}:print_stacktrace=1"])
+            properties["COST"] = 3 * properties.get("COST", 0)
+        # CTest gives no command for a program that was not built, and that must fail.
+        yield Test(name, entry.get("command", ["false"]), properties, is_live)
+
+
+def put_in_lanes(tests: list[Test]) -> None:
+    if subprocess.run([*OWN_NETWORK, "true"]).returncode != 0:
+        print("No network namespace can be made here, so live tests run one at a time.", flush=True)
+        return
+    for test in tests:
+        test.command = OWN_NETWORK + test.command
+        test.properties = {"PROCESSORS": LANE_CORES, **test.properties, "RUN_SERIAL": False, "PROCESSOR_AFFINITY": True}
+
+
+def cmake_word(value: Any) -> str:
+    text = ";".join(map(str, value)) if isinstance(value, list) else str(value)
+    return f"[====[{text}]====]"
+
+
+def results_in(junit: Path) -> Iterator[Result]:
+    for case in ElementTree.parse(junit).iter("testcase"):
+        skip = case.find("skipped")
+        # CTest also calls a test skipped if it could not start it.
+        was_skipped = case.get("status") == "disabled" or skip is not None and skip.attrib["message"].startswith("SKIP_")
+        verdict = "passed" if case.get("status") == "run" else "skipped" if was_skipped else "failed"
+        yield Result(case.attrib["name"], verdict, float(case.attrib["time"]), case.findtext("system-out") or "")
+
+
+def run_block(folder: Path, tests: list[Test], jobs: int, launcher: list[str]) -> list[Result]:
+    if not tests:
+        return []
+    folder.mkdir()
+    with open(folder / "CTestTestfile.cmake", "w") as file:
+        for test in tests:
+            properties = " ".join(f"{key} {cmake_word(value)}" for key, value in test.properties.items())
+            print(f"add_test({' '.join(map(cmake_word, [test.name, *test.command]))})", file=file)
+            print(f"set_tests_properties({cmake_word(test.name)} PROPERTIES {properties})", file=file)
+    print(f"== the {folder.name} block begins at {time.strftime('%T')}, with {len(tests)} tests", flush=True)
+    began = time.monotonic()
+    junit = folder / "junit.xml"
+    subprocess.run([*launcher, "ctest", "--test-dir", folder, "-j", str(jobs), "--output-on-failure", "--output-junit",
+                    junit, "--test-output-size-passed", "100000", "--max-width", "80"])
+    print(f"== the {folder.name} block took {time.monotonic() - began:.0f} s", flush=True)
+    results = list(results_in(junit))
+    assert len(results) == len(tests), "CTest did not run every test"
+    return results
+
+
+def last_lines(text: str, count: int) -> str:
+    return "\n".join(line[:240] for line in text.strip().splitlines()[-count:])
+
+
+def reason_to_skip(output: str) -> str:
+    by_googletest = re.search(r": Skipped\n(.*)", output)
+    return by_googletest[1] if by_googletest else last_lines(output, 1) if output != "Disabled" else "it is disabled"
+
+
+def summary(results: list[Result]) -> Iterator[str]:
+    """Whoever sees only the end of the output must learn what failed, and what was not really checked."""
+    for result in sorted(results, key=lambda each: -each.seconds)[:SLOWEST_SHOWN]:
+        yield f"== slow: {result.name}: {result.seconds:.0f} s"
+    for result in results:
+        if result.verdict == "skipped":
+            yield f"== skipped: {result.name}: {reason_to_skip(result.output)}"
+        for line in CONFESSION.findall(result.output):
+            yield f"== within {result.name}: {line}"
+    failures = [result for result in results if result.verdict == "failed"]
+    for result in failures:
+        yield f"== the end of {result.name}\n{last_lines(result.output, LINES_OF_A_FAILURE)}"
+    for result in failures:
+        yield f"== FAILED: {result.name}"
+    verdicts = [result.verdict for result in results]
+    yield ", ".join(f"{verdicts.count(verdict)} {verdict}" for verdict in ("passed", "failed", "skipped"))
+
+
+def main() -> int:
+    cores = len(os.sched_getaffinity(0))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("suites", nargs="+", choices=SUITES, help="each must have been built")
+    parser.add_argument("--jobs", type=int, default=cores, help="how many tests of the pool run at once")
+    parser.add_argument("--only", default="", metavar="REGEX", help="only the tests whose names have this")
+    parser.add_argument("--alone", action="store_true", help="no lanes: live tests run one at a time, on all cores")
+    parser.add_argument("--out", type=Path, default=TOP / "build/results", help="for JUnit files and the summary")
+    options = parser.parse_args()
+
+    out: Path = options.out.resolve()
+    reports = out / "reports"
+    for folder in (out / "pool", out / "live", reports):
+        shutil.rmtree(folder, ignore_errors=True)
+    reports.mkdir(parents=True)
+    tests = [test for suite in options.suites for test in tests_of(suite, reports) if re.search(options.only, test.name)]
+    live = [test for test in tests if test.is_live]
+    if not options.alone:
+        put_in_lanes(live)
+
+    results = run_block(out / "pool", [test for test in tests if not test.is_live], options.jobs, [])
+    results += run_block(out / "live", live, cores, [str(TOP / "tests/awake.py")])
+    results += [Result(f"the sanitizer's report {report}", "failed", 0, report.read_text(errors="replace"))
+                for report in sorted(reports.iterdir())]
+    text = "\n".join(summary(results))
+    (out / "summary.txt").write_text(text + "\n")
+    print(text)
+    verdicts = {result.verdict for result in results}
+    return 1 if "failed" in verdicts or not verdicts else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
