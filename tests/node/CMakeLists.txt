@@ -3,6 +3,9 @@ function(add_node_test name file label)
   add_test(NAME ${name} COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/${file}.test.js)
   set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 600 RUN_SERIAL ON
     ENVIRONMENT "FRAMELOCK_PROGRAM=$<TARGET_FILE:framelock>;GST_CAMERA=$<TARGET_FILE:gst_camera>")
+  if(label STREQUAL "console")
+    set_tests_properties(${name} PROPERTIES COST 50)
+  endif()
 endfunction()
 
 add_node_test(Desk.Api api desk)
