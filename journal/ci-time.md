@@ -1,0 +1,34 @@
+# Where CI's time went
+
+## The problem
+
+`.ci/run` took 49 minutes on 32 cores. It ran nine `make` targets in turn, and for about half of that time one live test had
+the whole machine. It kept no log or timing. `make known-bugs` could not fail, since a script's crash counted as a skip.
+
+## What was chosen
+
+Three stages, each of which can fill the machine: all builds beside the linters, one pool of every build's tests that have no deadline, and the live
+tests in lanes. `tests/run.py` asks CTest for each build's tests, and writes them out as one CTest project for each block.
+So the CMake files say only what a test is, and plain `ctest` still runs a live one alone.
+
+| option | figures | verdict |
+| --- | --- | --- |
+| a faster linker | GNU ld took 1.1 s for the slowest program, and under 1 s for most | nothing to gain |
+| precompiled headers in the instrumented builds | 14 random files under ASan: 81 s of CPU without, 67 s with. That is a second a file, or under a minute of a cold run | left out. CMake's header differs in each clone, so in a trial with three clones ccache never found an object again. That would make every run cold |
+| a larger ccache | The optimised build takes 0.06 GB of it. With the ASan build and eight checkouts' changes it held 0.8 GB | the default of 5 GB is enough |
+| not building `whole_show`, `schedule_sim` and the fuzzers' objects under TSan, nor the last under ASan | 97 files fewer. The ASan build still takes 96 core-minutes for 735 | done |
+| leaving `interop` out of the sanitizers' builds too | 10 files each | not done, since a test added there would silently miss the sanitizers |
+| each mutant a test | the slowest took 63 s on a busy machine | done |
+| make's job server for all four builds | Debian 12's Ninja and CTest cannot join it | each job has a fifth of the memory instead, and the kernel shares out the cores |
+
+## Lanes
+
+A lane is 8 cores by CTest's `PROCESSOR_AFFINITY`, and a network namespace. `LiveLipSync` and `LiveTwinGateways` bind wildcards on fixed
+ports, so addresses of their own were not enough. A drill has 16 cores, because on fewer its nodes keep no core for the disk, and it would be another workload.
+[Drills once stalled each other](bug-drills-stall-each-other.md), but those were not pinned, and each put a watcher on every core.
+
+The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores of a machine at a load of 50 to 75.
+
+| run, in order | failed | took |
+| --- | --- | --- |
+| lanes | 0 | 680 s |
