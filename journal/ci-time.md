@@ -32,3 +32,4 @@ The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores
 | run, in order | failed | took |
 | --- | --- | --- |
 | lanes | 0 | 680 s |
+| alone, as before | 0 | 1,110 s |
