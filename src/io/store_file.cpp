@@ -8,13 +8,13 @@ namespace framelock {
 namespace {
 
 // A production's records have positions from 0, with no gap: these two, then its ticks.
-constexpr std::int64_t kRosterPosition = 0;
+constexpr std::int64_t kPapersPosition = 0;
 constexpr std::int64_t kSnapshotPosition = 1;
 
 std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
 
 struct Head {
-  schedule::Roster roster{};
+  schedule::Papers papers{};
   schedule::Custody custody{};
   bool is_copy = false;
 };
@@ -68,9 +68,9 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   std::map<Id, schedule::Stored> productions;
   for (const auto& [production, records] : read_records()) {
     const auto head = decode<Head>(records.front());
-    if (!head) throw CorruptStore("a roster makes no sense");
+    if (!head) throw CorruptStore("a schedule's papers make no sense");
     schedule::Stored& stored =
-        productions[production] = {.roster = head->roster, .custody = head->custody, .is_copy = head->is_copy};
+        productions[production] = {.papers = head->papers, .custody = head->custody, .is_copy = head->is_copy};
     if (std::ssize(records) <= kSnapshotPosition) continue;
     stored.snapshot = records[kSnapshotPosition];
     stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());
@@ -107,10 +107,10 @@ void StoreFile::make_tables() {
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kRosterPosition, encode(Head{save.roster, save.custody, save.is_copy}));
+  put(production, kPapersPosition, encode(Head{save.papers, save.custody, save.is_copy}));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
-                                  key_of(production), kRosterPosition));
+                                  key_of(production), kPapersPosition));
     put(production, kSnapshotPosition, *save.snapshot);
   }
   std::int64_t position = 0;

@@ -54,12 +54,17 @@ ScheduleState present(const format4::ScheduleState& old) {
   return state;
 }
 
-schedule::Roster present(const format4::Roster& old) {
-  schedule::Roster roster;
-  std::ranges::transform(old, roster.begin(), [](const format4::Incarnation& each) {
-    return schedule::Incarnation{each.number, each.tag, each.freezes};
-  });
-  return roster;
+/// A later roster has no lower number for any router. Those are times in seconds, so the result stays below
+/// today's, which are in microseconds. Old stores have no tickets, so their first start needs all three.
+schedule::Generation present(const format4::Roster& old) {
+  if (old == format4::Roster{}) return {};
+  constexpr std::uint64_t kMostFreezes = 100'000;
+  schedule::Generation generation;
+  for (const format4::Incarnation& each : old) {
+    generation.number += each.number * kMostFreezes + std::min(each.freezes, kMostFreezes / 3);
+    generation.draw = generation.draw * 31 + each.tag;
+  }
+  return generation;
 }
 
 }  // namespace
@@ -84,7 +89,7 @@ schedule::Ledger to_present(const format4::Ledger& ledger) {
 }
 
 schedule::Stored to_present(const format4::Stored& stored) {
-  return {.roster = present(stored.roster),
+  return {.papers = {.number = present(stored.roster).number},
           .snapshot = stored.snapshot,
           .ticks = stored.ticks,
           .custody = static_cast<schedule::Custody>(stored.custody)};

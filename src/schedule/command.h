@@ -12,6 +12,7 @@
 #include "catalogue/state.h"
 #include "schedule/adoption.h"
 #include "schedule/leases.h"
+#include "schedule/seats.h"
 #include "show/levels.h"
 #include "time/rate.h"
 
@@ -160,9 +161,10 @@ struct CommandBatch {
   std::optional<Review> review;
   std::uint64_t version = 0;  ///< Of the show that judged the commands.
   std::vector<catalogue::Entry> catalogue;
+  schedule::SeatChanges seats;
 
   bool empty() const {
-    return !adopt && !review && !lead && commands.empty() && holders.empty() && catalogue.empty();
+    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() && catalogue.empty();
   }
 };
 

@@ -112,6 +112,7 @@ struct ScheduleState {
   Rate rate;  ///< As last adopted. It turns the limits into numbers of frames.
   Leases leases;
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
+  schedule::Seats seats;
   Adoption adoption;
   catalogue::State catalogue;
 };

@@ -43,6 +43,10 @@ std::string explain(schedule::Doubt doubt) {
       return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
              "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
              "twice.";
+    case schedule::Doubt::kThirdMissing:
+      return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
+             "switches, bookings and locks may be only on the third. Start that router, or order a start from "
+             "what these two hold.";
     case schedule::Doubt::kFileLoses:
     case schedule::Doubt::kRejoinLoses:
       return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
@@ -60,9 +64,10 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      member_({production, place, life_of(node.host(), store, now, node.show().rate),
-               [this](FrameNumber tick) { return batch_for(tick); }},
-              store.load(production)),
+      added_(node.show().productions.at(production).added),
+      member_(setup_of_member(node, production, node.show().rate, [this](FrameNumber tick) { return batch_for(tick); }),
+              load_schedule(store, node.show().productions.at(production))),
+      store_(store),
       saver_(store, node.host().port(kControlThread)),
       cold_takes_(node, outlook, member_, place),
       commands_(node, outlook, member_, leasing_, cold_takes_),
@@ -81,12 +86,9 @@ void ProductionMember::on_show(MonoTime now) {
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  for (const int peer : schedule::peers_of(place_)) {
-    if (production_->routers.at(peer) != from) continue;
-    member_.receive(now, peer, report);
-    return true;
-  }
-  return false;
+  if (std::ranges::count(production_->routers, from) == 0) return false;
+  member_.receive(now, from, report);
+  return true;
 }
 
 bool ProductionMember::on_in_hand(Id from, InHandMessage message) {
@@ -118,12 +120,21 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
   const schedule::Conditions conditions{
-      node_.timebase(), node_.show().rate,         *production_,  lead(), links_,
-      usual_hops_,      node_.is_time_confirmed(), may_cold_start};
+      .timebase = node_.timebase(),
+      .rate = node_.show().rate,
+      .production = *production_,
+      .lead = lead(),
+      .links = links_,
+      .usual = usual_hops_,
+      .is_time_confirmed = node_.is_time_confirmed(),
+      .may_cold_start = may_cold_start,
+      .ready = production_->routers,
+      .least_generation = static_cast<std::uint64_t>(std::max(node_.host().wall(now), ShowTime{}).time_since_epoch() / 1us)};
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
-    node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
+    if (std::ranges::count(production_->routers, report.to) > 0) node_.send(now, report.to, Topic::kSchedule, report);
   }
+  if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (effects.save) saver_.start(id_, std::move(*effects.save));
@@ -140,6 +151,15 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
   return std::min(effects.wake, now + 100ms);
+}
+
+/// It is rare, and someone must look at it, so the log says what it held.
+void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
+  forked_alarm_until_ = now + kMendedAlarmLasts;
+  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks", production_->name);
+  const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
+  for (const std::string& work : find_work(node_.show(), state)) spdlog::error("there, {}", work);
+  store_.put("other-history/" + production_->name, std::move(ledger), {});
 }
 
 void ProductionMember::measure_delays(MonoTime now) {
@@ -253,6 +273,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
+  if (now < forked_alarm_until_) {
+    status.alarm("schedule_forked", name,
+                 "This router held acknowledged commands that the running schedule lacks, as after a start on "
+                 "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+                 "against its log.");
+  }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
         "store_corrupt", name,
@@ -271,7 +297,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  explain(member_.doubt()));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
-                 "This router is waiting for both of the production's other routers.");
+                 "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,

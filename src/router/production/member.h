@@ -46,6 +46,7 @@ class ProductionMember {
   const CutList& cut_list() const { return cut_list_; }
 
  private:
+  void keep_other_history(MonoTime now, Buffer ledger);
   void measure_delays(MonoTime now);
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -61,6 +62,7 @@ class ProductionMember {
   int place_;
   MonoTime began_;
   schedule::Member member_;
+  schedule::Store& store_;
   Saver saver_;
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
@@ -84,6 +86,7 @@ class ProductionMember {
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
+  MonoTime forked_alarm_until_ = MonoTime::min();
 
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;
