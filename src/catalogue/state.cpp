@@ -39,11 +39,23 @@ struct Step {
     state.file = resume.file;
     state.proposal = resume.proposal;
     state.outcomes.clear();
+    state.resumed_additions = resume.additions;
+  }
+
+  void operator()(const RecordEra& record) const {
+    const auto latest = state.eras.find(record.production);
+    if (record.follows != (latest != state.eras.end() ? latest->second.number : 0)) return;
+    if (record.era) {
+      state.eras[record.production] = *record.era;
+    } else {
+      state.eras.erase(record.production);
+    }
+    state.changed = tick;
   }
 
   void begin(std::uint64_t version) const {
     state.version = version;
-    state.tick = tick;
+    state.made = state.changed = tick;
     state.proposal.reset();
     state.candidates.clear();
   }

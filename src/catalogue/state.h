@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "catalogue/era.h"
 #include "catalogue/file_key.h"
 #include "time/rate.h"
 #include "wire/id.h"
@@ -45,10 +46,14 @@ struct State {
   std::uint64_t version = 0;  ///< Zero until the catalogue has been told of one.
   FileKey file{};
   std::optional<Proposal> proposal;
-  FrameNumber tick = 0;  ///< In which this version was made.
+  FrameNumber made = 0;     ///< The tick of this version.
+  FrameNumber changed = 0;  ///< That, or a later era's.
   /// Files that are to follow this version, each with the one router that has it on disk.
   std::map<FileKey, Id> candidates;
   std::vector<Outcome> outcomes;  ///< The latest, oldest first.
+  std::map<Id, Era> eras;         ///< The latest of each production that it has started.
+  /// Pins::additions of the last version that it was told of, and did not make.
+  std::uint64_t resumed_additions = 0;
 };
 
 /// A router has the file on disk, and has checked its approval. The second to say so makes the version.
@@ -69,9 +74,17 @@ struct Resume {
   std::uint64_t version = 0;
   FileKey file{};
   std::optional<Proposal> proposal;
+  std::uint64_t additions = 0;
 };
 
-using Entry = std::variant<Vouch, Decide, Resume>;
+/// Counts only if the production's latest era is still `follows`, so each is recorded once.
+struct RecordEra {
+  Id production{};
+  std::uint64_t follows = 0;
+  std::optional<Era> era;  ///< None for a production that has left the show.
+};
+
+using Entry = std::variant<Vouch, Decide, Resume, RecordEra>;
 
 void apply(State& state, FrameNumber tick, const Entry& entry);
 

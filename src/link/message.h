@@ -49,6 +49,10 @@ enum class Topic : std::uint8_t {
   kApplyAnswer,     ///< The way back.
   kAdoptionRequest, ///< Any node to router.
   kAdoption,        ///< Router to any node.
+  kFounding,        ///< Any node to router.
+  kFoundingAnswer,  ///< The way back.
+  kEraRequest,      ///< Router to the catalogue's router.
+  kEra,             ///< The way back.
 };
 
 /// From the most paths to the fewest.

@@ -23,6 +23,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kPartRequest:
     case Topic::kPart:
     case Topic::kApply:
+    case Topic::kFounding:
     case Topic::kAdoptionRequest:
       return true;
     case Topic::kCommand:
@@ -48,6 +49,9 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kVersion:
     case Topic::kApplyAnswer:
     case Topic::kAdoption:
+    case Topic::kFoundingAnswer:
+    case Topic::kEraRequest:
+    case Topic::kEra:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:

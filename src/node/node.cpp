@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "node/applier.h"
+#include "node/founding_call.h"
 #include "node/own_status.h"
 #include "node/reach.h"
 #include "node/versions.h"
@@ -48,21 +48,23 @@ struct Node::Parts final : Mesh::Owner {
     } else if (message.topic == Topic::kPartRequest || message.topic == Topic::kPart) {
       bad_messages += versions.parts().on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kApplyAnswer) {
-      tell_appliers<ApplyReply>(now, message);
+      tell_all<ApplyReply>(now, appliers, message);
+    } else if (message.topic == Topic::kFoundingAnswer) {
+      tell_all<FoundingReply>(now, founding_calls, message);
     } else {
-      if (message.topic == Topic::kAdoption) tell_appliers<AdoptionReply>(now, message);
+      if (message.topic == Topic::kAdoption) tell_all<AdoptionReply>(now, appliers, message);
       if (node.self().role == Role::kRouter || !is_about_versions(message.topic)) node.on_message(now, message);
     }
   }
 
   static bool is_about_versions(Topic topic) {
-    return topic == Topic::kApply || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
+    return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest || topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
   }
 
   template <class Reply>
-  void tell_appliers(MonoTime now, const Message& message) {
+  static void tell_all(MonoTime now, auto& calls, const Message& message) {
     if (const auto reply = decode<Reply>(message.body)) {
-      for (Applier& applier : appliers) applier.hear(now, message.from, *reply);
+      for (auto& call : calls) call.hear(now, message.from, *reply);
     }
   }
 
@@ -81,11 +83,13 @@ struct Node::Parts final : Mesh::Owner {
 
   MonoTime poll_versions(MonoTime now) {
     MonoTime wake = kNever;
-    appliers.remove_if([&](Applier& applier) {
-      const auto due = applier.poll(now);
+    const auto has_ended = [&](auto& call) {
+      const auto due = call.poll(now);
       wake = std::min(wake, due.value_or(kNever));
       return !due;
-    });
+    };
+    appliers.remove_if(has_ended);
+    founding_calls.remove_if(has_ended);
     return std::min(wake, versions.poll(now));
   }
 
@@ -125,6 +129,7 @@ struct Node::Parts final : Mesh::Owner {
   std::optional<MonoTime> latest;
   Versions versions;
   std::list<Applier> appliers;
+  std::list<FoundingCall> founding_calls;
   std::uint64_t bad_messages = 0;
   Latest<Timebase> timebase;
   Mailbox<std::function<void(MonoTime)>> jobs;
@@ -173,7 +178,11 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
   const Digest digest = digest_of(file);
   post([this, digest, file = std::move(file), done = std::move(done)](MonoTime now) mutable {
-    parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+    if (begins_catalogue(file)) {
+      parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
+    } else {
+      parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+    }
   });
 }
 
@@ -187,6 +196,7 @@ void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
 Host& Node::host() const { return parts_->setup.host; }
 const Keyring& Node::keyring() const { return parts_->setup.keyring; }
+const PublicKey& Node::show_key() const { return parts_->setup.show_key; }
 const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
@@ -218,6 +228,14 @@ void Node::set_historian(std::function<void(MonoTime now, const Message&)> histo
 void Node::keep(MonoTime now, Id peer, Attention attention) { parts_->mesh.keep(now, peer, attention); }
 
 const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health(now, peer); }
+
+void Node::call_bytes(MonoTime now, Id to, Topic topic, Buffer body) {
+  if (to == self().id) {
+    return post([this, message = Message{to, topic, std::move(body)}](MonoTime then) { parts_->deliver(then, message); });
+  }
+  keep(now, to, Attention::kSteady);
+  send_bytes(now, to, topic, std::move(body), Haste::kPrompt);
+}
 
 void Node::send_bytes(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
   parts_->mesh.send(now, to, topic, std::move(body), haste);

@@ -16,6 +16,7 @@
 #include "time/timebase.h"
 #include "wire/codec.h"
 #include "wire/keyring.h"
+#include "wire/signature.h"
 
 namespace framelock {
 
@@ -30,6 +31,7 @@ struct NodeSetup {
   Keyring keyring;
   Host& host;
   Records& records;  ///< A router's must be its store.
+  PublicKey show_key{};  ///< It must have signed the first version, if the node is to found the show.
 };
 
 /// The control thread that all roles have: links to peers, show time, status and reloads. A role derives
@@ -53,14 +55,15 @@ class Node : public Actor {
   void reload(ShowPtr show);
   /// This machine has refused to send a packet, so that path to that peer is down.
   void note_failed_send(Path path, const Address& to, std::errc error);
-  /// Asks the catalogue to put the file in force. It must be signed, to follow the newest version. Calls back
-  /// once, on the control thread.
+  /// Asks the catalogue to put the file in force. It must be signed, to follow the newest version. One that
+  /// follows none founds the show. Calls back once, on the control thread.
   void apply(ShowFile file, std::function<void(const ApplyAnswer&)> done);
   /// The newest that the node has saved, or has waited too long to save. Null if it has none.
   VersionPtr version() const;
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
   const Keyring& keyring() const;
+  const PublicKey& show_key() const;
 
   // Only the control thread may call these.
 
@@ -93,11 +96,11 @@ class Node : public Actor {
   void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
     send_bytes(now, to, topic, encode(body), haste);
   }
-  /// For a question that is repeated until it is answered, to a peer that this node may have no link to.
+  /// For a question that is repeated until it is answered, or for its answer. The peer may be one that this
+  /// node has no link to yet, or this node itself.
   template <class T>
   void call(MonoTime now, Id to, Topic topic, const T& body) {
-    keep(now, to, Attention::kSteady);
-    send(now, to, topic, body, Haste::kPrompt);
+    call_bytes(now, to, topic, encode(body));
   }
 
  protected:
@@ -109,6 +112,8 @@ class Node : public Actor {
   virtual void on_status(MonoTime now, Status& status) = 0;
 
  private:
+  void call_bytes(MonoTime now, Id to, Topic topic, Buffer body);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

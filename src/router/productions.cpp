@@ -4,8 +4,7 @@
 
 #include <algorithm>
 
-#include "node/versions.h"
-#include "router/catalogue/keeper.h"
+#include "router/catalogue/founder.h"
 #include "router/production/member.h"
 
 namespace framelock {
@@ -27,6 +26,14 @@ bool pass_on(Members& members, const Message& message, const Take& take) {
   return member != nullptr && take(**member, std::move(*body));
 }
 
+/// Decodes a body and hands it on. False if it does not decode.
+template <class Body>
+bool take(const Message& message, const auto& use) {
+  const auto body = decode<Body>(message.body);
+  if (body) use(*body);
+  return body.has_value();
+}
+
 }  // namespace
 
 Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& store)
@@ -34,7 +41,7 @@ Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& st
       outlook_(outlook),
       store_(store),
       as_run_(node, store),
-      custodian_(store, node.self().id) {}
+      founder_(std::make_unique<CatalogueFounder>(node)) {}
 
 Productions::~Productions() = default;
 
@@ -45,18 +52,15 @@ void Productions::on_show(MonoTime now) {
   const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
-    return production == nullptr || place_of(*production, self) != member.second->place();
+    return production == nullptr || place_of(*production, self) != member.second->place() ||
+ production->added != member.second->added();
   });
-  custodian_.on_show(node_.show(), node_.host().wall(now));
   cut_lists_.clear();
   for (const auto& [id, production] : node_.show().productions) {
     const int place = place_of(production, self);
     if (place == schedule::kMembers) continue;
     auto& member = members_[id];
-    if (!member) {
-      member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
-      earlier_routers_.ask(id);
-    }
+    if (!member) member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
     member->on_show(now);
     cut_lists_[id] = member->cut_list();
   }
@@ -64,18 +68,40 @@ void Productions::on_show(MonoTime now) {
 }
 
 void Productions::keep_catalogue(MonoTime now) {
-  const int place = place_of({.routers = node_.show().catalogue}, node_.self().id);
-  if (keeper_ && keeper_->member().place() != place) keeper_.reset();
-  if (place == schedule::kMembers || node_.versions().newest().number == 0) return;
-  if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now, place);
+  if (std::ranges::count(node_.show().catalogue, node_.self().id) == 0 || node_.versions().newest().number == 0)
+    return keeper_.reset();
+  if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
   keeper_->member().on_show();
 }
 
-template <class Body, class Take>
-bool Productions::pass_to_keeper(const Message& message, const Take& take) {
-  const auto body = decode<Body>(message.body);
-  if (body && keeper_) take(*body);
-  return body.has_value();
+std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Message& message) {
+  const Id from = message.from;
+  switch (message.topic) {
+    case Topic::kApply:
+      return take<ApplyRequest>(message, [&](const ApplyRequest& request) {
+        if (keeper_ && request.file.is_within_limits()) keeper_->on_request(now, from, request);
+      });
+    case Topic::kFounding:
+      return take<FoundingRequest>(message, [&](const FoundingRequest& request) {
+        if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
+      });
+    case Topic::kAdoptionRequest:
+      return take<AdoptionRequest>(message, [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });
+    case Topic::kAdoption:
+      return take<AdoptionReply>(message, [&](const AdoptionReply& reply) {
+        if (keeper_) keeper_->on_adoptions(from, reply);
+      });
+    case Topic::kEraRequest:
+      return take<EraRequest>(message, [&](const EraRequest& request) {
+        if (keeper_) keeper_->on_era_request(now, from, request);
+      });
+    case Topic::kEra:
+      return take<EraReply>(message, [&](const EraReply& reply) {
+        if (const auto* member = lookup(members_, reply.production)) (*member)->on_era(now, from, reply);
+      });
+    default:
+      return std::nullopt;
+  }
 }
 
 void Productions::tell_adoptions(MonoTime now, Id to) {
@@ -83,22 +109,15 @@ void Productions::tell_adoptions(MonoTime now, Id to) {
   for (const auto& [id, member] : members_) {
     if (auto adopted = member->adopted()) reply.productions[id] = *std::move(adopted);
   }
-  node_.send(now, to, Topic::kAdoption, reply, Haste::kPrompt);
+  node_.call(now, to, Topic::kAdoption, reply);
 }
 
 void Productions::on_message(MonoTime now, const Message& message) {
   bool good = false;
   if (message.topic == Topic::kSchedule) {
     good = on_report(now, message);
-  } else if (message.topic == Topic::kApply) {
-    good = pass_to_keeper<ApplyRequest>(
-        message, [&](const ApplyRequest& request) { keeper_->on_request(now, message.from, request); });
-  } else if (message.topic == Topic::kAdoption) {
-    good = pass_to_keeper<AdoptionReply>(
-        message, [&](const AdoptionReply& reply) { keeper_->on_adoptions(message.from, reply); });
-  } else if (message.topic == Topic::kAdoptionRequest) {
-    good = true;
-    tell_adoptions(now, message.from);
+  } else if (const auto made_sense = on_catalogue_message(now, message)) {
+    good = *made_sense;
   } else if (message.topic == Topic::kCommand) {
     good =
         pass_on<Submission>(members_, message, [&](ProductionMember& member, const Submission& submission) {
@@ -145,15 +164,8 @@ bool Productions::on_report(MonoTime now, const Message& message) {
   if (!report) return false;
   if (report->production == catalogue::kId)
     return keeper_ && keeper_->member().on_report(now, message.from, *report);
-  if (!EarlierRouters::is_for_it(*report)) {
-    const auto* member = lookup(members_, report->production);
-    return member != nullptr && (*member)->on_report(now, message.from, *report);
-  }
-  if (earlier_routers_.on_report(now, message.from, *report)) {
-    members_.erase(report->production);
-    on_show(now);
-  }
-  return true;
+  const auto* member = lookup(members_, report->production);
+  return member != nullptr && (*member)->on_report(now, message.from, *report);
 }
 
 void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
@@ -165,9 +177,9 @@ MonoTime Productions::on_poll(MonoTime now) {
   const auto busy =
       std::ranges::count_if(members_, [](const auto& member) { return member.second->has_commands(); });
   const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
-  MonoTime wake = earlier_routers_.poll(now);
+  MonoTime wake = kNever;
   for (auto& [id, member] : members_) {
-    wake = std::min(wake, member->poll(now, slot_bytes, !earlier_routers_.are_awaited(now, id)));
+    wake = std::min(wake, member->poll(now, slot_bytes));
     if (member->replaced()) {
       throw Replaced(fmt::format("{}: another router with this name has taken its place in {}",
                                  node_.self().name, node_.show().name_of(id)));

@@ -6,13 +6,12 @@
 
 #include "node/node.h"
 #include "router/as_run_log.h"
-#include "router/custodian.h"
-#include "router/earlier_routers.h"
 #include "router/router_plan.h"
 #include "schedule/store.h"
 
 namespace framelock {
 
+class CatalogueFounder;
 class CatalogueKeeper;
 class ProductionMember;
 
@@ -25,8 +24,7 @@ class Productions {
   // The router passes these on.
 
   void on_show(MonoTime now);
-  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun, kApply, kAdoptionRequest
-  /// and kAdoption.
+  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun, and those of the catalogue.
   void on_message(MonoTime now, const Message& message);
   /// Call it several times a second, even with none.
   void on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes);
@@ -43,17 +41,16 @@ class Productions {
  private:
   bool on_report(MonoTime now, const Message& message);
   void keep_catalogue(MonoTime now);
-  template <class Body, class Take>
-  bool pass_to_keeper(const Message& message, const Take& take);
+  /// Empty unless it is about the catalogue. Otherwise whether it made sense.
+  std::optional<bool> on_catalogue_message(MonoTime now, const Message& message);
   void tell_adoptions(MonoTime now, Id to);
 
   Node& node_;
   CameraOutlook& outlook_;
   schedule::Store& store_;
   AsRunLog as_run_;
-  Custodian custodian_;
-  EarlierRouters earlier_routers_{node_, store_};
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
+  std::unique_ptr<CatalogueFounder> founder_;
   std::unique_ptr<CatalogueKeeper> keeper_;  ///< If this router is one of the catalogue's.
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;

@@ -87,7 +87,9 @@ void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, 
   const std::vector<LevelMark> before =
       output.marks.size() == output.sound_levels ? std::move(output.marks) : shape.sound;
   output.marks = shape.sound;
-  if (before != shape.sound) {
+  const auto places = std::views::iota(std::size_t{0}, before.size());
+  if (!std::ranges::all_of(places, [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
+    output.levels_since = adopt.version;
     const std::size_t layers = output.layers();
     Sweep(output, [&](Level level, Id source) {
       return level < layers || source == kFollow || is_same_level(before, shape.sound, level - layers)
@@ -160,6 +162,20 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
       return replacement != nullptr ? *replacement : kNotNamed;
     }).run(review.version, first_unleased_frame(state.leases, state.rate, tick), review.cold);
   }
+}
+
+bool names_sound(const Sources& sources, std::size_t layers) {
+  return sources.size() > layers && std::ranges::any_of(std::span(sources).subspan(layers), [](Id source) {
+           return source != kNotNamed;
+         });
+}
+
+bool is_leaving(const ScheduleState& state, const JudgedCommand& judged) {
+  return judged.is_leaving || std::ranges::any_of(changes_of(judged.command), [&](const auto& change) {
+           const OutputState* output = lookup(state.outputs, change.first);
+           return output != nullptr && judged.command.version < output->levels_since &&
+                  names_sound(change.second, output->layers());
+         });
 }
 
 void restart_adoption(ScheduleState& state, FrameNumber first_tick) {

@@ -9,6 +9,7 @@
 
 namespace framelock {
 
+struct JudgedCommand;
 struct ScheduleState;
 
 /// Stands for the operator and the sender of a cut that a new version has made.
@@ -57,6 +58,12 @@ struct Adoption {
 /// Each of these does nothing if it has come too late.
 void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);
 void apply(ScheduleState& state, FrameNumber tick, const Review& review);
+
+/// Whether the command would use what a proposed file takes away, or names a sound level that has become
+/// another since its sender's version.
+bool is_leaving(const ScheduleState& state, const JudgedCommand& judged);
+/// Whether it names any of that output's sound levels.
+bool names_sound(const Sources& sources, std::size_t layers);
 
 /// A new generation may have another rate or time, and has nothing on air that an older file made.
 void restart_adoption(ScheduleState& state, FrameNumber first_tick);

@@ -94,6 +94,7 @@ struct Command {
   Order order;
   /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
   Duration patience = kUsualPatience;
+  std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {

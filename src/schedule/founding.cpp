@@ -167,17 +167,19 @@ std::optional<Founding::Plan> Founding::plan_for(const Scene& scene, std::vector
       if (theirs.generation.era == scene.mine.era) return Plan{*holders, Plan::Right::kTickets};
     }
   }
-  if (!scene.setup.has_eras) return Plan{gather_routers(offers, scene.conditions.wanted), Plan::Right::kWanted};
+  // With eras this gives no right to start, but only shows who is waiting for one.
+  const Plan waiting{gather_routers(offers, scene.conditions.wanted), Plan::Right::kWanted};
+  if (!scene.setup.has_eras) return waiting;
   // An era's own tickets found it only until it has run.
   if (!era_ || era_->number != scene.mine.era || (best.generation.era == era_->number && best.do_tickets_count()))
-    return std::nullopt;
+    return waiting;
   Gathering gathering = gather_routers(offers, era_->routers);
   for (int place = 0; place < kMembers; ++place) {
     const DrawnTicket recorded{era_->number, era_->tickets[place]};
     if (recorded.ticket == kNoTicket) {
       gathering[place].reset();
     } else if (!gathering[place] || gathering[place]->terms.drawn != recorded) {
-      return std::nullopt;
+      return waiting;
     }
   }
   return Plan{gathering, Plan::Right::kEra};
@@ -214,6 +216,7 @@ Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& f
     const auto draw = [&] { return Ticket{scene.setup.draw()}; };
     seat_anew(opening.ledger, plan.gathering, scene.conditions.wanted, {draw(), draw(), draw()});
   }
+  if (!has_tickets && scene.setup.has_eras && !lacks_third) opening.doubt = Doubt::kDisksLost;
   const Doubt doubt = opening.doubt;
   if (scene.setup.would_lose(opening.ledger.state) &&
       (doubt == Doubt::kNone || doubt == Doubt::kLevelsMoved || doubt == Doubt::kAhead))
@@ -252,7 +255,7 @@ void Founding::propose(const Scene& scene) {
   const bool is_first_start = std::ranges::all_of(offers, [](const Offer& offer) {
     return !offer.ledger->has_history() && offer.terms.custody == Custody::kKept;
   });
-  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start)) return rest();
+  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start && !scene.setup.has_eras)) return rest();
 
   const PerMember<Life> lives = lives_in(plan->gathering);
   const bool is_ordered = plan->right == Plan::Right::kEra || std::ranges::any_of(offers, [&](const Offer& offer) {

@@ -163,7 +163,7 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.remembers = std::max(state.remembers, first_tick);
   doubt_holders(state.leases, first_tick);
   restart_adoption(state, first_tick);
-  state.catalogue.tick = std::min(state.catalogue.tick, first_tick - 1);
+  state.catalogue.changed = std::min(state.catalogue.changed, first_tick - 1);
 }
 
 }  // namespace framelock

@@ -11,7 +11,7 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
       archive_(disk.papers, found_damage_ ? Custody::kLost : disk.custody),
       ledger_(std::move(restored).value_or(Ledger{})),
       life_{.process = setup_.draw()} {
-  if (found_damage_) papers_.drop_tickets();
+  if (found_damage_ || disk.is_copy) papers_.drop_tickets();
   papers_.note = std::max(papers_.note, ledger_.point());
 }
 

@@ -83,6 +83,7 @@ class Member {
     return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) && *closing_ <= ledger_.horizon();
   }
 
+  const Papers& papers() const { return papers_; }
   Life life() const { return life_; }
   const Ledger& ledger() const { return ledger_; }
   /// After every tick up to `committed()`.

@@ -6,6 +6,7 @@
 #include <compare>
 #include <optional>
 
+#include "catalogue/era.h"
 #include "time/rate.h"
 #include "wire/id.h"
 
@@ -25,10 +26,6 @@ constexpr int third_of(int one, int other) { return kMembers - one - other; }
 inline constexpr FrameNumber kNoTick = -1;
 /// Past the year 2115 at the highest rate, and small enough that sums of ticks cannot overflow.
 inline constexpr FrameNumber kLastTick = FrameNumber{1} << 40;
-
-/// A store counts in a production only while it holds a seat's ticket. No ticket is issued twice.
-enum class Ticket : std::uint64_t {};
-inline constexpr Ticket kNoTicket{};
 
 /// A router begins a new life when it starts, leaves a generation or gives up a start. One life either takes
 /// one seat by a claim, or makes one promise to found a generation.
@@ -92,14 +89,6 @@ FrameNumber horizon_of(const Seats& seats, FrameNumber next, FrameNumber reach);
 void change_seats(Seats& seats, FrameNumber tick, FrameNumber reach, const SeatChanges& changes);
 
 bool is_well_formed(const Seats& seats);
-
-/// What the catalogue records to start a production for the first time, or by an order.
-struct Era {
-  std::uint64_t number = 0;
-  PerMember<Id> routers{};
-  PerMember<Ticket> tickets{};  ///< As each router drew it. One that is absent has none.
-  bool is_fresh = false;        ///< It begins on no state, whatever the routers hold.
-};
 
 /// What routers announce. Of two, the greater is the newer.
 struct Seating {

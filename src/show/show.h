@@ -214,6 +214,8 @@ struct Production {
   std::vector<Salvo> salvos;
   /// Routers that may take the seat of a dead one, the best first.
   std::vector<Id> spares;
+  /// Counts the files that have added productions, up to its own. One that is added again is another.
+  std::uint64_t added = 1;
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
   Duration delay_at(Rate rate, FrameNumber frame) const;

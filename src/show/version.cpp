@@ -26,9 +26,14 @@ Buffer signed_bytes(const ShowFile& file, ShowId show) {
 
 std::optional<std::vector<Address>> no_names(const std::string& /*name*/) { return std::vector<Address>(); }
 
-Pins pins_of(const Show& show) {
+Pins pins_of(const Show& show, const Pins& before) {
   Pins pins{.catalogue = show.catalogue, .destinations = destination_numbers(show)};
-  for (const auto& [id, production] : show.productions) pins.routers[id] = production.routers;
+  pins.additions = std::max<std::uint64_t>(before.additions, 1);
+  for (const auto& [id, production] : show.productions) {
+    pins.routers[id] = production.routers;
+    const std::uint64_t* added = lookup(before.added, id);
+    pins.added[id] = added != nullptr ? *added : pins.additions = before.additions + 1;
+  }
   for (const auto& [id, node] : show.nodes) pins.workers[id] = node.workers;
   return pins;
 }
@@ -41,7 +46,7 @@ std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& or
   Hosts hosts(names, before.hosts);
   Show show = parse_pinned_show(text, origin, &hosts, before.pins);
   ShowFile file{
-      .text = std::move(text), .hosts = hosts.to_text(), .pins = pins_of(show), .show_key = before.show_key};
+      .text = std::move(text), .hosts = hosts.to_text(), .pins = pins_of(show, before.pins), .show_key = before.show_key};
   return {std::move(file), std::move(show)};
 }
 
@@ -49,6 +54,9 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
   Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
   Show show = parse_pinned_show(file.text, local.origin, &hosts, file.pins);
   lay_over(show, local);
+  for (auto& [production_id, production] : show.productions) {
+    if (const std::uint64_t* added = lookup(file.pins.added, production_id)) production.added = *added;
+  }
   show.id = id;
   show.version = number;
   show.digest = 0;

@@ -21,6 +21,8 @@ struct Approval {
   bool is_off_air = false;
   std::string by;             ///< Who applied it.
   Signature signature{};
+  /// The catalogue is to start again on the file's routers, whatever has become of it. Nobody is asked.
+  bool orders_catalogue = false;
 
   bool operator==(const Approval&) const = default;
 };

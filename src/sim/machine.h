@@ -61,6 +61,7 @@ class Machine final : public Host {
 
   /// Its disk. Without one there is no catalogue, and a router takes the show that it is given for version 1.
   Records* records = nullptr;
+  PublicKey show_key{};
   /// Gets each line of the node's record. Without it, the node keeps none.
   std::function<void(std::string_view line)> on_record;
   /// Hears of an exception that has ended the node. Without it, the exception ends the simulation.

@@ -24,14 +24,14 @@ inline std::string text_at(const Studio& studio, const std::string& node = "a/de
 
 inline std::string without_camera(const std::string& text, int camera) {
   const std::string name = fmt::format("\"cam{}\"", camera);
-  std::string edited = text.find(", " + name) < text.find(name) ? replaced(text, ", " + name, "")
-                                                                 : replaced(text, name + ", ", "");
+  std::string edited = text.find("," + name) < text.find(name) ? replaced(text, "," + name, "")
+                                                                 : replaced(text, name + ",", "");
   return camera == 1 ? replaced(edited, "[\"v1/cam1\"]", "[\"v1/cam4\"]") : edited;
 }
 
 inline std::string with_camera(const std::string& text, int camera) {
   const std::size_t end = text.find(']', text.find("cameras = ["));
-  return std::string(text).insert(end, fmt::format(", \"cam{}\"", camera));
+  return std::string(text).insert(end, fmt::format(",\"cam{}\"", camera));
 }
 
 /// Returns at once. The answer is set when it comes.

@@ -169,7 +169,7 @@ TEST(CameraRemoval, DoesNotStopAFallbackWhileItIsBeingAskedAbout) {
   const std::array<Id, 3> catalogue = machine_of(studio, "a/desk").node()->show().catalogue;
   const std::array<Id, 3> routers = studio.show->productions.at(id_of("safe")).routers;
   ASSERT_EQ(std::ranges::find_first_of(catalogue, routers), catalogue.end());
-  begin_apply(studio, replaced(without_camera(text_at(studio), 4), R"("v1/cam4", )", ""));
+  begin_apply(studio, replaced(without_camera(text_at(studio), 4), R"("v1/cam4",)", ""));
   studio.world.run_until([&] { return studio.cluster.machine(routers[0]).node()->version()->number == 2; }, 5s);
   for (const Id router : catalogue) studio.cluster.stop(router);
   studio.world.run_for(8s);
@@ -255,7 +255,7 @@ TEST(OutputRemovalAndALock, AtAboutTheSameTimeNeverBothGoThrough) {
     EXPECT_NE(reason == Reason::kNone, await(studio, answer).result == ApplyResult::kApplied) << to_ms(lag);
     outcomes.insert(reason);
   }
-  EXPECT_THAT(outcomes, UnorderedElementsAre(Reason::kNone, Reason::kLeaving, Reason::kUnknownOutput));
+  EXPECT_THAT(outcomes, UnorderedElementsAre(Reason::kNone, Reason::kLeaving, Reason::kMalformed));
 }
 
 }  // namespace

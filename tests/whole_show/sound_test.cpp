@@ -8,7 +8,7 @@
 #include "router/router.h"
 #include "schedule/ledger.h"
 #include "schedule/sound_levels.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -77,7 +77,7 @@ class SoundLevels : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
       if (config.role == Role::kVenue) each.start<Venue>(show);
-      if (config.role == Role::kRouter) each.start<Router>(show, disks_.emplace_back(world, 1));
+      if (config.role == Role::kRouter) each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (config.role == Role::kDesk) each.start<Desk>(show);
       if (config.role == Role::kReceiver) start_receiver(config.name);
     }

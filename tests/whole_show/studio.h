@@ -20,11 +20,12 @@ struct Studio {
   ShowPtr show = staging.whole_show(staging.opening());
   World world{staging.network()};
   drill::Record record;
-  SimCluster cluster{drill, staging, world, record};
+  bool is_founded = true;
+  SimCluster cluster{drill, staging, world, record, is_founded};
 
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
                   int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "",
-                  int routers = 3)
+                  int routers = 3, bool founded = true)
       : drill(drill::parse_drill(
             fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
           venue = [{ name = "v1", cameras = 4 })" +
@@ -33,7 +34,7 @@ struct Studio {
             std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")) {
+            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")), is_founded(founded) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();

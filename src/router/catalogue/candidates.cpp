@@ -39,7 +39,7 @@ bool Candidates::take(MonoTime now, Id from, const ApplyRequest& request) {
   if (!candidate.fetch->is_done()) return true;
   const auto file = parts.shelf().assemble(request.file);
   const VersionPtr in_force = node_.versions().published();
-  if (!file || file->approval.follows != request.follows ||
+  if (!file || file->approval.follows != request.follows || begins_catalogue(*file) ||
       !is_approved(*file, in_force->show, in_force->file.show_key)) {
     candidates_.erase(key);
     return false;

@@ -6,8 +6,8 @@
 
 namespace framelock {
 
-CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, MonoTime now, int place)
-    : node_(node), member_(node, store, now, place, [this] { return entries(); }), candidates_(node, store) {}
+CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, MonoTime now)
+    : node_(node), member_(node, store, now, [this] { return entries(); }), candidates_(node, store) {}
 
 bool CatalogueKeeper::is_current(MonoTime now) const {
   return member_.is_settled(now) && node_.versions().published_number() == member_.state().version;
@@ -18,8 +18,8 @@ void CatalogueKeeper::on_request(MonoTime now, Id from, const ApplyRequest& requ
   if (!is_current(now) || state.proposal || request.follows > state.version) return;
   std::optional<ApplyAnswer> answer = answer_to(request);
   if (!answer && !candidates_.take(now, from, request))
-    answer = {ApplyResult::kRefused, state.version, {"the file is not signed with this show's key"}};
-  if (answer) node_.send(now, from, Topic::kApplyAnswer, ApplyReply{request.file.key(), *answer});
+    answer = {ApplyResult::kRefused, state.version, {std::string(kNotSigned)}};
+  if (answer) node_.call(now, from, Topic::kApplyAnswer, ApplyReply{request.file.key(), *answer});
 }
 
 std::optional<ApplyAnswer> CatalogueKeeper::answer_to(const ApplyRequest& request) const {
@@ -38,6 +38,12 @@ std::optional<ApplyAnswer> CatalogueKeeper::answer_to(const ApplyRequest& reques
 
 void CatalogueKeeper::on_adoptions(Id router, const AdoptionReply& reply) {
   if (asking_) asking_->hear(router, reply);
+}
+
+void CatalogueKeeper::on_era_request(MonoTime now, Id router, const EraRequest& request) {
+  if (!is_current(now) || node_.show().version != member_.state().version) return;
+  if (const auto reply = eras_.hear(now, node_.show(), member_.state(), router, request))
+    node_.call(now, router, Topic::kEra, *reply);
 }
 
 MonoTime CatalogueKeeper::poll(MonoTime now) {
@@ -68,7 +74,7 @@ void CatalogueKeeper::take_version(MonoTime now) {
   if (file == nullptr || (state.proposal && proposed == nullptr)) return;
   node_.versions().take(now, {node_.show().id, state.version, *file,
                               proposed != nullptr ? std::optional(*proposed) : std::nullopt,
-                              CatalogueMember::time_of(state.tick)});
+                              CatalogueMember::time_of(state.made)});
 }
 
 MonoTime CatalogueKeeper::ask_productions(MonoTime now) {
@@ -92,18 +98,20 @@ MonoTime CatalogueKeeper::ask_productions(MonoTime now) {
   return kNever;
 }
 
-std::vector<catalogue::Entry> CatalogueKeeper::entries() const {
+std::vector<catalogue::Entry> CatalogueKeeper::entries() {
   const catalogue::State& state = member_.state();
   if (const VersionListing& newest = node_.versions().newest(); newest.number > state.version) {
     const VersionPtr version = node_.versions().published();
     if (version->number != newest.number) return {};
-    catalogue::Resume resume{newest.number, newest.file.key()};
+    catalogue::Resume resume{.version = newest.number, .file = newest.file.key(), .additions = version->file.pins.additions};
     if (newest.proposed) resume.proposal = {newest.proposed->key(), version->proposed->approval.asked};
     return {resume};
   }
-  if (!state.proposal) return candidates_.vouches(now_, state);
-  if (decision_ && decision_->version == state.version) return {*decision_};
-  return {};
+  std::vector<catalogue::Entry> entries;
+  if (node_.show().version == state.version) entries = eras_.entries(now_, node_.show(), state);
+  if (!state.proposal) std::ranges::move(candidates_.vouches(now_, state), std::back_inserter(entries));
+  if (decision_ && decision_->version == state.version) entries.emplace_back(*decision_);
+  return entries;
 }
 
 }  // namespace framelock

@@ -1,6 +1,7 @@
 #include "router/catalogue/member.h"
 
-#include "router/production/life.h"
+#include "node/versions.h"
+#include "router/member_wiring.h"
 
 namespace framelock {
 namespace {
@@ -12,15 +13,16 @@ constexpr Duration kAlarmAfter = 5s;
 
 }  // namespace
 
-CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime now, int place, Entries entries)
+CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries)
     : node_(node),
-      place_(place),
+      records_(store),
       entries_(std::move(entries)),
-      member_({catalogue::kId, place, life_of(node.host(), store, now, catalogue::kRate),
-               [this](FrameNumber tick) { return batch_for(tick); }},
+      member_(setup_of_member(node, catalogue::kId, catalogue::kRate, [this](FrameNumber tick) { return batch_for(tick); }),
               store.load(catalogue::kId)),
       saver_(store, node.host().port(kControlThread)),
-      ran_at_(now) {}
+      ran_at_(now) {
+  recall_era(store, catalogue::kId, member_);
+}
 
 void CatalogueMember::on_show() {
   production_ = {.id = catalogue::kId, .routers = node_.show().catalogue};
@@ -28,25 +30,33 @@ void CatalogueMember::on_show() {
 }
 
 bool CatalogueMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  for (const int peer : schedule::peers_of(place_)) {
-    if (production_.routers.at(peer) != from) continue;
-    member_.receive(now, peer, report);
-    return true;
-  }
-  return false;
+  if (std::ranges::count(production_.routers, from) == 0) return false;
+  member_.receive(now, from, report);
+  return true;
+}
+
+Ticket CatalogueMember::begin_era(std::uint64_t number, const std::optional<Era>& era) {
+  if (member_.ledger().generation.era >= number && member_.ledger().do_tickets_count()) return kNoTicket;
+  member_.draw_ticket(number);
+  if (era && era->number == number && era->routers == production_.routers)
+    learn_era(records_, catalogue::kId, member_, *era);
+  return member_.papers().drawn.era == number ? member_.drawn_ticket().value_or(kNoTicket) : kNoTicket;
 }
 
 MonoTime CatalogueMember::poll(MonoTime now) {
-  for (const int peer : schedule::peers_of(place_)) {
-    const Id router = production_.routers.at(peer);
-    node_.keep(now, router, Attention::kSteady);
-    links_.at(peer) = measure_hop(links_.at(peer), node_.link(now, router));
+  const schedule::PerMember<Id> routers = member_.routers(production_.routers);
+  for (int place = 0; place < schedule::kMembers; ++place) {
+    if (routers.at(place) == node_.self().id) continue;
+    node_.keep(now, routers.at(place), Attention::kSteady);
+    links_.at(place) = measure_hop(links_.at(place), node_.link(now, routers.at(place)));
   }
   if (saver_.take_finished()) member_.saved();
-  schedule::Effects effects = member_.poll(
-      now, {node_.timebase(), catalogue::kRate, production_, kLead, links_, usual_hops_, node_.is_time_confirmed()});
-  for (const auto& report : effects.reports)
-    node_.send(now, production_.routers.at(report.to), Topic::kSchedule, report, Haste::kPrompt);
+  schedule::Conditions conditions = conditions_of(node_, now, production_, catalogue::kRate);
+  conditions.lead = kLead;
+  conditions.links = links_;
+  conditions.usual = usual_hops_;
+  schedule::Effects effects = member_.poll(now, conditions);
+  for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report, Haste::kPrompt);
   if (effects.save) saver_.start(catalogue::kId, std::move(*effects.save));
   // Nothing in its state has a date, so clocks that were ahead leave nothing in doubt.
   if (member_.doubt() == schedule::Doubt::kAhead) member_.give_order();
@@ -56,29 +66,36 @@ MonoTime CatalogueMember::poll(MonoTime now) {
 
 CommandBatch CatalogueMember::batch_for(FrameNumber tick) {
   CommandBatch batch;
-  if (offered_ <= member_.committed() || offered_ > tick) batch.catalogue = entries_();
+  if (!is_superseded() && (offered_ <= member_.committed() || offered_ > tick)) batch.catalogue = entries_();
   if (!batch.empty()) offered_ = tick;
   return batch;
 }
 
+/// The node has a version that an order made, and this is the catalogue from before that.
+bool CatalogueMember::is_superseded() const {
+  return member_.ledger().generation.era < catalogue_era_of(node_.versions().newest().number);
+}
+
 bool CatalogueMember::is_running(MonoTime now) const {
-  return member_.trusted() && node_.timebase().locked &&
+  return !is_superseded() && member_.trusted() && node_.timebase().locked &&
          time_of(member_.committed()) > node_.timebase().show(now) - 2 * kLead;
 }
 
 bool CatalogueMember::is_settled(MonoTime now) const {
-  return is_running(now) && state().tick <= member_.durable();
+  return is_running(now) && state().changed <= member_.durable();
 }
 
 ShowTime CatalogueMember::time_of(FrameNumber tick) { return catalogue::kRate.capture(tick) - kLead; }
 
 void CatalogueMember::add_status(MonoTime now, Status& status) const {
   status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
+  if (now <= ran_at_ + kAlarmAfter) return;
   if (member_.needs_order()) {
     status.alarm("start_needs_order", std::string(catalogue::kName),
-                 "Two of the catalogue's routers have empty, damaged or old disks, so the show cannot be "
-                 "changed. Restore a disk, or order a start from the newest version that any of them has.");
-  } else if (now > ran_at_ + kAlarmAfter) {
+                 "The catalogue's routers that are here have disks that do not vouch for each other, so the show "
+                 "cannot be changed, nor a production be ordered to start. Start the third router, restore a "
+                 "disk, or order a start with the show's key.");
+  } else {
     status.alarm("catalogue_down", node_.self().name,
                  "This router is not in touch with a running catalogue, so the show may not be open to change. "
                  "Nothing on air depends on that.",

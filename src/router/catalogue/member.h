@@ -13,28 +13,30 @@ class CatalogueMember {
 
   /// `entries` gives what this router has for the catalogue. It is asked again once those have had their
   /// chance.
-  CatalogueMember(Node& node, schedule::Store& store, MonoTime now, int place, Entries entries);
+  CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries);
 
-  int place() const { return place_; }
   void on_show();
   /// False if the sender is not one of the catalogue's other routers.
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
-  void give_order() { member_.give_order(); }
+  /// Draws a ticket for that era, unless it has run, and founds it once `era` has come. Gives the ticket when
+  /// that is on disk.
+  Ticket begin_era(std::uint64_t number, const std::optional<Era>& era);
   MonoTime poll(MonoTime now);
   void add_status(MonoTime now, Status& status) const;
 
   const catalogue::State& state() const { return member_.state().catalogue; }
-  /// Whether the state is up to date, and its version is on two disks.
+  /// Whether the state is up to date, and on two disks.
   bool is_settled(MonoTime now) const;
   /// When that tick was decided.
   static ShowTime time_of(FrameNumber tick);
 
  private:
   CommandBatch batch_for(FrameNumber tick);
+  bool is_superseded() const;
   bool is_running(MonoTime now) const;
 
   Node& node_;
-  int place_;
+  Records& records_;
   Entries entries_;
   schedule::Member member_;
   Saver saver_;

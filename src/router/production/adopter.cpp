@@ -17,19 +17,14 @@ bool knows(const Show& show, Id output, const Sources& sources) {
          });
 }
 
-/// Whether the command names an output, a level or a source that only the newer show has.
-bool waits_for_version(const Show& adopted, const Show& newer, const Command& command) {
-  const auto levels = [](const Show& show, Id id) {
-    const Output* output = lookup(show.outputs, id);
-    return output != nullptr ? output->initial.size() + output->sound.size() : 0;
-  };
-  if (const auto* lock = std::get_if<Lock>(&command.action))
-    return levels(adopted, lock->output) == 0 && levels(newer, lock->output) > 0;
-  const auto needs_levels = [&](const auto& change) {
-    const std::size_t named = std::max<std::size_t>(change.second.size(), 1);
-    return levels(adopted, change.first) < named && levels(newer, change.first) >= named;
-  };
-  return std::ranges::any_of(changes_of(command), needs_levels) || (!fits(adopted, command) && fits(newer, command));
+/// Whether a newer show than the one that judges it may be needed to understand the command.
+bool waits_for_version(const Show& show, const Command& command) {
+  if (command.version <= show.version) return false;
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return !show.outputs.contains(lock->output);
+  return !fits(show, command) || std::ranges::any_of(changes_of(command), [&](const auto& change) {
+    const Output* output = lookup(show.outputs, change.first);
+    return output == nullptr || names_sound(change.second, output->initial.size());
+  });
 }
 
 }  // namespace
@@ -111,7 +106,7 @@ void Adopter::judge(CommandBatch& batch) const {
   const bool is_asking = show->proposed && (is_adopting ? !has_objected_ : adoption().objections.empty());
   for (auto judged = batch.commands.begin(); judged != batch.commands.end();) {
     const Command& command = judged->command;
-    if (show != shows_.back().get() && waits_for_version(*show, node_.show(), command)) {
+    if (waits_for_version(*show, command)) {
       judged = batch.commands.erase(judged);
       continue;
     }

@@ -1,8 +1,9 @@
 #include "router/production/member.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
-#include "router/production/life.h"
 #include "router/production/uses.h"
 
 namespace framelock {
@@ -17,42 +18,18 @@ constexpr Duration kMendedAlarmLasts = 10min;
 
 /// What is in doubt, the way to lose nothing, and what an order would do.
 std::string explain(schedule::Doubt doubt) {
-  switch (doubt) {
-    case schedule::Doubt::kNone:
-    case schedule::Doubt::kDisksLost:
-      break;
-    case schedule::Doubt::kLaterShow:
-      return "Two routers have disks from one show, and the third from another that ran later. Restore the "
-             "right disks, or order a start from the two, which drops the third's switches, bookings and "
-             "locks.";
-    case schedule::Doubt::kMoved:
-      return "The production has been on other routers or stores, perhaps under another name, so its "
-             "switches, bookings and locks may be there. Give it those again, or order a start from whatever "
-             "these three last held. An as-run log and pages that are only in the other stores stay behind.";
-    case schedule::Doubt::kRenamed:
-      return "It came in the show file that removed a production with bookings, cuts or locks. Put that name "
-             "back, or order a start on the initial cameras, without them.";
-    case schedule::Doubt::kRemoved:
-      return "A production of this name left the show, and has bookings still to come, cuts or locks. Use "
-             "another name, or order a start, which brings back its cameras, bookings and locks. "
-             "Initial cameras replace those that it no longer has, and if that is all of them its locks end.";
-    case schedule::Doubt::kLevelsMoved:
-      return "Sound levels have been removed or reordered on an output that has a breakaway. Put them back, "
-             "or order a start, which ends all of this production's breakaways, booked ones too.";
-    case schedule::Doubt::kAhead:
-      return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
-             "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
-             "twice.";
-    case schedule::Doubt::kThirdMissing:
-      return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
-             "switches, bookings and locks may be only on the third. Start that router, or order a start from "
-             "what these two hold.";
-    case schedule::Doubt::kFileLoses:
-    case schedule::Doubt::kRejoinLoses:
-      return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
+  if (doubt == schedule::Doubt::kAhead) {
+    return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
+           "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
+           "twice.";
   }
-  return "Two routers have empty, damaged or old disks, so acknowledged switches may be missing. Restore a "
-         "disk, or order a start from what is left.";
+  if (doubt == schedule::Doubt::kThirdMissing) {
+    return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
+           "switches, bookings and locks may be only on the third. Start that router, or order a start from "
+           "what these two hold.";
+  }
+  return "Two routers have empty, damaged, copied or old disks, or are new to the production, so acknowledged "
+         "switches may be missing. Restore a disk, or order a start from what is left.";
 }
 
 }  // namespace
@@ -109,27 +86,20 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
     watchers_.on_watch(now, desk, *watch);
   } else {
-    member_.give_order();
+    era_asker_.order(now);
   }
 }
 
-MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start) {
+MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
   slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
-  const schedule::Conditions conditions{
-      .timebase = node_.timebase(),
-      .rate = node_.show().rate,
-      .production = *production_,
-      .lead = lead(),
-      .links = links_,
-      .usual = usual_hops_,
-      .is_time_confirmed = node_.is_time_confirmed(),
-      .may_cold_start = may_cold_start,
-      .ready = production_->routers,
-      .least_generation = static_cast<std::uint64_t>(std::max(node_.host().wall(now), ShowTime{}).time_since_epoch() / 1us)};
+  schedule::Conditions conditions = conditions_of(node_, now, *production_, node_.show().rate);
+  conditions.lead = lead();
+  conditions.links = links_;
+  conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
     if (std::ranges::count(production_->routers, report.to) > 0) node_.send(now, report.to, Topic::kSchedule, report);
@@ -150,7 +120,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
     watchers_.tell(now, member_.state(), member_.committed());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
-  return std::min(effects.wake, now + 100ms);
+  return std::min({effects.wake, era_asker_.poll(now), now + 100ms});
 }
 
 /// It is rare, and someone must look at it, so the log says what it held.
@@ -292,9 +262,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm("schedule_disputed", name,
                  "This router's schedule differs from a peer's, so it sends no pictures until the third "
                  "router is back.");
-  } else if (member_.needs_order()) {
-    status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
-                 explain(member_.doubt()));
+  } else if (member_.doubt() == schedule::Doubt::kAhead) {
+    status.alarm("schedule_ahead", name, explain(member_.doubt()));
+  } else if (era_asker_.needs_order(now)) {
+    status.alarm("start_needs_order", name,
+                 explain(member_.doubt()) +
+                     (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name,
                  "This router is waiting for the production's other routers.");

@@ -3,6 +3,7 @@
 #include "router/as_run_log.h"
 #include "router/production/adopter.h"
 #include "router/production/commands.h"
+#include "router/production/era_asker.h"
 #include "router/production/fallbacks.h"
 #include "router/production/leasing.h"
 #include "router/production/saver.h"
@@ -20,6 +21,9 @@ class ProductionMember {
   /// This router's index among the production's three.
   int place() const { return place_; }
 
+  /// As in Production.
+  std::uint64_t added() const { return added_; }
+
   void on_show(MonoTime now);
   /// False if the sender is not one of the production's other routers.
   bool on_report(MonoTime now, Id from, const schedule::Report& report);
@@ -29,6 +33,7 @@ class ProductionMember {
   void on_tally_request(MonoTime now, Id gateway, const TallyRequest& request) {
     tally_watchers_.on_request(now, gateway, request);
   }
+  void on_era(MonoTime now, Id from, const EraReply& reply) { era_asker_.hear(now, from, reply); }
   void on_holder(Id receiver, const HolderMessage& message) { leasing_.lessor().hear(receiver, message); }
   bool on_sightings(MonoTime now, Id from, const SightingsMessage& message) {
     return fallbacks_.on_sightings(now, *production_, from, message);
@@ -37,7 +42,7 @@ class ProductionMember {
     fallbacks_.review(now, *production_, outcomes, commands_);
   }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
-  MonoTime poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start);
+  MonoTime poll(MonoTime now, std::size_t slot_bytes);
   std::optional<Adopted> adopted() const { return adopter_.adopted(); }
   void add_status(MonoTime now, Status& status) const;
 
@@ -61,9 +66,11 @@ class ProductionMember {
   Id id_;
   int place_;
   MonoTime began_;
+  std::uint64_t added_;
   schedule::Member member_;
   schedule::Store& store_;
   Saver saver_;
+  EraAsker era_asker_{node_, store_, member_, id_, began_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;

@@ -78,15 +78,13 @@ std::string booking_of(FrameNumber frame, const Switch& cut) {
   return fmt::format("booked by {} for frame {}", cut.operator_name, frame);
 }
 
-void object_to_end(const Output& output, const OutputState& held, FrameNumber from,
-                   std::vector<std::string>& objections) {
-  const auto object = [&](const std::string& how) {
-    objections.push_back(fmt::format("{} is {}, so it cannot be removed yet", output.name, how));
-  };
-  if (!held.locked_by.empty()) object("locked by " + held.locked_by);
+std::vector<std::string> work_on(const std::string& output, const OutputState& held, FrameNumber from) {
+  std::vector<std::string> work;
+  if (!held.locked_by.empty()) work.push_back(fmt::format("{} is locked by {}", output, held.locked_by));
   for (auto cut = held.cuts.lower_bound(from); cut != held.cuts.end(); ++cut) {
-    if (cut->second.is_booking()) object(booking_of(cut->first, cut->second));
+    if (cut->second.is_booking()) work.push_back(fmt::format("{} is {}", output, booking_of(cut->first, cut->second)));
   }
+  return work;
 }
 
 void object_to_change(const OutputChange& change, const OutputState& held, FrameNumber from, bool is_off_air,
@@ -113,8 +111,12 @@ std::vector<std::string> find_uses(const Show& running, const Show& next, const 
     const Output* output = lookup(running.outputs, id);
     if (output == nullptr) continue;
     const OutputChange change(running, next, *output);
-    change.ends_output() ? object_to_end(*output, held, from, all)
-                         : object_to_change(change, held, from, is_off_air, all);
+    if (!change.ends_output()) {
+      object_to_change(change, held, from, is_off_air, all);
+      continue;
+    }
+    for (const std::string& work : work_on(output->name, held, from))
+      all.push_back(work + ", so it cannot be removed yet");
   }
   std::set<std::string> seen;
   std::erase_if(all, [&](const std::string& objection) { return !seen.insert(objection).second; });
@@ -191,6 +193,13 @@ bool would_object(const Show& running, const ScheduleState& state, const Command
 std::vector<std::string> find_losses(const Show& former, const Show& show, const ScheduleState& state,
                                      FrameNumber from) {
   return find_uses(former, show, state, from, true);
+}
+
+std::vector<std::string> find_work(const Show& show, const ScheduleState& state) {
+  std::vector<std::string> all;
+  for (const auto& [id, held] : state.outputs)
+    std::ranges::move(work_on(show.name_of(id), held, state.changed), std::back_inserter(all));
+  return all;
 }
 
 void add_source_alarms(const Show& show, const ScheduleState& state, FrameNumber leaving, Status& status) {

@@ -25,6 +25,9 @@ bool would_object(const Show& running, const ScheduleState& state, const Command
 std::vector<std::string> find_losses(const Show& former, const Show& show, const ScheduleState& state,
                                      FrameNumber from);
 
+/// Each lock and booking, in words.
+std::vector<std::string> find_work(const Show& show, const ScheduleState& state);
+
 /// Of outputs that are on a source which the show does not allow, or that follow a camera without sound.
 void add_source_alarms(const Show& show, const ScheduleState& state, FrameNumber leaving, Status& status);
 

@@ -33,12 +33,6 @@ RecordTable Disk::with_waiting() const {
   return records;
 }
 
-void Disk::flush() {
-  for (const Waiting& waiting : waiting_) write(waiting);
-  syncing_ = 0;
-  crash();
-}
-
 void Disk::mark_as_copy() {
   for (auto& [production, stored] : contents.schedules) stored.is_copy = stored != schedule::Stored{};
 }

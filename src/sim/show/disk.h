@@ -36,8 +36,6 @@ class Disk final : public schedule::Store, public AsRunDisk {
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
   void crash();
-  /// Writes all that waits, in no time. Nothing is called back.
-  void flush();
   /// Its files are now a copy, and it can tell, as a real store can unless its disk was rolled back whole.
   void mark_as_copy();
   /// That day of its log is found to be corrupt.

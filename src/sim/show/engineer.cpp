@@ -16,7 +16,8 @@ Engineer::Engineer(std::uint64_t seed, const std::string& text)
 ShowFile Engineer::approve(const Version& in_force, std::string text, Insistence insistence) {
   ShowFile file = pack_show_text(std::move(text), &in_force.file);
   file.approval = {.follows = in_force.number, .is_off_air = insistence == Insistence::kOffAir, .by = "sim"};
-  if (insistence != Insistence::kForce)
+  file.approval.orders_catalogue = insistence == Insistence::kOrderCatalogue;
+  if (insistence < Insistence::kForce)
     file.approval.asked = productions_to_ask(*read(in_force), *read_show({.file = file}));
   sign(file);
   return file;

@@ -6,7 +6,7 @@
 
 namespace framelock::sim {
 
-enum class Insistence : std::uint8_t { kAsk, kOffAir, kForce };
+enum class Insistence : std::uint8_t { kAsk, kOffAir, kForce, kOrderCatalogue };
 
 class Engineer {
  public:

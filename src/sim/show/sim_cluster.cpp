@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "node/founding.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
 #include "show/show_file.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -26,7 +26,7 @@ bool votes_everywhere(const Status& status) {
 }  // namespace
 
 SimCluster::SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world,
-                       drill::Record& record)
+                       drill::Record& record, bool is_founded)
     : drill_(drill),
       world_(world),
       record_(record),
@@ -38,9 +38,9 @@ SimCluster::SimCluster(const drill::Drill& drill, const drill::Staging& staging,
       chance_(~drill.seed) {
   for (const auto& node : opening_->nodes) {
     SimNode& sim_node = *(by_node_[node.first] = &add_node(*opening_, node.first));
-    if (node.second.role == Role::kRouter) {
-      found_store(sim_node.disk, engineer_.first_version());
-      sim_node.disk.flush();
+    if (node.second.role == Role::kRouter && is_founded) {
+      sim_node.disk.contents.records.put(std::string(kVersionRecord), encode(engineer_.first_version()));
+      found_eras(sim_node.disk, *opening_, node.first);
     }
     world_.after(from_ms(kStartWithinMs * chance_.share()), [this, &sim_node] { start(sim_node); });
   }
@@ -72,6 +72,7 @@ SimCluster::SimNode& SimCluster::add_node(const Show& show, Id node) {
   machine.step_clock(site.clock_offset);
   machine.set_drift(site.clock_drift_ppm);
   SimNode& sim_node = sim_nodes_.emplace_back(SimNode{machine, Disk(world_, machine.random())});
+  machine.show_key = engineer_.first_version().file.show_key;
   machine.records = &sim_node.disk;
   machine.on_record = [this, &machine](std::string_view lines) {
     for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;

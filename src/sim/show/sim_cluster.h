@@ -13,8 +13,9 @@ namespace framelock::sim {
 /// A drill's nodes, on simulated machines, and all that its events do to them.
 class SimCluster {
  public:
-  /// Starts every node, each at a moment of its own. Its arguments must outlive it.
-  SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world, drill::Record& record);
+  /// Starts every node, each at a moment of its own. Its arguments must outlive it. Unless `is_founded`,
+  /// every disk is empty.
+  SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world, drill::Record& record, bool is_founded = true);
   ~SimCluster();
 
   /// Makes this moment the zero of the drill's events.
