@@ -129,7 +129,8 @@ void add_cancel(CLI::App& app) {
   cancel.add_moment("Whatever is booked on this frame");
   cancel.add_patience();
   cancel.command.parse_complete_callback([&cancel] {
-    if (cancel.body.size() == 1 + cancel.body.count("patience_ms")) throw CLI::RequiredError("--at, --frame, or a sender and sequence");
+    if (cancel.body.size() == 1 + cancel.body.count("patience_ms"))
+      throw CLI::RequiredError("--at, --frame, or a sender and sequence");
   });
 }
 

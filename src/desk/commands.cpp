@@ -119,7 +119,8 @@ void DeskCommands::number(MonoTime now, Press& press) {
   press.sender += (is_sure ? "@" : "#") + node_.self().name;
 }
 
-Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key, const PressTimes& times) {
+Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key,
+                                   const PressTimes& times) {
   if (auto* take = std::get_if<Take>(&press.action)) take->not_after = times.not_after;
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,

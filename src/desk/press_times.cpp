@@ -39,7 +39,8 @@ PressTimes times_of(Rate rate, const Production& production, const Press& press,
     if (take->not_after != kForever) {
       times.not_after = take->not_after;
       // A live take that names its last frame would rather wait for that than be refused.
-      const FrameNumber last = std::clamp(take->not_after, times.leaving, rate.frame_at(now + kLongestPatience));
+      const FrameNumber last =
+          std::clamp(take->not_after, times.leaving, rate.frame_at(now + kLongestPatience));
       if (!take->exact && !times.distant) times.expires = std::max(times.expires, production.due(rate, last));
     } else {
       times.not_after = take->not_before > times.leaving

@@ -104,7 +104,8 @@ struct Step {
       for (std::size_t at = 0; at < sources.size(); ++at) {
         if (!is_named(sources, at)) continue;
         const auto level = static_cast<Level>(at);
-        std::erase_if(output.previews, [&](const Previewed& old) { return old.level == level && is_own(old); });
+        std::erase_if(output.previews,
+                      [&](const Previewed& old) { return old.level == level && is_own(old); });
         displace(output.previews, level);
         const FrameNumber* from = lookup(warm, sources[level]);
         add_preview(output.previews,

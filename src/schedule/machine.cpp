@@ -38,7 +38,8 @@ void tidy(ScheduleState& state, FrameNumber tick) {
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
     // Any command that these could overtake was pressed so long ago that it is unknown.
     std::erase_if(output.last_commands, [&](const auto& last) {
-      return std::max(last.second.frame, last.second.tick) + state.rate.frames_in(kMaxPressAhead) < oldest_press;
+      return std::max(last.second.frame, last.second.tick) + state.rate.frames_in(kMaxPressAhead) <
+             oldest_press;
     });
   }
 }
@@ -116,7 +117,9 @@ bool is_sound(const OutputState& output) {
   };
   return std::ranges::all_of(output.cuts, fits) &&
          std::ranges::all_of(output.previews, is_level, &Previewed::level) &&
-         std::ranges::all_of(output.last_commands, [](const auto& last) { return is_frame(last.second.frame) && is_frame(last.second.tick); });
+         std::ranges::all_of(output.last_commands, [](const auto& last) {
+           return is_frame(last.second.frame) && is_frame(last.second.tick);
+         });
 }
 
 Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {

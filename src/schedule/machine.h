@@ -74,8 +74,8 @@ struct OutputState {
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
   std::map<std::uint64_t, LastCommand> last_commands;  ///< By `hash_of_sender` and by Order::connection.
-  FrameNumber warm_from = 0;                     ///< When its initial cameras began to arrive.
-  std::array<bool, 3> listed{};                  ///< By which members' show files.
+  FrameNumber warm_from = 0;                           ///< When its initial cameras began to arrive.
+  std::array<bool, 3> listed{};                        ///< By which members' show files.
   FrameNumber first_frame =
       0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;  ///< The most that any member has declared.

@@ -77,8 +77,8 @@ RC_GTEST_PROP(Expiry, NoCommandIsObeyedAfterOneThatWasPressedOverItsPatienceLate
   std::multimap<FrameNumber, JudgedCommand> by_arrival;
   for (int count = 0; count < 40; ++count) {
     machine.tick += *rc::gen::element(0, 1, 10, 49);
-    JudgedCommand judged =
-        machine.judged(*rc::gen::element<std::string>("anna", "anna@desk", "ben"), *rc::gen::elementOf(kinds));
+    JudgedCommand judged = machine.judged(*rc::gen::element<std::string>("anna", "anna@desk", "ben"),
+                                          *rc::gen::elementOf(kinds));
     judged.command.operator_name = "anna";
     judged.command.order.connection = *rc::gen::element(0, 1, 2);
     by_arrival.emplace(machine.tick + *rc::gen::element(0, 0, 5, 48, 49, 100, 500), judged);

@@ -36,14 +36,17 @@ class Queue : public testing::Test {
     for (const Command& each : commands) machine.apply({each});
     ++machine.tick;
   }
-  std::vector<Answer> answers(FrameNumber durable) { return queue.take_answers(now, progress(), durable)[kDesk]; }
+  std::vector<Answer> answers(FrameNumber durable) {
+    return queue.take_answers(now, progress(), durable)[kDesk];
+  }
 
   Machine machine;
   std::optional<std::uint64_t> edition = 1;
   MonoTime now;
   ShowTime time;
   Turns left_play;
-  CommandQueue queue{[this](const PendingCommand& pending) { left_play.push_back(pending.command.order.turn); }};
+  CommandQueue queue{
+      [this](const PendingCommand& pending) { left_play.push_back(pending.command.order.turn); }};
 };
 
 TEST_F(Queue, ACommandWaitsForTheTurnsThatItNames) {
@@ -154,7 +157,8 @@ TEST_F(Queue, ACommandFromBeforeWhatIsRememberedIsUnknownAtOnce) {
   const Command old = command(1);
   apply_cold_start(machine.state, machine.tick += 100);
   add(old);
-  EXPECT_THAT(answers(schedule::kNoTick), ElementsAre(Answer{key_of(old), Result::kUnknown, Reason::kForgotten}));
+  EXPECT_THAT(answers(schedule::kNoTick),
+              ElementsAre(Answer{key_of(old), Result::kUnknown, Reason::kForgotten}));
 }
 
 TEST_F(Queue, OnlyATakeOfTheOtherKindPassesOneThatIsHeldBack) {

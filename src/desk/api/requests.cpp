@@ -415,7 +415,8 @@ Press read_command(const Show& show, const Grant& grant, std::string_view type, 
   // A retry repeats its press, and so means the same day by a timecode.
   press.action =
       read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
-  if (const auto ms = fields.integer("patience_ms", kMaxPatienceMs)) press.patience = std::chrono::milliseconds(*ms);
+  if (const auto ms = fields.integer("patience_ms", kMaxPatienceMs))
+    press.patience = std::chrono::milliseconds(*ms);
   fields.reject_unknown_keys();
   if (fields.find("salvo") != nullptr) press.salvo = fields.text("salvo");
   require_production(show, grant, press.production);

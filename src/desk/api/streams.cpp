@@ -36,18 +36,18 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
                                kMaxSockets));
   }
   const bool asks_protocol = request.header("sec-websocket-protocol").find("framelock") != std::string::npos;
-  return {asks_protocol ? "framelock" : "", [this, token_hash = std::move(token_hash),
-                                             following = std::move(following)](auto socket) {
-            const auto client =
-                clients_.insert(clients_.end(), {std::move(socket), token_hash, ++clients_ever_});
-            greet(*client, following);
-            return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
-                                      [this, client](const std::string& /*reason*/) {
-                                        viewers_.watch(client->socket, {});
-                                        listeners_.forget(client->socket);
-                                        clients_.erase(client);
-                                      }};
-          }};
+  return {
+      asks_protocol ? "framelock" : "",
+      [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
+        const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash, ++clients_ever_});
+        greet(*client, following);
+        return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
+                                  [this, client](const std::string& /*reason*/) {
+                                    viewers_.watch(client->socket, {});
+                                    listeners_.forget(client->socket);
+                                    clients_.erase(client);
+                                  }};
+      }};
 }
 
 void Streams::close_withdrawn() {
@@ -112,8 +112,7 @@ void Streams::on_message(Client& client, const std::string& text) {
     if (type == "watch") return watch(client, read_watch(show, grant, body));
     if (type == "meters") return listeners_.meter(client.socket, read_meters(show, grant, body));
     if (type == "listen") return listeners_.listen(client.socket, read_listen(show, grant, body));
-    context_.command(client.token_hash, grant, type, body,
-                     {client.socket->arrived, client.number},
+    context_.command(client.token_hash, grant, type, body, {client.socket->arrived, client.number},
                      [id = *id, weak = std::weak_ptr(client.socket)](Json answer) {
                        answer["id"] = id;
                        if (const auto socket = weak.lock()) socket->send(event("answer", std::move(answer)));

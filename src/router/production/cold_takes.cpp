@@ -44,8 +44,8 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
   const FrameNumber without_backlog = landing(judged, changes, member_.committed() + 1);
   // A preview is on its way to being warm, and may change while its take waits. So that waits only if it
   // would be long in landing.
-  const bool gains = without_backlog >
-                     (takes_preview(command) ? last_prompt_frame(command, show.rate) : std::min(wait.first + 1, take->not_after));
+  const bool gains = without_backlog > (takes_preview(command) ? last_prompt_frame(command, show.rate)
+                                                               : std::min(wait.first + 1, take->not_after));
   if (!gains || wait.first > take->not_after) return false;
 
   wait.began = time;

@@ -51,8 +51,8 @@ class CommandQueue {
 
   /// Null if there is no room. It stays valid until the next `take_answers`.
   PendingCommand* find_or_add(MonoTime now, const ScheduleProgress& schedule, const Command& command);
-  /// Ends the wait for each try that no router offers in a tick which leaves at `time`. If they waited for the
-  /// desk's word, each would hold up the next until that had been given up too.
+  /// Ends the wait for each try that no router offers in a tick which leaves at `time`. If they waited for
+  /// the desk's word, each would hold up the next until that had been given up too.
   void pass_over_given_up(ShowTime time);
   /// The head of the queue, but for those on offer. Each comes after all that it waits for.
   std::vector<PendingCommand*> line_up(const ScheduleProgress& schedule, ShowTime time);

@@ -89,7 +89,8 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
     Pending* pending = queue_.find_or_add(now, progress(), command);
     if (pending == nullptr) continue;
     // The desk stops naming a command once it has its answer, or has given it up.
-    const bool waits_anew = std::exchange(pending->command.order.after, command.order.after) != command.order.after;
+    const bool waits_anew =
+        std::exchange(pending->command.order.after, command.order.after) != command.order.after;
     is_news |= !pending->outcome && (waits_anew || pending->desks.empty());
     if (pending->desks.empty()) {
       arrivals_ = true;
@@ -146,7 +147,8 @@ void PendingCommands::read_uncommitted_batches(MonoTime now) {
     if (!batch) return;
     for (const JudgedCommand& judged : batch->commands) {
       if (!is_well_formed(judged.command)) continue;
-      if (Pending* pending = queue_.find_or_add(now, progress(), judged.command)) ask_from(*pending, judged.cold);
+      if (Pending* pending = queue_.find_or_add(now, progress(), judged.command))
+        ask_from(*pending, judged.cold);
     }
   });
 }
@@ -165,7 +167,8 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
   // A cancel must be decided well before its booking.
   const std::set<std::uint64_t> urgent = urgent_turns(commands, [&](const Command& command) {
     return is_cancel(command) || is_last_chance(command, tick) ||
-           (command.is_booking() && std::get<Take>(command.action).not_after < tick + rate.frames_in(kStandbyHorizon));
+           (command.is_booking() &&
+            std::get<Take>(command.action).not_after < tick + rate.frames_in(kStandbyHorizon));
   });
   for (Pending* pending : line) {
     if (bytes >= most_bytes) break;
@@ -175,7 +178,8 @@ void PendingCommands::offer(MonoTime now, const Production& production, FrameNum
     consider_backlog(now, production, *pending);
     const auto landing = [&] {
       FrameNumber on_offer = 0;
-      queue_.for_each_undecided([&](const Pending& each) { on_offer += each.offered > member_.committed() ? 1 : 0; });
+      queue_.for_each_undecided(
+          [&](const Pending& each) { on_offer += each.offered > member_.committed() ? 1 : 0; });
       return latest_landing(member_.state(), tick, judge(now, production, tick, *pending), on_offer);
     };
     if (held_back.holds_up(pending->command, landing) ||
@@ -233,7 +237,8 @@ bool PendingCommands::does_without_hold(MonoTime now, FrameNumber tick, const Co
 bool PendingCommands::waits_for_hold(MonoTime now, const Production& production, FrameNumber tick,
                                      Pending& pending) {
   const ScheduleState& state = member_.state();
-  if (is_last_chance(pending.command, tick) || is_held_by_all(state.leases, tick, lessor_.held(changes_of(pending.command))) ||
+  if (is_last_chance(pending.command, tick) ||
+      is_held_by_all(state.leases, tick, lessor_.held(changes_of(pending.command))) ||
       !needs_hold(state, tick, judge(now, production, tick, pending)))
     return false;
   if (!does_without_hold(now, tick, pending.command) && ++pending.ticks_waited <= kMostTicksForHold)

@@ -62,9 +62,9 @@ class PendingCommands {
   ColdTakes& cold_takes_;
   Lessor& lessor_ = leasing_.lessor();
   CommandQueue queue_;
-  std::map<schedule::BatchBytes, FrameNumber> batches_read_;         ///< With their ticks.
-  bool arrivals_ = false;                                            ///< Since the last `settle`.
-  bool standby_changed_ = false;                                     ///< Likewise.
+  std::map<schedule::BatchBytes, FrameNumber> batches_read_;  ///< With their ticks.
+  bool arrivals_ = false;                                     ///< Since the last `settle`.
+  bool standby_changed_ = false;                              ///< Likewise.
   std::pair<FrameNumber, FrameNumber> settled_;       ///< The committed and durable ticks at the last look.
   std::pair<FrameNumber, FrameNumber> holds_wanted_;  ///< The committed and next ticks at the last look.
   MonoTime next_look_;
