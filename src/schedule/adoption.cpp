@@ -1,5 +1,7 @@
 #include "schedule/adoption.h"
 
+#include <ranges>
+
 #include "schedule/actions.h"
 #include "show/show.h"
 

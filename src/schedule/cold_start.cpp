@@ -159,7 +159,6 @@ Ledger open_era(Offers offers, bool is_fresh, const Generation& fresh, Rate rate
   Ledger ledger = is_fresh ? Ledger{} : *most_advanced(offers).ledger;
   if (ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(rate.capture(first)) - 1);
   if (is_far_ahead(ledger, first)) wind_back(ledger, first);
-  forget_drops(ledger.state);
   ledger.begin(fresh, std::max(first, ledger.next));
   return ledger;
 }
