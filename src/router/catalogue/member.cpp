@@ -78,7 +78,7 @@ bool CatalogueMember::is_superseded() const {
 
 bool CatalogueMember::is_running(MonoTime now) const {
   return !is_superseded() && member_.trusted() && node_.timebase().locked &&
-         time_of(member_.committed()) > node_.timebase().show(now) - 2 * kLead;
+         abs(time_of(member_.committed()) - node_.timebase().show(now)) < 2 * kLead;
 }
 
 bool CatalogueMember::is_settled(MonoTime now) const {

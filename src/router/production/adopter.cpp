@@ -36,7 +36,14 @@ void Adopter::on_show(MonoTime now) {
     for (const std::string& loss : find_losses(*shows_.back(), *show, member_.state(), member_.committed()))
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
-  if (shows_.size() >= kMostShows) shows_.erase(shows_.begin() + 1);
+  if (shows_.size() >= kMostShows) {
+    const auto& files = adoption().files;
+    const auto is_needed = [&](const ShowPtr& each) {
+      return each->version == adoption().version || (!files.empty() && each->digest == files.rbegin()->second);
+    };
+    const auto unneeded = std::ranges::find_if_not(shows_, is_needed);
+    shows_.erase(unneeded != shows_.end() ? unneeded : shows_.begin());
+  }
   shows_.push_back(show);
 }
 
@@ -119,7 +126,7 @@ void Adopter::judge(CommandBatch& batch) const {
 
 std::optional<Adopted> Adopter::adopted() const {
   if (!adoption().reviewed || *adoption().reviewed > member_.durable()) return std::nullopt;
-  return Adopted{adoption().version, adoption().files.rbegin()->first, adoption().objections};
+  return Adopted{adoption().version, std::max(adoption().files.rbegin()->first, member_.ledger().first), adoption().objections};
 }
 
 std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber first) const {
