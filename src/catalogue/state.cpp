@@ -39,7 +39,7 @@ struct Step {
     state.file = resume.file;
     state.proposal = resume.proposal;
     state.outcomes.clear();
-    state.resumed_additions = resume.additions;
+    state.resumed_additions = resume.version == 1 ? 0 : resume.additions;
   }
 
   void operator()(const RecordEra& record) const {

@@ -108,7 +108,8 @@ void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool 
     status.alarm("other_show", name,
                  fmt::format("{} has this show's secret, but belongs to another show, so it is not heard.", name));
   }
-  if (link_up && peer.differs_since < now - kSpreadsWithin) {
+  // A link that nobody keeps any longer stays up for a while, with no news of either end's version.
+  if (link_up && peer.differs_since < peer.main_run(now)->heard_at - kSpreadsWithin) {
     const std::uint64_t theirs = peer.main_run(now)->versions.value_or(VersionsTold{}).in_use;
     status.alarm("show_differs", name,
                  theirs == show.version

@@ -4,7 +4,7 @@
 #include "show/shows.h"
 #include "whole_show/studio.h"
 
-namespace framelock::sim {
+namespace framelock::sim::inline changes {
 
 using Names = std::vector<std::string>;
 inline const Names kRouters{"a/r1", "a/r2", "a/r3"};
@@ -98,4 +98,4 @@ inline FrameNumber book(Studio& studio, const Changes& changes, Duration ahead =
   return frame;
 }
 
-}  // namespace framelock::sim
+}  // namespace framelock::sim::inline changes

@@ -8,10 +8,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const std::string kFollows = "{}";
+const std::string kFollows = R"({ format = "L24/48000/2" })";
 const Id kVoice = id_of("v1/cam3/sound");
 
-std::string stands_on(int camera) { return fmt::format(R"({{ follow = "nothing", initial = "v1/cam{}" }})", camera); }
+std::string stands_on(int camera) { return fmt::format(R"({{ format = "L24/48000/2", initial = "v1/cam{}" }})", camera); }
 
 class Levels : public testing::Test {
  protected:

@@ -17,10 +17,11 @@ ApplyAnswer remove_camera(Studio& studio, int camera, Insistence insistence = In
   return apply_text(studio, without_camera(text_at(studio), camera), insistence);
 }
 
-/// Of enough tries for any router to have judged one.
+/// Of enough tries for any router to have judged one. They go through the second desk.
 int previews_accepted(Studio& studio, int camera) {
+  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(camera)}};
   int accepted = 0;
-  for (int tries = 0; tries < 20; ++tries) accepted += studio.press(Preview{to(camera)}).result == Result::kAck ? 1 : 0;
+  for (int tries = 0; tries < 20; ++tries) accepted += studio.submit(press, "b").result == Result::kAck ? 1 : 0;
   return accepted;
 }
 
@@ -41,7 +42,7 @@ TEST(CameraRemoval, IsRefusedByNameUntilNothingUsesIt) {
   studio.press(CancelAt{later});
   studio.shown(studio.press(Take{to(3)}).frame);
   for (const int camera : {2, 1}) EXPECT_EQ(remove_camera(studio, camera).result, ApplyResult::kApplied);
-  EXPECT_EQ(studio.press(Take{to(1)}).reason, Reason::kUnknownCamera);
+  EXPECT_EQ(studio.press(Take{to(1)}).reason, Reason::kMalformed);
   EXPECT_EQ(repeats_from(studio, first), 0);
 }
 
@@ -63,7 +64,7 @@ TEST(CameraRemoval, AndATakeAtAboutTheSameTimeNeverBothGoThrough) {
     EXPECT_NE(reason == Reason::kNone, await(studio, answer).result == ApplyResult::kApplied) << to_ms(lag);
     outcomes.insert(reason);
   }
-  EXPECT_THAT(outcomes, UnorderedElementsAre(Reason::kNone, Reason::kLeaving, Reason::kUnknownCamera));
+  EXPECT_THAT(outcomes, UnorderedElementsAre(Reason::kNone, Reason::kLeaving, Reason::kMalformed));
 }
 
 TEST(CameraRemoval, HoldsAtARouterThatMissesItByAnyFault) {
@@ -85,6 +86,7 @@ TEST(CameraRemoval, HoldsAtARouterThatMissesItByAnyFault) {
       SCOPED_TRACE(name + " " + late);
       Studio studio;
       const FrameNumber first = studio.leaving_in(0s);
+      studio.desk("b").set_on_version([](const VersionPtr& /*version*/) {});  // Or it would refuse them itself.
       fault(studio, late);
       ASSERT_EQ(remove_camera(studio, 4).result, ApplyResult::kApplied);
       const ShowTime end = studio.world.now() + 11s;

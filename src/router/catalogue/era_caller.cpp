@@ -40,10 +40,11 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   const bool is_ordered = std::ranges::any_of(gathering.routers, [&](const auto& each) {
     return each.second.request.is_ordered && each.second.request.era == latest;
   });
-  // The catalogue cannot be sure that a production has never run if it is older than the catalogue's own
-  // memory. Then the third router may be the only one that knows.
-  const std::size_t needed = is_ordered || production.added > state.resumed_additions ? 2 : 3;
-  const bool is_due = (is_ordered || latest < first_era(production.added)) && gathering.routers.size() >= needed;
+  // One that is older than the catalogue's own memory may have run on other routers or disks.
+  const bool is_first_start = latest < first_era(production.added) && production.added > state.resumed_additions;
+  // One that came with the founding may have an older release's schedule, on any two of the three.
+  const std::size_t needed = is_ordered || production.added > 1 ? 2 : 3;
+  const bool is_due = (is_ordered || is_first_start) && gathering.routers.size() >= needed;
   gathering.due_since = is_due ? std::min(gathering.due_since, now) : kNever;
   // Another of the catalogue's routers may have called for a later one.
   return is_due ? std::max({latest + 1, first_era(production.added), drawn_for}) : 0;
