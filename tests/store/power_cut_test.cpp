@@ -56,6 +56,7 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
   expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
     schedule::Stored found = SqliteStore(folder, real_platform(), Show()).load(kWorld);
     EXPECT_FALSE(fs::exists(folder / "schedule.db.corrupt"));
+    found.is_copy = false;  // What is left has been copied out to be read.
     return found;
   });
 }
