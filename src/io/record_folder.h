@@ -9,8 +9,8 @@
 
 namespace framelock {
 
-/// Records as a file each, for what seldom changes. Unlike a router's store it takes no room in advance, and a
-/// disk that is full, hung or read-only keeps no node from running. A damaged record counts as missing.
+/// Records as a file each, for what seldom changes. Unlike a router's store it takes no room in advance, and
+/// a disk that is full, hung or read-only keeps no node from running. A damaged record counts as missing.
 class RecordFolder final : public Records {
  public:
   /// The folder is made by the first save.

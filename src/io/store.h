@@ -12,8 +12,8 @@
 
 namespace framelock {
 
-/// A router's real disk: a directory that no other process may use. The schedules and records are one SQLite file,
-/// written by a thread of its own, and the as-run log is a folder beside it. Any thread may call it.
+/// A router's real disk: a directory that no other process may use. The schedules and records are one SQLite
+/// file, written by a thread of its own, and the as-run log is a folder beside it. Any thread may call it.
 class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
@@ -59,7 +59,7 @@ class SqliteStore final : public schedule::Store {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::map<Id, schedule::Stored>
-      contents_;  ///< As on disk, so a load never waits. Only the writer changes it.
+      contents_;         ///< As on disk, so a load never waits. Only the writer changes it.
   RecordTable records_;  ///< With the saves that still wait.
   std::deque<Waiting> waiting_;
   std::string failure_;

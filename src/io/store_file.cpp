@@ -69,8 +69,8 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   for (const auto& [production, records] : read_records()) {
     const auto head = decode<Head>(records.front());
     if (!head) throw CorruptStore("a roster makes no sense");
-    schedule::Stored& stored =
-        productions[production] = {.roster = head->roster, .custody = head->custody, .is_copy = head->is_copy};
+    schedule::Stored& stored = productions[production] = {
+        .roster = head->roster, .custody = head->custody, .is_copy = head->is_copy};
     if (std::ssize(records) <= kSnapshotPosition) continue;
     stored.snapshot = records[kSnapshotPosition];
     stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());

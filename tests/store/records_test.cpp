@@ -150,7 +150,8 @@ TEST(PowerCut, KeepsRecordsAndSchedulesInTheOrderAskedAndTheMarkerThatIsRecorded
     const Buffer marker = store.get("store/marker").value_or(Buffer());
     const auto is_recorded = [&](const auto& file) {
       const std::string name = file.first.filename();
-      return name.starts_with("marker") && !std::ranges::search(marker, name).empty();
+      return name.starts_with("marker") &&
+             std::string(marker.begin(), marker.end()).find(name) != std::string::npos;
     };
     ASSERT_TRUE(marker.empty() || std::ranges::any_of(remains.files, is_recorded));
   }

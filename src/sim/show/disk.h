@@ -24,7 +24,9 @@ class Disk final : public schedule::Store, public AsRunDisk {
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
   std::optional<Buffer> get(std::string_view name) const override { return with_waiting().get(name); }
-  std::vector<std::string> names(std::string_view prefix) const override { return with_waiting().names(prefix); }
+  std::vector<std::string> names(std::string_view prefix) const override {
+    return with_waiting().names(prefix);
+  }
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *this; }
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
