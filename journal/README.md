@@ -60,6 +60,7 @@ The last column names what a later entry has replaced.
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
 | [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
+| [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
 
 | operators | | replaced |
@@ -135,6 +136,7 @@ The last column names what a later entry has replaced.
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
+| [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |

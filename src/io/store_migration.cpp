@@ -216,7 +216,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   database_.execute("DROP TABLE IF EXISTS as_run; DELETE FROM records");
   make_tables();
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger), {}, run.stored.custody};
+    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger), {}, run.stored.custody};
     add(key, run.stored.whole());
   }
   commit();

@@ -66,12 +66,6 @@ bool has_bundle(const Show& show, const NodeConfig& node) {
   return objection([&] { load_bundle(show, node); }).empty();
 }
 
-bool sends_any(const Show& show, const NodeConfig& node, const DroppedSources& dropped) {
-  return std::ranges::any_of(dropped, [&](const auto& loser) {
-    return std::ranges::any_of(
-        loser.second, [&](Id id) { return show.flows.contains(id) && node.sends(show.flows.at(id)); });
-  });
-}
 
 bool have_same_bytes(const fs::path& one, const fs::path& other) {
   std::ifstream first(one, std::ios::binary);
@@ -139,7 +133,7 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
   if (has_bundle(to, *self) && !has_bundle(from, *was)) return;
 
   const std::string bar = objection([&] { check_reload(from, to, nullptr, now); });
-  const DroppedSources dropped = sources_dropped(from, to);
+  const std::set<Id> dropped = productions_to_ask(from, to);
   if (bar.empty() && dropped.empty()) return;
   // The routers cannot tell two files apart that have one digest, and old addresses may now be another
   // node's.
@@ -153,7 +147,7 @@ void RunningShow::check_start(const Reading& last, const Reading& next, ShowTime
       follows_crash() && last.text != next.text && !have_stores_moved(from, to, *was, *self);
   // Silence may mean that this node is cut off. What it sends may then be on air, and it can follow later.
   const bool may_be_on_air =
-      word.is_old_on_air || must_resume || (bar.empty() && sends_any(from, *was, dropped));
+      word.is_old_on_air || must_resume;
   if (word.is_taken || cause.empty() || !may_be_on_air) return;
   if (differs) put_off_ = next;
   if (!word.is_old_on_air) last_resort_ = next;
@@ -236,7 +230,7 @@ bool RunningShow::reload(std::optional<ShowTime> now, const Ask& ask) try {
   Reading next = read_file();
   if (awaited.show && awaited.text == next.text && awaited.hosts == next.hosts) put_off_ = std::move(awaited);
   check_change(*next.show, now);
-  if (!sources_dropped(*show(), *next.show).empty()) {
+  if (!productions_to_ask(*show(), *next.show).empty()) {
     if (const std::string cause = ask(show(), id_.value(), next.show).refusal; !cause.empty()) {
       put_off_ = std::move(next);
       throw InputError(cause);
