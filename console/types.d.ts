@@ -178,10 +178,12 @@ export interface Metric {
 }
 
 export interface Status {
+  version: { number: number; show: string; applied_by: string; applied_at: string } | null;
   nodes: {
     name: string;
     role: string;
     up: boolean;
+    version: number | null;
     clock: { locked: boolean; error_ms: number | null };
     metrics: Metric[];
   }[];

@@ -14,6 +14,12 @@ void add_init(CLI::App& app);
 void add_secrets(CLI::App& app);
 void add_check(CLI::App& app);
 void add_up(CLI::App& app);
+void add_join(CLI::App& app);
+void add_reset(CLI::App& app);
+
+// Changing the show.
+void add_apply(CLI::App& app);
+void add_show(CLI::App& app);
 
 // Running nodes.
 void add_nodes(CLI::App& app);

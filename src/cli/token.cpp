@@ -6,7 +6,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
-#include "show/running_show.h"
+#include "setup/home.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -23,10 +23,10 @@ struct TokenOptions {
 ShowPtr show_in_use(const TokenOptions& options) try {
   return load_show(options.show_file);
 } catch (const InputError& error) {
-  ShowPtr last = RunningShow::last_good(options.show_file);
+  const std::optional<Version> last = newest_version_here(options.show_file);
   if (!last) throw;
-  fmt::print(stderr, "Going by the last good show file, since {}\n", error.what());
-  return last;
+  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->number, error.what());
+  return read_show(*last, {options.show_file});
 }
 
 void add(const TokenOptions& options) {

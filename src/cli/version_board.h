@@ -1,6 +1,5 @@
 #pragma once
 
-#include <csignal>
 #include <filesystem>
 #include <optional>
 
@@ -27,8 +26,5 @@ class VersionBoard {
  private:
   Descriptor file_;
 };
-
-/// From a node to `up`: it has started, and perhaps posted a version. Such signals are queued, and never merged.
-inline int started_signal() { return SIGRTMIN; }
 
 }  // namespace framelock

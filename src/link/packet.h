@@ -111,6 +111,8 @@ Buffer version_notice(Id sender);
 /// Whether a packet of another version may be answered. A notice is not, and no answer is the longer packet.
 bool earns_version_notice(const ControlHeader& header, Bytes packet);
 
+/// `mark` is its first byte.
+Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain);
 Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents);
 /// Returns the encoded contents, or nothing if the packet is not authentic.
 std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet);

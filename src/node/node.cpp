@@ -3,6 +3,7 @@
 #include <list>
 
 #include "node/founding_call.h"
+#include "node/join.h"
 #include "node/own_status.h"
 #include "node/reach.h"
 #include "node/versions.h"
@@ -102,6 +103,12 @@ struct Node::Parts final : Mesh::Owner {
     if (peer.role == Role::kRouter) versions.hear_of_newer(peer.id);
   }
 
+  void answer_join(const Batch& from, Bytes request) {
+    if (!joins) joins.emplace(setup.self, setup.keyring, setup.host.random());
+    if (const auto answer = joins->answer(*setup.show, node.version(), request))
+      setup.host.port(kControlThread).send({from.path, from.peer, *answer, answer->size()});
+  }
+
   bool has_time() const override { return clock.timebase().locked; }
 
   std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) override {
@@ -131,6 +138,7 @@ struct Node::Parts final : Mesh::Owner {
   std::list<Applier> appliers;
   std::list<FoundingCall> founding_calls;
   std::uint64_t bad_messages = 0;
+  std::optional<JoinServer> joins;
   Latest<Timebase> timebase;
   Mailbox<std::function<void(MonoTime)>> jobs;
   std::vector<std::function<void(Status&)>> reporters;
@@ -144,7 +152,9 @@ Node::~Node() = default;
 void Node::receive(MonoTime now, const Batch& batch) {
   const MonoTime latest = parts_->advance(now);
   batch.for_each_packet(
-      [&](Bytes packet) { parts_->mesh.receive(latest, now, batch.path, batch.peer, packet); });
+      [&](Bytes packet) {
+        if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
+        parts_->mesh.receive(latest, now, batch.path, batch.peer, packet); });
 }
 
 MonoTime Node::poll(MonoTime now) {

@@ -24,6 +24,12 @@ fs::path note_of(const fs::path& secrets, std::string_view state) {
   return secrets / fmt::format("show.{}.{}", to_string(read_show_key(secrets).value().id), state);
 }
 
+bool has_note(const fs::path& secrets, std::string_view state) try {
+  return read_show_key(secrets) && fs::exists(note_of(secrets, state));
+} catch (const InputError&) {
+  return false;  // A damaged key must keep no node from starting.
+}
+
 /// What version 1 keeps of the time before it.
 ShowFile before_first(const fs::path& file, const ShowIdentity& show, const NameService& names) {
   const ShowPtr plain = read_show({.file = pack_show_without_stills(file, nullptr, names)}, {file});
@@ -75,7 +81,9 @@ Version provisional_version(const fs::path& file, const ShowIdentity& show, cons
   return {.show = show.id, .file = pack_show_without_stills(file, &before, names)};
 }
 
-bool is_founded(const fs::path& secrets) { return fs::exists(note_of(secrets, "founded")); }
+bool is_founded(const fs::path& secrets) { return has_note(secrets, "founded"); }
+
+bool is_being_founded(const fs::path& secrets) { return has_note(secrets, "founding") && !is_founded(secrets); }
 
 ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const ShowKey& key, const std::string& by,
                         const NameService& names) {

@@ -11,7 +11,9 @@ namespace framelock {
 Version provisional_version(const std::filesystem::path& file, const ShowIdentity& show,
                             const NameService& names = ask_system);
 
+/// By the notes beside the key. Both are false where there is no key.
 bool is_founded(const std::filesystem::path& secrets);
+bool is_being_founded(const std::filesystem::path& secrets);
 
 /// The file of version 1, signed. The first call notes it beside the key, and later ones give the same, so a
 /// founding that was interrupted resumes. Throws an InputError if the note cannot be written, or the file is not

@@ -52,9 +52,11 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   if (version_.number == 0) version_.file.show_key = identity_.key;
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
 
-  if (role == Role::kRouter && version_.number == 0) wish_.make(Wish::Kind::kFound);
-  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_)
+  if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets))) {
+    wish_.make(Wish::Kind::kFound);
+  } else if (role == Role::kRouter && is_marked_stopped_) {
     wish_.make(have_all_routers_stopped() ? Wish::Kind::kStartOffAir : Wish::Kind::kStart);
+  }
   if (!file_.error().empty()) wish_.refuse(file_.error());
 }
 
@@ -110,8 +112,8 @@ NodeShow::Step NodeShow::take(Version version) {
   const bool is_first = version_.number == 0;
   const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
   version_ = std::move(version);
-  // Only a router saves its versions elsewhere.
-  if (self().role == Role::kRouter) save(records_, version_);
+  // A router has saved it in its store, and any other node here.
+  if (saved_version(records_).value_or(Version{}).number < version_.number) save(records_, version_);
 
   const std::string name = self().name;
   const std::string error = file_.error();

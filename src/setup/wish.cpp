@@ -35,8 +35,12 @@ std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& 
 std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) try {
   const std::optional<ShowKey> key = read_show_key(show.secrets);
   const bool may_found = key && key->id == show.id && !is_founded(show.secrets);
-  if (may_found && in_force.number == 0)
-    return begin_founding(file_.path(), show.secrets, *key, by_nodes("the first start"), names_);
+  // The catalogue may have yet to start on a first version that has arrived.
+  if (may_found && !is_founding_over_ && (in_force.number == 0 || is_being_founded(show.secrets))) {
+    ShowFile first = begin_founding(file_.path(), show.secrets, *key, by_nodes("the first start"), names_);
+    founding_trouble_.clear();
+    return first;
+  }
   if (may_found) finish_founding(show.secrets);
   founding_trouble_.clear();
   kind_ = Kind::kNone;
@@ -76,7 +80,11 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show, 
 void Wish::hear(const ApplyAnswer& answer) {
   const Kind asked_for = std::exchange(asking_for_, std::nullopt).value_or(Kind::kNone);
   if (asked_for == Kind::kNone) return;
-  if (answer.result == ApplyResult::kOvertaken || (asked_for == Kind::kFound && answer.result == ApplyResult::kApplied)) {
+  if (asked_for == Kind::kFound && answer.result != ApplyResult::kRefused) {
+    is_founding_over_ = answer.result != ApplyResult::kUnknown;
+    return;
+  }
+  if (answer.result == ApplyResult::kOvertaken) {
     awaited_version_ = asked_at_version_ + 1;
     return;
   }

@@ -257,17 +257,12 @@ Duration Setting::seconds(Duration least, Duration most, std::optional<Duration>
 
 Address Setting::address(std::optional<Address> fallback) const {
   if (!*this && fallback) return *fallback;
-  std::string written = is_text() ? text() : "";
-  if (const std::string host = written.substr(0, written.rfind(':'));
-      file_->hosts != nullptr && is_host_name(host)) {
-    try {
-      const Address found = file_->hosts->find(host);
-      written.replace(0, host.size(), found.v6 ? "[" + found.ip_string() + "]" : found.ip_string());
-    } catch (const std::invalid_argument& error) {
-      fail(error.what());
-    }
+  std::optional<Address> address;
+  try {
+    address = parse_address(is_text() ? text() : "", file_->hosts);
+  } catch (const std::invalid_argument& error) {
+    fail(error.what());
   }
-  const auto address = Address::parse(written);
   if (!address)
     fail_as_not(R"(an IP address or host name and a port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
   return *address;
