@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "catalogue/state.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "io/host_name.h"
@@ -28,6 +29,7 @@ struct ApplyOptions {
   bool is_new = false;
   bool force = false;
   bool restart = false;
+  bool is_order = false;
   bool is_dry_run = false;
   bool is_sure = false;
 };
@@ -153,9 +155,9 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
 
 void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
-  if (in_force.proposed) refuse({"another file is being applied"}, "Try again in a few seconds.\n");
+  if (in_force.proposed && !options.is_order) refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   const auto prepare = [&](bool is_off_air) {
-    return prepare_change(in_force, options.file, key, {is_off_air, options.force, this_user(), real_platform().wall()});
+    return prepare_change(in_force, options.file, key, {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
   };
   // What is a mistake even off air is no refusal.
   Change next = prepare(true);
@@ -167,9 +169,10 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   }
   check_stills(*next.to, next.from.get());
 
-  if (digest_of(next.file) == digest_of(in_force.file))
+  if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order)
     return fmt::print("Version {} has this file already.\n", in_force.number);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
+  if (options.is_order) lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
   for (const Id id : next.from->node_order) {
@@ -196,12 +199,30 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 
 }  // namespace
 
+void order_catalogue_if_it_waits(const DeskClient& desk) {
+  const auto waits = [](const json& alarm) {
+    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
+  };
+  if (std::ranges::none_of(json::parse(desk.get("/v1/status?metric=show_version").body)["alarms"], waits)) return;
+  const ShowKey key = require_key(*load_show(desk.show_file()));
+  Version version = fetch_version(desk);
+  version.file.approval = {.follows = version.number, .by = this_user()};
+  version.file.approval.orders_catalogue = true;
+  sign(version.file, key.id, key.key);
+  fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n", version.number);
+  const json answer = desk.post_bytes("/v1/versions", encode(version.file));
+  if (answer["result"] != "applied") throw InputError("the catalogue has not started: " + answer.dump());
+}
+
 void add_apply(CLI::App& app) {
   const auto options = std::make_shared<ApplyOptions>();
   auto* command = app.add_subcommand("apply", "Put a show file in force at every node");
   command->add_option("FILE", options->file, "The new show file")->required();
   auto* is_new = command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
-  command->add_flag("--force", options->force, "Take away even what is on air, booked or locked")->excludes(is_new);
+  auto* force = command->add_flag("--force", options->force, "Take away even what is on air, booked or locked");
+  force->excludes(is_new);
+  command->add_flag("--start-catalogue", options->is_order, "Start the catalogue again, when two of its routers are lost")
+      ->needs(force);
   command->add_flag("--restart", options->restart, "Make a change that costs frames, such as a new rate")
       ->excludes(is_new);
   command->add_flag("--dry-run", options->is_dry_run, "Only print what it would do");

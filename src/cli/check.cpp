@@ -3,15 +3,12 @@
 #include <fstream>
 
 #include "cli/commands.h"
-#include "cli/desk_client.h"
-#include "desk/api/reports.h"
 #include "io/platform.h"
 #include "io/process_host.h"
 #include "plan/findings.h"
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
-#include "schedule/sound_levels.h"
 #include "show/hosts.h"
 #include "show/reload.h"
 #include "show/secrets.h"
@@ -80,34 +77,10 @@ void check_first_delays(const Show& show, const Show* running, Findings& finding
   }
 }
 
-/// What the desk says of each output. Without a desk, all that is known is what each started on.
-nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findings& findings) {
-  try {
-    return nlohmann::json::parse(desk.get("/v1/outputs").body).at("outputs");
-  } catch (const std::exception& error) {
-    findings.warnings.push_back(
-        fmt::format("No desk says which cameras are on air ({}), so each output is taken to be on its "
-                    "initial cameras. The "
-                    "nodes will refuse the file while anything shows a camera that it drops.",
-                    error.what()));
-  }
-  nlohmann::json outputs;
-  for (const auto& [id, output] : running.outputs) {
-    std::vector<Id> heard;
-    for (std::size_t level = 0; level < output.sound.size(); ++level)
-      heard.push_back(sound_on(running, output, initial_sources(output), level));
-    std::erase(heard, Id{});
-    outputs.push_back({{"name", output.name},
-                       {"program", names_of(running, output.initial)},
-                       {"heard", names_of(running, heard)}});
-  }
-  return outputs;
-}
-
-/// What must be done besides reloading every node. Nothing at all if the change cannot be made on air.
+/// What must be done besides applying it. Nothing at all if the change cannot be made on air.
 using Steps = std::optional<std::vector<std::string>>;
 
-Steps check_change(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
+Steps check_change(const Show& running, const Show& next, Findings& findings) {
   try {
     check_reload(running, next, nullptr, real_platform().wall());
     for (const auto& [id, node] : next.nodes) {
@@ -134,7 +107,7 @@ void print_text(const Show& show, std::size_t bundles, const Steps& steps, const
   fmt::print("\nSecrets: {} of the {} nodes have their bundle in {}\n", bundles, show.nodes.size(),
              show.secrets.string());
   if (steps) {
-    fmt::print("\nThe change can be made on air, by reloading every node\n");
+    fmt::print("\nThe change can be made on air, unless it takes away what is in use\n");
     for (const std::string& step : *steps) fmt::print("  {}\n", step);
   }
   fmt::print("\n");
@@ -156,7 +129,7 @@ void print_json(const Show& show, bool is_change, const Steps& steps, const Find
   fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-void check(const CheckOptions& options, DeskClient desk) {
+void check(const CheckOptions& options) {
   const ShowPtr show = load_show(options.file);
   Hosts hosts;
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
@@ -169,8 +142,7 @@ void check(const CheckOptions& options, DeskClient desk) {
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);
   for (const auto& [still, fault] : rtp::make_stills(*show).faults) findings.mistakes.push_back(fault);
-  desk.use_show_file(options.file);
-  const Steps steps = running ? check_change(*running, *show, desk, findings) : std::nullopt;
+  const Steps steps = running ? check_change(*running, *show, findings) : std::nullopt;
   if (options.json) {
     print_json(*show, running != nullptr, steps, findings);
   } else {
@@ -188,9 +160,9 @@ void add_check(CLI::App& app) {
   command->add_option("--from", options->running_file,
                       "The file that is on air: check the change from it too");
   command->add_flag("--json", options->json, "Print it all as JSON");
-  const auto desk = std::make_shared<DeskClient>(*command);
-  command->remove_option(command->get_option("--show"));
-  command->callback([=] { check(*options, *desk); });
+  for (const char* name : {"--desk", "--token-file", "--ca-file"})
+    command->add_option(name)->group("");  // Earlier releases asked a desk, as `apply` now does.
+  command->callback([=] { check(*options); });
 }
 
 }  // namespace framelock

@@ -72,7 +72,6 @@ std::vector<AsRun> read_log(Database& database, const Show& show, Id key,
 struct Converted {
   schedule::Stored stored;
   std::optional<schedule::Ledger> ledger;  ///< If there is one, it replaces the snapshot and the ticks.
-  bool is_claimed = false;                 ///< It is known to be of one of the show's productions.
 
   ShowTime last_ran() const { return ledger ? ledger->state.rate.capture(ledger->next) : ShowTime{}; }
 };
@@ -173,27 +172,10 @@ void adopt(Conversions& converted, Id id, const std::string& name, Rate rate) {
     chosen->second.ledger->state.rate = rate;  // A state knew its rate only once it had outputs.
   for (auto run = converted.begin(); run != converted.end(); ++run) {
     if (!run->second.ledger || run->first != old_store_key(name, run->second.ledger->state.rate)) continue;
-    run->second.is_claimed = true;
     if (chosen == converted.end() || run->second.last_ran() > chosen->second.last_ran()) chosen = run;
   }
   if (chosen == converted.end()) return;
-  chosen->second.is_claimed = true;
   converted[id] = std::move(converted.extract(chosen).mapped());
-}
-
-/// An older store does not say which productions its last show file had. So any that it has a schedule for
-/// may have been there, and the router then judges the file as it would any other change.
-void list_productions(Conversions& converted, const Show& show) {
-  std::set<Id> last;
-  std::vector<Id> unclaimed;
-  for (const auto& [key, run] : converted) {
-    const bool is_unclaimed = run.ledger && !run.is_claimed;
-    if (is_unclaimed) unclaimed.push_back(key);
-    if (is_unclaimed || show.productions.contains(key)) last.insert(key);
-  }
-  std::ranges::sort(unclaimed, std::greater(), [&](Id key) { return converted.at(key).last_ran(); });
-  converted[last_productions_key()].stored.snapshot = pack(last);
-  converted[unclaimed_schedules_key()].stored.snapshot = pack(unclaimed);
 }
 
 }  // namespace
@@ -209,7 +191,6 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
                                     : from_format4(old);
   if (was < 4) {
     for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
-    list_productions(converted, show);
   }
 
   begin();

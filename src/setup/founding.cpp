@@ -7,8 +7,8 @@
 
 #include "migration/notes.h"
 #include "setup/home.h"
-#include "show/digest.h"
 #include "show/private_file.h"
+#include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
@@ -36,6 +36,19 @@ ShowFile before_first(const fs::path& file, const ShowIdentity& show, const Name
   return {.pins = migration::read_old_pins(state_folder(file), *plain), .show_key = show.key};
 }
 
+/// To other routers, or away from a store that is still there.
+bool moves_a_schedule(const Show& from, const Show& to) {
+  return std::ranges::any_of(from.productions, [&](const auto& entry) {
+    const Production* const next = lookup(to.productions, entry.first);
+    const auto leaves_store = [&](Id router) {
+      return fs::exists(from.nodes.at(router).store / "schedule.db") &&
+             !fs::exists(to.nodes.at(router).store / "schedule.db");
+    };
+    return next == nullptr || next->routers != entry.second.routers ||
+           std::ranges::any_of(next->routers, leaves_store);
+  });
+}
+
 /// The schedules of an earlier release are taken as they are, with nobody asked what an edit would cost.
 void check_last_good(const fs::path& file, const ShowFile& first) {
   const auto read = [&](const std::string& text) {
@@ -46,14 +59,15 @@ void check_last_good(const fs::path& file, const ShowFile& first) {
   const std::vector<fs::path> copies = migration::last_good_files(state_folder(file), file, *show);
   const auto differs = [&](const fs::path& copy) {
     try {
-      return read(read_text_file(copy))->digest != show->digest;
+      const ShowPtr last = read(read_text_file(copy));
+      return !productions_to_ask(*last, *show).empty() || moves_a_schedule(*last, *show);
     } catch (const InputError&) {
       return false;  // This release needs that file to be edited.
     }
   };
   if (copies.empty() || !std::ranges::all_of(copies, differs)) return;
   throw InputError(fmt::format(
-      "{} is not the file that the routers last ran; start on a copy of {} in its place, and then make the change",
+      "{} takes away or moves what the routers last ran; start on a copy of {} in its place, and then make the change",
       file.string(), copies.front().string()));
 }
 

@@ -16,8 +16,8 @@ bool is_founded(const std::filesystem::path& secrets);
 bool is_being_founded(const std::filesystem::path& secrets);
 
 /// The file of version 1, signed. The first call notes it beside the key, and later ones give the same, so a
-/// founding that was interrupted resumes. Throws an InputError if the note cannot be written, or the file is not
-/// the one that an earlier release last ran here.
+/// founding that was interrupted resumes. Throws an InputError if the note cannot be written, or the file takes
+/// anything from the one that an earlier release last ran here.
 ShowFile begin_founding(const std::filesystem::path& file, const std::filesystem::path& secrets,
                         const ShowKey& key, const std::string& by, const NameService& names = ask_system);
 /// The routers have a version. Throws an InputError if that cannot be noted.

@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path homes_folder(const fs::path& show_file) { return state_folder(show_file) / ".nodes"; }
+fs::path homes_folder(const fs::path& show_file) { return resolved(state_folder(show_file) / ".nodes"); }
 
 Descriptor open_folder(const fs::path& folder) {
   return Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -30,6 +30,12 @@ std::optional<T> decoded(const std::optional<Buffer>& record) {
 fs::path state_folder(const fs::path& show_file) {
   const char* const state = secure_getenv("STATE_DIRECTORY");
   return state != nullptr ? fs::path(state) : show_file.parent_path() / "stores";
+}
+
+fs::path resolved(const fs::path& path) {
+  std::error_code unknown;
+  const fs::path real = path.empty() ? path : fs::weakly_canonical(path, unknown);
+  return unknown ? path : real;
 }
 
 Home::Home(const fs::path& show_file, ShowId show, Id node)

@@ -13,6 +13,9 @@ namespace framelock {
 /// systemd's STATE_DIRECTORY, or else `stores` beside the show file.
 std::filesystem::path state_folder(const std::filesystem::path& show_file);
 
+/// With every link in it followed, as far as it exists.
+std::filesystem::path resolved(const std::filesystem::path& path);
+
 /// How a node was last started.
 struct Identity {
   ShowId show{};

@@ -44,6 +44,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   file_.read(version_.file);
   show_ = file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
   find_node(*show_, show_->name_of(home_.node()), role);
+  show_ = with_store_resolved(show_);
   identity_ = load_identity(*show_, self());
   if (identity_.id != version_.show) {
     throw InputError(fmt::format("{}: is for show {}, and {} has run show {}", find_bundle(*show_, self()).string(),
@@ -100,8 +101,18 @@ void NodeShow::note_stopped() {
   records_.finish();
 }
 
+/// Files in a store are opened all the time, so a link that is pointed elsewhere would split it in two.
+ShowPtr NodeShow::with_store_resolved(ShowPtr show) {
+  const std::filesystem::path& given = show->nodes.at(home_.node()).store;
+  if (std::exchange(store_as_given_, given) != given) store_ = resolved(given);
+  if (store_ == given) return show;
+  Show changed = *show;
+  changed.nodes.at(home_.node()).store = store_;
+  return std::make_shared<const Show>(std::move(changed));
+}
+
 NodeShow::Step NodeShow::use(ShowPtr next) {
-  const ShowPtr before = std::exchange(show_, std::move(next));
+  const ShowPtr before = std::exchange(show_, with_store_resolved(std::move(next)));
   const std::optional<std::string> cause = why_restart(*before, before->nodes.at(home_.node()), *show_);
   if (cause && has_started_) spdlog::warn("{}, and starts again now", *cause);
   return cause ? Step::kRestart : Step::kReload;
@@ -137,7 +148,7 @@ NodeShow::Step NodeShow::reread() {
 
   wish_.make(Wish::Kind::kReload);
   try {
-    return use(file_.lay_over(version_, OwnFile::Moment::kReload, show_.get()));
+    return use(file_.lay_over(version_, OwnFile::Moment::kReload));
   } catch (const InputError& error) {
     // Beside the key, the file becomes a version, and the node restarts for that.
     if (!exists(show_key_file(show_->secrets)) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());

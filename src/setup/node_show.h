@@ -59,6 +59,7 @@ class NodeShow {
   std::vector<Alarm> alarms(bool is_late) const;
 
  private:
+  ShowPtr with_store_resolved(ShowPtr show);
   Step use(ShowPtr next);
   bool have_all_routers_stopped() const;
   void judge_file_after_crash();
@@ -70,6 +71,8 @@ class NodeShow {
   OwnFile file_;
   Version version_;
   ShowPtr show_;
+  std::filesystem::path store_as_given_;
+  std::filesystem::path store_;
   ShowIdentity identity_;
   bool follows_crash_ = false;
   bool has_started_ = false;

@@ -80,7 +80,7 @@ OwnFile::Note OwnFile::next_note(const Version& version, const Show& plain, Mome
   return note;
 }
 
-ShowPtr OwnFile::lay_over(const Version& version, Moment moment, const Show* running) {
+ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   const ShowPtr plain = read_show(version, {path_});
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
   if (version.number == 0) return plain;
@@ -90,12 +90,15 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment, const Show* run
   };
   Note note = next_note(version, *plain, moment);
   ShowPtr show = with(note.differ);
-  if (moment == Moment::kReload) {
-    if (const auto cause = why_restart(*running, running->nodes.at(node_), *show)) throw InputError(*cause);
-  }
-  if (moment == Moment::kStartAfterCrash && note_ && !matches_ && show->nodes.contains(node_)) {
-    const ShowPtr before = with(note_->differ);
-    if (has_schedules(before->nodes.at(node_).store) && !has_schedules(show->nodes.at(node_).store)) return before;
+  if (const LocalValues last = note_.value_or(Note{}).differ; note.differ != last && show->nodes.contains(node_)) {
+    const ShowPtr before = with(last);
+    const NodeConfig& was = before->nodes.at(node_);
+    const auto cause = moment == Moment::kReload ? why_restart(*before, was, *show) : std::nullopt;
+    if (cause) throw InputError(*cause);
+    if (moment == Moment::kStartAfterCrash && has_schedules(was.store) && !has_schedules(show->nodes.at(node_).store)) {
+      matches_ = false;
+      return before;
+    }
   }
   if (note != note_ && (note_ || show_)) records_.put(std::string(kNoteRecord), encode(note_.emplace(note)), {});
   return show;

@@ -27,8 +27,8 @@ class OwnFile {
     kNewVersion,
   };
   /// The version with this machine's settings, which now include any that the last reading has changed.
-  /// `running` is for kReload, which throws an InputError and changes nothing if the node would have to restart.
-  ShowPtr lay_over(const Version& version, Moment moment, const Show* running = nullptr);
+  /// kReload throws an InputError and changes nothing if the node would have to restart.
+  ShowPtr lay_over(const Version& version, Moment moment);
 
   /// Whether it says what the version that was last laid over does, but for this machine's own settings.
   bool matches() const { return matches_; }

@@ -30,6 +30,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   }
 
   next.file.approval = {.follows = in_force.number, .is_off_air = options.is_off_air, .by = options.by};
+  next.file.approval.orders_catalogue = options.orders_catalogue;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
   sign(next.file, key.id, key.key);
   return {std::move(next.file), from, to};

@@ -12,6 +12,7 @@ struct ChangeOptions {
   bool force = false;  ///< No production is asked.
   std::string by;
   std::optional<ShowTime> now;  ///< As for `check_reload`.
+  bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
 };
 
 struct Change {

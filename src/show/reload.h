@@ -31,17 +31,4 @@ std::set<Id> productions_to_ask(const Show& running, const Show& next);
 std::string removal_refusal(const Show& running, const Show& next, const Output& output, Id source,
                             std::string_view how);
 
-/// What the routers say of a new show file. If they are silent, both flags are false.
-struct RoutersWord {
-  std::string refusal;    ///< Why the sources that it drops must stay for now. Empty if they may go.
-  bool is_taken = false;  ///< They run it, so any node may.
-  bool is_old_on_air =
-      false;  ///< They are on air on the asker's file, or on a source that the new one drops.
-};
-
-enum class Patience : std::uint8_t {
-  kBrief,       ///< Two seconds at most.
-  kUntilTaken,  ///< Until the routers run the file, which may be never.
-};
-
 }  // namespace framelock

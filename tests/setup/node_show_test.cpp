@@ -8,7 +8,6 @@
 
 #include "setup/founding.h"
 #include "show/change.h"
-#include "show/digest.h"
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
@@ -180,14 +179,14 @@ TEST_F(NewFolder, WaitsWithAnAlarmUntilTheNoteOfItsFoundingCanBeWritten) {
   EXPECT_TRUE(node->next_request(std::nullopt));
 }
 
-TEST_F(NewFolder, IsNotFoundedOnAnEditThatAnEarlierReleaseNeverRan) {
+TEST_F(NewFolder, IsNotFoundedOnAFileThatTakesFromWhatAnEarlierReleaseRan) {
   const std::string key = file.string() + "\nlondon/r2";
   fs::create_directories(scratch / "stores/.last-good");
-  scratch.write(fmt::format("stores/.last-good/{:016x}.toml", XXH3_64bits(key.data(), key.size())), farther);
+  scratch.write(fmt::format("stores/.last-good/{:016x}.toml", XXH3_64bits(key.data(), key.size())), replaced(first, "outputs = 3", "outputs = 4"));
   start("london/r1");
   EXPECT_FALSE(request);
-  EXPECT_THAT(alarms(), HasSubstr("is not the file that the routers last ran"));
-  edit("# The same, but for this.\n" + farther);
+  EXPECT_THAT(alarms(), HasSubstr("takes away or moves what the routers last ran"));
+  edit(replaced(farther, "outputs = 3", "outputs = 5"));
   EXPECT_TRUE(node->next_request(std::nullopt));
 }
 
@@ -432,6 +431,17 @@ TEST_F(Folder, LeavesItsStoreAfterACrashOnlyOnceThatHasGoneOrBeenCopied) {
   fs::remove_all(scratch / "large");
   start("london/r1");
   EXPECT_EQ(node->self().store, scratch / "larger/london/r1");
+}
+
+TEST_F(Folder, StaysInTheStoreThatALinkLedToAtItsStart) {
+  for (const char* folder : {"monday", "tuesday"}) fs::create_directory(scratch / folder);
+  fs::create_directory_symlink("../monday", scratch / "stores/london");
+  start("london/r1");
+  fs::remove(scratch / "stores/london");
+  fs::create_directory_symlink("../tuesday", scratch / "stores/london");
+  reload(farther);
+  EXPECT_EQ(commit(), Step::kReload);
+  EXPECT_EQ(node->self().store, scratch / "monday/r1");
 }
 
 TEST_F(Folder, ARouterAndItsStoreBringEachOtherUpToDateUnlessThatIsAnotherShows) {
