@@ -58,6 +58,9 @@ then judge the same edit as one on air, and refuse it. So a router keeps its mar
 The show comes up on the old version first, and takes the edit a moment later. Writing the new version straight into the stores would avoid that, but would be a
 second way to change a show, in which no production is asked about its bookings.
 
+A router that must restart for a version waits 1.5 s first. New workers or addresses move its ports, and a node on the old version could then never fetch the new.
+One that is cut off for longer must `join` again.
+
 ### How `up` knows which nodes to run
 
 It used to read its nodes' notes, and so did nothing on a hung disk. Now routers append each version to a file in memory, which `up` and new nodes read.

@@ -63,10 +63,27 @@ void check_stills(const Show& show, const Show* before) {
   for (const auto& [still, fault] : rtp::make_stills(changed).faults) throw InputError(fault);
 }
 
+/// The desk may restart for the file before it has answered. Its version then says what became of that.
+json post_file(const DeskClient& desk, const ShowFile& file) try {
+  return desk.post_bytes("/v1/versions", encode(file));
+} catch (const InputError&) {
+  throw;
+} catch (const std::exception&) {
+  for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
+    std::this_thread::sleep_for(100ms);
+    try {
+      if (const Version version = fetch_version(desk); version.file == file)
+        return {{"result", "applied"}, {"version", version.number}, {"productions", json::array()}};
+    } catch (const std::exception&) {  // It has yet to come back.
+    }
+  }
+  return {{"result", "unknown"}};
+}
+
 /// Returns the version's number.
 std::uint64_t submit(const DeskClient& desk, const ShowFile& file) {
   std::fflush(stdout);
-  const json answer = desk.post_bytes("/v1/versions", encode(file));
+  const json answer = post_file(desk, file);
   if (answer["result"] == "refused")
     refuse(answer["objections"], file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
   if (answer["result"] == "overtaken") {
@@ -74,7 +91,7 @@ std::uint64_t submit(const DeskClient& desk, const ShowFile& file) {
            "`framelock show` prints its file. Make the change to that, and apply it again.\n");
   }
   if (answer["result"] != "applied") {
-    fmt::print("Unknown: the catalogue's routers did not answer in time. `framelock status` shows the version.\n");
+    fmt::print("Unknown: the desk or the catalogue's routers did not answer in time. `framelock status` shows the version.\n");
     throw CLI::RuntimeError(1);
   }
   fmt::print("Applied as version {}.\n", answer["version"].dump());
@@ -183,7 +200,7 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
     if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
   }
   if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
-  fmt::print("From version {}, which {} applied, this file:\n  {}\n", in_force.number, in_force.file.approval.by,
+  fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
   if (!bars.empty() && !options.restart) refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
   if (options.is_dry_run) return;
@@ -238,7 +255,7 @@ void add_show(CLI::App& app) {
   command->callback([desk] {
     const Version version = fetch_version(*desk);
     fmt::print("{}", version.file.text);
-    fmt::print(stderr, "Version {} of show {}, which {} applied.\n", version.number, to_string(version.show),
+    fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
                version.file.approval.by);
   });
 }

@@ -15,6 +15,10 @@ namespace {
 /// Nodes may start in any order, so one that has no version says nothing of it at first.
 constexpr Duration kFirstVersionPatience = 5s;
 
+/// A router that restarts for a version may then be where nodes on the old one cannot reach it. So it first
+/// gives them time to fetch the new one.
+constexpr Duration kFetchTime = 1500ms;
+
 /// A router that has been replaced must stay down. Any other failure on air is a crash, which a start may
 /// cure.
 [[noreturn]] void end_by(const std::exception_ptr& failure) {
@@ -108,6 +112,8 @@ NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
   if (step == Step::kReload) use_show(node);
   if (before->version > 0 && before->digest != show_.show()->digest)
     spdlog::info("the new show file is in use, as version {}", version.number);
+  if (step == Step::kRestart && config_.role == Role::kRouter && before->version > 0)
+    std::this_thread::sleep_for(kFetchTime);
   return step == Step::kReload ? Step::kNone : step;
 }
 

@@ -115,7 +115,7 @@ void print_version(const json& status) {
   for (const json& node : status["nodes"]) {
     if (node["version"].is_number() && node["version"] < version["number"]) behind.push_back(text(node["name"]));
   }
-  fmt::print("\nVersion {} of the show, which {} applied.\n", text(version["number"]), text(version["applied_by"]));
+  fmt::print("\nVersion {} of the show, by {}.\n", text(version["number"]), text(version["applied_by"]));
   if (!behind.empty()) fmt::print("These lack it: {}\n", fmt::join(behind, ", "));
 }
 

@@ -59,7 +59,10 @@ bool earns_version_notice(const ControlHeader& header, Bytes packet) {
 }
 
 Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents) {
-  return seal_packet(cipher, kWireVersion, header, encode(contents));
+  Buffer plain;
+  plain.reserve(256);
+  packed::write(plain, contents);
+  return seal_packet(cipher, kWireVersion, header, plain);
 }
 
 Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain) {

@@ -114,7 +114,7 @@ ShowPtr NodeShow::with_store_resolved(ShowPtr show) {
 NodeShow::Step NodeShow::use(ShowPtr next) {
   const ShowPtr before = std::exchange(show_, with_store_resolved(std::move(next)));
   const std::optional<std::string> cause = why_restart(*before, before->nodes.at(home_.node()), *show_);
-  if (cause && has_started_) spdlog::warn("{}, and starts again now", *cause);
+  if (cause && has_started_) spdlog::warn("{}, so it restarts by itself", *cause);
   return cause ? Step::kRestart : Step::kReload;
 }
 
@@ -144,7 +144,12 @@ NodeShow::Step NodeShow::reread() {
     return Step::kNone;
   }
   // Such a node gives nobody anything, so it loses nothing by looking at everything again.
-  if (version_.number == 0 || other_show_) return Step::kStartAfresh;
+  if (other_show_ || (version_.number == 0 && file_.show() && !file_.is_text_of(version_.file)))
+    return Step::kStartAfresh;
+  if (version_.number == 0) {
+    wish_.forget_refusal();
+    return Step::kNone;
+  }
 
   wish_.make(Wish::Kind::kReload);
   try {

@@ -37,7 +37,7 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
   const bool may_found = key && key->id == show.id && !is_founded(show.secrets);
   // The catalogue may have yet to start on a first version that has arrived.
   if (may_found && !is_founding_over_ && (in_force.number == 0 || is_being_founded(show.secrets))) {
-    ShowFile first = begin_founding(file_.path(), show.secrets, *key, by_nodes("the first start"), names_);
+    ShowFile first = begin_founding(file_.path(), show.secrets, *key, by_nodes("first start"), names_);
     founding_trouble_.clear();
     return first;
   }
@@ -60,7 +60,7 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show, 
   const auto key = may_differ && file_.was_made_from(in_force.file) ? read_show_key(show.secrets) : std::nullopt;
   if (key) {
     const ChangeOptions options{.is_off_air = kind_ == Kind::kStartOffAir,
-                                .by = by_nodes(kind_ == Kind::kReload ? "a reload" : "a start"),
+                                .by = by_nodes(kind_ == Kind::kReload ? "reload" : "start"),
                                 .now = now};
     Change change = prepare_change(in_force, file_.path(), *key, options, names_);
     if (file_.is_edited() || change.file.stills != in_force.file.stills) {

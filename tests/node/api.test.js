@@ -269,7 +269,7 @@ describe("the desk's API", () => {
 
   test("it gives the version in force, and carries no file that the show's key has not signed", async () => {
     const { version, nodes } = (await show.call("/v1/status")).body;
-    assert.match(version.applied_by, /^a reload on /);
+    assert.match(version.applied_by, /^reload on /);
     assert.equal(nodes.find((/** @type {any} */ { role }) => role === "desk").version, version.number);
     assert.match((await show.call("/v1/version")).body, /cameras = 5/);
     // In Protobuf, a text of one letter, and an approval that follows this version.
