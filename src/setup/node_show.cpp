@@ -44,6 +44,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   file_.read(version_.file);
   show_ = file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
   find_node(*show_, show_->name_of(home_.node()), role);
+  show_ = with_store_resolved(show_);
   identity_ = load_identity(*show_, self());
   if (identity_.id != version_.show) {
     throw InputError(fmt::format("{}: is for show {}, and {} has run show {}", find_bundle(*show_, self()).string(),
@@ -52,9 +53,11 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   if (version_.number == 0) version_.file.show_key = identity_.key;
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
 
-  if (role == Role::kRouter && version_.number == 0) wish_.make(Wish::Kind::kFound);
-  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_)
+  if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets))) {
+    wish_.make(Wish::Kind::kFound);
+  } else if (role == Role::kRouter && is_marked_stopped_) {
     wish_.make(have_all_routers_stopped() ? Wish::Kind::kStartOffAir : Wish::Kind::kStart);
+  }
   if (!file_.error().empty()) wish_.refuse(file_.error());
 }
 
@@ -98,10 +101,20 @@ void NodeShow::note_stopped() {
   records_.finish();
 }
 
+/// Files in a store are opened all the time, so a link that is pointed elsewhere would split it in two.
+ShowPtr NodeShow::with_store_resolved(ShowPtr show) {
+  const std::filesystem::path& given = show->nodes.at(home_.node()).store;
+  if (std::exchange(store_as_given_, given) != given) store_ = resolved(given);
+  if (store_ == given) return show;
+  Show changed = *show;
+  changed.nodes.at(home_.node()).store = store_;
+  return std::make_shared<const Show>(std::move(changed));
+}
+
 NodeShow::Step NodeShow::use(ShowPtr next) {
-  const ShowPtr before = std::exchange(show_, std::move(next));
+  const ShowPtr before = std::exchange(show_, with_store_resolved(std::move(next)));
   const std::optional<std::string> cause = why_restart(*before, before->nodes.at(home_.node()), *show_);
-  if (cause && has_started_) spdlog::warn("{}, and starts again now", *cause);
+  if (cause && has_started_) spdlog::warn("{}, so it restarts by itself", *cause);
   return cause ? Step::kRestart : Step::kReload;
 }
 
@@ -110,8 +123,8 @@ NodeShow::Step NodeShow::take(Version version) {
   const bool is_first = version_.number == 0;
   const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
   version_ = std::move(version);
-  // Only a router saves its versions elsewhere.
-  if (self().role == Role::kRouter) save(records_, version_);
+  // A router has saved it in its store, and any other node here.
+  if (saved_version(records_).value_or(Version{}).number < version_.number) save(records_, version_);
 
   const std::string name = self().name;
   const std::string error = file_.error();
@@ -131,11 +144,16 @@ NodeShow::Step NodeShow::reread() {
     return Step::kNone;
   }
   // Such a node gives nobody anything, so it loses nothing by looking at everything again.
-  if (version_.number == 0 || other_show_) return Step::kStartAfresh;
+  if (other_show_ || (version_.number == 0 && file_.show() && !file_.is_text_of(version_.file)))
+    return Step::kStartAfresh;
+  if (version_.number == 0) {
+    wish_.forget_refusal();
+    return Step::kNone;
+  }
 
   wish_.make(Wish::Kind::kReload);
   try {
-    return use(file_.lay_over(version_, OwnFile::Moment::kReload, show_.get()));
+    return use(file_.lay_over(version_, OwnFile::Moment::kReload));
   } catch (const InputError& error) {
     // Beside the key, the file becomes a version, and the node restarts for that.
     if (!exists(show_key_file(show_->secrets)) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "drill/faults/fault_layer.h"
+#include "io/record_folder.h"
 #include "io/store.h"
 #include "sim/show/disk.h"
 #include "store/volatile_disk.h"
@@ -149,10 +150,32 @@ TEST(PowerCut, KeepsRecordsAndSchedulesInTheOrderAskedAndTheMarkerThatIsRecorded
     const Buffer marker = store.get("store/marker").value_or(Buffer());
     const auto is_recorded = [&](const auto& file) {
       const std::string name = file.first.filename();
-      return name.starts_with("marker") && !std::ranges::search(marker, name).empty();
+      return name.starts_with("marker") &&
+             std::string(marker.begin(), marker.end()).find(name) != std::string::npos;
     };
     ASSERT_TRUE(marker.empty() || std::ranges::any_of(remains.files, is_recorded));
   }
+}
+
+TEST(RecordFolder, KeepsRecordsInOrderOnceTheDiskLetsItAndNeverGivesADamagedOne) {
+  const Scratch scratch;
+  scratch.write("records", "A file is in the folder's way.");
+  std::optional<RecordFolder> folder(scratch / "records");
+  folder->put("a/gone", Buffer{1}, {});
+  folder->put("a/kept", Buffer{2}, {});
+  folder->put("a/gone", std::nullopt, {});
+  folder->put("b", Buffer(100, 'v'), {});
+  EXPECT_TRUE(folder->wait(1min));
+  EXPECT_NE(folder->trouble(), "");
+  EXPECT_THAT(folder->names("a/"), ElementsAre("a/kept"));
+
+  fs::remove(scratch / "records");
+  await([&](auto done) { folder->put("c", Buffer{}, done); });
+  folder.reset();
+  std::fstream(scratch / "records/b.record").seekp(50).put('w');
+  folder.emplace(scratch / "records");
+  EXPECT_THAT(folder->names(""), ElementsAre("a/kept", "c"));
+  EXPECT_EQ(RecordFolder::read(scratch / "records", "a/kept"), Buffer{2});
 }
 
 TEST(SimulatedDisk, LosesOnlyTheRecordsThatWereNotConfirmed) {
