@@ -10,13 +10,14 @@ namespace {
 /// What a peer may take to confirm something, beyond the round trip.
 constexpr Duration kConfirmTime = 100ms;
 
-/// What a router must hear at once. `closing` is among it, so there is a report each tick.
-bool is_news(const Standing& standing, const Standing& told) {
-  const auto urgent_part = [](const Standing& each) {
+/// What a router must hear at once. `closing` is among it, so there is a report each tick. Nothing waits for
+/// the save of a tick past `changed`.
+bool is_news(const Standing& standing, const Standing& told, FrameNumber changed) {
+  const auto urgent_part = [&](const Standing& each) {
     std::optional<Starting> starting = each.starting;
     // Each report brings a new tick to quote. Two routers would answer each other without end.
     if (starting && starting->request) starting->request->next = 0;
-    return std::tuple(each.life, each.era, each.closing, starting, each.saved, each.nominee);
+    return std::tuple(each.life, each.era, each.closing, starting, std::min(each.saved, changed + 1), each.nominee);
   };
   return urgent_part(standing) != urgent_part(told);
 }
@@ -94,7 +95,7 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
                          (now >= peers_[*peer].catch_up_due || peers_[*peer].next >= peers_[*peer].catch_up_to) &&
                          peers_[*peer].next < ledger_.next - setup_.rate.frames_in(round_trip);
   if (report.ledger.empty() && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
-      !is_news(mine, told.standing) && report.heard == told.heard && report.wants_ledger == told.wants_ledger)
+      !is_news(mine, told.standing, state().changed) && report.heard == told.heard && report.wants_ledger == told.wants_ledger)
     return std::nullopt;
 
   if (peer) tell_peer(*peer, now, is_behind, report);

@@ -66,6 +66,7 @@ class Divergence : public testing::Test {
 
   static void change_camera(Buffer& bytes) {
     auto batch = decode<CommandBatch>(bytes).value();
+    if (batch.commands.empty()) return;
     std::get<Take>(batch.commands.at(0).command.action).changes[kOutput] = {kWrong};
     bytes = encode(batch);
   }

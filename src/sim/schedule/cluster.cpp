@@ -32,7 +32,8 @@ void add(MemberCounters& sum, const MemberCounters& more) {
 
 Cluster::Cluster(const ClusterSetup& setup, Chance& chance)
     : setup_(setup), chance_(chance), checker_(setup.clocks_mostly_true) {
-  for (int member = 0; member < kMembers; ++member) {
+  for (int member = 0; member < setup.routers; ++member) {
+    routers_.push_back(node_of(member));
     homes_[member].disk = start(member, std::make_shared<Stored>())->disk;
     past_disks_[member].emplace_back();
   }
@@ -49,13 +50,15 @@ ProcessPtr Cluster::start(int member, Disk disk) {
   process->disk = std::move(disk);
   process->owed = checker_.answers();
   process->life_began = ++step_;
+  process->wanted = wanted;
   process->host_clock_error = std::chrono::round<Duration>(setup_.host_clock_error.value_or(0s) * (2 * chance_.share() - 1));
   const auto batch = [this, self = process.get()](FrameNumber tick) { return batch_for(*self, tick); };
   process->logic.emplace(MemberSetup{.node = node_of(member),
                                      .rate = setup_.rate,
                                      .random = [this] { return chance_.below(UINT64_MAX); },
                                      .batch_for = batch,
- .would_lose = [this, member](const ScheduleState& /*state*/) { return has_harmful_file.at(member); }},
+ .has_eras = setup_.routers > kMembers,
+ .would_lose = [this, member](const ScheduleState& /*state*/) { return member < kMembers && has_harmful_file.at(member); }},
                          *process->disk);
   process->life = process->logic->life();
   if (rolled_back_.contains(process->disk)) misled_processes_.insert(process->life.process);
@@ -70,10 +73,14 @@ void Cluster::kill(const ProcessPtr& process) {
 }
 
 std::vector<Packet> Cluster::poll(Process& process) {
-  const auto [one, other] = peers_of(process.member);
+  const auto [one, other] = peers_of(process.member % kMembers);
   const Timebase timebase{
       .locked = process.clock_locked, .mono_origin = now_, .show_origin = show_time_ + process.clock_error};
   Conditions conditions{timebase, setup_.rate, production_, setup_.lead + process.extra_lead};
+  conditions.wanted = process.wanted;
+  conditions.spares = spares;
+  conditions.ready = routers_;
+  conditions.links.fill({setup_.hops[0], true});
   conditions.links[one] = {setup_.hops[other], true};
   conditions.links[other] = {setup_.hops[one], true};
   conditions.usual = setup_.hops;
@@ -148,6 +155,7 @@ void Cluster::observe(Process& process) {
     process.joined = process.life_began;
     process.seen_changed = process.seen_committed = process.seen_durable = kNoTick;
     checker_.require_answers(logic.ledger(), process.owed);
+    checker_.joined(logic.ledger());
     ++milestones_;
   }
   if (logic.joined() && process.seen_committed != logic.committed()) {

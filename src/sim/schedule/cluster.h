@@ -10,6 +10,11 @@ using Disk = std::shared_ptr<Stored>;
 /// Orders what happens in a run, whatever the clocks say.
 using Step = std::int64_t;
 
+/// Each is a `member` here, whether or not it has a seat.
+inline constexpr int kMostRouters = 5;
+template <class T>
+using PerRouter = std::array<T, kMostRouters>;
+
 inline Id node_of(int member) { return Id{static_cast<std::uint32_t>(member + 1)}; }
 inline int member_of(Id node) { return static_cast<int>(node) - 1; }
 
@@ -39,6 +44,7 @@ struct Process {
   std::optional<Save> saving;
   std::vector<Pending> inbox;
   Duration host_clock_error{};
+  PerMember<Id> wanted{};  ///< As it last learnt them.
   MonoTime wake;
 
   // For the checker.
@@ -60,6 +66,7 @@ struct ClusterSetup {
   Duration lead = kLeastLead;
   bool clocks_mostly_true = true;
   std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
+  int routers = kMembers;  ///< With more, only an era starts the production, and any router may be a spare.
 };
 
 struct Press {
@@ -80,7 +87,7 @@ struct Traffic {
 
 class Cluster {
  public:
-  /// Three routers start on empty disks.
+  /// The routers start on empty disks.
   Cluster(const ClusterSetup& setup, Chance& chance);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
@@ -132,6 +139,8 @@ class Cluster {
   std::string describe() const;
 
   PerMember<bool> has_harmful_file{};  ///< Its show file would lose something of any state.
+  PerMember<Id> wanted{node_of(0), node_of(1), node_of(2)};  ///< For a process that starts now.
+  std::vector<Id> spares;
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
@@ -142,7 +151,8 @@ class Cluster {
 
   ClusterSetup setup_;
   Chance& chance_;
-  Production production_{.routers = {node_of(0), node_of(1), node_of(2)}, .delay = 200ms};
+  Production production_{.delay = 200ms};
+  std::vector<Id> routers_;
   Checker checker_;
   MonoTime now_{1h};
   ShowTime show_time_{1'800'000'000s};
@@ -154,9 +164,9 @@ class Cluster {
   Traffic traffic_;
   std::set<Disk> rolled_back_;
   std::set<std::uint64_t> misled_processes_;
-  PerMember<std::map<Disk, Step>> last_asked_;
-  PerMember<Home> homes_;
-  PerMember<std::vector<Stored>> past_disks_;
+  PerRouter<std::map<Disk, Step>> last_asked_;
+  PerRouter<Home> homes_;
+  PerRouter<std::vector<Stored>> past_disks_;
   std::vector<Press> presses_;
 };
 

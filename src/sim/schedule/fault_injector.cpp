@@ -5,8 +5,6 @@
 namespace framelock::schedule::sim {
 namespace {
 
-constexpr int kRecoveryTicks = 150;
-
 void lose_ledger(Packet& packet) {
   Report report = decode<Report>(packet.bytes).value();
   report.ledger.clear();
@@ -95,7 +93,7 @@ void FaultInjector::alarm(Process& victim) {
   const Report report{.to = node_of(victim.member),
                       .rate = cluster_.setup().rate,
                       .standing = {.life = {1}, .origin = victim.logic->ledger().origin, .generation = later}};
-  victim.logic->receive(cluster_.now(), node_of(peers_of(victim.member)[0]), report);
+  victim.logic->receive(cluster_.now(), node_of((victim.member + 1) % kMembers), report);
 }
 
 void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {

@@ -5,6 +5,7 @@
 namespace framelock::schedule::sim {
 
 inline constexpr std::size_t kMostProcesses = 6;
+inline constexpr int kRecoveryTicks = 150;
 
 enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
 
@@ -17,6 +18,9 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, Chance& chance, bool restarts_replaced)
       : cluster_(cluster), chance_(chance), restarts_replaced_(restarts_replaced) {}
 
+  static constexpr int kRouters = kMembers;
+
+  void begin_spell() {}
   void cause(Mishap mishap, const ProcessPtr& victim);
   /// It is restarted anyway if the router or its disk cannot be spared.
   void crash(const ProcessPtr& victim, bool restart);
@@ -35,7 +39,7 @@ class FaultInjector {
   /// unseen. That is the limit of the promise.
   bool allows_misled_starts = false;
 
- private:
+ protected:
   /// The member's processes, less the zombies that a settled one has replaced.
   std::vector<ProcessPtr> contenders(int member) const;
   void alarm(Process& victim);
