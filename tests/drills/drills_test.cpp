@@ -30,11 +30,23 @@ std::vector<std::string> lines_of(const std::filesystem::path& file) {
 
 class LiveDrill : public testing::Test {
  protected:
+  /// A rare failure can only be traced from its record.
+  void TearDown() override {
+    if (!HasFailure() || !exists(out)) return;
+    const std::filesystem::path kept = scratch.path().string() + "-failed";
+    rename(out, kept);
+    std::cout << "The record is kept in " << kept << '\n';
+  }
+
   /// Returns the report.
   Json pass(const std::string& file) {
     const Outcome outcome = run_framelock({"drill", SOURCE_DIR "/" + file, "--out", out});
     EXPECT_EQ(outcome.status, 0) << outcome.output;
-    return report();
+    Json found = report();
+    for (const char* what : {"stalled_frames", "stalled_switches"}) {
+      if (found[what] > 0) std::cout << "EXCUSED: " << what << " = " << found[what] << '\n';
+    }
+    return found;
   }
   Json report() const { return Json::parse(read_text_file(out / "report.json")); }
   std::string log(const std::string& node) const { return read_text_file(out / (node + ".log")); }

@@ -7,6 +7,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 
 #include "access/token_file.h"
 #include "drill/faults/fault_layer.h"
@@ -14,6 +15,7 @@
 #include "interop/monitors.h"
 #include "interop/patch.h"
 #include "interop/srt_unit.h"
+#include "interop/stalled_frames.h"
 #include "io/http_client.h"
 #include "rtp/media_clock.h"
 #include "rtp/packet.h"
@@ -29,6 +31,8 @@ using nlohmann::json;
 const std::array<std::string, 4> kCameras{"near/locked", "far/locked", "near/free", "far/free"};
 constexpr int kLockedCameras = 2;
 constexpr int kLongestFade = 192;  // 4 ms
+constexpr int kPacketSamples = 48;
+constexpr int kRounding = 2;  // How many samples a monitor's timeline may be from the show's.
 
 /// What a monitor played, on its own timeline, in samples.
 struct Programme {
@@ -48,9 +52,18 @@ struct Programme {
       step = step > 0 ? -step : 1 - step;
     return step;
   }
+  /// Whether no sample from `first` until `end` has any sound in it.
+  bool is_silent(std::int64_t first, std::int64_t end) const {
+    while (first < end && (!sound.contains(first) || sound.at(first) == std::array{0, 0})) ++first;
+    return first == end;
+  }
+  bool lost_any(std::int64_t first, std::int64_t last) const {
+    return lost.lower_bound(first) != lost.upper_bound(last);
+  }
 
   std::vector<std::pair<std::int64_t, Barcode>> pictures;
   std::unordered_map<std::int64_t, std::array<int, 2>> sound;
+  std::set<std::int64_t> lost;  ///< The samples that a stall of the host took, which are not judged.
 };
 
 /// Decodes a source with ffmpeg, and notes the time that it gives to each picture and each packet of sound.
@@ -238,8 +251,7 @@ data = {{ rtp = {{ to = "{}" }} }}
 
   /// Judges from a little before the first cut until the last. `locked_limit` is in samples, and a `coded`
   /// programme is judged by its flashes alone.
-  void judge(const std::string& monitor, const Programme& programme, std::int64_t locked_limit,
-             bool coded) const {
+  void judge(const std::string& monitor, Programme programme, std::int64_t locked_limit, bool coded) {
     SCOPED_TRACE(monitor);
     const auto& pictures = programme.pictures;
     const auto is_cut = [&](std::size_t index) {
@@ -250,12 +262,21 @@ data = {{ rtp = {{ to = "{}" }} }}
       if (is_cut(index)) cuts.push_back(index);
     }
     ASSERT_EQ(std::ssize(cuts), GetParam().cuts);
+    const std::int64_t origin = origin_of(programme, cuts.front() - 2, cuts.back());
+    const auto frame_at = [&](std::size_t index) {
+      return rate_.frame_at(ShowTime(rtp::span_of(origin + pictures[index].first, kSampleRate)) +
+                            rate_.period() / 2);
+    };
+    for (FrameNumber frame = frame_at(cuts.front() - 2) - 1; frame <= frame_at(cuts.back() + 1); ++frame)
+      note_lost_sound(programme, origin, frame, coded);
 
     std::array<int, 4> flashes{};
     std::array<std::int64_t, 4> worst{};
     for (std::size_t index = cuts.front() - 2; index <= cuts.back(); ++index) {
       const auto [at, barcode] = pictures[index];
       const bool is_locked = barcode.mark < kLockedCameras;
+      const bool is_repeat = is_locked && frame_of(barcode) < frame_at(index);
+      if (is_repeat && stalled_.excuses(frame_at(index))) continue;
       if (is_locked && !coded) {
         ASSERT_TRUE(is_exact(programme, at, barcode, is_cut(index) ? kLongestFade : 0))
             << "picture " << index << ", with cuts at " << testing::PrintToString(cuts);
@@ -264,9 +285,10 @@ data = {{ rtp = {{ to = "{}" }} }}
       if (barcode.frame % kFlashEvery != 0 || is_cut(index) || is_cut(index - 1) || is_cut(index + 1) ||
           barcode.frame == pictures[index - 1].second.frame)
         continue;
+      const std::int64_t limit = is_locked ? locked_limit : rtp::ticks_of(GetParam().free_limit, kSampleRate);
+      if (programme.lost_any(at - limit, at + limit)) continue;
       const std::int64_t error = programme.to_beep(at);
-      EXPECT_LE(std::abs(error), is_locked ? locked_limit : rtp::ticks_of(GetParam().free_limit, kSampleRate))
-          << kCameras.at(barcode.mark) << ", picture " << index;
+      EXPECT_LE(std::abs(error), limit) << kCameras.at(barcode.mark) << ", picture " << index;
       ++flashes.at(barcode.mark);
       worst[barcode.mark] = std::max(worst[barcode.mark], std::abs(error));
     }
@@ -277,12 +299,48 @@ data = {{ rtp = {{ to = "{}" }} }}
     if (!coded) expect_unbroken(programme, pictures[cuts.front() - 2].first, pictures[cuts.back() + 1].first);
   }
 
+  FrameNumber frame_of(Barcode locked) const {
+    const FrameNumber now = rate_.frame_at(true_time());
+    return now + static_cast<std::int32_t>(locked.frame - now);
+  }
+
+  /// The sample of show time at which a monitor's timeline begins, by the locked pictures in that range. A
+  /// repeat would give an earlier one.
+  std::int64_t origin_of(const Programme& programme, std::size_t first, std::size_t last) const {
+    std::int64_t origin = std::numeric_limits<std::int64_t>::min();
+    for (std::size_t index = first; index <= last; ++index) {
+      const auto [at, barcode] = programme.pictures[index];
+      if (barcode.mark < kLockedCameras)
+        origin = std::max(origin, first_sample(rate_, frame_of(barcode)) - at);
+    }
+    return origin;
+  }
+
+  /// A stall may cost any packet that has some of the frame's samples, or make the frame silence with a fade
+  /// at each end. A coder hides both, so its programme has lost the frames that the other monitors lost.
+  void note_lost_sound(Programme& programme, std::int64_t origin, FrameNumber frame, bool coded) {
+    const std::int64_t first = first_sample(rate_, frame) - origin;
+    const std::int64_t end = first_sample(rate_, frame + 1) - origin;
+    const auto lose = [&](std::int64_t at) {
+      if (!stalled_.excuses(frame)) return;
+      programme.lost.insert(at);
+      frames_with_lost_sound_.insert(frame);
+    };
+    for (std::int64_t at = first - kPacketSamples - kRounding; at < end + kPacketSamples + kRounding; ++at) {
+      if (!programme.sound.contains(at)) lose(at);
+    }
+    if (coded ? frames_with_lost_sound_.contains(frame)
+              : programme.is_silent(first + kLongestFade + kRounding, end - kRounding)) {
+      for (std::int64_t at = first - kRounding; at < end + kLongestFade + kRounding; ++at) lose(at);
+    }
+  }
+
   /// A monitor's own rounding may put the picture one sample from its sound.
   bool is_exact(const Programme& programme, std::int64_t at, Barcode barcode, int fade) const {
-    const FrameNumber now = rate_.frame_at(true_time());
-    const FrameNumber frame = now + static_cast<std::int32_t>(barcode.frame - now);
+    const FrameNumber frame = frame_of(barcode);
     return std::ranges::any_of(std::array{-1, 0, 1}, [&](int shift) {
       for (auto sample = std::int64_t{fade}; std::cmp_less(sample, samples_in(rate_, frame)); ++sample) {
+        if (programme.lost.contains(at + shift + sample)) continue;
         const std::array expected{frame % kFlashEvery == 0 ? kBeepLevel : 0,
                                   tone_at(barcode.mark, first_sample(rate_, frame) + sample)};
         const auto* const found = lookup(programme.sound, at + shift + sample);
@@ -296,6 +354,7 @@ data = {{ rtp = {{ to = "{}" }} }}
   static void expect_unbroken(const Programme& programme, std::int64_t first, std::int64_t end) {
     int zeros = 0;
     for (std::int64_t at = first; at < end; ++at) {
+      if (programme.lost_any(at, at + 1)) continue;
       ASSERT_TRUE(programme.sound.contains(at + 1) && programme.sound.contains(at))
           << "sample " << at - first << " is missing";
       const int level = programme.sound.at(at)[1];
@@ -307,6 +366,8 @@ data = {{ rtp = {{ to = "{}" }} }}
   }
 
   const Rate rate_ = Rate::parse(GetParam().fps).value();
+  StalledFrames stalled_{rate_, 700ms, 100ms};
+  std::set<FrameNumber> frames_with_lost_sound_;
   Patch patch_;
   Address api_ = patch_.port();
   std::array<std::array<Address, 2>, 4> inputs_;  ///< By mark: picture and sound.
@@ -374,7 +435,11 @@ TEST_P(LiveLipSync, HoldsThroughCutsADeadRouterAndDeadGateways) {
     const bool is_judged = std::cmp_greater(gst.pictures.size(), rate_.frames_in(2s)) &&
                            gst.sound.contains(gst.pictures.back().first + kSampleRate);
     const std::uint32_t* const data = lookup(data_, timestamp);
-    if (is_judged && (data == nullptr || *data != (barcode.mark == 0 ? barcode.frame : 0))) {
+    if (!is_judged || (data != nullptr && *data == (barcode.mark == 0 ? barcode.frame : 0))) continue;
+    // A stall may cost a frame its data, or make its picture a repeat while its own data airs.
+    const FrameNumber frame = stalled_.frame_stamped(timestamp);
+    const bool is_wrong = data != nullptr && *data != 0 && *data != static_cast<std::uint32_t>(frame);
+    if (is_wrong || !stalled_.excuses(frame)) {
       wrong_data.push_back(fmt::format("picture {} of {} has {}", gst.pictures.size(),
                                        kCameras.at(barcode.mark),
                                        data == nullptr ? "no packet" : std::to_string(*data)));

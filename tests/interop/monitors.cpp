@@ -147,7 +147,7 @@ void SeamlessSwitch::take(int leg, Bytes datagram) {
     ++(first->second == hash ? counts_.twins : counts_.unlike_twins);
     return;
   }
-  counts_.repeats += packet.extension(rtp::kRepeatExtension).empty() ? 0 : 1;
+  if (!packet.extension(rtp::kRepeatExtension).empty()) counts_.repeats.insert(packet.timestamp);
   for (const Address& to : onward_)
     legs_[leg].send({.peer = to, .bytes = datagram, .packet_bytes = datagram.size()});
 }

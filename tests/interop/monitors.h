@@ -3,6 +3,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "interop/barcode.h"
 #include "interop/pipeline.h"
@@ -67,8 +68,8 @@ class SeamlessSwitch {
   struct Counts {
     std::array<int, 2> packets{};
     int twins = 0;
-    int unlike_twins = 0;  ///< They had one sequence number and different bytes.
-    int repeats = 0;
+    int unlike_twins = 0;             ///< They had one sequence number and different bytes.
+    std::set<std::uint32_t> repeats;  ///< The timestamps of packets that were marked as one.
   };
 
   SeamlessSwitch(const std::array<Address, 2>& legs, std::vector<Address> onward);

@@ -12,6 +12,7 @@
 #include "drill/faults/fault_layer.h"
 #include "interop/monitors.h"
 #include "interop/patch.h"
+#include "interop/stalled_frames.h"
 #include "io/http_client.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -171,6 +172,7 @@ rtp = [{{ receiver = "hub/b", to = "{}" }}, {{ receiver = "hub/c", to = "{}" }}]
     return file;
   }
 
+  StalledFrames stalled_{kRate, 700ms, 100ms};
   Patch patch_;
   int machines_ = 0;
   Address api_ = patch_.port();
@@ -184,33 +186,51 @@ rtp = [{{ receiver = "hub/b", to = "{}" }}, {{ receiver = "hub/c", to = "{}" }}]
 
 bool is_black(Barcode barcode) { return barcode.mark == 0 && barcode.frame == 0; }
 
-/// What a monitor showed of the frames in a range, a line each.
-std::vector<std::string> shown(const std::vector<Barcode>& seen, FrameNumber first, FrameNumber end) {
-  std::vector<std::string> lines;
+/// The frames from `first` until `end` must be shown once each, in order, from the cameras that were
+/// acknowledged.
+void expect_as_acknowledged(const std::vector<Barcode>& seen, const Cuts& cuts, int layer, FrameNumber first,
+                            FrameNumber end, StalledFrames& stalled) {
+  const auto line = [&](FrameNumber frame, const std::string& camera) {
+    return fmt::format("{} {}", frame - first, camera);
+  };
+  std::vector<std::string> shown;
+  std::set<FrameNumber> frames_shown;
+  FrameNumber place = 0;  // The frame in whose place the last picture came, or an earlier one.
   for (const Barcode barcode : seen) {
-    if (lines.empty() && is_black(barcode)) continue;
-    const auto count = static_cast<std::int32_t>(barcode.frame - static_cast<std::uint32_t>(first));
-    if (lines.empty() && count < 0) continue;
-    if (count >= end - first) break;
-    lines.push_back(fmt::format("{} {}", count, kCameras.at(barcode.mark).name));
+    if (shown.empty() && is_black(barcode)) continue;
+    const FrameNumber frame =
+        first + static_cast<std::int32_t>(barcode.frame - static_cast<std::uint32_t>(first));
+    if (shown.empty() && frame < first) continue;
+    if (frame >= end) break;
+    place = std::max(frame, place + 1);
+    const std::string text = line(frame, kCameras.at(barcode.mark).name);
+    if (!shown.empty() && text == shown.back() && stalled.excuses(place)) continue;
+    shown.push_back(text);
+    frames_shown.insert(frame);
+    EXPECT_EQ(frame, place) << "a repeat took no frame's place";
   }
-  return lines;
-}
-
-std::vector<std::string> acknowledged(const Cuts& cuts, int layer, FrameNumber first, FrameNumber end) {
-  std::vector<std::string> lines;
+  std::vector<std::string> acknowledged;
   for (FrameNumber frame = first; frame < end; ++frame) {
-    lines.push_back(fmt::format("{} {}", frame - first, std::prev(cuts.upper_bound(frame))->second[layer]));
+    if (frames_shown.contains(frame) || !stalled.excuses(frame))
+      acknowledged.push_back(line(frame, std::prev(cuts.upper_bound(frame))->second[layer]));
   }
-  return lines;
+  EXPECT_EQ(shown, acknowledged);
 }
 
-/// Each picture from `first` on must have come under the RTP timestamp of the instant that it shows.
-std::vector<Barcode> at_their_instants(const GstMonitor& monitor, FrameNumber first) {
+/// Each picture from `first` on must have come under the RTP timestamp of the instant that it shows, unless a
+/// stall made it a repeat, or cut it short so that the monitor showed it only as the next began.
+std::vector<Barcode> at_their_instants(const GstMonitor& monitor, FrameNumber first, StalledFrames& stalled) {
   std::vector<Barcode> barcodes;
   for (const auto& [timestamp, barcode] : monitor.seen()) {
     if (static_cast<std::int32_t>(timestamp - first * (90'000 / kFps)) < 0) continue;
-    EXPECT_EQ(timestamp, barcode.frame * (90'000 / kFps));
+    const std::uint32_t own_timestamp = barcode.frame * (90'000 / kFps);
+    const auto is_stalled = [&](std::uint32_t stamp) {
+      return stalled.excuses(stalled.frame_stamped(stamp));
+    };
+    if (rtp::ticks_between(own_timestamp, timestamp) <= 0 ||
+        !(is_stalled(timestamp) || is_stalled(own_timestamp))) {
+      EXPECT_EQ(timestamp, own_timestamp);
+    }
     barcodes.push_back(barcode);
   }
   return barcodes;
@@ -269,18 +289,25 @@ TEST_F(LivePictures, EveryCutIsOnItsFrameWhileAPathARouterAndAReceiverAreLost) {
   const FrameNumber end = split.rbegin()->first + 5;
   ASSERT_TRUE(eventually([&] { return all_have_shown(end); }));
 
+  const auto judge = [&](const char* monitor, const std::vector<Barcode>& seen, const Cuts& cuts, int layer) {
+    SCOPED_TRACE(monitor);
+    expect_as_acknowledged(seen, cuts, layer, first, end, stalled_);
+  };
   for (int layer = 0; layer < 2; ++layer) {
-    EXPECT_EQ(shown(at_their_instants(gst_split[layer], first), first, end),
-              acknowledged(split, layer, first, end));
-    EXPECT_EQ(shown(ffmpeg_split.seen(layer), first, end), acknowledged(split, layer, first, end));
+    judge("GStreamer, split", at_their_instants(gst_split[layer], first, stalled_), split, layer);
+    judge("ffmpeg, split", ffmpeg_split.seen(layer), split, layer);
   }
-  EXPECT_EQ(shown(at_their_instants(gst_wide, first), first, end), acknowledged(wide, 0, first, end));
-  EXPECT_EQ(shown(ffmpeg_wide.seen(0), first, end), acknowledged(wide, 0, first, end));
+  judge("GStreamer, wide", at_their_instants(gst_wide, first, stalled_), wide, 0);
+  judge("ffmpeg, wide", ffmpeg_wide.seen(0), wide, 0);
 
   const SeamlessSwitch::Counts after = seamless.counts();
   EXPECT_GT(at_kill.twins - before.twins, 0.9 * (at_kill.packets[0] - before.packets[0]));
   EXPECT_EQ(after.unlike_twins, before.unlike_twins);
-  EXPECT_EQ(after.repeats, before.repeats);
+  for (const std::uint32_t timestamp : after.repeats) {
+    const FrameNumber frame = stalled_.frame_stamped(timestamp);
+    EXPECT_TRUE(before.repeats.contains(timestamp) || stalled_.excuses(frame))
+        << "a repeat at " << frame - first;
+  }
   EXPECT_GT(after.packets[0] - at_kill.packets[0], 10 * (after.packets[1] - at_kill.packets[1]));
   EXPECT_TRUE(std::ranges::any_of(emulator_->finish().links,
                                   [](const TrafficCounters& link) { return link.count(Drop::kCut) > 100; }));

@@ -6,6 +6,7 @@
 
 #include "drill/faults/fault_layer.h"
 #include "interop/patch.h"
+#include "interop/stalled_frames.h"
 #include "io/child.h"
 #include "rtp/input.h"
 #include "rtp/streams.h"
@@ -76,6 +77,7 @@ class LiveTwinGateways : public testing::Test {
     }
   }
 
+  StalledFrames stalled_{kRate, 700ms, 100ms};
   Patch patch_;
   Address output_ = patch_.port();
   std::array<Address, 2> inputs_{input_at(0), input_at(1)};
@@ -122,11 +124,21 @@ TEST_F(LiveTwinGateways, EitherIsLostAtNoCostWhileTheCameraSlips) {
   const FrameNumber last = kRate.frame_at(true_time());
   run_for(1500ms);
 
+  // A frame that a stall made missing, or a repeat, is stepped over.
+  std::vector<FrameNumber> frames;
+  int latest = 0;
+  for (FrameNumber frame = first - 1; frame <= last; ++frame) {
+    const bool is_lacking = !shown_.contains(frame) || (shown_[frame] != 0 && shown_[frame] == latest);
+    if (shown_.contains(frame)) latest = shown_[frame];
+    if (frame >= first && !(is_lacking && stalled_.excuses(frame))) frames.push_back(frame);
+  }
   int left_out = 0;
-  for (FrameNumber frame = first; frame < last; ++frame) {
-    const int step = shown_[frame + 1] - shown_[frame];
-    EXPECT_THAT(step, testing::AnyOf(1, 2)) << "after frame " << frame - first;
-    left_out += step - 1;
+  for (std::size_t index = 1; index < frames.size(); ++index) {
+    const FrameNumber from = frames[index - 1];
+    const FrameNumber to = frames[index];
+    const auto extra = static_cast<int>(shown_[to] - shown_[from] - (to - from));
+    EXPECT_THAT(extra, testing::AnyOf(0, 1)) << "after frame " << from - first;
+    left_out += extra;
   }
   EXPECT_THAT(left_out, testing::AnyOf(1, 2));
 }

@@ -1,5 +1,6 @@
 #include "drill/judge/record.h"
 
+#include <algorithm>
 #include <charconv>
 #include <functional>
 #include <utility>
@@ -147,6 +148,23 @@ bool Record::add_line(const NodeConfig& node, std::string_view line, Duration ah
   if (kind == "withheld") return add_withheld(*this, node.id, fields);
   if (kind == "merged") return add_merged(*this, node.site, fields);
   return kind == "held" && add_held(*this, node.site, fields);
+}
+
+std::vector<Span> merged(std::vector<Span> spans) {
+  std::ranges::sort(spans, {}, &Span::begin);
+  std::vector<Span> apart;
+  for (const Span& span : spans) {
+    if (apart.empty() || !apart.back().overlaps(span)) apart.push_back(span);
+    apart.back().end = std::max(apart.back().end, span.end);
+  }
+  return apart;
+}
+
+Duration time_covered(Span window, std::span<const Span> spans) {
+  Duration covered{};
+  for (const Span& span : spans)
+    covered += std::max<Duration>(0s, std::min(span.end, window.end) - std::max(span.begin, window.begin));
+  return covered;
 }
 
 }  // namespace framelock::drill

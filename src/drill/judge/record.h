@@ -24,6 +24,11 @@ struct Span {
   bool overlaps(const Span& other) const { return begin <= other.end && other.begin <= end; }
 };
 
+/// In order, with those that overlap made one.
+std::vector<Span> merged(std::vector<Span> spans);
+/// How much of `window` lies in any of `spans`, which must be apart.
+Duration time_covered(Span window, std::span<const Span> spans);
+
 /// What one layer of a synthetic picture says of itself.
 struct Layer {
   Id camera{};
@@ -98,6 +103,7 @@ struct Record {
   std::vector<Switch> previews;
   std::vector<Switch> fallbacks;  ///< From the as-run log.
   std::vector<Span> stalls;       ///< In order, and apart.
+  std::vector<Span> slow_syncs;   ///< Likewise. While the host's own disk kept a probe waiting.
 
   /// Adds a line of drill/record/lines.h, with or without its newline, from `node`, whose host's clock is
   /// `ahead` of the judge's. Returns false, and adds nothing, if it is not such a line.

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <filesystem>
 #include <mutex>
 #include <thread>
 
 #include "drill/judge/record.h"
+#include "io/descriptor.h"
 
 namespace framelock::drill {
 
@@ -13,21 +15,25 @@ class StallWatch {
  public:
   StallWatch();
 
+  /// From now on it also syncs a nameless file in that folder ten times a second.
+  void watch_disk(const std::filesystem::path& folder);
+
   /// Without the right to real-time priority, load can pass for a stall.
   bool real_time() const { return real_time_; }
   /// Those since the last call, merged over the cores.
   std::vector<Span> take_stalls();
+  /// Those since the last call. Each is the part of a sync that came after its first 50 ms.
+  std::vector<Span> take_slow_syncs();
 
  private:
-  void watch(const std::stop_token& stop);
+  void watch_core(const std::stop_token& stop);
+  void watch_syncs(const std::stop_token& stop, const Descriptor& probe);
 
   bool real_time_ = true;
   std::mutex mutex_;
   std::vector<Span> stalls_;
+  std::vector<Span> slow_syncs_;
   std::vector<std::jthread> threads_;
 };
-
-/// In order, with those that overlap made one.
-std::vector<Span> merged(std::vector<Span> spans);
 
 }  // namespace framelock::drill
