@@ -28,20 +28,20 @@ StallWatch::StallWatch() {
   }
 }
 
-void StallWatch::watch_disk(const std::filesystem::path& folder) {
+void StallWatch::watch_disk(const std::filesystem::path& folder, Sync sync) {
   const std::filesystem::path file = folder / "sync-probe";
   Descriptor probe(checked(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), file));
   std::filesystem::remove(file);
-  threads_.emplace_back(
-      [this, probe = std::move(probe)](const std::stop_token& stop) { watch_syncs(stop, probe); });
+  threads_.emplace_back([this, probe = std::move(probe), sync = std::move(sync)](
+                            const std::stop_token& stop) { watch_syncs(stop, probe, sync); });
   real_time_ &= set_urgency(Urgency::kStallWatch, threads_.back().native_handle());
 }
 
-void StallWatch::watch_syncs(const std::stop_token& stop, const Descriptor& probe) {
+void StallWatch::watch_syncs(const std::stop_token& stop, const Descriptor& probe, const Sync& sync) {
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kBetweenSyncs)) {
     const ShowTime slow_from = true_time() + kSlowSync;
     // A disk that fails is not slow, and excuses nothing.
-    if (write(probe.get(), ".", 1) != 1 || fsync(probe.get()) != 0) continue;
+    if (write(probe.get(), ".", 1) != 1 || sync(probe.get()) != 0) continue;
     const ShowTime synced = true_time();
     if (synced <= slow_from) continue;
     const std::scoped_lock lock(mutex_);

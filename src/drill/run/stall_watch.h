@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -15,8 +16,10 @@ class StallWatch {
  public:
   StallWatch();
 
+  using Sync = std::function<int(int descriptor)>;
+
   /// From now on it also syncs a nameless file in that folder ten times a second.
-  void watch_disk(const std::filesystem::path& folder);
+  void watch_disk(const std::filesystem::path& folder, Sync sync = fsync);
 
   /// Without the right to real-time priority, load can pass for a stall.
   bool real_time() const { return real_time_; }
@@ -27,7 +30,7 @@ class StallWatch {
 
  private:
   void watch_core(const std::stop_token& stop);
-  void watch_syncs(const std::stop_token& stop, const Descriptor& probe);
+  void watch_syncs(const std::stop_token& stop, const Descriptor& probe, const Sync& sync);
 
   bool real_time_ = true;
   std::mutex mutex_;
