@@ -7,23 +7,13 @@ namespace {
 
 CommandId present(const format4::CommandId& id) { return {.sender = id.sender, .sequence = id.sequence}; }
 
-LastPress present(const format4::LastPress& last) {
-  return {last.frame, last.connection, last.otherwise, last.sender, last.sequence};
-}
-
 OutputState present(const format4::OutputState& old) {
-  const format4::LastClear& clear = old.pressed.clear;
   OutputState output{.locked_by = old.locked_by,
                      .warm_from = old.warm_from,
                      .listed = old.listed,
                      .first_frame = old.first_frame,
                      .sound_levels = old.sound_levels,
-                     .pressed = {.lock = present(old.pressed.lock),
-                                 .booking = present(old.pressed.booking),
-                                 .cancel = present(old.pressed.cancel),
-                                 .clear = {present(clear.press), clear.sender, clear.otherwise}},
                      .dropped = old.dropped};
-  for (const auto& [level, last] : old.pressed.previews) output.pressed.previews[level] = present(last);
   for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = to_present(cut);
   for (const format4::Previewed& preview : old.previews) {
     output.previews.push_back({.level = preview.level,
@@ -33,7 +23,7 @@ OutputState present(const format4::OutputState& old) {
                                .until = preview.until});
   }
   for (const auto& [from, last] : old.last_takes)
-    output.last_takes[from] = {.sequence = last.sequence, .frame = last.frame};
+    output.last_commands[from] = {.sequence = last.sequence, .frame = last.frame};
   return output;
 }
 
@@ -63,7 +53,6 @@ ScheduleState present(const format4::ScheduleState& old) {
     state.answers[{.id = present(key.id), .fingerprint = key.fingerprint, .dated = key.dated}] =
         present(answer);
   }
-  for (const auto& [cancel, last] : old.cancels) state.cancels[cancel] = present(last);
   return state;
 }
 

@@ -72,10 +72,8 @@ MonoTime EarlierRouters::poll(MonoTime now) {
 bool EarlierRouters::on_report(MonoTime now, Id from, const schedule::Report& report) {
   if (report.wants_ledger) {
     const FrameNumber last_start = last_start_of(store_.load(report.production).snapshot);
-    node_.send(
-        now, from, Topic::kSchedule,
-        schedule::Report{
-            .production = report.production, .standing = {.next = last_start}});
+    node_.send(now, from, Topic::kSchedule,
+               schedule::Report{.production = report.production, .standing = {.next = last_start}});
     return false;
   }
   Asking* asking = lookup(asking_, report.production);

@@ -22,7 +22,8 @@ inline constexpr Duration kStuckAfter = 1s;
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
-  explicit Archive(const Papers& on_disk, Custody custody = Custody::kKept) : on_disk_(on_disk), custody_(custody) {}
+  explicit Archive(const Papers& on_disk, Custody custody = Custody::kKept)
+      : on_disk_(on_disk), custody_(custody) {}
 
   /// The router has taken that place in a generation, so what was known of the disks no longer counts.
   void enter(int place);
@@ -63,7 +64,8 @@ class Archive {
   MonoTime next_ticks_at_ = MonoTime::min();
   MonoTime next_note_at_ = MonoTime::min();
   bool needs_snapshot_ = true;
-  FrameNumber logged_ = kNoTick;  ///< The `next` of the ledger that the saves so far and `unsaved_` add up to.
+  FrameNumber logged_ =
+      kNoTick;  ///< The `next` of the ledger that the saves so far and `unsaved_` add up to.
   std::vector<Buffer> unsaved_;
   std::size_t log_bytes_ = 0;
   std::size_t snapshot_bytes_ = 0;

@@ -20,7 +20,9 @@ ShowTime reached(const Ledger& ledger) { return ledger.state.rate.capture(ledger
 /// So beside a migrated disk, no drawn origin counts until one has run. `copies` keeps what is changed.
 void undo_unfinished_upgrade(std::vector<Offer>& offers, std::deque<Ledger>& copies) {
   const auto is_migrated = [](const Offer& offer) { return offer.ledger->origin == kOriginOfOlderFormats; };
-  const auto has_run_since = [&](const Offer& offer) { return !is_migrated(offer) && offer.ledger->has_run(); };
+  const auto has_run_since = [&](const Offer& offer) {
+    return !is_migrated(offer) && offer.ledger->has_run();
+  };
   if (std::ranges::none_of(offers, is_migrated) || std::ranges::any_of(offers, has_run_since)) return;
   for (Offer& offer : offers) {
     if (offer.ledger->origin == kNoOrigin || is_migrated(offer)) continue;
@@ -39,8 +41,9 @@ bool any_is(Offers offers, Custody custody) { return count_of(offers, custody) >
 /// migrated or copied has no ticket, and is judged by its generation.
 bool has_every_answer(Offers offers, const Ledger& best) {
   const auto is_sound_without_ticket = [&](const Offer& offer) {
-    return (offer.terms.ticket == kNoTicket || !best.do_tickets_count()) && offer.terms.custody == Custody::kKept &&
-           offer.ledger->origin == best.origin && (offer.ledger->generation == best.generation || !best.has_run());
+    return (offer.terms.ticket == kNoTicket || !best.do_tickets_count()) &&
+           offer.terms.custody == Custody::kKept && offer.ledger->origin == best.origin &&
+           (offer.ledger->generation == best.generation || !best.has_run());
   };
   return best.origin != kNoOrigin &&
          count_seats_held(offers, best) + std::ranges::count_if(offers, is_sound_without_ticket) >= 2;
@@ -104,8 +107,7 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
       preview.warm_from = tick;
       preview.id.sequence = 0;  // A desk numbers commands by the time, so all to come would seem older.
     }
-    output.last_takes.clear();
-    output.pressed = {};
+    output.last_commands.clear();
     output.warm_from = std::min(output.warm_from, tick);
     output.first_frame = std::min(output.first_frame, tick);
   }
@@ -113,7 +115,7 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   state.turns.clear();
   state.remembers = tick;
   state.commands += kOneWindBack;
-  ledger.age_at_first = ledger.age();
+  ledger.age_at_first = ledger.point().age;
   ledger.first = ledger.next = tick;
 }
 

@@ -53,7 +53,9 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
     const Offer best = most_advanced(offers);
     const Seats& seats = best.ledger->state.seats;
     Gathering by_seat;
-    const auto has_come = [&](Id node) { return std::ranges::count(offers_in(by_seat), node, &Offer::node) > 0; };
+    const auto has_come = [&](Id node) {
+      return std::ranges::count(offers_in(by_seat), node, &Offer::node) > 0;
+    };
     for (const Offer& offer : offers) {
       const auto place = seat_held(offer.terms, *best.ledger);
       if (place && !by_seat[*place] && !has_come(offer.node)) by_seat[*place] = offer;
@@ -88,18 +90,22 @@ void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& bef
     const std::optional<Offer>& offer = gathering[place];
     const auto held = offer ? seat_held(offer->terms, before) : std::nullopt;
     if (!held || unfilled.erase(*held) == 0) continue;
-    seats.places[place] = {.node = offer->node,
-                           .ticket = old[*held].ticket,
-                           .life = offer->life,
-                           .promised = opening.generation.number,
-                           .stands_for = offer->node == old[*held].node ? old[*held].stands_for : offer->node};
+    seats.places[place] = {
+        .node = offer->node,
+        .ticket = old[*held].ticket,
+        .life = offer->life,
+        .promised = opening.generation.number,
+        .stands_for = offer->node == old[*held].node ? old[*held].stands_for : offer->node};
   }
   for (Seat& seat : seats.places) {
     if (seat.life == kNoLife) {
       const Seat& absent = old[unfilled.extract(unfilled.begin()).value()];
       // A store that has moved to another of the routers leaves its seat with no router.
       const Id node = seats.place_of(absent.node) ? Id{} : absent.node;
-      seat = {.node = node, .ticket = absent.ticket, .promised = absent.promised, .stands_for = node == Id{} ? node : absent.stands_for};
+      seat = {.node = node,
+              .ticket = absent.ticket,
+              .promised = absent.promised,
+              .stands_for = node == Id{} ? node : absent.stands_for};
     }
     seat.first = opening.first;
   }

@@ -60,7 +60,7 @@ void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {
   }
   if (generation != Generation{}) ancestors.push_back({generation, state.commands});
   if (ancestors.size() > kMostAncestors) ancestors.erase(ancestors.begin());
-  age_at_first = age();
+  age_at_first = point().age;
   generation = fresh;
   first = first_tick;
   next = first_tick;

@@ -21,7 +21,8 @@ void Member::draw_ticket(std::uint64_t era) {
 
 std::optional<Ticket> Member::drawn_ticket() const {
   const DrawnTicket& drawn = papers_.drawn;
-  return drawn.ticket != kNoTicket && drawn == archive_.on_disk().drawn ? std::optional(drawn.ticket) : std::nullopt;
+  return drawn.ticket != kNoTicket && drawn == archive_.on_disk().drawn ? std::optional(drawn.ticket)
+                                                                        : std::nullopt;
 }
 
 void Member::found(const Era& era) {
@@ -31,8 +32,8 @@ void Member::found(const Era& era) {
 }
 
 Seating Member::seating() const {
-  return {ledger_.generation.era, ledger_.generation.number, std::ranges::max(seats().places, {}, &Seat::first).first,
-          seats().routers()};
+  return {ledger_.generation.era, ledger_.generation.number,
+          std::ranges::max(seats().places, {}, &Seat::first).first, seats().routers()};
 }
 
 void Member::receive(MonoTime now, Id from, const Report& report) {
@@ -53,7 +54,8 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
     return learn(now, place, report);
   }
   const auto has_since_joined = [&](const Peer& peer) {
-    return peer.life.process == theirs.life.process && theirs.life <= peer.life && peer.heard != MonoTime::min();
+    return peer.life.process == theirs.life.process && theirs.life <= peer.life &&
+           peer.heard != MonoTime::min();
   };
   if (std::ranges::none_of(peers_, has_since_joined)) callers_.hear(now, from, report);
 }
@@ -123,6 +125,10 @@ void Member::commit(MonoTime now) {
 
 void Member::note_progress() {
   papers_.note = std::max(papers_.note, ledger_.point());
+  for (const int peer : peers_of(self_)) {
+    if (const FrameNumber saved = archive_.saved(peer); saved != kNoTick)
+      papers_.seen[peer] = {seats()[peer].ticket, ledger_.point_at(saved)};
+  }
   const auto [tick, commands] = unanswered_;
   if (durable() < tick) return;
   const bool is_new = ledger_.ancestors.empty() || commands > ledger_.ancestors.back().commands;
@@ -159,7 +165,8 @@ Effects Member::poll(MonoTime now, const Conditions& conditions) {
 
 void Member::measure(MonoTime now, const Conditions& conditions) {
   const auto* mine = std::ranges::find(conditions.wanted, setup_.node);
-  if (!joined() && mine != conditions.wanted.end()) self_ = static_cast<int>(mine - conditions.wanted.begin());
+  if (!joined() && mine != conditions.wanted.end())
+    self_ = static_cast<int>(mine - conditions.wanted.begin());
   links_ = conditions.links;
   const auto [one, other] = peers_of(self_);
   PerMember<Hop> hops;

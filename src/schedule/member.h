@@ -49,7 +49,8 @@ class Member {
   void on_new_file() { founding_.judge_again(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);
-  /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has joined.
+  /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
+  /// joined.
   void found(const Era& era);
 
   Effects poll(MonoTime now, const Conditions& conditions);
@@ -80,7 +81,8 @@ class Member {
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {
-    return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) && *closing_ <= ledger_.horizon();
+    return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) &&
+           *closing_ <= ledger_.horizon();
   }
 
   Life life() const { return life_; }

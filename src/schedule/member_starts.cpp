@@ -30,7 +30,8 @@ void Member::give_order() {
 Starting Member::offer() const {
   Starting starting{.ticket = papers_.ticket,
                     .number = papers_.number,
-                    .age = ledger_.age(),
+                    .point = ledger_.point(),
+                    .seen = papers_.seen,
                     .custody = archive_.custody(),
                     .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{}};
   founding_.describe(starting, archive_.on_disk().number);
@@ -61,9 +62,11 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   if (!starting_since_) starting_since_ = now;
   closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
   if (founding_.proposal() == nullptr) {
-    if (auto ledger = applicant_.poll(setup_, standing(now), callers_)) return enter(now, *std::move(ledger), effects);
+    if (auto ledger = applicant_.poll(setup_, standing(now), callers_))
+      return enter(now, *std::move(ledger), effects);
   }
-  const Founding::Outcome outcome = founding_.poll({now, setup_, conditions, standing(now), ledger_, callers_});
+  const Founding::Outcome outcome =
+      founding_.poll({now, setup_, conditions, standing(now), ledger_, callers_});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;
@@ -113,7 +116,9 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
 /// A peer that votes knows that they have saved, though one of them may have said nothing since.
 bool Member::awaits_founders_disks() const {
   if (ledger_.do_tickets_count()) return false;
-  const auto is_unsaved = [&](int place) { return seats()[place].life != kNoLife && archive_.saved(place) == kNoTick; };
+  const auto is_unsaved = [&](int place) {
+    return seats()[place].life != kNoLife && archive_.saved(place) == kNoTick;
+  };
   return is_unsaved(self_) || (!has_heard_a_vote_ && std::ranges::any_of(peers_of(self_), is_unsaved));
 }
 
@@ -125,7 +130,8 @@ void Member::check_seats(const Generation& generation, const Seats& theirs) {
   const std::optional<int> place = theirs.place_of(setup_.node);
   if (!place) return;
   const Seat& seat = theirs[*place];
-  replaced_ |= seat.life != kNoLife && seat.life.process != life_.process && (is_later || seat.first > first_);
+  replaced_ |=
+      seat.life != kNoLife && seat.life.process != life_.process && (is_later || seat.first > first_);
 }
 
 bool Member::must_leave(MonoTime now) {
@@ -155,7 +161,8 @@ bool Member::must_leave(MonoTime now) {
       present.push_back(&other.standing);
     } else if (caller != nullptr && callers_.is_heard(*caller)) {
       const Standing& theirs = caller->standing;
-      const bool is_on_its_way = theirs.life == other.life && (seats()[peer].claimed == kNoTick || !theirs.starting);
+      const bool is_on_its_way =
+          theirs.life == other.life && (seats()[peer].claimed == kNoTick || !theirs.starting);
       if (is_on_its_way) return false;
       if (!caller->hears(life_)) continue;
       // That founder's new ticket was never saved, as far as this router can tell.

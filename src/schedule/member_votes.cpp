@@ -55,9 +55,7 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
   const auto waits = [&](int member) {
     return closing >= slots_.first() && slots_.is_open_at(member, closing);
   };
-  const auto would_vote = [&](int peer) {
-    return waits(peer) && votes_from(peer, now) <= closing;
-  };
+  const auto would_vote = [&](int peer) { return waits(peer) && votes_from(peer, now) <= closing; };
   const bool is_open = waits(self_) && ((waits(one) && waits(other)) || would_vote(one) || would_vote(other));
   if (voting_range().contains(closing) && on_time && is_open &&
       closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
@@ -74,14 +72,16 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
 void Member::raise_horizon(MonoTime now, FrameNumber closing) {
   FrameNumber peers_closing = kNoTick;
   for (const int peer : peers_of(self_)) {
-    if (votes_from(peer, now) != kForever) peers_closing = std::max(peers_closing, *peers_[peer].standing.closing);
+    if (votes_from(peer, now) != kForever)
+      peers_closing = std::max(peers_closing, *peers_[peer].standing.closing);
   }
   // By the slower of two clocks, so that one wrong clock cannot put a restarted router's vote out of reach.
   const FrameNumber present = std::min(closing, peers_closing);
   const TickRange range = voting_range();
   if (range.empty() || present <= range.last || !slots_.is_open_at(self_, range.last)) return;
   const Duration time_to_agree = 4 * nearest_voter(now);
-  const CommandBatch batch{.seats = {.horizon = present + reach_of(state().rate, state().lead + time_to_agree)}};
+  const CommandBatch batch{
+      .seats = {.horizon = present + reach_of(state().rate, state().lead + time_to_agree)}};
   slots_.close({range.last, range.last}, std::make_shared<const Buffer>(encode(batch)));
 }
 
@@ -102,8 +102,7 @@ MonoTime Member::give_up(int owner, MonoTime now, const Conditions& conditions) 
 MonoTime Member::contest(MonoTime now, const Conditions& conditions) {
   // A slot must be overdue by this router's own clock, so that a peer's fast clock cannot empty the future.
   // A router that is itself the slow one must still give its ballots time to go round.
-  const Duration wait =
-      std::max(decision_time(hops_.waits()), 3 * nearest_voter(now)) + 2 * kGiveUpAfter;
+  const Duration wait = std::max(decision_time(hops_.waits()), 3 * nearest_voter(now)) + 2 * kGiveUpAfter;
   const FrameNumber overdue = conditions.closed_by(now - wait);
   const MonoTime wake =
       conditions.closes(std::max(overdue + 1, std::min(ledger_.next, *closing_ + 1))) + wait;

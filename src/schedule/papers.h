@@ -40,6 +40,14 @@ struct DrawnTicket {
   bool operator==(const DrawnTicket&) const = default;
 };
 
+/// How far the store with that ticket has said that it had saved.
+struct SeenSave {
+  Ticket ticket{};
+  Point point;
+
+  bool operator==(const SeenSave&) const = default;
+};
+
 struct Papers {
   Ticket ticket{};
   std::uint64_t number = 0;  ///< The highest generation that it has promised to found, or has joined.
@@ -47,6 +55,7 @@ struct Papers {
   DrawnTicket drawn;         ///< For an era that has been called for.
   Point note;                ///< The furthest that it has reached or heard of.
   Milestone answered;        ///< The last that it knew to be on two disks.
+  PerMember<SeenSave> seen{};
 
   /// For a store that is damaged, or was copied from elsewhere.
   void drop_tickets() {

@@ -21,7 +21,8 @@ class Subject {
     const Proposal proposal{opening.generation, {member_.life(), Life{2}, Life{3}}};
     for (int place = 0; place < kMembers; ++place)
       opening.state.seats.places[place] = {production_.routers[place], Ticket{1}, proposal.lives[place]};
-    hear({.standing = {.life = {2}, .starting = Starting{.proposal = proposal}}, .ledger = encode(opening)}, false);
+    hear({.standing = {.life = {2}, .starting = Starting{.proposal = proposal}}, .ledger = encode(opening)},
+         false);
     poll();
     hear({.standing = {.life = {2}, .generation = opening.generation, .place = 1}}, false);
     poll();
@@ -49,7 +50,7 @@ class Subject {
   Timebase timebase_{.locked = true};
   Production production_{.routers = {Id{1}, Id{2}, Id{3}}, .delay = 100ms};
   Member member_{{.node = Id{1},
- .random = [] { return 1; },
+                  .random = [] { return 1; },
                   .batch_for = [](FrameNumber) { return CommandBatch{.lead = 1ms}; }},
                  {}};
 };

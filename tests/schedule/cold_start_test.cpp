@@ -40,7 +40,8 @@ struct Disk {
 
 Opening open_as(const PerMember<Disk>& disks, const Generation& fresh, Rate rate, FrameNumber first) {
   std::vector<Offer> offers;
-  for (const Disk& disk : disks) offers.push_back({.terms = {.custody = disk.custody}, .ledger = &disk.ledger});
+  for (const Disk& disk : disks)
+    offers.push_back({.terms = {.custody = disk.custody}, .ledger = &disk.ledger});
   return open_generation(offers, false, fresh, rate, first);
 }
 
@@ -128,11 +129,11 @@ TEST(ColdStart, AnUpgradeNeedsNoOrderAfterStartsThatWereCutShort) {
     return Disk{open_as({old, old, old}, {.number = starts}, {}, kNow - 100).ledger};
   };
   for (const PerMember<Disk>& offers : {PerMember<Disk>{old, old, as_migrated(begun(3).ledger)},
-                                         {old, old, as_migrated(show_of(7, 1, kNow - 2 * kHour, 4))},
-                                         {old, old, begun(3)},
-                                         {old, begun(3), begun(3)},
-                                         {old, begun(3), begun(4)},
-                                         {old, begun(3), {}}}) {
+                                        {old, old, as_migrated(show_of(7, 1, kNow - 2 * kHour, 4))},
+                                        {old, old, begun(3)},
+                                        {old, begun(3), begun(3)},
+                                        {old, begun(3), begun(4)},
+                                        {old, begun(3), {}}}) {
     const Opening opening = open(offers);
     EXPECT_EQ(opening.doubt, Doubt::kNone);
     EXPECT_EQ(on_air(opening), camera(2));

@@ -26,8 +26,10 @@ class Divergence : public testing::Test {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
       return member == owner() ? std::exchange(next_batch, {}) : CommandBatch{};
     };
-    members[member].emplace(MemberSetup{.node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
-                            Stored{});
+    members[member].emplace(
+        MemberSetup{
+            .node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
+        Stored{});
   }
 
   void take() {

@@ -143,6 +143,16 @@ TEST_F(Starts, KnownBugADiskThatIsPutBackToWhenItsPartnerDroppedOutLosesATake) {
   EXPECT_EQ(cluster.forks(), 1);
 }
 
+TEST_F(Starts, ADiskThatIsPutBackToBeforeItsPartnerLastHeardItIsFoundOut) {
+  const Stored backup = *process(0)->disk;
+  run(3s);
+  acknowledged_take({0, 2});
+  replace(0, backup);
+  restart(1);
+  run(5s, {0, 1});
+  EXPECT_EQ(logic(1).doubt(), Doubt::kThirdMissing);
+}
+
 class StartsWithHostClocks : public Starts {
  protected:
   StartsWithHostClocks() : Starts({.host_clock_error = 0s}) {}
@@ -168,7 +178,8 @@ class NewLayers : public MemberRig {
     run(5s);
   }
   int count_joined() const {
-    return static_cast<int>(std::ranges::count_if(std::array{0, 1, 2}, [&](int member) { return logic(member).joined(); }));
+    return static_cast<int>(
+        std::ranges::count_if(std::array{0, 1, 2}, [&](int member) { return logic(member).joined(); }));
   }
 };
 
@@ -196,13 +207,13 @@ TEST_F(NewLayers, OneRouterOnTheNewFileHoldsNobodyUp) {
 
 TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {
   const Point note{.generation = 5, .age = 100s};
-  const Starting near{.number = 5, .age = 95s};
-  EXPECT_TRUE(do_vouch(note, near, {.number = 4, .age = 110s}));
+  const Starting near{.number = 5, .point = {.age = 95s}};
+  EXPECT_TRUE(do_vouch(note, near, {.number = 4, .point = {.age = 110s}}));
   for (const Duration age : {89s, 111s}) {
-    EXPECT_FALSE(do_vouch(note, near, {.number = 5, .age = age}));
-    EXPECT_FALSE(do_vouch(note, {.number = 5, .age = age}, near));
+    EXPECT_FALSE(do_vouch(note, near, {.number = 5, .point = {.age = age}}));
+    EXPECT_FALSE(do_vouch(note, {.number = 5, .point = {.age = age}}, near));
   }
-  EXPECT_FALSE(do_vouch(note, {.number = 4, .age = 100s}, {.number = 4, .age = 100s}));
+  EXPECT_FALSE(do_vouch(note, {.number = 4, .point = {.age = 100s}}, {.number = 4, .point = {.age = 100s}}));
 }
 
 }  // namespace

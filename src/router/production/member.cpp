@@ -48,7 +48,8 @@ std::string explain(schedule::Doubt doubt) {
              "twice.";
     case schedule::Doubt::kThirdMissing:
       return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
-             "switches, bookings and locks may be only on the third. Start that router, or order a start from "
+             "switches, bookings and locks may be only on the third. Start that router, or order a start "
+             "from "
              "what these two hold.";
     case schedule::Doubt::kFileLoses:
     case schedule::Doubt::kRejoinLoses:
@@ -67,9 +68,8 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      member_(setup_of_member(),
-              as_offered(store.load(production), node.show(), node.show().productions.at(production),
-                         node.host().wall(now))),
+      member_(setup_of_member(), as_offered(store.load(production), node.show(),
+                                            node.show().productions.at(production), node.host().wall(now))),
       store_(store),
       saver_(store, node.host().port(kControlThread)),
       losses_(store, production, place),
@@ -175,10 +175,12 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
       .is_time_confirmed = node_.is_time_confirmed(),
       .may_cold_start = may_cold_start,
       .ready = production_->routers,
-      .least_generation = static_cast<std::uint64_t>(std::max(node_.host().wall(now), ShowTime{}).time_since_epoch() / 1us)};
+      .least_generation =
+          static_cast<std::uint64_t>(std::max(node_.host().wall(now), ShowTime{}).time_since_epoch() / 1us)};
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
-    if (std::ranges::count(production_->routers, report.to) > 0) node_.send(now, report.to, Topic::kSchedule, report);
+    if (std::ranges::count(production_->routers, report.to) > 0)
+      node_.send(now, report.to, Topic::kSchedule, report);
   }
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
@@ -203,7 +205,8 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
 /// It is rare, and someone must look at it, so the log says what it held.
 void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
   forked_alarm_until_ = now + kMendedAlarmLasts;
-  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks", production_->name);
+  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks",
+                production_->name);
   const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
   for (const auto& [id, name] : output_names_) {
     const OutputState* held = lookup(state.outputs, id);
@@ -351,10 +354,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
   if (now < forked_alarm_until_) {
-    status.alarm("schedule_forked", name,
-                 "This router held acknowledged commands that the running schedule lacks, as after a start on "
-                 "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
-                 "against its log.");
+    status.alarm(
+        "schedule_forked", name,
+        "This router held acknowledged commands that the running schedule lacks, as after a start on "
+        "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+        "against its log.");
   }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
@@ -373,8 +377,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
                  explain(member_.doubt()) + (loss_.empty() ? "" : " ") + loss_);
   } else if (!member_.joined()) {
-    status.alarm("schedule_not_joined", name,
-                 "This router is waiting for the production's other routers.");
+    status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,

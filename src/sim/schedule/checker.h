@@ -81,7 +81,7 @@ class Checker {
   std::set<Airing> airings_;
   std::uint64_t starts_on_two_ = 0;
   std::uint64_t moves_ = 0;
-  std::set<Id> seated_;  ///< As the last router to join saw them.
+  std::set<Id> seated_;            ///< As the last router to join saw them.
   std::optional<Ledger> opening_;  ///< Of the latest generation.
 };
 

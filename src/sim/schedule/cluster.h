@@ -23,7 +23,8 @@ struct Packet {
   int to = 0;
   Step sent = 0;
   Buffer bytes;
-  /// It proposes that two routers start alone, one of them on a disk that has been rolled back unseen.
+  /// It proposes that two routers start alone, one of them on a disk that has been rolled back unseen. That
+  /// is the limit of the promise, so it is never delivered.
   bool is_misled = false;
 };
 

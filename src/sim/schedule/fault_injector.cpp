@@ -26,9 +26,9 @@ std::vector<ProcessPtr> FaultInjector::contenders(int member) const {
 bool FaultInjector::may_spoil(int member) const {
   return std::ranges::all_of(peers_of(member), [&](int peer) {
     const std::vector<ProcessPtr> rivals = contenders(peer);
-    return !rivals.empty() && !cluster_.is_challenged(peer) && std::ranges::all_of(rivals, [&](const ProcessPtr& rival) {
-      return rival->disk == cluster_.home(peer).disk;
-    });
+    return !rivals.empty() && !cluster_.is_challenged(peer) &&
+           std::ranges::all_of(
+               rivals, [&](const ProcessPtr& rival) { return rival->disk == cluster_.home(peer).disk; });
   });
 }
 
@@ -45,15 +45,17 @@ void FaultInjector::crash(const ProcessPtr& victim, bool restart) {
 /// restarts.
 Stored FaultInjector::disk_of_another_show() {
   if (!other_shows_.empty() && chance_.happens(0.7)) return pick(chance_, other_shows_);
-  const std::uint64_t number = (chance_.happens(0.8) ? pick(chance_, cluster_.processes())->disk->papers.number : 0) +
-                               1 + chance_.below(pick<std::uint64_t>(chance_, {3, 1000}));
+  const std::uint64_t number =
+      (chance_.happens(0.8) ? pick(chance_, cluster_.processes())->disk->papers.number : 0) + 1 +
+      chance_.below(pick<std::uint64_t>(chance_, {3, 1000}));
   Ledger ledger{.state = {.rate = cluster_.setup().rate}};
   ledger.begin({.number = number, .draw = chance_.below(UINT64_MAX)},
                cluster_.next_due() + pick<FrameNumber>(chance_, {-1'000'000, 0, 1'000'000'000}));
   ++ledger.next;
   ++ledger.state.commands;
   for (int member = 0; member < kMembers; ++member)
-    ledger.state.seats.places[member] = {.node = node_of(member), .ticket = Ticket{chance_.below(UINT64_MAX)}};
+    ledger.state.seats.places[member] = {.node = node_of(member),
+                                         .ticket = Ticket{chance_.below(UINT64_MAX)}};
   return other_shows_.emplace_back(Stored{{.number = number, .note = ledger.point()}, encode(ledger)});
 }
 
@@ -90,9 +92,10 @@ void FaultInjector::alarm(Process& victim) {
   if (!victim.logic->joined()) return;
   Generation later = victim.logic->ledger().generation;
   ++later.number;
-  const Report report{.to = node_of(victim.member),
-                      .rate = cluster_.setup().rate,
-                      .standing = {.life = {1}, .origin = victim.logic->ledger().origin, .generation = later}};
+  const Report report{
+      .to = node_of(victim.member),
+      .rate = cluster_.setup().rate,
+      .standing = {.life = {1}, .origin = victim.logic->ledger().origin, .generation = later}};
   victim.logic->receive(cluster_.now(), node_of((victim.member + 1) % kMembers), report);
 }
 
@@ -111,7 +114,7 @@ void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {
 }
 
 void FaultInjector::deliver(const Packet& packet, const ProcessPtr& process) {
-  if (!process->alive || process->member != packet.to || (packet.is_misled && !allows_misled_starts)) return;
+  if (!process->alive || process->member != packet.to || packet.is_misled) return;
   cluster_.deliver(packet, *process);
   if (process->logic->replaced()) crash(process, restarts_replaced_);
 }
@@ -123,7 +126,7 @@ void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) 
         hitch == Hitch::kDisksStalled || (hitch == Hitch::kLastsDiskStalled && sender == group.back());
     if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
-      if (packet.is_misled && !allows_misled_starts && sender->alive) crash(sender, true);
+      if (packet.is_misled && sender->alive) crash(sender, true);
       if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }

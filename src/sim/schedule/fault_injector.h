@@ -35,10 +35,6 @@ class FaultInjector {
   /// Ends all faults. All three members must then vote and answer, hold every answer, and be rid of zombies.
   void require_recovery();
 
-  /// Otherwise a proposal is lost, and may crash its router, if it would start two routers, one on a disk that has been rolled back
-  /// unseen. That is the limit of the promise.
-  bool allows_misled_starts = false;
-
  protected:
   /// The member's processes, less the zombies that a settled one has replaced.
   std::vector<ProcessPtr> contenders(int member) const;

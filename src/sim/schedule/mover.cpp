@@ -63,7 +63,9 @@ bool Mover::run_until_seated(Duration most, std::optional<Id> absent) {
   const auto is_well_seated = [&](const ProcessPtr& process) {
     if (!process->logic->votes()) return false;
     const Seat& seat = process->logic->state().seats[process->logic->place()];
-    return absent || std::ranges::count(cluster_.wanted, seat.node) + std::ranges::count(cluster_.wanted, seat.stands_for) > 0;
+    return absent || std::ranges::count(cluster_.wanted, seat.node) +
+                             std::ranges::count(cluster_.wanted, seat.stands_for) >
+                         0;
   };
   for (FrameNumber tick = 0; tick < kRecoveryTicks + rate.frames_in(most); ++tick) {
     if (tick % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, group));
@@ -92,10 +94,13 @@ void Mover::require_recovery() {
     call_era();
     is_seated = run_until_seated(20s, std::nullopt);
   }
-  if (!is_seated) throw Violation("progress: the seats did not come to the wanted routers" + cluster_.describe());
+  if (!is_seated)
+    throw Violation("progress: the seats did not come to the wanted routers" + cluster_.describe());
   if (cluster_.setup().rate.frames <= 4) {
-    const ProcessPtr seated = *std::ranges::find_if(cluster_.processes(), [](const ProcessPtr& each) { return each->logic->votes(); });
-    if (!run_until_seated(40s, node_of(seated->member))) throw Violation("progress: no spare took the seat" + cluster_.describe());
+    const ProcessPtr seated = *std::ranges::find_if(
+        cluster_.processes(), [](const ProcessPtr& each) { return each->logic->votes(); });
+    if (!run_until_seated(40s, node_of(seated->member)))
+      throw Violation("progress: no spare took the seat" + cluster_.describe());
   }
   cluster_.checker().require_honest_airings();
 }

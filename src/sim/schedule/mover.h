@@ -4,8 +4,8 @@
 
 namespace framelock::schedule::sim {
 
-/// Plays the catalogue to five routers: it calls eras, and changes which three are wanted. Any number of disks
-/// may be emptied, since that can cost an order but no answer.
+/// Plays the catalogue to five routers: it calls eras, and changes which three are wanted. Any number of
+/// disks may be emptied, since that can cost an order but no answer.
 class Mover : public FaultInjector {
  public:
   static constexpr int kRouters = kMostRouters;

@@ -4,7 +4,9 @@ namespace framelock::schedule::sim {
 
 RunCounts RunCounts::of(const Cluster& cluster) {
   const MemberCounters counters = cluster.counters();
-  return {cluster.checker().answers(), counters.joins, counters.freezes, counters.ledgers_loaded, cluster.checker().starts_on_two(), cluster.checker().moves()};
+  return {
+      cluster.checker().answers(),       counters.joins,           counters.freezes, counters.ledgers_loaded,
+      cluster.checker().starts_on_two(), cluster.checker().moves()};
 }
 
 void RunCounts::add(const RunCounts& other) {

@@ -13,7 +13,7 @@ struct RunCounts {
   std::uint64_t freezes = 0;
   std::uint64_t ledgers_loaded = 0;
   std::uint64_t starts_on_two = 0;
-  std::uint64_t moves = 0;  ///< Of a seat to another router.
+  std::uint64_t moves = 0;          ///< Of a seat to another router.
   std::uint64_t leased_frames = 0;  ///< Played before their tick was committed.
   std::uint64_t quick_cuts = 0;
   Duration least_slack =

@@ -128,7 +128,7 @@ class Storm {
                     .hops = {mix_.hop, mix_.hop, mix_.hop},
                     .clocks_mostly_true = mix_.wrong_clocks <= 1,
                     .host_clock_error = mix_.host_clock_error,
- .routers = Injector::kRouters},
+                    .routers = Injector::kRouters},
                    chance_};
   Injector injector_{cluster_, chance_, mix_.restarts_replaced};
   std::vector<ProcessPtr> awake_;
