@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "schedule/vouching.h"
+
 namespace framelock::schedule {
 namespace {
 
@@ -66,11 +68,26 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
       if (place && !by_seat[*place] && !has_come(offer.node)) by_seat[*place] = offer;
     }
     // A state counts only if its router promises too. Otherwise the report of it could be of any age.
+    for (int place = 0; place < kMembers && holders == 2 && !has_come(best.node); ++place) {
+      if (!by_seat[place] || !seat_held(by_seat[place]->terms, *best.ledger)) by_seat[place] = best;
+    }
     if (std::ranges::count(offers_in(by_seat), best.life, &Offer::life) > 0)
       return holders >= 2 ? std::optional(arrange(by_seat, wanted)) : std::nullopt;
     std::erase_if(offers, [&](const Offer& offer) { return offer.life == best.life; });
   }
   return std::nullopt;
+}
+
+bool may_start(std::span<const Offer> gathered, const Point& note) {
+  const Ledger& best = *most_advanced(gathered).ledger;
+  std::vector<Starting> holders;
+  int seats_heard = 0;
+  for (const Offer& offer : gathered) {
+    const bool is_holder = seat_held(offer.terms, best).has_value();
+    if (is_holder) holders.push_back(offer.terms);
+    seats_heard += is_holder || best.state.seats.place_of(offer.node) ? 1 : 0;
+  }
+  return seats_heard == kMembers || do_vouch(note, holders.at(0), holders.at(1));
 }
 
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers) {

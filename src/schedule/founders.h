@@ -28,9 +28,12 @@ const Offer& most_advanced(std::span<const Offer> offers);
 std::optional<int> seat_held(const Starting& terms, const Ledger& ledger);
 int count_seats_held(std::span<const Offer> offers, const Ledger& ledger);
 
-/// The holders of two or three tickets in the most advanced of their states, with the third seat's router if
-/// it has come without its ticket. Those that are `wanted` get the places that they have there.
+/// The holders of two or three tickets in the most advanced of the states. Two are joined by the router that
+/// has that state, or else by the third seat's. Those that are `wanted` get the places that they have there.
 std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMember<Id>& wanted);
+/// Whether holders that have gathered need no order: every seat's router is there, or two vouch for each
+/// other.
+bool may_start(std::span<const Offer> gathered, const Point& note);
 /// Those of these routers that have made an offer.
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers);
 

@@ -1,7 +1,5 @@
 #include "schedule/founding.h"
 
-#include "schedule/vouching.h"
-
 namespace framelock::schedule {
 namespace {
 
@@ -210,8 +208,7 @@ Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& f
     return opening;
   }
   const bool has_tickets = plan.right == Plan::Right::kTickets;
-  const bool lacks_third = offers.size() < kMembers &&
-                           !(has_tickets && do_vouch(scene.mine.note, offers[0].terms, offers[1].terms));
+  const bool lacks_third = has_tickets ? !may_start(offers, scene.mine.note) : offers.size() < kMembers;
   Opening opening = open_generation(offers, lacks_third, fresh, rate, first);
   if (has_tickets) {
     seat_holders(opening.ledger, plan.gathering, *most_advanced(offers).ledger);
@@ -250,9 +247,8 @@ void Founding::propose(const Scene& scene) {
   };
   if (std::erase_if(offers, is_stuck) > 0 && offers.size() >= 2) {
     const std::optional<Plan> without = plan_for(scene, offers);
-    const std::vector<Offer> left = without ? offers_in(without->gathering) : std::vector<Offer>();
     if (without && without->right == Plan::Right::kTickets &&
-        do_vouch(scene.mine.note, left[0].terms, left[1].terms))
+        may_start(offers_in(without->gathering), scene.mine.note))
       plan = without;
     if (!is_whole(plan)) return rest();
   }

@@ -169,6 +169,7 @@ class Member {
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
   const Ledger* ledger_for(const Caller& caller) const;
+  bool needs_catching_up(int peer, MonoTime now) const;
   void tell_peer(int peer, MonoTime now, bool is_behind, Report& report);
   Duration round_trip_to(std::optional<int> peer) const;
   std::optional<int> peer_at(Id router) const;

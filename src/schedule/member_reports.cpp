@@ -97,10 +97,7 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
     told.ledger_due = now + round_trip;
   }
 
-  const bool is_behind =
-      peer && is_heard(*peer, now) &&
-      (now >= peers_[*peer].catch_up_due || peers_[*peer].next >= peers_[*peer].catch_up_to) &&
-      peers_[*peer].next < ledger_.next - setup_.rate.frames_in(round_trip);
+  const bool is_behind = peer && needs_catching_up(*peer, now);
   if (report.ledger.empty() && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
       !is_news(mine, told.standing, state().changed) && report.heard == told.heard &&
       report.wants_ledger == told.wants_ledger)
@@ -114,6 +111,16 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
   told.wants_ledger = report.wants_ledger;
   told.report_due = now + setup_.rate.period() + kGiveUpAfter;
   return report;
+}
+
+/// A peer that is only a little behind soon hears the rest, unless this router came in past those ticks and
+/// the two are all that can vote.
+bool Member::needs_catching_up(int peer, MonoTime now) const {
+  const Peer& other = peers_[peer];
+  const Duration round_trip = round_trip_to(peer);
+  if (!is_heard(peer, now) || (now < other.catch_up_due && other.next < other.catch_up_to)) return false;
+  return other.next < ledger_.next - setup_.rate.frames_in(round_trip) ||
+         (other.next < slots_.first() && now > committed_at_ + round_trip + silence());
 }
 
 void Member::tell_peer(int peer, MonoTime now, bool is_behind, Report& report) {
