@@ -5,7 +5,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | schedules and logs | test |
 | --- | --- |
-| A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
+| A disk put back to when its partner dropped out | `Starts.KnownBug*` |
 | An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
 | Such an edit and a dead spare slow a start | `slow_start_with_an_edit_and_a_dead_spare` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
@@ -35,7 +35,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
-| 503 after a power cut | `SealedLog.KnownBug*` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 | The third router logs the old sound | `AsRunLog.KnownBugTheThirdRouter*` |

@@ -121,6 +121,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Bring the third router back, then check each output and booking."},
     {"schedule_diverged", kSchedule, kProduct, kAtRisk, "A router's schedule of {} went wrong",
      "Check that all three routers run one version, and test that machine's memory."},
+    {"schedule_forked", kSchedule, kProduct, kAtRisk, "The schedule of {} lacks acknowledged commands",
+     "That router's log names the bookings and locks that it held. Check each output, and make them again."},
     {"schedule_stalled", kSchedule, kProduct, kAtRisk, "The schedule of {} stalls",
      "Check the network and the load of its routers. It needs two of the three."},
     {"schedule_not_joined", kSchedule, kProduct, kAtRisk, "A router has not joined {}",

@@ -71,8 +71,11 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
     for (int place = 0; place < kMembers && holders == 2 && !has_come(best.node); ++place) {
       if (!by_seat[place] || !seat_held(by_seat[place]->terms, *best.ledger)) by_seat[place] = best;
     }
-    if (std::ranges::count(offers_in(by_seat), best.life, &Offer::life) > 0)
-      return holders >= 2 ? std::optional(arrange(by_seat, wanted)) : std::nullopt;
+    if (const std::vector<Offer> come = offers_in(by_seat);
+        std::ranges::count(come, best.life, &Offer::life) > 0) {
+      const bool are_enough = count_seats_held(come, *most_advanced(come).ledger) >= 2;
+      return are_enough ? std::optional(arrange(by_seat, wanted)) : std::nullopt;
+    }
     std::erase_if(offers, [&](const Offer& offer) { return offer.life == best.life; });
   }
   return std::nullopt;

@@ -104,25 +104,6 @@ std::vector<Packet> Cluster::poll(Process& process) {
   }
   std::vector<Packet> packets;
   for (const Report& report : effects.reports) {
-    if (getenv("TRACE")) {
-      const auto& s = report.standing;
-      fmt::print("{:.3f} {}>{} life {}.{} gen {} next {:+} cl {} saved {} stuck {} heard {} L{} W{} ",
-                 to_seconds(now_.time_since_epoch()), process.member, member_of(report.to),
-                 s.life.process % 1000, s.life.count, s.generation.number % 1000, s.next - next_due(),
-                 s.closing ? *s.closing - next_due() : 999, s.saved - s.next, s.is_disk_stuck,
-                 report.heard.size(), report.ledger.size(), report.wants_ledger);
-      if (s.starting) {
-        fmt::print("START t{} req {} doubt {} ", (uint64_t)s.starting->ticket % 1000,
-                   s.starting->request.has_value(), (int)process.logic->doubt());
-        if (auto& p = s.starting->proposal)
-          fmt::print("prop {} {}.{} {}.{} {}.{} promised {} misled {}", p->generation.draw % 1000,
-                     p->lives[0].process % 1000, p->lives[0].count, p->lives[1].process % 1000,
-                     p->lives[1].count, p->lives[2].process % 1000, p->lives[2].count,
-                     s.starting->has_promised, is_misled(report));
-      } else
-        fmt::print("first {:+}", s.first - next_due());
-      fmt::print("\n");
-    }  // TRACE
     checker_.sent(report);
     packets.push_back({process.member, member_of(report.to), ++step_, encode(report), is_misled(report)});
     if (report.standing.starting) last_asked_[process.member][process.disk] = step_;
