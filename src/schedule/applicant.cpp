@@ -21,7 +21,8 @@ bool have_stayers_saved(const Callers& callers, const Ledger& ledger, int place)
 }  // namespace
 
 bool Applicant::wants_ledger(const Caller& caller) const {
-  return request_ && !awaits_disks_ && !caller.is_starting() && caller.standing.generation == request_->generation;
+  return request_ && !awaits_disks_ && !caller.is_starting() &&
+         caller.standing.generation == request_->generation;
 }
 
 std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& mine, Callers& callers) {
@@ -31,13 +32,16 @@ std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& 
   for (const Caller* caller : callers.current()) {
     const Standing& theirs = caller->standing;
     if (theirs.starting || !caller->seats || theirs.generation.era < mine.era) continue;
-    if (!request_ || std::tie(theirs.generation, theirs.next) > std::tie(request_->generation, request_->next))
+    if (!request_ ||
+        std::tie(theirs.generation, theirs.next) > std::tie(request_->generation, request_->next))
       request_ = {theirs.generation, theirs.next};
   }
   if (!request_) would_end_ = false;
   for (const Caller* caller : callers.current()) {
-    const Ledger* ledger = request_ && !caller->is_starting() ? caller->ledger_of(request_->generation) : nullptr;
-    if (ledger != nullptr && ledger->state.seats.place_of(mine.life) && (seated == nullptr || ledger->next > seated->next))
+    const Ledger* ledger =
+        request_ && !caller->is_starting() ? caller->ledger_of(request_->generation) : nullptr;
+    if (ledger != nullptr && ledger->state.seats.place_of(mine.life) &&
+        (seated == nullptr || ledger->next > seated->next))
       seated = ledger;
   }
   if (seated == nullptr) return std::nullopt;
@@ -46,14 +50,16 @@ std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& 
   const Seat& seat = seated->state.seats[place];
   if (seat.claimed == kNoTick) return std::nullopt;
   const auto has_moved_on = [&](const Caller* caller) {
-    return caller->seats && caller->standing.generation == seated->generation && (*caller->seats)[place].first > seat.first;
+    return caller->seats && caller->standing.generation == seated->generation &&
+           (*caller->seats)[place].first > seat.first;
   };
   if (std::ranges::any_of(callers.current(), has_moved_on)) return std::nullopt;
   awaits_disks_ = seat.ticket != mine.starting->ticket && !have_stayers_saved(callers, *seated, place);
   if (awaits_disks_) return std::nullopt;
   would_end_ = !is_ordered_ && setup.would_end(seated->state);
   if (!would_end_) return *seated;
-  if (!is_ordered_) callers.forget_ledgers();  // It judges the next that come, since the peers' files may change.
+  if (!is_ordered_)
+    callers.forget_ledgers();  // It judges the next that come, since the peers' files may change.
   return std::nullopt;
 }
 

@@ -7,7 +7,9 @@ namespace framelock::schedule {
 namespace {
 
 /// The rest can wait for the next note.
-auto urgent_part(const Papers& papers) { return std::tie(papers.ticket, papers.number, papers.era, papers.drawn); }
+auto urgent_part(const Papers& papers) {
+  return std::tie(papers.ticket, papers.number, papers.era, papers.drawn);
+}
 
 }  // namespace
 
@@ -42,7 +44,7 @@ std::optional<Save> Archive::take_save(MonoTime now, const Papers& papers, const
   if (!is_urgent && !is_note_due) return std::nullopt;
   if (is_urgent) next_ticks_at_ = now + kBetweenSaves;
   if (is_note_due) next_note_at_ = now - now.time_since_epoch() % kNoteEvery + kNoteEvery;
-  if (is_note_due && has_run_on) add({.tick = ledger->next - 1});
+  if (has_run_on) add({.tick = ledger->next - 1});
 
   writing_ = {papers, ledger != nullptr ? ledger->next : kNoTick, now};
   if (ledger != nullptr) custody_ = Custody::kKept;

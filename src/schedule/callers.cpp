@@ -10,11 +10,12 @@ constexpr Duration kRemembered = 1s;
 void Callers::hear(MonoTime now, Id from, const Report& report) {
   Caller& caller = callers_[{from, report.standing.life.process}];
   if (report.serial < caller.serial) return;
-  const bool is_as_before =
-      caller.standing.life == report.standing.life && caller.is_starting() == report.standing.starting.has_value();
+  const bool is_as_before = caller.standing.life == report.standing.life &&
+                            caller.is_starting() == report.standing.starting.has_value();
   std::optional<Ledger> ledger = is_as_before ? std::move(caller.ledger) : std::nullopt;
   if (!report.ledger.empty()) ledger = Ledger::read(report.ledger);
-  caller = {from, report.standing, report.serial, report.heard, report.wants_ledger, report.seats, now, std::move(ledger)};
+  caller = {from, report.standing,  report.serial, report.heard, report.wants_ledger, report.seats,
+            now,  std::move(ledger)};
 }
 
 void Callers::expire(MonoTime now, Duration silence) {
@@ -23,7 +24,9 @@ void Callers::expire(MonoTime now, Duration silence) {
   current_.clear();
   for (const auto& entry : callers_) {
     const Caller& caller = entry.second;
-    const auto supersedes_it = [&](const auto& other) { return other.second.node == caller.node && other.second.heard > caller.heard; };
+    const auto supersedes_it = [&](const auto& other) {
+      return other.second.node == caller.node && other.second.heard > caller.heard;
+    };
     if (is_heard(caller) || std::ranges::none_of(callers_, supersedes_it)) current_.push_back(&caller);
   }
 }
@@ -42,7 +45,8 @@ const Caller* Callers::of(Id node) const {
 }
 
 const Caller* Callers::of(Life life) const {
-  const auto found = std::ranges::find(callers_, life.process, [](const auto& each) { return each.first.second; });
+  const auto found =
+      std::ranges::find(callers_, life.process, [](const auto& each) { return each.first.second; });
   return found == callers_.end() ? nullptr : &found->second;
 }
 

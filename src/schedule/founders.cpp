@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "schedule/vouching.h"
+
 namespace framelock::schedule {
 namespace {
 
@@ -53,7 +55,9 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
     const Offer best = most_advanced(offers);
     const Seats& seats = best.ledger->state.seats;
     Gathering by_seat;
-    const auto has_come = [&](Id node) { return std::ranges::count(offers_in(by_seat), node, &Offer::node) > 0; };
+    const auto has_come = [&](Id node) {
+      return std::ranges::count(offers_in(by_seat), node, &Offer::node) > 0;
+    };
     for (const Offer& offer : offers) {
       const auto place = seat_held(offer.terms, *best.ledger);
       if (place && !by_seat[*place] && !has_come(offer.node)) by_seat[*place] = offer;
@@ -64,11 +68,29 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
       if (place && !by_seat[*place] && !has_come(offer.node)) by_seat[*place] = offer;
     }
     // A state counts only if its router promises too. Otherwise the report of it could be of any age.
-    if (std::ranges::count(offers_in(by_seat), best.life, &Offer::life) > 0)
-      return holders >= 2 ? std::optional(arrange(by_seat, wanted)) : std::nullopt;
+    for (int place = 0; place < kMembers && holders == 2 && !has_come(best.node); ++place) {
+      if (!by_seat[place] || !seat_held(by_seat[place]->terms, *best.ledger)) by_seat[place] = best;
+    }
+    if (const std::vector<Offer> come = offers_in(by_seat);
+        std::ranges::count(come, best.life, &Offer::life) > 0) {
+      const bool are_enough = count_seats_held(come, *most_advanced(come).ledger) >= 2;
+      return are_enough ? std::optional(arrange(by_seat, wanted)) : std::nullopt;
+    }
     std::erase_if(offers, [&](const Offer& offer) { return offer.life == best.life; });
   }
   return std::nullopt;
+}
+
+bool may_start(std::span<const Offer> gathered, const Point& note) {
+  const Ledger& best = *most_advanced(gathered).ledger;
+  std::vector<Starting> holders;
+  int seats_heard = 0;
+  for (const Offer& offer : gathered) {
+    const bool is_holder = seat_held(offer.terms, best).has_value();
+    if (is_holder) holders.push_back(offer.terms);
+    seats_heard += is_holder || best.state.seats.place_of(offer.node) ? 1 : 0;
+  }
+  return seats_heard == kMembers || do_vouch(note, holders.at(0), holders.at(1));
 }
 
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers) {
@@ -88,18 +110,22 @@ void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& bef
     const std::optional<Offer>& offer = gathering[place];
     const auto held = offer ? seat_held(offer->terms, before) : std::nullopt;
     if (!held || unfilled.erase(*held) == 0) continue;
-    seats.places[place] = {.node = offer->node,
-                           .ticket = old[*held].ticket,
-                           .life = offer->life,
-                           .promised = opening.generation.number,
-                           .stands_for = offer->node == old[*held].node ? old[*held].stands_for : offer->node};
+    seats.places[place] = {
+        .node = offer->node,
+        .ticket = old[*held].ticket,
+        .life = offer->life,
+        .promised = opening.generation.number,
+        .stands_for = offer->node == old[*held].node ? old[*held].stands_for : offer->node};
   }
   for (Seat& seat : seats.places) {
     if (seat.life == kNoLife) {
       const Seat& absent = old[unfilled.extract(unfilled.begin()).value()];
       // A store that has moved to another of the routers leaves its seat with no router.
       const Id node = seats.place_of(absent.node) ? Id{} : absent.node;
-      seat = {.node = node, .ticket = absent.ticket, .promised = absent.promised, .stands_for = node == Id{} ? node : absent.stands_for};
+      seat = {.node = node,
+              .ticket = absent.ticket,
+              .promised = absent.promised,
+              .stands_for = node == Id{} ? node : absent.stands_for};
     }
     seat.first = opening.first;
   }

@@ -1,7 +1,5 @@
 #include "schedule/founding.h"
 
-#include "schedule/vouching.h"
-
 namespace framelock::schedule {
 namespace {
 
@@ -53,7 +51,8 @@ std::vector<Offer> offers_of(const Founding::Scene& scene) {
 std::optional<FrameNumber> first_tick(std::vector<Offer> offers, Rate rate) {
   std::ranges::sort(offers, {}, &Offer::closing);
   const FrameNumber apart = offers[1].closing - offers[0].closing;
-  if (offers.size() == 2 && apart > rate.frames_in(at_this_rate(kClocksAgreeWithin, rate))) return std::nullopt;
+  if (offers.size() == 2 && apart > rate.frames_in(at_this_rate(kClocksAgreeWithin, rate)))
+    return std::nullopt;
   return offers[1].closing + 1;
 }
 
@@ -195,10 +194,12 @@ bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
   const bool is_heard = std::ranges::any_of(routers, [&](Id router) {
     return std::ranges::count(offers, router, &Offer::node) == 0 && scene.callers.of(router) != nullptr;
   });
-  return scene.now < *partnered_since_ + at_this_rate(is_heard ? kWaitForHeard : kWaitForUnheard, scene.setup.rate);
+  return scene.now <
+         *partnered_since_ + at_this_rate(is_heard ? kWaitForHeard : kWaitForUnheard, scene.setup.rate);
 }
 
-Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& fresh, FrameNumber first) const {
+Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& fresh,
+                       FrameNumber first) const {
   const std::vector<Offer> offers = offers_in(plan.gathering);
   const Rate rate = scene.setup.rate;
   if (plan.right == Plan::Right::kEra) {
@@ -207,8 +208,7 @@ Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& f
     return opening;
   }
   const bool has_tickets = plan.right == Plan::Right::kTickets;
-  const bool lacks_third = offers.size() < kMembers &&
-                           !(has_tickets && do_vouch(scene.mine.note, offers[0].terms, offers[1].terms));
+  const bool lacks_third = has_tickets ? !may_start(offers, scene.mine.note) : offers.size() < kMembers;
   Opening opening = open_generation(offers, lacks_third, fresh, rate, first);
   if (has_tickets) {
     seat_holders(opening.ledger, plan.gathering, *most_advanced(offers).ledger);
@@ -226,7 +226,9 @@ Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& f
 
 void Founding::propose(const Scene& scene) {
   if (std::ranges::none_of(scene.callers.current(), &Caller::is_starting)) partnered_since_.reset();
-  const auto is_mine = [&](const std::optional<Offer>& offer) { return offer && offer->node == scene.setup.node; };
+  const auto is_mine = [&](const std::optional<Offer>& offer) {
+    return offer && offer->node == scene.setup.node;
+  };
   const auto is_whole = [&](const std::optional<Plan>& plan) {
     return plan && std::ranges::any_of(plan->gathering, is_mine) && offers_in(plan->gathering).size() >= 2;
   };
@@ -241,12 +243,13 @@ void Founding::propose(const Scene& scene) {
   if (!is_whole(plan) || waits_for_the_third(scene, *plan)) return rest();
   // A router whose disk is stuck cannot promise, so it is left out if the others can do without it.
   const auto is_stuck = [&](const Offer& offer) {
-    return (offer.node == scene.setup.node ? scene.mine : scene.callers.of(offer.life)->standing).is_disk_stuck;
+    return (offer.node == scene.setup.node ? scene.mine : scene.callers.of(offer.life)->standing)
+        .is_disk_stuck;
   };
   if (std::erase_if(offers, is_stuck) > 0 && offers.size() >= 2) {
     const std::optional<Plan> without = plan_for(scene, offers);
-    const std::vector<Offer> left = without ? offers_in(without->gathering) : std::vector<Offer>();
-    if (without && without->right == Plan::Right::kTickets && do_vouch(scene.mine.note, left[0].terms, left[1].terms))
+    if (without && without->right == Plan::Right::kTickets &&
+        may_start(offers_in(without->gathering), scene.mine.note))
       plan = without;
     if (!is_whole(plan)) return rest();
   }
@@ -258,9 +261,10 @@ void Founding::propose(const Scene& scene) {
   if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start && !scene.setup.has_eras)) return rest();
 
   const PerMember<Life> lives = lives_in(plan->gathering);
-  const bool is_ordered = plan->right == Plan::Right::kEra || std::ranges::any_of(offers, [&](const Offer& offer) {
-                            return offer.terms.order == name_of_order(lives);
-                          });
+  const bool is_ordered =
+      plan->right == Plan::Right::kEra || std::ranges::any_of(offers, [&](const Offer& offer) {
+        return offer.terms.order == name_of_order(lives);
+      });
   if (verdict_.lives != lives || scene.now >= verdict_.expires)
     verdict_ = {lives, open(scene, *plan, {}, *first).doubt, scene.now + kVerdictLasts};
   if (!is_ordered) std::erase_if(offers, [](const Offer& offer) { return offer.terms.objects; });
@@ -271,7 +275,8 @@ void Founding::propose(const Scene& scene) {
   if (scene.now < *ready_since_ + turn * at_this_rate(kTurnToPropose, scene.setup.rate)) return;
   const Generation fresh = next_generation(scene, offers_in(plan->gathering));
   Opening opening = open(scene, *plan, fresh, *first);
-  if (is_ordered || opening.doubt == Doubt::kNone) take_up(scene, {fresh, lives, is_ordered}, std::move(opening.ledger));
+  if (is_ordered || opening.doubt == Doubt::kNone)
+    take_up(scene, {fresh, lives, is_ordered}, std::move(opening.ledger));
 }
 
 }  // namespace framelock::schedule

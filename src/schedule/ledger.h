@@ -32,8 +32,12 @@ struct Ledger {
   bool has_history() const { return has_run() || age_at_first > 0ns || state.commands > 0; }
   /// Until then some founder's disk may still hold an earlier ticket, and could start from that.
   bool do_tickets_count() const { return has_run() || !has_new_tickets; }
-  Duration age() const { return age_at_first + (state.rate.capture(next) - state.rate.capture(first)); }
-  Point point() const { return {generation.era, generation.number, age()}; }
+  /// As it was before that tick of this generation.
+  Point point_at(FrameNumber tick) const {
+    return {generation.era, generation.number,
+            age_at_first + (state.rate.capture(tick) - state.rate.capture(first))};
+  }
+  Point point() const { return point_at(next); }
   FrameNumber horizon() const { return horizon_of(state.seats, next, reach_of(state.rate, state.lead)); }
   /// Whether its history is known to have left out some of those commands.
   bool lacks(const Milestone& milestone) const;

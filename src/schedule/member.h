@@ -49,7 +49,8 @@ class Member {
   void on_new_file() { founding_.judge_again(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);
-  /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has joined.
+  /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
+  /// joined.
   void found(const Era& era);
 
   Effects poll(MonoTime now, const Conditions& conditions);
@@ -80,7 +81,8 @@ class Member {
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {
-    return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) && *closing_ <= ledger_.horizon();
+    return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) &&
+           *closing_ <= ledger_.horizon();
   }
 
   const Papers& papers() const { return papers_; }
@@ -168,6 +170,7 @@ class Member {
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
   const Ledger* ledger_for(const Caller& caller) const;
+  bool needs_catching_up(int peer, MonoTime now) const;
   void tell_peer(int peer, MonoTime now, bool is_behind, Report& report);
   Duration round_trip_to(std::optional<int> peer) const;
   std::optional<int> peer_at(Id router) const;

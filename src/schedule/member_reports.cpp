@@ -10,13 +10,15 @@ namespace {
 /// What a peer may take to confirm something, beyond the round trip.
 constexpr Duration kConfirmTime = 100ms;
 
-/// What a router must hear at once. `closing` is among it, so there is a report each tick.
-bool is_news(const Standing& standing, const Standing& told) {
-  const auto urgent_part = [](const Standing& each) {
+/// What a router must hear at once. `closing` is among it, so there is a report each tick. Nothing waits for
+/// the save of a tick past `changed`.
+bool is_news(const Standing& standing, const Standing& told, FrameNumber changed) {
+  const auto urgent_part = [&](const Standing& each) {
     std::optional<Starting> starting = each.starting;
     // Each report brings a new tick to quote. Two routers would answer each other without end.
     if (starting && starting->request) starting->request->next = 0;
-    return std::tuple(each.life, each.era, each.closing, starting, each.saved, each.nominee);
+    return std::tuple(each.life, each.era, each.closing, starting, std::min(each.saved, changed + 1),
+                      each.nominee);
   };
   return urgent_part(standing) != urgent_part(told);
 }
@@ -27,7 +29,8 @@ void Member::send_reports(MonoTime now, const Conditions& conditions, Effects& e
   std::set<Id> routers;
   for (const Caller* caller : callers_.current()) {
     routers.insert(caller->node);
-    if (!joined() && caller->seats) std::ranges::copy(caller->seats->routers(), std::inserter(routers, routers.end()));
+    if (!joined() && caller->seats)
+      std::ranges::copy(caller->seats->routers(), std::inserter(routers, routers.end()));
   }
   if (joined()) {
     for (const int peer : peers_of(self_)) routers.insert(peers_[peer].node);
@@ -56,7 +59,8 @@ std::optional<int> Member::peer_at(Id router) const {
 Duration Member::round_trip_to(std::optional<int> peer) const {
   Duration hop{};
   for (const int other : peers_of(self_)) {
-    if (peer ? other == peer : links_[other].up) hop = std::max(hop, hops_.measured()[third_of(self_, other)]);
+    if (peer ? other == peer : links_[other].up)
+      hop = std::max(hop, hops_.measured()[third_of(self_, other)]);
   }
   return 2 * hop + kConfirmTime;
 }
@@ -77,24 +81,26 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
   Told& told = told_[router];
   const std::optional<int> peer = peer_at(router);
   const Duration round_trip = round_trip_to(peer);
-  Report report{.production = setup_.production, .to = router, .rate = setup_.rate, .heard = callers_.lives_of(router)};
+  Report report{
+      .production = setup_.production, .to = router, .rate = setup_.rate, .heard = callers_.lives_of(router)};
 
   const Ledger* ledger = nullptr;
   for (const Caller* caller : callers_.current()) {
     if (caller->node != router) continue;
-    if (!joined()) report.wants_ledger |= applicant_.wants_ledger(*caller) || founding_.wants_ledger(*caller, life_);
-    if (ledger != nullptr || !callers_.is_heard(*caller) || (ledger = ledger_for(*caller)) == nullptr) continue;
+    if (!joined())
+      report.wants_ledger |= applicant_.wants_ledger(*caller) || founding_.wants_ledger(*caller, life_);
+    if (ledger != nullptr || !callers_.is_heard(*caller) || (ledger = ledger_for(*caller)) == nullptr)
+      continue;
     const std::pair sent(caller->standing.life, ledger->generation);
     if (std::exchange(told.ledger_sent, sent) == sent && now < told.ledger_due) continue;
     report.ledger = encode(*ledger);
     told.ledger_due = now + round_trip;
   }
 
-  const bool is_behind = peer && is_heard(*peer, now) &&
-                         (now >= peers_[*peer].catch_up_due || peers_[*peer].next >= peers_[*peer].catch_up_to) &&
-                         peers_[*peer].next < ledger_.next - setup_.rate.frames_in(round_trip);
+  const bool is_behind = peer && needs_catching_up(*peer, now);
   if (report.ledger.empty() && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
-      !is_news(mine, told.standing) && report.heard == told.heard && report.wants_ledger == told.wants_ledger)
+      !is_news(mine, told.standing, state().changed) && report.heard == told.heard &&
+      report.wants_ledger == told.wants_ledger)
     return std::nullopt;
 
   if (peer) tell_peer(*peer, now, is_behind, report);
@@ -105,6 +111,16 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
   told.wants_ledger = report.wants_ledger;
   told.report_due = now + setup_.rate.period() + kGiveUpAfter;
   return report;
+}
+
+/// A peer that is only a little behind soon hears the rest, unless this router came in past those ticks and
+/// the two are all that can vote.
+bool Member::needs_catching_up(int peer, MonoTime now) const {
+  const Peer& other = peers_[peer];
+  const Duration round_trip = round_trip_to(peer);
+  if (!is_heard(peer, now) || (now < other.catch_up_due && other.next < other.catch_up_to)) return false;
+  return other.next < ledger_.next - setup_.rate.frames_in(round_trip) ||
+         (other.next < slots_.first() && now > committed_at_ + round_trip + silence());
 }
 
 void Member::tell_peer(int peer, MonoTime now, bool is_behind, Report& report) {

@@ -25,9 +25,12 @@ std::optional<Nomination> nominate(const Seats& seats, const PerMember<Presence>
     const Id router = wanted[index];
     if (!may_come(router) || std::ranges::count(held_for, router) > 0) continue;
     // A silent seat goes first, since the stayers must both be there.
-    const auto rank = [&](int place) { return std::tuple(held_for[place] == Id{}, presence[place], place == index); };
+    const auto rank = [&](int place) {
+      return std::tuple(held_for[place] == Id{}, presence[place], place == index);
+    };
     const int place = std::ranges::max({0, 1, 2}, {}, rank);
-    if (held_for[place] == Id{} && (presence[place] != Presence::kHeard || std::ranges::count(presence, Presence::kDead) == 0))
+    if (held_for[place] == Id{} &&
+        (presence[place] != Presence::kHeard || std::ranges::count(presence, Presence::kDead) == 0))
       return Nomination{router, place, router};
   }
 

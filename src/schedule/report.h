@@ -32,7 +32,8 @@ struct Starting {
   // What it offers beside its ledger. None of this changes until it has taken up a proposal.
   Ticket ticket{};
   std::uint64_t number = 0;
-  Duration age{};
+  Point point;
+  PerMember<SeenSave> seen{};
   Custody custody = Custody::kKept;
 
   DrawnTicket drawn;        ///< Once it is on disk.

@@ -11,11 +11,6 @@ inline constexpr Duration kVouchingAllowance = 10s;
 
 /// Whether two routers may start alone, if `note` is the furthest point that either has heard of. An offer
 /// that is far past the note is of a history that the note's generation threw away.
-inline bool do_vouch(const Point& note, const Starting& one, const Starting& other) {
-  const auto is_near = [&](const Starting& offer) {
-    return std::chrono::abs(offer.age - note.age) <= kVouchingAllowance;
-  };
-  return is_near(one) && is_near(other) && std::max(one.number, other.number) >= note.generation;
-}
+bool do_vouch(const Point& note, const Starting& one, const Starting& other);
 
 }  // namespace framelock::schedule

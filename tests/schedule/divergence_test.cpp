@@ -27,8 +27,10 @@ class Divergence : public testing::Test {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
       return member == owner() ? std::exchange(next_batch, {}) : CommandBatch{};
     };
-    members[member].emplace(MemberSetup{.node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
-                            Stored{});
+    members[member].emplace(
+        MemberSetup{
+            .node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
+        Stored{});
   }
 
   void take() {
@@ -67,6 +69,7 @@ class Divergence : public testing::Test {
 
   static void change_camera(Buffer& bytes) {
     auto batch = decode<CommandBatch>(bytes).value();
+    if (batch.commands.empty()) return;
     std::get<Take>(batch.commands.at(0).command.action).changes[kOutput] = {kWrong};
     bytes = encode(batch);
   }

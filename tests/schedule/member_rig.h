@@ -60,7 +60,9 @@ class MemberRig : public testing::Test {
     for (const int member : members) cluster.start(member, disks.at(member));
   }
 
-  bool has(int member, std::uint64_t take) const { return logic(member).state().answers.contains(cluster.pressed(take).key); }
+  bool has(int member, std::uint64_t take) const {
+    return logic(member).state().answers.contains(cluster.pressed(take).key);
+  }
   bool on_time(int member) const { return logic(member).airable().contains(cluster.next_due()); }
 
   Chance chance{1};

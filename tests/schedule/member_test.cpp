@@ -28,7 +28,7 @@ TEST_F(MemberTest, AQuietProductionSendsOneSmallReportATickAndSavesANoteASecond)
   EXPECT_EQ(reports, 100 * kMembers * 2);
   EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 150);
   EXPECT_EQ(cluster.traffic().saves - before.saves, 2 * kMembers);
-  EXPECT_LT(cluster.traffic().saved_bytes - before.saved_bytes, 2 * kMembers * 100);
+  EXPECT_LT(cluster.traffic().saved_bytes - before.saved_bytes, 2 * kMembers * 150);
 }
 
 TEST_F(MemberTest, ALongBurstKeepsTheStoreAndItsWritesSmall) {

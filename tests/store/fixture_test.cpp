@@ -89,7 +89,9 @@ TEST(StoreFixture, DISABLED_Write) {
     in_ticks.insert(in_ticks.end(), kSinceVersion3.begin(), kSinceVersion3.end());
     StoreFile file(folder / "schedule.db");
     file.begin();
-    file.add(kProduction, {{.number = kGeneration.number}, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
+    file.add(
+        kProduction,
+        {{.number = kGeneration.number}, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
     file.commit();
   }
   AsRunFolder(folder / "as-run").add(kAsRun);

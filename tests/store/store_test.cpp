@@ -282,8 +282,7 @@ TEST_F(StoreTest, AKillAtAnyMomentLeavesAWholeSaveNoOlderThanTheLastConfirmed) {
     const Stored found = SqliteStore(directory, faults, Show()).load(kWorld);
     ASSERT_GE(found.papers.number, confirmed);
     Stored whole;
-    for (std::uint8_t mark = 1; mark <= found.papers.number; ++mark)
-      whole.add(save_of(mark, mark % 3 == 1));
+    for (std::uint8_t mark = 1; mark <= found.papers.number; ++mark) whole.add(save_of(mark, mark % 3 == 1));
     ASSERT_EQ(found, whole);
   }
 }

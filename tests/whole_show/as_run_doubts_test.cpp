@@ -42,10 +42,12 @@ TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchFo
   Studio studio;
   cut(studio, 3);
   kill(studio, "a/r3");
+  disk_of(studio, "a/r1").holds_up_schedules = true;  // So the two cannot start.
   restart(studio, std::span(kRouters).first(2), studio.show);
   expect_doubted(studio);
   EXPECT_THAT(fetch(studio, {}, true).cuts, SizeIs(3));
-  start(studio, "a/r3", studio.show);
+  disk_of(studio, "a/r1").holds_up_schedules = false;
+  restart(studio, kRouters, studio.show);
   studio.world.run_for(3s);
   expect_whole(studio, 3, {{.operators = {"anna"}}});
 }
@@ -65,6 +67,11 @@ class SealedLog : public testing::Test {
   void start_two() {
     for (const std::string& router : two) start(studio, router, studio.show);
     studio.world.run_for(10s);
+  }
+  /// One can save nothing, so they cannot start the schedule.
+  void start_two_that_wait() {
+    disk_of(studio, two.front()).holds_up_schedules = true;
+    start_two();
   }
 
   Studio studio;
@@ -92,23 +99,23 @@ TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
   const ShowTime last = fetch(studio, annas).cuts.at(3).time;
   studio.world.run_for(3s);
   for (const std::string& router : kRouters) kill(studio, router);
-  start_two();
+  start_two_that_wait();
   expect_whole(studio, 3, {{.until = last, .operators = {"anna"}}});
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, KnownBugTwoRoutersVouchForAllOfItAfterAPowerCut) {
+TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAPowerCut) {
   for (const std::string& router : kRouters) kill(studio, router);
   start_two();
   ASSERT_THAT(fetch(studio, annas, true).cuts, SizeIs(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch(studio, annas).failure, ""), "home");
+  EXPECT_EQ(fetch(studio, annas).failure, "");
 }
 
 TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
   stop_in_order(studio, two.first(1));
   cut(studio, 1);
   stop_in_order(studio, std::span(kRouters).last(2));
-  start_two();
+  start_two_that_wait();
   expect_doubted(studio);
 }
 

@@ -102,7 +102,8 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
-    if (std::ranges::count(production_->routers, report.to) > 0) node_.send(now, report.to, Topic::kSchedule, report);
+    if (std::ranges::count(production_->routers, report.to) > 0)
+      node_.send(now, report.to, Topic::kSchedule, report);
   }
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
@@ -126,7 +127,8 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
 /// It is rare, and someone must look at it, so the log says what it held.
 void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
   forked_alarm_until_ = now + kMendedAlarmLasts;
-  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks", production_->name);
+  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks",
+                production_->name);
   const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
   for (const std::string& work : find_work(node_.show(), state)) spdlog::error("there, {}", work);
   store_.put("other-history/" + production_->name, std::move(ledger), {});
@@ -244,10 +246,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
   if (now < forked_alarm_until_) {
-    status.alarm("schedule_forked", name,
-                 "This router held acknowledged commands that the running schedule lacks, as after a start on "
-                 "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
-                 "against its log.");
+    status.alarm(
+        "schedule_forked", name,
+        "This router held acknowledged commands that the running schedule lacks, as after a start on "
+        "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+        "against its log.");
   }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
@@ -269,8 +272,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  explain(member_.doubt()) +
                      (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
   } else if (!member_.joined()) {
-    status.alarm("schedule_not_joined", name,
-                 "This router is waiting for the production's other routers.");
+    status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,

@@ -32,7 +32,8 @@ void add(MemberCounters& sum, const MemberCounters& more) {
 
 Cluster::Cluster(const ClusterSetup& setup, Chance& chance)
     : setup_(setup), chance_(chance), checker_(setup.clocks_mostly_true) {
-  for (int member = 0; member < kMembers; ++member) {
+  for (int member = 0; member < setup.routers; ++member) {
+    routers_.push_back(node_of(member));
     homes_[member].disk = start(member, std::make_shared<Stored>())->disk;
     past_disks_[member].emplace_back();
   }
@@ -49,13 +50,19 @@ ProcessPtr Cluster::start(int member, Disk disk) {
   process->disk = std::move(disk);
   process->owed = checker_.answers();
   process->life_began = ++step_;
-  process->host_clock_error = std::chrono::round<Duration>(setup_.host_clock_error.value_or(0s) * (2 * chance_.share() - 1));
+  process->wanted = wanted;
+  process->host_clock_error =
+      std::chrono::round<Duration>(setup_.host_clock_error.value_or(0s) * (2 * chance_.share() - 1));
   const auto batch = [this, self = process.get()](FrameNumber tick) { return batch_for(*self, tick); };
   process->logic.emplace(MemberSetup{.node = node_of(member),
                                      .rate = setup_.rate,
                                      .random = [this] { return chance_.below(UINT64_MAX); },
                                      .batch_for = batch,
- .would_lose = [this, member](const ScheduleState& /*state*/) { return has_harmful_file.at(member); }},
+                                     .has_eras = setup_.routers > kMembers,
+                                     .would_lose =
+                                         [this, member](const ScheduleState& /*state*/) {
+                                           return member < kMembers && has_harmful_file.at(member);
+                                         }},
                          *process->disk);
   process->life = process->logic->life();
   if (rolled_back_.contains(process->disk)) misled_processes_.insert(process->life.process);
@@ -70,15 +77,20 @@ void Cluster::kill(const ProcessPtr& process) {
 }
 
 std::vector<Packet> Cluster::poll(Process& process) {
-  const auto [one, other] = peers_of(process.member);
+  const auto [one, other] = peers_of(process.member % kMembers);
   const Timebase timebase{
       .locked = process.clock_locked, .mono_origin = now_, .show_origin = show_time_ + process.clock_error};
   Conditions conditions{timebase, setup_.rate, production_, setup_.lead + process.extra_lead};
+  conditions.wanted = process.wanted;
+  conditions.spares = spares;
+  conditions.ready = routers_;
+  conditions.links.fill({setup_.hops[0], true});
   conditions.links[one] = {setup_.hops[other], true};
   conditions.links[other] = {setup_.hops[one], true};
   conditions.usual = setup_.hops;
   if (setup_.host_clock_error)
-    conditions.least_generation = static_cast<std::uint64_t>((show_time_ + process.host_clock_error).time_since_epoch() / 1us);
+    conditions.least_generation =
+        static_cast<std::uint64_t>((show_time_ + process.host_clock_error).time_since_epoch() / 1us);
   Effects effects = process.logic->poll(now_, conditions);
   if (effects.wake <= now_) throw Violation("progress: a router asks to be woken in the past");
   process.wake = effects.wake;
@@ -92,7 +104,6 @@ std::vector<Packet> Cluster::poll(Process& process) {
   }
   std::vector<Packet> packets;
   for (const Report& report : effects.reports) {
-    if (getenv("TRACE")) { const auto& s = report.standing; fmt::print("{:.3f} {}>{} life {}.{} gen {} next {:+} cl {} saved {} stuck {} heard {} L{} W{} ", to_seconds(now_.time_since_epoch()), process.member, member_of(report.to), s.life.process % 1000, s.life.count, s.generation.number % 1000, s.next - next_due(), s.closing ? *s.closing - next_due() : 999, s.saved - s.next, s.is_disk_stuck, report.heard.size(), report.ledger.size(), report.wants_ledger); if (s.starting) { fmt::print("START t{} req {} doubt {} ", (uint64_t)s.starting->ticket % 1000, s.starting->request.has_value(), (int)process.logic->doubt()); if (auto& p = s.starting->proposal) fmt::print("prop {} {}.{} {}.{} {}.{} promised {} misled {}", p->generation.draw % 1000, p->lives[0].process % 1000, p->lives[0].count, p->lives[1].process % 1000, p->lives[1].count, p->lives[2].process % 1000, p->lives[2].count, s.starting->has_promised, is_misled(report)); } else fmt::print("first {:+}", s.first - next_due()); fmt::print("\n"); } // TRACE
     checker_.sent(report);
     packets.push_back({process.member, member_of(report.to), ++step_, encode(report), is_misled(report)});
     if (report.standing.starting) last_asked_[process.member][process.disk] = step_;
@@ -105,8 +116,9 @@ std::vector<Packet> Cluster::poll(Process& process) {
 bool Cluster::is_misled(const Report& report) const {
   if (!report.standing.starting || !report.standing.starting->proposal) return false;
   const PerMember<Life>& lives = report.standing.starting->proposal->lives;
-  return std::ranges::count(lives, kNoLife) > 0 &&
-         std::ranges::any_of(lives, [&](const Life& life) { return misled_processes_.contains(life.process); });
+  return std::ranges::count(lives, kNoLife) > 0 && std::ranges::any_of(lives, [&](const Life& life) {
+           return misled_processes_.contains(life.process);
+         });
 }
 
 bool Cluster::is_challenged(int member) const {
@@ -148,6 +160,7 @@ void Cluster::observe(Process& process) {
     process.joined = process.life_began;
     process.seen_changed = process.seen_committed = process.seen_durable = kNoTick;
     checker_.require_answers(logic.ledger(), process.owed);
+    checker_.joined(logic.ledger());
     ++milestones_;
   }
   if (logic.joined() && process.seen_committed != logic.committed()) {
@@ -210,13 +223,15 @@ std::string Cluster::describe() const {
   for (const ProcessPtr& process : processes_) {
     const Member& logic = *process->logic;
     text += fmt::format(
-        "\n  member {}: life {}.{}, ticket {}, joined {}, votes {}, doubt {}, committed {:+} from now, generation {}, seats",
+        "\n  member {}: life {}.{}, ticket {}, joined {}, votes {}, doubt {}, committed {:+} from now, "
+        "generation {}, seats",
         process->member, logic.life().process % 1000, logic.life().count,
         static_cast<std::uint64_t>(process->disk->papers.ticket) % 1000, logic.joined(), logic.votes(),
         static_cast<int>(logic.doubt()), logic.committed() - next_due(), logic.ledger().generation.number);
     for (const Seat& seat : logic.state().seats.places) {
-      text += fmt::format(" [{} {}.{} {} {:+}]", member_of(seat.node), seat.life.process % 1000, seat.life.count,
-                          static_cast<std::uint64_t>(seat.ticket) % 1000, seat.first - next_due());
+      text +=
+          fmt::format(" [{} {}.{} {} {:+}]", member_of(seat.node), seat.life.process % 1000, seat.life.count,
+                      static_cast<std::uint64_t>(seat.ticket) % 1000, seat.first - next_due());
     }
   }
   return text;
