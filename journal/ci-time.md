@@ -33,3 +33,15 @@ The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores
 | --- | --- | --- |
 | lanes | 0 | 680 s |
 | alone, as before | 0 | 1,110 s |
+| lanes | 1 | 725 s |
+
+The failure was `LiveIndependent`, with no stall measured, and it was the product's. A desk that had restarted answered `unknown` to the retry of a command that had been refused for reusing a number.
+
+On 16 cores drills have only one lane. So the 14 were also tried two at a time on 8 cores each, which is harsher than their real lanes.
+
+| drills, in alternate runs | failed | took |
+| --- | --- | --- |
+| two at a time | 0, 0, 0 | 88, 88, 87 s |
+| alone, on 16 cores | 0, 0 | 174, 170 s |
+
+That is 1 failure in 294 in lanes, and none in 154 alone. It is too few runs to tell rates of under 1% apart, and a busy machine stalls less than an [idle one](bug-sleeping-cores.md).
