@@ -25,6 +25,7 @@ So the CMake files say only what a test is, and plain `ctest` still runs a live 
 
 A lane is 8 cores by CTest's `PROCESSOR_AFFINITY`, and a network namespace. `LiveLipSync` and `LiveTwinGateways` bind wildcards on fixed
 ports, so addresses of their own were not enough. A drill has 16 cores, because on fewer its nodes keep no core for the disk, and it would be another workload.
+The emulator deals its work out alike on 16 cores and on 32 up to 200 ports, and these drills have 77 at most.
 [Drills once stalled each other](bug-drills-stall-each-other.md), but those were not pinned, and each put a watcher on every core.
 
 The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores of a machine at a load of 50 to 75.
