@@ -29,8 +29,11 @@ OWN_NETWORK = (["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"'
                 'ip link set lo up && exec setpriv --ambient-caps=-all --inh-caps=-all "$@"', "lane"])
 # What a test that passed may still have to confess: a part that node:test skipped, or a stall that excused something.
 CONFESSION = re.compile(r"^ *(ok \d+ - .* # SKIP.*|EXCUSED: .*)$", re.MULTILINE)
+# How GoogleTest, node:test, the independent check and the sanitizers begin a complaint, and the lines that follow.
+COMPLAINT = re.compile(r"^(?:.*: Failure$| *not ok (?!.*# TODO)| *BROKEN|.*(?:ERROR|WARNING): \w+Sanitizer).*(?:\n.*){0,15}",
+                       re.MULTILINE)
 SLOWEST_SHOWN = 10
-LINES_OF_A_FAILURE = 60
+TIMEOUT_S = 1500  # Unless the test has its own.
 
 
 @dataclass
@@ -107,7 +110,7 @@ def run_block(folder: Path, tests: list[Test], jobs: int, launcher: list[str]) -
     began = time.monotonic()
     junit = folder / "junit.xml"
     subprocess.run([*launcher, "ctest", "--test-dir", folder, "-j", str(jobs), "--output-on-failure", "--output-junit",
-                    junit, "--test-output-size-passed", "100000", "--max-width", "80"])
+                    junit, "--test-output-size-passed", "100000", "--max-width", "80", "--timeout", str(TIMEOUT_S)])
     print(f"== the {folder.name} block took {time.monotonic() - began:.0f} s", flush=True)
     results = list(results_in(junit))
     assert len(results) == len(tests), "CTest did not run every test"
@@ -116,6 +119,12 @@ def run_block(folder: Path, tests: list[Test], jobs: int, launcher: list[str]) -
 
 def last_lines(text: str, count: int) -> str:
     return "\n".join(line[:240] for line in text.strip().splitlines()[-count:])
+
+
+def excerpt(failure: str) -> str:
+    """The first complaint is often the cause, and a test may print many lines of state after it."""
+    first = COMPLAINT.search(failure)
+    return f"{last_lines(first[0], 16)}\n...\n{last_lines(failure, 30)}" if first else last_lines(failure, 40)
 
 
 def reason_to_skip(output: str) -> str:
@@ -134,7 +143,7 @@ def summary(results: list[Result]) -> Iterator[str]:
             yield f"== within {result.name}: {line}"
     failures = [result for result in results if result.verdict == "failed"]
     for result in failures:
-        yield f"== the end of {result.name}\n{last_lines(result.output, LINES_OF_A_FAILURE)}"
+        yield f"== from {result.name}\n{excerpt(result.output)}"
     for result in failures:
         yield f"== FAILED: {result.name}"
     verdicts = [result.verdict for result in results]

@@ -30,6 +30,15 @@ class Run(unittest.TestCase):
                 self.assertEqual(status, 1)
                 self.assertIn("== FAILED: Broken\n1 passed, 1 failed, 0 skipped\n", summary)
 
+    def test_the_first_complaint_is_shown_however_much_follows(self) -> None:
+        _, summary = outcome_of("release", 'add_test(Broken sh -c "echo a.cpp:1: Failure; echo why; seq 500; false")')
+        self.assertIn("a.cpp:1: Failure\nwhy\n", summary)
+
+    def test_googletests_skip(self) -> None:
+        _, summary = outcome_of("release", r'add_test(Skips printf "a.cpp:1: Skipped\\nno leases\\n[  SKIPPED ] A.B")',
+                                r"set_tests_properties(Skips PROPERTIES SKIP_REGULAR_EXPRESSION [==[\[  SKIPPED \]]==])")
+        self.assertIn("== skipped: Skips: no leases\n", summary)
+
     def test_no_tests_is_a_failure(self) -> None:
         self.assertEqual(outcome_of("fuzz", 'add_test(LiveKnownBug.another_suites "true")')[0], 1)
 
