@@ -21,6 +21,20 @@ So the CMake files say only what a test is, and plain `ctest` still runs a live 
 | each mutant a test | the slowest took 63 s on a busy machine | done |
 | make's job server for all four builds | Debian 12's Ninja and CTest cannot join it | each job has a fifth of the memory instead, and the kernel shares out the cores |
 
+## clang-tidy
+
+It cost more than any two builds. Its profile showed 16 s a file in matching checks, for a source file and for a test alike. Nearly all of that was
+in system headers, whose findings it then throws away. `.ci/own_code_only.cpp` is a plugin that limits the matching to our own declarations.
+
+| CPU, on a busy machine | before | with the plugin |
+| --- | --- | --- |
+| `tests/drill/judge_switches_test.cpp` | 22 s | 6 s |
+| `src/router/needs.cpp`, where the static analyzer also runs | 32 s | 18 s |
+
+To see whether it hides anything, 11 random files were linted with nearly every check of five families on. Both ways gave the same 5,563 findings. A file of planted faults
+lost 2 of its 27, both of `bugprone-forward-declaration-namespace`, which compares our names with the system's. So a file that declares a class and never uses it
+is linted in full, and then all 27 were found. A finding that lies inside a system template, with only a note in our code, would still be missed. None of those files had one.
+
 ## Lanes
 
 A lane is 8 cores by CTest's `PROCESSOR_AFFINITY`, and a network namespace. `LiveLipSync` and `LiveTwinGateways` bind wildcards on fixed
