@@ -21,10 +21,25 @@ So the CMake files say only what a test is, and plain `ctest` still runs a live 
 | each mutant a test | the slowest took 63 s on a busy machine | done |
 | make's job server for all four builds | Debian 12's Ninja and CTest cannot join it | each job has a fifth of the memory instead, and the kernel shares out the cores |
 
+## clang-tidy
+
+It cost more than any two builds. Its profile showed 16 s a file in matching checks, for a source file and for a test alike. Nearly all of that was
+in system headers, whose findings it then throws away. `.ci/own_code_only.cpp` is a plugin that limits the matching to our own declarations.
+
+| CPU, on a busy machine | before | with the plugin |
+| --- | --- | --- |
+| `tests/drill/judge_switches_test.cpp` | 22 s | 6 s |
+| `src/router/needs.cpp`, where the static analyzer also runs | 32 s | 18 s |
+
+To see whether it hides anything, 11 random files were linted with nearly every check of five families on. Both ways gave the same 5,563 findings. A file of planted faults
+lost 2 of its 27, both of `bugprone-forward-declaration-namespace`, which compares our names with the system's. So a file that declares a class and never uses it
+is linted in full, and then all 27 were found. A finding that lies inside a system template, with only a note in our code, would still be missed. None of those files had one.
+
 ## Lanes
 
 A lane is 8 cores by CTest's `PROCESSOR_AFFINITY`, and a network namespace. `LiveLipSync` and `LiveTwinGateways` bind wildcards on fixed
 ports, so addresses of their own were not enough. A drill has 16 cores, because on fewer its nodes keep no core for the disk, and it would be another workload.
+The emulator deals its work out alike on 16 cores and on 32 up to 200 ports, and these drills have 77 at most.
 [Drills once stalled each other](bug-drills-stall-each-other.md), but those were not pinned, and each put a watcher on every core.
 
 The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores of a machine at a load of 50 to 75.
@@ -33,3 +48,15 @@ The trial ran the 126 live tests of `d0140889`, with the known bugs, on 16 cores
 | --- | --- | --- |
 | lanes | 0 | 680 s |
 | alone, as before | 0 | 1,110 s |
+| lanes | 1 | 725 s |
+
+The failure was `LiveIndependent`, with no stall measured, and it was the product's. A desk that had restarted answered `unknown` to the retry of a command that had been refused for reusing a number.
+
+On 16 cores drills have only one lane. So the 14 were also tried two at a time on 8 cores each, which is harsher than their real lanes.
+
+| drills, in alternate runs | failed | took |
+| --- | --- | --- |
+| two at a time | 0, 0, 0 | 88, 88, 87 s |
+| alone, on 16 cores | 0, 0 | 174, 170 s |
+
+That is 1 failure in 294 in lanes, and none in 154 alone. It is too few runs to tell rates of under 1% apart, and a busy machine stalls less than an [idle one](bug-sleeping-cores.md).
