@@ -137,6 +137,7 @@ The last column names what a later entry has replaced.
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
+| [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |
