@@ -9,7 +9,6 @@
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "desk/api/api_server.h"
-#include "desk/lineup_keeper.h"
 #include "drill/record/instruments.h"
 #include "io/historian.h"
 #include "io/metrics_server.h"
@@ -302,7 +301,6 @@ void run_desk(NodeProcess& process) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): only the log's thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
-  const LineupKeeper lineups(process.config().store, desk.lineups());
   Historian historian(desk, process.follows_crash(), process.notes_folder());
   const ApiServer api(desk, historian, process.platform());
   process.run(desk, historian);

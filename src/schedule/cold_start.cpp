@@ -5,12 +5,10 @@
 #include <utility>
 
 #include "schedule/retime.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
-
-/// Wind-backs are counted in ScheduleState::commands, above any number of commands that a show can reach.
-constexpr std::uint64_t kOneWindBack = std::uint64_t{1} << 48;
 
 /// Nobody votes until all three have saved the generation, so all three disks have held this one.
 bool has_run(const Ledger& ledger) { return ledger.next > ledger.first; }
@@ -125,7 +123,6 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   state.answers.clear();
   state.turns.clear();
   state.remembers = tick;
-  state.commands += kOneWindBack;
   ledger.next = tick;
 }
 
@@ -147,6 +144,9 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   };
   if (opening.doubt == Doubt::kRenamed && std::ranges::none_of(disks, has_kept_it)) ledger = {};
   if (!is_whole && opening.doubt == Doubt::kNone) ledger = {};
+
+  const Buffer name = encode(fresh);
+  begin_volume(ledger.state, VolumeId{XXH64(name.data(), name.size(), 0)}, ledger.next, now);
 
   // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
   const auto sets_aside = [&](Custody custody) { return any_is(offers, custody); };
@@ -171,8 +171,6 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   ledger.begin(fresh, std::max(first, ledger.next));
   return opening;
 }
-
-int count_wind_backs(const ScheduleState& state) { return static_cast<int>(state.commands / kOneWindBack); }
 
 bool has_breakaway(const OutputState& output) {
   const auto breaks_away = [&](const auto& cut) {

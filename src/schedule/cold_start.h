@@ -38,9 +38,6 @@ inline constexpr Duration kFurthestAhead = kMaxLead + 3s;
 Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
                         FrameNumber first);
 
-/// How often it has been wound back. Each of its cuts is from after the last time.
-int count_wind_backs(const ScheduleState& state);
-
 /// Whether a sound level of that output is broken away in any of its cuts, or on preview.
 bool has_breakaway(const OutputState& output);
 

@@ -142,14 +142,27 @@ struct Declaration {
   Rate rate;
 };
 
+/// The show file by which the owner makes its outputs, so that all three routers word the as-run log alike.
+struct FileInUse {
+  struct Sound {
+    std::uint64_t digest = 0;         ///< Of all in the file that decides what the output's levels carry.
+    std::uint64_t is_as_in_file = 0;  ///< An earlier file from which that differs only by cameras that came or went.
+  };
+
+  std::uint64_t digest = 0;
+  std::map<Id, Sound> replica_of;    ///< By output.
+  bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
+};
+
 /// What an owner puts in its slot.
 struct CommandBatch {
   std::optional<Declaration> declaration;
   std::optional<Duration> lead;
   std::vector<JudgedCommand> commands;
   Holders holders;  ///< Changes to the list of lease holders.
+  std::optional<FileInUse> file;
 
-  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty(); }
+  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty() && !file; }
 };
 
 enum class Result : std::uint8_t { kAck, kRefused, kUnknown };

@@ -195,7 +195,7 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
 }
 
 bool is_well_formed(const ScheduleState& state) {
-  return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
+  return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) && is_well_formed(state.log) &&
          is_frame(state.leases.unlisted_at.value_or(0)) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
@@ -204,10 +204,12 @@ bool is_well_formed(const ScheduleState& state) {
 
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
   if (batch.empty()) return {};
+  number_rows(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
   if (batch.declaration) declare(state, tick, owner, *batch.declaration);
+  note_outputs(state, tick, owner, batch.file);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;
   answers.reserve(batch.commands.size());
@@ -221,6 +223,7 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.remembers = std::max(state.remembers, first_tick);
   state.cancels.clear();  // They name frames, and the start may have changed the rate or the time.
   doubt_holders(state.leases, first_tick);
+  start_volume(state, first_tick);
 }
 
 bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "schedule/command.h"
+#include "schedule/log_numbers.h"
 
 namespace framelock {
 
@@ -128,7 +129,7 @@ struct Remembered {
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
-  std::uint64_t commands = 0;  ///< How many it has ever answered. The high bits count wind-backs.
+  std::uint64_t commands = 0;  ///< How many it has ever answered.
   FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
   Duration lead{};            ///< Zero until a router has set it.
   std::map<Id, OutputState> outputs;
@@ -141,6 +142,7 @@ struct ScheduleState {
   /// Each cancel, by a hash of what it named, and again by a hash of that and its operator. A booking that it
   /// would have found may have been held up on its way.
   std::map<std::uint64_t, LastPress> cancels;
+  LogNumbers log;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -6,11 +6,14 @@
 #include <vector>
 
 #include "node/status.h"
-#include "schedule/as_run.h"
 #include "schedule/roster.h"
 #include "schedule/view.h"
 #include "wire/bytes.h"
 #include "wire/id.h"
+
+namespace framelock {
+class AsRunDisk;
+}
 
 namespace framelock::schedule {
 
