@@ -29,6 +29,8 @@ struct HeldRows {
   RowRuns rows;
   RowRuns sure;               ///< Those that are no guess.
   bool is_inherited = false;  ///< They are in a day that release 1.0.0 stored.
+
+  bool operator==(const HeldRows&) const = default;
 };
 
 struct Holdings {
@@ -41,6 +43,7 @@ struct Holdings {
   /// Whether it has that row, or a better one of that number.
   bool has(const AsRun& row) const;
   bool has_the_rows_of(const Holdings& other) const;
+  bool operator==(const Holdings&) const = default;
 };
 
 /// Asks for rows by their numbers, highest first. The answer has kMaxAsRunPage at most.

@@ -12,16 +12,6 @@ class MemoryLog {
   /// It keeps a row that it has, unless that is a guess and this is none.
   void add(AsRun row);
   void erase(const AsRun& row);
-  /// Returns the rows that it has removed.
-  template <class Test>
-  std::vector<AsRun> erase_if(const Test& is_to_go) {
-    std::vector<AsRun> gone;
-    for (const auto& [key, row] : rows_) {
-      if (is_to_go(row)) gone.push_back(row);
-    }
-    for (const AsRun& row : gone) erase(row);
-    return gone;
-  }
 
   const std::map<Key, AsRun>& rows() const { return rows_; }
   const Holdings& holdings() const;

@@ -41,7 +41,7 @@ std::uint32_t place_in(std::vector<T>& list, T value) {
   return place;
 }
 
-Buffer pack(std::span<const AsRun> rows) {
+Buffer pack_rows(std::span<const AsRun> rows) {
   Packed packed;
   for (AsRun row : rows) {
     std::vector<std::uint32_t> names{place_in(packed.names, std::exchange(row.output, {})),
@@ -56,7 +56,7 @@ Buffer pack(std::span<const AsRun> rows) {
 }
 
 /// A row that makes no sense is left out, and its number shows that.
-std::vector<AsRun> unpack(Bytes bytes) {
+std::vector<AsRun> unpack_rows(Bytes bytes) {
   Packed packed = decode<Packed>(bytes).value_or(Packed());
   std::vector<AsRun> rows;
   for (auto& [row, production, names] : packed.rows) {
@@ -79,14 +79,14 @@ std::vector<AsRun> unpack(Bytes bytes) {
 std::map<std::string, Buffer> waiting_records(std::span<const AsRun> rows) {
   std::map<std::string, Buffer> records;
   for (std::size_t first = 0; first < rows.size(); first += kRowsOfASheet)
-    records[name_of(first)] = pack(rows.subspan(first, std::min(kRowsOfASheet, rows.size() - first)));
+    records[name_of(first)] = pack_rows(rows.subspan(first, std::min(kRowsOfASheet, rows.size() - first)));
   return records;
 }
 
 std::vector<AsRun> waiting_rows(const Records& records) {
   std::vector<AsRun> rows;
   for (const std::string& name : records.names(kPrefix))
-    std::ranges::move(unpack(*records.get(name)), std::back_inserter(rows));
+    std::ranges::move(unpack_rows(*records.get(name)), std::back_inserter(rows));
   return rows;
 }
 
@@ -95,7 +95,7 @@ WaitingRows::WaitingRows(Node& node, Records& records, AsRunDisk& disk)
   for (const std::string& name : records_.names(kPrefix)) {
     const Buffer record = *records_.get(name);
     const std::uint64_t number = std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10);
-    sheets_.push_back({.number = number, .rows = unpack(record), .bytes = record.size(), .is_closed = true});
+    sheets_.push_back({.number = number, .rows = unpack_rows(record), .bytes = record.size(), .is_closed = true});
     for (const AsRun& row : sheets_.back().rows) rows_.add(row);
     bytes_ += record.size();
     next_sheet_ = number + 1;
@@ -117,7 +117,7 @@ void WaitingRows::park() {
   auto sheet = sheets_.end();
   while (sheet != sheets_.begin() && std::prev(sheet)->has_changed) --sheet;
   for (; sheet != sheets_.end(); ++sheet) {
-    Buffer record = pack(sheet->rows);
+    Buffer record = pack_rows(sheet->rows);
     bytes_ += record.size() - std::exchange(sheet->bytes, record.size());
     sheet->has_changed = false;
     records_.put(name_of(sheet->number), std::move(record), {});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schedule/as_run.h"
+#include "as_run/row.h"
 #include "show/show.h"
 
 namespace framelock {

@@ -32,7 +32,7 @@ Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& st
     : node_(node),
       outlook_(outlook),
       store_(store),
-      as_run_(node, store),
+      as_run_(node, store, store.as_run()),
       custodian_(store, node.self().id) {}
 
 Productions::~Productions() = default;

@@ -6,7 +6,7 @@
 
 #include "node/camera_use.h"
 #include "node/node.h"
-#include "router/as_run_log.h"
+#include "as_run/log.h"
 #include "router/custodian.h"
 #include "router/earlier_routers.h"
 #include "router/router_plan.h"

@@ -173,6 +173,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   }
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
+  log_.follow(*production_, member_.state(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   if (!std::exchange(has_accepted_losses_, member_.joined()) && member_.joined())
     losses_.accept(node_.show(), member_.state(), to_come(member_.state()));
@@ -181,7 +182,6 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
-  log_.follow(now, *production_, member_.ledger(), member_.joined(), member_.confirmed());
   if (on_time(now)) {
     node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
@@ -224,6 +224,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
+    batch.file = log_.file_to_report(*production_, place_, member_.state());
     if (needs_declaring(member_.state(), place_, outputs_)) {
       batch.declaration = {
           outputs_,

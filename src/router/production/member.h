@@ -1,6 +1,6 @@
 #pragma once
 
-#include "router/as_run_log.h"
+#include "as_run/log.h"
 #include "router/production/camera_use.h"
 #include "router/production/commands.h"
 #include "router/production/fallbacks.h"

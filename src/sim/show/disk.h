@@ -3,6 +3,8 @@
 #include <deque>
 #include <variant>
 
+#include "as_run/disk.h"
+#include "as_run/memory_log.h"
 #include "schedule/store.h"
 #include "sim/world.h"
 
@@ -13,7 +15,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
  public:
   struct Contents {
     std::map<Id, schedule::Stored> schedules;
-    std::map<AsRunPlace, AsRun> log;
+    MemoryLog log;
     std::set<ShowTime> inherited_days;
     RecordTable records;
   };
@@ -27,12 +29,13 @@ class Disk final : public schedule::Store, public AsRunDisk {
   std::vector<std::string> names(std::string_view prefix) const override { return with_waiting().names(prefix); }
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *this; }
+  std::shared_ptr<const DiskHoldings> holdings() const override;
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
-  void summarize(ShowTime until, std::function<void(HourSummaries)> done) override;
-  void mark_inherited(ShowTime day) override { contents.inherited_days.insert(day); }
-  void expire_a_day(ShowTime before, Inherited inherited) override;
-  std::uint64_t days_lost() const override { return days_lost_; }
+  void read(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
+  void refile(VolumeId volume, WindBack wind_back) override;
+  void mark_inherited(ShowTime day) override;
+  void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) override;
   void add_status(Status& /*status*/) const override {}
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
@@ -58,6 +61,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   };
 
   RecordTable with_waiting() const;
+  std::vector<AsRun> remove(const std::function<bool(const AsRun&)>& is_to_go);
   void enqueue(Waiting waiting);
   void write(const Waiting& waiting);
   void begin_sync();
@@ -69,7 +73,9 @@ class Disk final : public schedule::Store, public AsRunDisk {
   std::deque<Waiting> waiting_;
   std::size_t syncing_ = 0;
   std::uint64_t crashes_ = 0;
-  std::uint64_t days_lost_ = 0;
+  std::uint64_t losses_ = 0;
+  mutable std::shared_ptr<const DiskHoldings> holdings_;
+  mutable Holdings published_;  ///< Of `contents`, which a test may change, when `holdings_` was made.
 };
 
 }  // namespace framelock::sim
