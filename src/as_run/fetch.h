@@ -66,7 +66,7 @@ class AsRunFetches {
   explicit AsRunFetches(Node& node) : node_(node), witness_(node) {}
 
   void fetch(MonoTime now, const AsRunRequest& request, Done done);
-  void on_show() { witness_.on_show(); }
+  LogWitness& witness() { return witness_; }
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   MonoTime poll(MonoTime now);

@@ -17,6 +17,8 @@ bool holds(const Production* production, Id router) {
 
 }  // namespace
 
+RecordSave held_back_for_good() { return {kRecord, encode(Record{{VolumeId{1}}})}; }
+
 StrangeDisk::StrangeDisk(Records& records, const VolumeList& volumes) : records_(records), volumes_(volumes) {
   if (const auto saved = records_.get(kRecord)) strange_ = decode<Record>(*saved).value_or(Record()).volumes;
 }

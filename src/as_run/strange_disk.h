@@ -34,4 +34,7 @@ class StrangeDisk {
   std::optional<std::map<Id, VolumeHead>> untried_;  ///< By production. Empty until the first show.
 };
 
+/// The record of a log that stays held back, whatever other routers know.
+RecordSave held_back_for_good();
+
 }  // namespace framelock

@@ -25,7 +25,8 @@ void Volume::merge(const Volume& other) {
           .wind_back = was_wound_further ? theirs.wind_back : head.wind_back};
   has_ended |= other.has_ended;
   is_past_known |= other.is_past_known;
-  is_inherited |= other.is_inherited;
+  // The day of an upgrade has new volumes too.
+  is_inherited = (is_inherited || other.is_inherited) && is_only_found();
   expired = std::max(expired, other.expired);
 }
 

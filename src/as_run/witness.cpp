@@ -9,7 +9,6 @@ constexpr Duration kAskEvery = 2s;
 constexpr Duration kNoteEvery = 1h;
 /// A volume that has been numbered as far as this before the air is in use.
 constexpr Duration kInUseWithin = kMaxDelay + 2s;
-constexpr const char* kRecord = "as-run/seen";
 
 struct Record {
   Volumes volumes;
@@ -17,8 +16,9 @@ struct Record {
 
 }  // namespace
 
-LogWitness::LogWitness(Node& node) : node_(node) {
-  if (const auto saved = node_.records().get(kRecord)) seen_ = decode<Record>(*saved).value_or(Record()).volumes;
+void LogWitness::keep(Bytes saved, std::function<void(Buffer)> save) {
+  save_ = std::move(save);
+  seen_ = decode<Record>(saved).value_or(Record()).volumes;
   if (!is_well_formed(seen_)) seen_.clear();
 }
 
@@ -38,7 +38,7 @@ void LogWitness::note(MonoTime now, const Volumes& volumes) {
     seen_[id] = volume;
     has_news = true;
   }
-  if (has_news) node_.records().put(kRecord, encode(Record{seen_}), {});
+  if (has_news && save_) save_(encode(Record{seen_}));
 }
 
 void LogWitness::poll(MonoTime now) {

@@ -9,8 +9,11 @@ namespace framelock {
 /// nothing of its earlier routers, if those have left the show file without ever meeting the new ones.
 class LogWitness {
  public:
-  explicit LogWitness(Node& node);
+  explicit LogWitness(Node& node) : node_(node) {}
 
+  /// Call it before the node's threads start. `save` is given all that it knows after each change, and must not
+  /// wait for the disk.
+  void keep(Bytes saved, std::function<void(Buffer)> save);
   /// The last for each production on each set of routers.
   const Volumes& seen() const { return seen_; }
   void on_show() { noted_.clear(); }
@@ -20,6 +23,7 @@ class LogWitness {
 
  private:
   Node& node_;
+  std::function<void(Buffer)> save_;
   Volumes seen_;
   std::map<std::string, MonoTime> noted_;  ///< By production.
   MonoTime next_asking_ = MonoTime::min();

@@ -10,6 +10,7 @@
 #include "cli/signals.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
+#include "io/as_run_witness_file.h"
 #include "io/historian.h"
 #include "io/metrics_server.h"
 #include "io/patient_saver.h"
@@ -301,6 +302,7 @@ void run_desk(NodeProcess& process) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // NOLINT(concurrency-mt-unsafe): only the log's thread has started.
   Desk desk(process.setup());
   const TokenKeeper tokens(desk, desk.tokens());
+  WitnessFile seen_logs(process.config().store, desk.log_witness());
   Historian historian(desk, process.follows_crash(), process.notes_folder());
   const ApiServer api(desk, historian, process.platform());
   process.run(desk, historian);

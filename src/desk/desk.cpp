@@ -73,6 +73,7 @@ TokenSync& Desk::tokens() { return parts_->tokens; }
 AirWatch& Desk::air() { return parts_->air; }
 SoundWatch& Desk::sound() { return parts_->sound; }
 DeskPages& Desk::pages() { return parts_->pages; }
+LogWitness& Desk::log_witness() { return parts_->as_run.witness(); }
 
 void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
   parts_->commands.submit(now, std::move(press), std::move(done));
@@ -105,7 +106,7 @@ void Desk::on_show(MonoTime now) {
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();
-  parts_->as_run.on_show();
+  parts_->as_run.witness().on_show();
 }
 
 void Desk::on_message(MonoTime now, const Message& message) {

@@ -57,6 +57,8 @@ using Views = std::map<Id, Watched>;
 /// show's would hold up takes, so that is left to another thread.
 using Statuses = std::map<Id, Buffer>;
 
+class LogWitness;
+
 /// Only `shared_views` is for any thread. Call the rest on the control thread (Node::post), where each
 /// callback is also called: once, from a later poll or message.
 class Desk final : public Node {
@@ -70,6 +72,7 @@ class Desk final : public Node {
   AirWatch& air();
   SoundWatch& sound();
   DeskPages& pages();
+  LogWitness& log_witness();
 
   /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
   void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);

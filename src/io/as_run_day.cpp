@@ -96,20 +96,22 @@ void AsRunDay::put(std::span<const AsRun> rows) {
   KeyMaker<std::int64_t> name_key(database_, "names", "id");
   KeyMaker<Buffer> production_key(database_, "schedules", "record");
   const auto key_of = [&](const NameOfTheDay& thing) { return name_key(thing.name, number_of(thing.id)); };
+  Statement find = database_.prepare("SELECT is_guess FROM rows WHERE at = ? AND output_id = ? AND volume = ?");
   Statement put = database_.prepare("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
   std::set<ShowTime> changed;
   for (const AsRun& row : rows) {
-    Holdings& held = hours_[hour_of(row.time)];
-    if (held.has(row)) continue;
+    const std::int64_t at = (row.time - start_).count();
+    const std::int64_t volume = name_key("", number_of(row.volume));
+    if (find.with(at, number_of(row.output.id), volume).step() && (find.number(0) == 0 || row.is_guess)) continue;
     std::string sources = ",";
     for (const NameOfTheDay& source : row.sources) sources += std::to_string(key_of(source)) + ',';
-    put.with((row.time - start_).count(), number_of(row.output.id), name_key("", number_of(row.volume)),
+    put.with(at, number_of(row.output.id), volume,
              static_cast<std::int64_t>(row.number), production_key(row.production.name, encode(row.production)),
              key_of(row.output), sources, int{row.sound_levels}, static_cast<int>(row.cause),
              name_key(row.operator_name, 0), name_key(row.id.sender, 0), static_cast<std::int64_t>(row.id.sequence),
              int{row.is_guess}, int{row.is_off_air}, row.dated_ahead.count(), checksum(encode(row)))
         .step();
-    held.add(row);
+    hours_[hour_of(row.time)].add(row);
     changed.insert(hour_of(row.time));
   }
   for (const ShowTime hour : changed) save_holdings(hour);

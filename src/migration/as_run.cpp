@@ -91,9 +91,11 @@ std::int32_t old_checksum(const AsRun& row) {
 
 Id parked_rows_key() { return id_of("unsaved as-run rows"); }
 
+Id held_back_key() { return id_of("as-run held back"); }
+
 std::vector<Id> old_log_keys() {
-  std::vector<Id> keys;
-  for (const char* phrase : {"as-run productions","as-run first sights","as-run gaps","as-run inventory","as-run held back","as-run seals"})
+  std::vector<Id> keys{parked_rows_key(), held_back_key()};
+  for (const char* phrase : {"as-run productions","as-run first sights","as-run gaps","as-run inventory","as-run seals"})
     keys.push_back(id_of(phrase));
   return keys;
 }

@@ -14,7 +14,9 @@ std::int32_t old_checksum(const AsRun& row);
 Id parked_rows_key();
 /// The records of that key, in order.
 std::vector<AsRun> read_parked_rows(std::span<const Buffer> records);
-/// Those of all else that the log kept there.
+/// Its snapshot begins with a byte other than zero if the log was held back, as another show's.
+Id held_back_key();
+/// Those two, and the keys of all else that the log kept there.
 std::vector<Id> old_log_keys();
 
 /// Makes a volume of each production's rows of each day, and names it by a hash of them. So routers that

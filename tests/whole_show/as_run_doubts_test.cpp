@@ -1,9 +1,9 @@
 // An answer from the as-run log has every cut, or says that it may not.
 #include <gtest/gtest-spi.h>
 
+#include "as_run/waiting_rows.h"
+#include "as_run/witness.h"
 #include "as_run_rig.h"
-#include "desk/lineups.h"
-#include "router/as_run_parking.h"
 
 namespace framelock::sim {
 namespace {
@@ -31,10 +31,10 @@ void expect_doubted(Studio& studio, const std::string& production = "home") {
 }
 
 void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, bool keeps_its_store) {
-  const Lineups seen = keeps_its_store ? *studio.desk(hub).lineups().seen().get() : Lineups{};
+  const Volumes seen = keeps_its_store ? studio.desk(hub).log_witness().seen() : Volumes{};
   Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
   desk.kill();
-  desk.start<Desk>(show).lineups().learn(seen);
+  desk.start<Desk>(show).log_witness().keep(encode(seen), {});
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
@@ -126,7 +126,7 @@ TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
 
 TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   stop_in_order(studio, kRouters);
-  for (const std::string& router : two) log_of(studio, router).clear();
+  for (const std::string& router : two) log_of(studio, router) = {};
   start_two();
   expect_doubted(studio);
   disk_of(studio, "a/r3").holds_up_reads = true;
@@ -139,7 +139,7 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
   const auto copy = log_of(studio, "a/r1");
   cut(studio, 1);
   studio.world.run_for(7s);
-  ASSERT_EQ(hour_of(copy.rbegin()->first.first), hour_of(studio.world.now()));
+  ASSERT_EQ(hour_of(copy.rows().rbegin()->second.time), hour_of(studio.world.now()));
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) log_of(studio, router) = copy;
   start_two();
@@ -149,15 +149,18 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
 TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   // One finds the day on its disk, and the other copies it.
   stop_in_order(studio, kRouters);
-  const AsRun earlier = cut_at(studio.world.now() - 2 * kDay);
-  for (const std::string router : {"a/r1", "a/r3"}) add_entry(log_of(studio, router), earlier);
+  const AsRun earlier =
+      give_rows(studio, std::array{kRouters[0], kRouters[2]}, {cut_at(studio.world.now() - 2 * kDay)}).front();
   start_all();
   stop_in_order(studio, kRouters);
   start_two();
   expect_whole(studio, 4, annas);
 
   stop_in_order(studio, two);
-  for (const std::string& router : two) ASSERT_EQ(log_of(studio, router).erase(earlier.place()), 1);
+  for (const std::string& router : two) {
+    ASSERT_THAT(rows_of(studio, router), testing::Contains(earlier));
+    log_of(studio, router).erase(earlier);
+  }
   for (int starts = 0; starts < 2; ++starts) {
     start_two();
     expect_doubted(studio);
@@ -301,13 +304,11 @@ std::vector<AsRun> leave_no_room(Studio& studio, std::span<const std::string> ro
   std::vector<AsRun> waiting;
   waiting.reserve(50'000);
   for (int row = 0; row < 50'000; ++row) waiting.push_back(cut_at(studio.world.now() - 1h + row * 20ms));
-  std::vector<const AsRun*> rows;
-  std::ranges::transform(waiting, std::back_inserter(rows), [](const AsRun& row) { return &row; });
+  const auto records = waiting_records(migration::number_old_rows(waiting));
   for (const std::string& router : routers) {
     kill(studio, router);
     disk_of(studio, router).holds_up_log = true;
-    disk_of(studio, router).contents.schedules[id_of("unsaved as-run rows")] = {.snapshot =
-                                                                                    RowPacker().pack(rows)};
+    for (const auto& [name, record] : records) disk_of(studio, router).contents.records.put(name, record);
     start(studio, router, studio.show);
   }
   studio.world.run_for(5s);
@@ -390,19 +391,17 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   expect_whole(studio, 0, {{.productions = {"home"}}});
 }
 
-TEST_F(PastProduction, IsMissedWhereAllItsRoutersHadNoRoom) {
-  const TimeSpans gaps{{"early", {studio.world.now() - 2s, studio.world.now() - 1s}}};
+TEST_F(PastProduction, IsMissedWhereAllItsRoutersHaveLostRows) {
+  const ShowTime lost = fetch(studio, {}).cuts.at(0).time;
   reload(studio, without);
   kill_its_routers();
   for (const Id router : early.routers) {
-    studio.cluster.disk(router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
-    // A seal never passes a gap.
-    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run seals"));
+    studio.cluster.disk(router).contents.log = {};
     start(studio, without->name_of(router), without);
   }
   studio.world.run_for(10s);
   expect_doubted(studio, "early");
-  expect_whole(studio, 0, {{.from = gaps.at("early").last + 1ms, .productions = {"early"}}});
+  expect_whole(studio, 0, {{.from = lost + 1ms, .productions = {"early"}}});
 }
 
 TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
@@ -435,14 +434,14 @@ TEST_F(PastProduction, IsCopiedToNewDisksOfRoutersThatNoLongerHoldAny) {
     start(studio, name, without);
     studio.world.run_for(1ms);
     studio.world.run_until([&] { return metric(studio, name, "as_run_copying") == 0; }, 1min);
-    EXPECT_THAT(log_of(studio, name), SizeIs(1)) << name;
+    EXPECT_THAT(rows_of(studio, name), SizeIs(1)) << name;
   }
 }
 
-TEST_F(PastProduction, FromBeforeAnyRouterKeptItsLineUpIsFoundInTheLog) {
+TEST_F(PastProduction, ThatNoRouterHasARecordOfIsFoundInTheLog) {
   for (const Id router : studio.show->sites.at(id_of("a")).routers) {
     kill(studio, studio.show->name_of(router));
-    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run productions"));
+    studio.cluster.disk(router).contents.records = {};
   }
   for (const Id router : studio.show->sites.at(id_of("a")).routers)
     start(studio, studio.show->name_of(router), without);
@@ -462,7 +461,7 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   };
   each_old_router([&](const std::string& router) {
     kill(studio, router);
-    add_entry(log_of(studio, router), row);
+    give_rows(studio, {&router, 1}, {row});
     start(studio, router, studio.show);
   });
   // Long enough to learn of their own logs, but not to be copied from.
@@ -588,7 +587,6 @@ class MoveToNewMachines : public testing::Test {
     }
     return std::make_shared<const Show>(std::move(show));
   }
-  /// Only the desk in its own hub has seen it on air.
   void start_on(const ShowPtr& show, bool desks_keep_their_stores = true) {
     for (const std::string& router : new_routers) start(studio, router, show);
     start_desks(show, desks_keep_their_stores);
@@ -654,15 +652,18 @@ TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewAndTheOldRou
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
 }
 
-TEST_F(MoveToNewMachines, KnownBugAGapIsHandedOnWithTheLog) {
-  const TimeSpans gaps{{"home", {studio.world.now() - 5s, studio.world.now() - 4s}}};
+TEST_F(MoveToNewMachines, AGapIsHandedOnWithTheLog) {
   start_on(moved(true));
   for (const std::string& router : kRouters) {
-    disk_of(studio, router).contents.schedules[id_of("as-run gaps")] = {.snapshot = encode(gaps)};
+    log_of(studio, router) = {};
     start(studio, router, moved(true));
   }
   studio.world.run_for(70s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
+  expect_doubted(studio);
+  for (const Id router : studio.show->sites.at(id_of("a")).routers)
+    kill(studio, studio.show->name_of(router));
+  start_on(moved(false), false);
+  expect_doubted(studio);
 }
 
 TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {

@@ -11,8 +11,22 @@ namespace framelock::sim {
 inline constexpr Duration kDay = 24h;
 inline const std::array<std::string, 3> kRouters{"a/r1", "a/r2", "a/r3"};
 
-inline std::map<AsRunPlace, AsRun>& log_of(Studio& studio, const std::string& router) {
+inline MemoryLog& log_of(Studio& studio, const std::string& router) {
   return studio.cluster.disk(id_of(router)).contents.log;
+}
+
+/// What a search of that router's disk alone would give.
+inline std::vector<AsRun> rows_of(Studio& studio, const std::string& router) {
+  return log_of(studio, router).read({.newest_first = false, .most = 1'000'000}).entries;
+}
+
+/// As an older release stored them.
+inline std::vector<AsRun> give_rows(Studio& studio, std::span<const std::string> routers, std::vector<AsRun> rows) {
+  rows = migration::number_old_rows(std::move(rows));
+  for (const std::string& router : routers) {
+    for (const AsRun& row : rows) log_of(studio, router).add(row);
+  }
+  return rows;
 }
 
 inline AsRunResult fetch(Studio& studio, const AsRunQuery& query, bool partial = false) {
@@ -22,16 +36,19 @@ inline AsRunResult fetch(Studio& studio, const AsRunQuery& query, bool partial =
 }
 
 /// 30 days, with a busy hour and a production that has left the show.
-inline std::map<AsRunPlace, AsRun> give_history(Studio& studio) {
+inline std::vector<AsRun> give_history(Studio& studio) {
   const ShowTime now = studio.world.now();
-  std::map<AsRunPlace, AsRun> history;
-  for (int day = 0; day < 30; ++day) add_entry(history, cut_at(now - 1min - day * kDay));
-  for (int cut = 0; cut < 2500; ++cut) add_entry(history, cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
-  for (const std::string& router : kRouters) log_of(studio, router) = history;
-  return history;
+  std::vector<AsRun> history;
+  history.reserve(2530);
+  for (int day = 0; day < 30; ++day) history.push_back(cut_at(now - 1min - day * kDay));
+  for (int cut = 0; cut < 2500; ++cut) history.push_back(cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
+  return give_rows(studio, kRouters, std::move(history));
 }
 
 inline Disk& disk_of(Studio& studio, const std::string& router) { return studio.cluster.disk(id_of(router)); }
+
+/// As when schedule.db is deleted.
+inline void keep_only_the_log(Disk::Contents& disk) { disk = {.log = disk.log}; }
 
 /// They lose power together, and come back on healthy disks.
 inline void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
