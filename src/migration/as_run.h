@@ -2,6 +2,7 @@
 #pragma once
 
 #include "as_run/row.h"
+#include "wire/bytes.h"
 
 namespace framelock::migration {
 

@@ -1,6 +1,9 @@
 // The schedule numbers the rows of the as-run log, so a log is whole if no number is missing from it.
 #pragma once
 
+#include <array>
+#include <span>
+
 #include "schedule/command.h"
 
 namespace framelock {
