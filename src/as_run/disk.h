@@ -29,7 +29,7 @@ class AsRunDisk {
   // These never call back if the disk fails, or is too busy.
 
   virtual void read(AsRunQuery query, std::function<void(AsRunPage)> done) = 0;
-  virtual void read(RowRange range, std::function<void(std::vector<AsRun>)> done) = 0;
+  virtual void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) = 0;
   /// Moves the volume's rows that are dated ahead to their places before the wind-back.
   virtual void refile(VolumeId volume, WindBack wind_back) = 0;
   /// Notes that the day has cuts which release 1.0.0 stored.

@@ -35,7 +35,7 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
     });
     return;
   }
-  disk_.read(*range, [reply, waiting = waiting_.rows().read(*range)](std::vector<AsRun> rows) {
+  disk_.read_range(*range, [reply, waiting = waiting_.rows().read_range(*range)](std::vector<AsRun> rows) {
     std::ranges::copy(waiting, std::back_inserter(rows));
     std::ranges::sort(rows, std::greater(), [](const AsRun& row) { return std::pair(row.number, !row.is_guess); });
     rows.resize(std::min(rows.size(), kMaxAsRunPage));

@@ -35,7 +35,7 @@ AsRunPage MemoryLog::read(const AsRunQuery& query) const {
   return page;
 }
 
-std::vector<AsRun> MemoryLog::read(const RowRange& range) const {
+std::vector<AsRun> MemoryLog::read_range(const RowRange& range) const {
   std::vector<AsRun> found;
   if (!range.is_partly_in(holdings())) return found;
   for (const auto& [key, row] : std::views::reverse(rows_)) {

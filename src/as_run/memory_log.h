@@ -16,7 +16,7 @@ class MemoryLog {
   const std::map<Key, AsRun>& rows() const { return rows_; }
   const Holdings& holdings() const;
   AsRunPage read(const AsRunQuery& query) const;
-  std::vector<AsRun> read(const RowRange& range) const;
+  std::vector<AsRun> read_range(const RowRange& range) const;
 
  private:
   std::map<Key, AsRun> rows_;

@@ -9,6 +9,7 @@ constexpr Duration kAskEvery = 2s;
 constexpr Duration kNoteEvery = 1h;
 /// A volume that has been numbered as far as this before the air is in use.
 constexpr Duration kInUseWithin = kMaxDelay + 2s;
+constexpr const char* kRecord = "as-run/seen";
 
 struct Record {
   Volumes volumes;
@@ -16,9 +17,9 @@ struct Record {
 
 }  // namespace
 
-void LogWitness::keep(Bytes saved, std::function<void(Buffer)> save) {
-  save_ = std::move(save);
-  seen_ = decode<Record>(saved).value_or(Record()).volumes;
+void LogWitness::keep_in(Records& records) {
+  records_ = &records;
+  seen_ = decode<Record>(records.get(kRecord).value_or(Buffer())).value_or(Record()).volumes;
   if (!is_well_formed(seen_)) seen_.clear();
 }
 
@@ -38,7 +39,7 @@ void LogWitness::note(MonoTime now, const Volumes& volumes) {
     seen_[id] = volume;
     has_news = true;
   }
-  if (has_news && save_) save_(encode(Record{seen_}));
+  if (has_news && records_ != nullptr) records_->put(kRecord, encode(Record{seen_}), {});
 }
 
 void LogWitness::poll(MonoTime now) {

@@ -2,6 +2,7 @@
 
 #include "as_run/volume.h"
 #include "node/node.h"
+#include "node/records.h"
 
 namespace framelock {
 
@@ -11,9 +12,9 @@ class LogWitness {
  public:
   explicit LogWitness(Node& node) : node_(node) {}
 
-  /// Call it before the node's threads start. `save` is given all that it knows after each change, and must not
-  /// wait for the disk.
-  void keep(Bytes saved, std::function<void(Buffer)> save);
+  /// Call it before the node's threads start.
+  void keep_in(Records& records);
+
   /// The last for each production on each set of routers.
   const Volumes& seen() const { return seen_; }
   void on_show() { noted_.clear(); }
@@ -23,7 +24,7 @@ class LogWitness {
 
  private:
   Node& node_;
-  std::function<void(Buffer)> save_;
+  Records* records_ = nullptr;
   Volumes seen_;
   std::map<std::string, MonoTime> noted_;  ///< By production.
   MonoTime next_asking_ = MonoTime::min();

@@ -210,7 +210,7 @@ std::uint64_t AsRunDay::read(AsRunQuery query, AsRunPage& page) {
   return rows;
 }
 
-void AsRunDay::read(const RowRange& range, std::vector<AsRun>& rows) {
+void AsRunDay::read_range(const RowRange& range, std::vector<AsRun>& rows) {
   const std::string conditions =
       fmt::format("AND number BETWEEN {} AND {} AND {}", range.first, range.last, is_in(range.volume));
   for (const auto& [hour, held] : std::views::reverse(hours_)) {

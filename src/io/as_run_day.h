@@ -20,7 +20,7 @@ class AsRunDay {
   /// Adds what matches to the page, until that is full. Returns how many rows it may have had to look at.
   std::uint64_t read(AsRunQuery query, AsRunPage& page);
   /// Adds to `rows`, until they are kMaxAsRunPage.
-  void read(const RowRange& range, std::vector<AsRun>& rows);
+  void read_range(const RowRange& range, std::vector<AsRun>& rows);
   /// Removes the volume's rows from the first time up to the second.
   void remove(VolumeId volume, ShowTime from, ShowTime until);
   /// Reads an hour's rows, and throws CorruptStore unless they are those that were added.

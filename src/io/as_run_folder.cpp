@@ -138,12 +138,12 @@ AsRunPage AsRunFolder::read(const AsRunQuery& query) {
   return page;
 }
 
-std::vector<AsRun> AsRunFolder::read(const RowRange& range) {
+std::vector<AsRun> AsRunFolder::read_range(const RowRange& range) {
   survey();
   std::vector<AsRun> rows;
   for (const auto& [day, held] : std::views::reverse(days_)) {
     if (rows.size() < kMaxAsRunPage && range.is_partly_in(*held))
-      consult(day, [&](AsRunDay& file) { file.read(range, rows); });
+      consult(day, [&](AsRunDay& file) { file.read_range(range, rows); });
   }
   return rows;
 }
@@ -151,7 +151,7 @@ std::vector<AsRun> AsRunFolder::read(const RowRange& range) {
 /// A row is added in its new place before it leaves the old, so a power cut at worst leaves it in both.
 void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back) {
   for (;;) {
-    std::vector<AsRun> rows = read(RowRange{volume, 1, kForever});
+    std::vector<AsRun> rows = read_range(RowRange{volume, 1, kForever});
     std::erase_if(rows, [&](const AsRun& row) {
       return !row.is_ahead_of(wind_back) || day_of(row.time) != day_of(rows.front().time);
     });

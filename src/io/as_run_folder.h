@@ -25,7 +25,7 @@ class AsRunFolder {
   // As in AsRunDisk.
   void add(std::vector<AsRun> entries);
   AsRunPage read(const AsRunQuery& query);
-  std::vector<AsRun> read(const RowRange& range);
+  std::vector<AsRun> read_range(const RowRange& range);
   void refile(VolumeId volume, const WindBack& wind_back);
   void mark_inherited(ShowTime day);
   Holdings expire_a_day(ShowTime before, Inherited inherited);

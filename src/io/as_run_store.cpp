@@ -37,8 +37,8 @@ void AsRunStore::read(AsRunQuery query, std::function<void(AsRunPage)> done) {
   post_read([this, query = std::move(query), done = std::move(done)] { done(folder_.read(query)); });
 }
 
-void AsRunStore::read(RowRange range, std::function<void(std::vector<AsRun>)> done) {
-  post_read([this, range, done = std::move(done)] { done(folder_.read(range)); });
+void AsRunStore::read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) {
+  post_read([this, range, done = std::move(done)] { done(folder_.read_range(range)); });
 }
 
 void AsRunStore::refile(VolumeId volume, WindBack wind_back) {

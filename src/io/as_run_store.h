@@ -24,7 +24,7 @@ class AsRunStore final : public AsRunDisk {
   std::shared_ptr<const DiskHoldings> holdings() const override { return is_surveyed_ ? holdings_.get() : nullptr; }
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
-  void read(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
+  void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
   void refile(VolumeId volume, WindBack wind_back) override;
   void mark_inherited(ShowTime day) override;
   void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) override;

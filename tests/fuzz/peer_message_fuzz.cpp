@@ -1,5 +1,6 @@
 // The nodes of a show with twins, sound and a fallback send each other messages that decode, and make no
 // sense. Subscriptions and reports have media_message_fuzz.cpp, and the schedule schedule_report_fuzz.cpp.
+#include "as_run/message.h"
 #include "access/pages.h"
 #include "access/token_sync.h"
 #include "fuzz/inventor.h"
@@ -13,7 +14,6 @@
 #include "node/reach.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
-#include "schedule/as_run.h"
 #include "schedule/lease_messages.h"
 #include "schedule/view.h"
 #include "show/worker_placement.h"

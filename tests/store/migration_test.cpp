@@ -92,10 +92,10 @@ TEST(Migration, TheOldLogStaysUntilItIsGivenALife) {
   SqliteStore(store.path(), real_platform(), *load_show(kFixture / "show.toml")).load({});
   const std::vector<AsRun> old = log_in(store);
   AsRunFolder log(store.path() / "as-run");
-  log.add({cut_at(old.back().time + 24h)});
+  log.add(numbered({cut_at(old.back().time + 24h)}));
   for (int times = 0; times < 3; ++times) log.expire_a_day(kEndOfTime, Inherited::kStays);
   EXPECT_EQ(log.read({.newest_first = false}).entries, old);
-  EXPECT_TRUE(log.summarize(kEndOfTime).begin()->second.is_inherited);
+  EXPECT_TRUE(log.holdings().holdings.of(old.front().volume).is_inherited);
   log.expire_a_day(kEndOfTime, Inherited::kExpires);
   EXPECT_TRUE(std::filesystem::is_empty(log.path()));
 }

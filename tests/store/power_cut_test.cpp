@@ -56,6 +56,7 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
   expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
     schedule::Stored found = SqliteStore(folder, real_platform(), Show()).load(kWorld);
     EXPECT_FALSE(fs::exists(folder / "schedule.db.corrupt"));
+    found.is_copy = false;  // What is left has been copied out to be read.
     return found;
   });
 }
@@ -67,7 +68,7 @@ TEST(PowerCut, LeavesEveryConfirmedRowOfTheAsRunLog) {
   {
     AsRunFolder log(disk.path() / kStore / "as-run");
     for (int batch = 0; batch < 6; ++batch) {
-      const std::vector rows{cut_at(kNoon + batch * 8h), cut_at(kNoon + batch * 8h + 1s)};
+      const auto rows = numbered({cut_at(kNoon + batch * 8h), cut_at(kNoon + batch * 8h + 1s)}, batch + 1);
       history.push_back(history.back());
       std::ranges::copy(rows, std::back_inserter(history.back()));
       log.add(rows);

@@ -32,9 +32,10 @@ void expect_doubted(Studio& studio, const std::string& production = "home") {
 
 void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, bool keeps_its_store) {
   const Volumes seen = keeps_its_store ? studio.desk(hub).log_witness().seen() : Volumes{};
-  Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
-  desk.kill();
-  desk.start<Desk>(show).log_witness().keep(encode(seen), {});
+  Disk& store = disk_of(studio, hub + "/desk");
+  store.crash();
+  store.contents.records.put("as-run/seen", encode(seen));
+  studio.cluster.machine(id_of(hub + "/desk")).start<Desk>(show).log_witness().keep_in(store);
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {

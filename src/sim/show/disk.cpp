@@ -54,8 +54,8 @@ void Disk::read(AsRunQuery query, std::function<void(AsRunPage)> done) {
   if (!holds_up_reads) done(contents.log.read(query));
 }
 
-void Disk::read(RowRange range, std::function<void(std::vector<AsRun>)> done) {
-  if (!holds_up_reads) done(contents.log.read(range));
+void Disk::read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) {
+  if (!holds_up_reads) done(contents.log.read_range(range));
 }
 
 std::vector<AsRun> Disk::remove(const std::function<bool(const AsRun&)>& is_to_go) {
