@@ -91,7 +91,7 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
     answer(now, message.from, body->number, *question);
   } else if (const auto* held_back = std::get_if<HeldBack>(&body->what)) {
     if (!peers_.take_answer(now, message.from, body->number, std::nullopt)) return true;
-    for (const VolumeId root : held_back->volumes) strange_disk_.on_known_elsewhere(root);
+    for (const VolumeId volume : held_back->volumes) strange_disk_.on_known_elsewhere(volume);
   } else if (auto& found = std::get<AsRunAnswer>(body->what); !found.index) {
     copier_.on_answer(message.from, body->number, std::move(found.page.entries));
   } else if (peers_.take_answer(now, message.from, body->number, std::move(found.index))) {
@@ -134,7 +134,7 @@ void AsRunLog::add_status(Status& status) const {
     return each.first == volume.head.root && !volume.is_past_known && followed(volume.production) != nullptr;
   };
   const bool has_all =
-      peers_.have_all_been_asked() && lacking.empty() && std::ranges::none_of(volumes_.all(), has_unknown_past) &&
+      on_disk_ && peers_.have_all_been_asked() && lacking.empty() && std::ranges::none_of(volumes_.all(), has_unknown_past) &&
       std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id, Id{}),
                           [&](const std::string& production) { return is_whole(production, own, lacking); });
   status.add("as_run_copying", {}, has_all ? 0 : 1);

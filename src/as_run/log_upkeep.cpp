@@ -21,7 +21,7 @@ void AsRunLog::look_at_disk() {
 void AsRunLog::learn_from(const LogIndex& index) {
   for (const auto& [id, volume] : index.volumes) {
     volumes_.learn(volume);
-    strange_disk_.on_known_elsewhere(volume.head.root);
+    strange_disk_.on_known_elsewhere(id);
   }
   end_left_volumes();
   may_lack_rows_ = true;

@@ -40,9 +40,12 @@ void StrangeDisk::on_joined(const Production& production, const VolumeHead& volu
   if (own.empty()) return;
   if (own.mapped().root == volume.root) {
     untried_->clear();
-  } else if (strange_.insert(own.mapped().root).second) {
-    save();
+    return;
   }
+  for (const auto& [id, known] : volumes_.all()) {
+    if (known.head.root == own.mapped().root) strange_.insert(id);
+  }
+  save();
 }
 
 void StrangeDisk::on_known_elsewhere(VolumeId volume) {

@@ -58,10 +58,10 @@ class SoundShow : public testing::TestWithParam<SoundFixture> {
     SqliteStore(scratch.path(), real_platform(), show_at(GetParam().rate)).load({});
     SqliteStore migrated(scratch.path(), real_platform(), Show());
     ledger = Ledger::restore(migrated.load(id_of("p"))).value();
-    parked = migrated.load(id_of("unsaved as-run rows"));
+    parked = waiting_rows(migrated);
   }
 
-  Stored parked;
+  std::vector<AsRun> parked;
   Scratch scratch;
   Ledger ledger;
   json told = json::parse(std::ifstream(folder_of(GetParam().commit) / "as-told.json"));

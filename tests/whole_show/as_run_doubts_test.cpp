@@ -56,7 +56,7 @@ class SealedLog : public testing::Test {
   SealedLog() {
     studio.world.run_for(5s);
     cut(studio, 3);
-    studio.world.run_for(7s);
+    let_schedule_forget(studio);
   }
   void start_all() {
     for (const std::string& router : kRouters) start(studio, router, studio.show);
@@ -254,7 +254,7 @@ TEST(AsRunDoubts, ARouterThatIsLeftAloneAnswersForTheTimeThatItFollowed) {
 TEST(AsRunDoubts, ANewDiskDoesNotAnswerForTwoSlowOnes) {
   Studio studio;
   cut(studio, 5);
-  studio.world.run_for(7s);
+  let_schedule_forget(studio);
   kill(studio, "a/r1");
   disk_of(studio, "a/r1").contents = {};
   disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
@@ -271,7 +271,7 @@ TEST(AsRunDoubts, OneRouterThatBreaksOffCostsASecond) {
   const std::size_t cuts = give_history(studio).size();
   studio.world.after(100ms, [&] { disk_of(studio, "a/r3").holds_up_reads = true; });
   const ShowTime began = studio.world.now();
-  expect_whole(studio, cuts, {.most = 10'000});
+  expect_whole(studio, cuts, {.search = {.operators = {"anna"}}, .most = 10'000});
   EXPECT_LT(studio.world.now() - began, 2s);
 }
 
@@ -280,13 +280,13 @@ TEST(AsRunDoubts, ARouterThatLosesADayVouchesAgainOnceItHasCopiedIt) {
   const auto history = give_history(studio);
   studio.world.run_for(20s);
   disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
-  expect_whole(studio, history.size(), {.most = 10'000});
+  expect_whole(studio, history.size(), {.search = {.operators = {"anna"}}, .most = 10'000});
   disk_of(studio, "a/r1").lose_day(day_of(studio.world.now() - 5 * kDay));
   EXPECT_THAT(fetch(studio, {}).failure, HasSubstr("home"));
   disk_of(studio, "a/r2").holds_up_reads = false;
   studio.world.run_for(10s);
   disk_of(studio, "a/r2").holds_up_reads = true;
-  expect_whole(studio, history.size(), {.most = 10'000});
+  expect_whole(studio, history.size(), {.search = {.operators = {"anna"}}, .most = 10'000});
 }
 
 TEST(AsRunDoubts, ARouterThatWasPausedPastTheSchedulesHistoryMustCopyFirst) {
@@ -418,6 +418,7 @@ TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
                 .result,
             Result::kAck);
   for (const Id router : std::span(early.routers).last(2)) studio.cluster.disk(router).holds_up_reads = true;
+  studio.world.run_for(3s);
   expect_doubted(studio, "early");
   for (const Id router : early.routers) studio.cluster.disk(router).holds_up_reads = false;
   reload(studio, without);
@@ -473,7 +474,7 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   each_old_router([&](const std::string& router) { disk_of(studio, router).holds_up_reads = false; });
   studio.world.run_for(20s);
   each_old_router([&](const std::string& router) { kill(studio, router); });
-  expect_whole(studio, 1);
+  expect_whole(studio, 1, {{.operators = {"anna"}}});
 }
 
 TEST_F(PastProduction, ThatIsAddedAgainIsNotMissedWhileTheOtherRoutersAreOff) {
@@ -531,7 +532,11 @@ class MovedProduction : public PastProduction {
 TEST_F(MovedProduction, ThatEndsIsNotMissedWhileItsLastRoutersAnswer) {
   restart_on(without, false);
   EXPECT_THAT(missing(), IsEmpty());
-  kill(studio, studio.show->name_of(moved->productions.at(early.id).routers[0]));
+  // Each of them has all of it.
+  for (const Id router : moved->productions.at(early.id).routers) {
+    EXPECT_THAT(fetch(studio, {{.productions = {"early"}, .operators = {"anna"}}}).cuts, SizeIs(1));
+    kill(studio, studio.show->name_of(router));
+  }
   EXPECT_THAT(missing(), ElementsAre("early"));
 }
 
@@ -540,7 +545,7 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   restart_on(moved, false);
   EXPECT_THAT(missing(), ElementsAre("early"));
   restart_on(moved);
-  restart_on(moved, false);
+  kill_its_routers();
   EXPECT_THAT(missing(), IsEmpty());
 }
 
@@ -637,7 +642,13 @@ TEST_F(MoveToNewMachines, TheLogIsMissedThoughTheDesksAreNewToo) {
   ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
   expect_doubted(studio);
   restart(studio, new_routers, moved(true));
-  for (const std::string& router : new_routers) replace_disk(studio, router, moved(true));
+  for (const std::string& router : new_routers) {
+    kill(studio, router);
+    disk_of(studio, router).contents = {};
+    start(studio, router, moved(true));
+    studio.world.run_for(10s);
+    EXPECT_EQ(metric(studio, router, "as_run_copying"), 1);
+  }
   expect_doubted(studio);
 
   for (const std::string& router : kRouters) start(studio, router, moved(true));
@@ -702,17 +713,10 @@ TEST_F(MoveToNewMachines, StoresUnderNewNamesDoNotStandForALogThatTheyNeverHad) 
   expect_doubted(studio);
 }
 
-TEST_F(MoveToNewMachines, TheDoubtEndsIfTheOldRoutersArePutBackOnEmptyStores) {
+TEST_F(MoveToNewMachines, TheDoubtEndsIfTheDesksStoresAreEmptied) {
   start_on(moved(false));
-  for (const std::string& router : new_routers) kill(studio, router);
-  for (const std::string& router : kRouters) {
-    disk_of(studio, router).contents = {};
-    start(studio, router, moved(true));
-  }
-  start_on(moved(true));
-  for (const Id router : studio.show->sites.at(id_of("a")).routers)
-    kill(studio, studio.show->name_of(router));
-  start_on(moved(false));
+  expect_doubted(studio);
+  start_desks(moved(false), false);
   expect_whole(studio, 0, annas);
 }
 

@@ -20,6 +20,21 @@ inline std::vector<AsRun> rows_of(Studio& studio, const std::string& router) {
   return log_of(studio, router).read({.newest_first = false, .most = 1'000'000}).entries;
 }
 
+/// Rows from before a schedule began give its outputs a notice, which this leaves out.
+inline std::vector<AsRun> cuts_of(Studio& studio, const std::string& router) {
+  std::vector<AsRun> cuts = rows_of(studio, router);
+  std::erase_if(cuts, std::mem_fn(&AsRun::is_notice));
+  return cuts;
+}
+
+/// The schedule keeps its last rows until it has changed twice, some seconds apart.
+inline void let_schedule_forget(Studio& studio) {
+  for (const bool locked : {true, false}) {
+    studio.press(Lock{kOutput, locked});
+    studio.world.run_for(3500ms);
+  }
+}
+
 /// As an older release stored them.
 inline std::vector<AsRun> give_rows(Studio& studio, std::span<const std::string> routers, std::vector<AsRun> rows) {
   rows = migration::number_old_rows(std::move(rows));

@@ -41,7 +41,7 @@ TEST(AsRunLog, RoutersThatEachLackSomethingComeToAgreeAndThenCopyNoMore) {
     guesser.add(row);
   }
   studio.world.run_for(150s);
-  for (const std::string& router : kRouters) EXPECT_TRUE(rows_of(studio, router) == history) << router;
+  for (const std::string& router : kRouters) EXPECT_TRUE(cuts_of(studio, router) == history) << router;
   const auto copied = [&] { return metric(studio, "a/r1", "as_run_cuts_copied_total"); };
   const double before = copied();
   studio.world.run_for(60s);
@@ -69,7 +69,7 @@ TEST(AsRunLog, PagesSayThatThereIsMoreAndJoinUpInBothDirections) {
   const auto history = give_history(studio);
   for (const bool newest_first : {true, false}) {
     std::vector<AsRun> whole;
-    AsRunQuery query{.newest_first = newest_first, .most = history.size() / 2};
+    AsRunQuery query{{.operators = {"anna"}}, newest_first, {}, history.size() / 2};
     for (const bool more : {true, false}) {
       const AsRunResult page = fetch(studio, query);
       ASSERT_THAT(page.cuts, SizeIs(query.most));
@@ -112,10 +112,10 @@ TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
     for (const Duration uptime : {0h, 1h}) log.poll(MonoTime(uptime));
   };
   expire();
-  EXPECT_THAT(rows_of(studio, "a/r2"), ElementsAre(inherited));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), ElementsAre(inherited));
   reload(studio, parse_show("as_run_days = 30\n" + studio.staging.show_text(studio.staging.opening())));
   expire();
-  EXPECT_THAT(rows_of(studio, "a/r2"), SizeIs(0));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), SizeIs(0));
 }
 
 TEST(AsRunLog, CutsThatNoRouterCanLogOutlastAPowerCut) {
@@ -171,7 +171,7 @@ TEST(AsRunLog, ANewDiskOnALossyLinkHasEverythingWhenItSaysThatItHasCopied) {
   studio.world.impair(
       {.kind = NetworkEvent::Kind::kLoss, .site = id_of("a"), .share = 0.05, .nodes = {id_of("a/r2")}});
   replace_disk(studio, "a/r2", studio.show);
-  EXPECT_TRUE(rows_of(studio, "a/r2") == history);
+  EXPECT_TRUE(cuts_of(studio, "a/r2") == history);
 }
 
 TEST(AsRunLog, ACopyGoesOnFromWhereItWasWhenItsPeersFallSilentForAWhile) {
@@ -184,7 +184,7 @@ TEST(AsRunLog, ACopyGoesOnFromWhereItWasWhenItsPeersFallSilentForAWhile) {
     disk_of(studio, "a/r1").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = is_held_up;
     studio.world.run_for(is_held_up ? 4500ms : 1200ms);
   }
-  EXPECT_TRUE(rows_of(studio, "a/r2") == hour);
+  EXPECT_TRUE(cuts_of(studio, "a/r2") == hour);
 }
 
 TEST(AsRunLog, APastProductionWhoseRoutersAreUnknownOrGoneIsCopiedToo) {
@@ -195,7 +195,7 @@ TEST(AsRunLog, APastProductionWhoseRoutersAreUnknownOrGoneIsCopiedToo) {
   gone.production.routers = {id_of("a/r1"), id_of("a/old"), id_of("a/older")};
   give_rows(studio, std::span(kRouters).first(1), {unknown, gone});
   replace_disk(studio, "a/r2", studio.show);
-  EXPECT_THAT(rows_of(studio, "a/r2"), SizeIs(2));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), SizeIs(2));
 }
 
 TEST(AsRunLog, APowerCutThatUndoesACutIsLoggedWithWhatAirsAfterIt) {

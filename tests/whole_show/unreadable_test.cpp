@@ -86,7 +86,7 @@ TEST(MisreadBatch, LeavesNoWrongRowInAnyLog) {
     const auto alarms = router.status(machine.now()).alarms;
     EXPECT_THAT(alarms, testing::Contains(testing::Field(&Alarm::kind, "schedule_diverged"))) << name;
     std::vector<std::string> operators;
-    for (const auto& [place, row] : studio.cluster.disk(id).contents.log) {
+    for (const auto& [place, row] : studio.cluster.disk(id).contents.log.rows()) {
       if (!row.operator_name.empty()) operators.push_back(row.operator_name);
     }
     EXPECT_THAT(operators, testing::ElementsAre("anna")) << name;
