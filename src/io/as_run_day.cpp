@@ -21,10 +21,19 @@ constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS names (key INTEGER PRIMARY KEY, text TEXT, id INTEGER, UNIQUE (text, id));
   CREATE TABLE schedules (key INTEGER PRIMARY KEY, text TEXT, record BLOB, UNIQUE (text, record));
   CREATE TABLE rows (at INTEGER, output_id INTEGER, volume INTEGER, number INTEGER, production INTEGER,
-    output INTEGER, sources TEXT, sound_levels INTEGER, cause INTEGER, operator INTEGER, sender INTEGER,
-    sequence INTEGER, is_guess INTEGER, is_off_air INTEGER, dated_ahead INTEGER, checksum INTEGER,
+    output INTEGER, sources TEXT, sound_levels INTEGER, kind INTEGER, operator INTEGER, sender INTEGER,
+    sequence INTEGER, dated_ahead INTEGER, checksum INTEGER,
     PRIMARY KEY (at, output_id, volume)) WITHOUT ROWID;
   CREATE TABLE held (at INTEGER PRIMARY KEY, checksum INTEGER, holdings BLOB))";
+
+// A row's `kind` is its cause and two marks.
+constexpr int kCauseBits = 7;
+constexpr int kGuessBit = 8;
+constexpr int kOffAirBit = 16;
+
+int kind_of(const AsRun& row) {
+  return static_cast<int>(row.cause) | (row.is_guess ? kGuessBit : 0) | (row.is_off_air ? kOffAirBit : 0);
+}
 
 std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
 std::int64_t number_of(VolumeId id) { return static_cast<std::int64_t>(id); }
@@ -96,20 +105,20 @@ void AsRunDay::put(std::span<const AsRun> rows) {
   KeyMaker<std::int64_t> name_key(database_, "names", "id");
   KeyMaker<Buffer> production_key(database_, "schedules", "record");
   const auto key_of = [&](const NameOfTheDay& thing) { return name_key(thing.name, number_of(thing.id)); };
-  Statement find = database_.prepare("SELECT is_guess FROM rows WHERE at = ? AND output_id = ? AND volume = ?");
-  Statement put = database_.prepare("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
+  Statement find = database_.prepare("SELECT kind FROM rows WHERE at = ? AND output_id = ? AND volume = ?");
+  Statement put = database_.prepare("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
   std::set<ShowTime> changed;
   for (const AsRun& row : rows) {
     const std::int64_t at = (row.time - start_).count();
     const std::int64_t volume = name_key("", number_of(row.volume));
-    if (find.with(at, number_of(row.output.id), volume).step() && (find.number(0) == 0 || row.is_guess)) continue;
+    if (find.with(at, number_of(row.output.id), volume).step() && ((find.number(0) & kGuessBit) == 0 || row.is_guess)) continue;
     std::string sources = ",";
     for (const NameOfTheDay& source : row.sources) sources += std::to_string(key_of(source)) + ',';
     put.with(at, number_of(row.output.id), volume,
              static_cast<std::int64_t>(row.number), production_key(row.production.name, encode(row.production)),
-             key_of(row.output), sources, int{row.sound_levels}, static_cast<int>(row.cause),
+             key_of(row.output), sources, int{row.sound_levels}, kind_of(row),
              name_key(row.operator_name, 0), name_key(row.id.sender, 0), static_cast<std::int64_t>(row.id.sequence),
-             int{row.is_guess}, int{row.is_off_air}, row.dated_ahead.count(), checksum(encode(row)))
+             row.dated_ahead.count(), checksum(encode(row)))
         .step();
     hours_[hour_of(row.time)].add(row);
     changed.insert(hour_of(row.time));
@@ -153,16 +162,16 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
               .production = production_of(rows.number(4)),
               .output = {static_cast<Id>(rows.number(1)), name_of(rows.number(5)).name},
               .sources = read_sources(rows.text(6), name_of),
-              .cause = static_cast<RowCause>(rows.number(8)),
+              .cause = static_cast<RowCause>(rows.number(8) & kCauseBits),
               .operator_name = name_of(rows.number(9)).name,
               .id = {name_of(rows.number(10)).name, static_cast<std::uint64_t>(rows.number(11))},
               .sound_levels = static_cast<Level>(rows.number(7)),
-              .is_guess = rows.number(12) != 0,
+              .is_guess = (rows.number(8) & kGuessBit) != 0,
               .volume = volume_of(rows.number(2)),
               .number = static_cast<RowNumber>(rows.number(3)),
-              .is_off_air = rows.number(13) != 0,
-              .dated_ahead = Duration(rows.number(14))};
-    if (rows.number(15) != checksum(encode(row))) throw CorruptStore("a cut fails its checksum");
+              .is_off_air = (rows.number(8) & kOffAirBit) != 0,
+              .dated_ahead = Duration(rows.number(12))};
+    if (rows.number(13) != checksum(encode(row))) throw CorruptStore("a cut fails its checksum");
     wants_more = take(std::move(row));
   }
 }
@@ -176,7 +185,7 @@ std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
     return &by_text_or_id.with(wanted.name, number_of(wanted.id));
   };
 
-  std::string conditions = fmt::format(" AND cause != {}", static_cast<int>(RowCause::kBlank));
+  std::string conditions = fmt::format(" AND kind & {} != {}", kCauseBits, static_cast<int>(RowCause::kBlank));
   const auto narrow = [&](const auto& names, const auto& find, std::string_view form,
                           std::string_view joint) {
     std::vector<std::int64_t> keys;

@@ -148,7 +148,7 @@ Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh,
   const Buffer name = encode(fresh);
   begin_volume(ledger.state, VolumeId{XXH64(name.data(), name.size(), 0)}, ledger.next, now);
 
-  // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
+  // Bookings that fell due while it was set aside are in force.
   const auto sets_aside = [&](Custody custody) { return any_is(offers, custody); };
   const bool was_set_aside =
       !is_whole && std::ranges::any_of(std::array{Custody::kElsewhere, Custody::kRemoved, Custody::kSuccessor,

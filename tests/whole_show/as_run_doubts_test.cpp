@@ -537,7 +537,9 @@ TEST_F(MovedProduction, ThatEndsIsNotMissedWhileItsLastRoutersAnswer) {
     EXPECT_THAT(fetch(studio, {{.productions = {"early"}, .operators = {"anna"}}}).cuts, SizeIs(1));
     kill(studio, studio.show->name_of(router));
   }
-  EXPECT_THAT(missing(), ElementsAre("early"));
+  for (const Id router : early.routers) start(studio, without->name_of(router), without);
+  studio.world.run_for(5s);
+  EXPECT_THAT(missing(), ElementsAre("early")) << "its first routers lack what its last ones logged";
 }
 
 TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {

@@ -197,15 +197,16 @@ TEST_F(AddedAgain, GetsAllBackIfAReloadRestoresTheCameraBeforeTheOrder) {
   expect_all_kept(booking);
 }
 
-TEST_F(Custody, AnOldNameThatIsPutBackLogsNoBookingThatFellDueMeanwhile) {
+TEST_F(Custody, AnOldNameThatIsPutBackLogsABookingThatFellDueMeanwhileAsOffAir) {
   studio.press(Lock{.output = kOutput, .locked = false});
   const FrameNumber booking = book(3s);
   restart_routers(renamed);
   restart_routers(studio.show);
   order();
   ASSERT_TRUE(studio.view().live);
-  EXPECT_THAT(studio.as_run(0, 100).value(),
-              testing::Each(testing::Property(&AsRun::frame, testing::Ne(booking))));
+  std::vector<AsRun> rows = studio.as_run(0, 100).value();
+  std::erase_if(rows, [&](const AsRun& row) { return row.frame() != booking; });
+  EXPECT_THAT(rows, testing::ElementsAre(testing::Field(&AsRun::is_off_air, true)));
 }
 
 TEST_F(Custody, ARouterThatHasYetToMakeItsStillsDoesNotSayThatItVotes) {
