@@ -143,6 +143,7 @@ export interface LoggedCut extends Cut {
   output: string;
   output_id: string;
   notice?: string;
+  off_air?: true;
 }
 
 export interface Incident {

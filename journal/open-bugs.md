@@ -34,12 +34,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
-| A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
 | 503 after a power cut | `SealedLog.KnownBug*` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
-| The third router logs the old sound | `AsRunLog.KnownBugTheThirdRouter*` |
-| Cuts that are dated ahead | `WoundBackLog.KnownBug*` |
 
 | commands and reloads | test |
 | --- | --- |

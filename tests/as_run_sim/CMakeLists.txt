@@ -1,6 +1,6 @@
 add_executable(as_run_sim main.cpp play.cpp checker.cpp)
 target_include_directories(as_run_sim PRIVATE ..)
-target_link_libraries(as_run_sim PRIVATE sim GTest::gmock)
+target_link_libraries(as_run_sim PRIVATE sim)
 
 foreach(first 1 21 41 61)
   add_test(NAME as_run_sim.from_${first} COMMAND as_run_sim 20 ${first})
