@@ -120,6 +120,19 @@ INSTANTIATE_TEST_SUITE_P(Formats, SoundShow,
                                          SoundFixture{"d0140889", {50, 1}, 25}),
                          [](const auto& each) { return each.param.commit; });
 
+/// That release was run on a disk with 14 MiB free, after six cuts, and made five more.
+TEST(Migration, CutsThatWaitedForRoomInTheLogStillWait) {
+  const std::filesystem::path fixture = SOURCE_DIR "/tests/store/fixtures/parked-cuts-d0140889";
+  const Scratch scratch;
+  std::filesystem::copy(fixture, scratch.path(), std::filesystem::copy_options::recursive);
+  SqliteStore(scratch.path(), real_platform(), show_at({50, 1})).load({});
+  const std::vector<AsRun> waiting = waiting_rows(SqliteStore(scratch.path(), real_platform(), Show()));
+  EXPECT_EQ(waiting.size(), 5);
+  std::vector<AsRun> rows = AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries;
+  rows.insert(rows.end(), waiting.begin(), waiting.end());
+  EXPECT_EQ(json::parse(as_run_json(rows, ""))["cuts"], json::parse(std::ifstream(fixture / "as-told.json"))["cuts"]);
+}
+
 TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {
   const Scratch scratch;
   std::filesystem::copy(folder_of("d6471da") / "schedule.db", scratch.path());
