@@ -235,7 +235,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   make_tables();
   for (const RecordSave& record : log_records) add(record);
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger), {}, run.stored.custody};
+    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger), {}, run.stored.custody};
     add(key, run.stored.whole());
   }
   commit();
