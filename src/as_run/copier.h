@@ -13,8 +13,8 @@ struct Wanted {
   bool is_inherited = false;
 };
 
-/// Copies ranges of rows from other routers. One is under way at a time, with a rest between them, so it never
-/// crowds a link or a disk.
+/// Copies ranges of rows from other routers. One is under way at a time, with a rest between them, so it
+/// never crowds a link or a disk.
 class Copier {
  public:
   Copier(Node& node, AsRunDisk& disk, LogPeers& peers) : node_(node), disk_(disk), peers_(peers) {}

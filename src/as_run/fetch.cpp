@@ -101,7 +101,8 @@ void AsRunFetch::give_up_on(Id router) {
   result_.silent.insert(router);
 }
 
-/// A router that has yet to hear of a wind-back gives a row where it was dated. Its index does not count there.
+/// A router that has yet to hear of a wind-back gives a row where it was dated. Its index does not count
+/// there.
 bool AsRunFetch::is_misfiled(const AsRun& row) const {
   return std::ranges::any_of(wind_backs_, [&](const auto& volume) {
     return volume.first == row.volume && row.is_ahead_of(volume.second);
@@ -141,7 +142,8 @@ void AsRunFetch::ask(MonoTime now, const Reach& merged_to) {
       reader.next_try = now + kRetry;
       const AsRunQuery page{query_.search, query_.newest_first,
                             reader.reached ? reader.reached : query_.after, reader.page_cuts};
-      node_.send(now, router, Topic::kAsRun, AsRunMessage{reader.asking, AsRunQuestion{page, !reader.reached}});
+      node_.send(now, router, Topic::kAsRun,
+                 AsRunMessage{reader.asking, AsRunQuestion{page, !reader.reached}});
     }
     due_ = std::min(due_, reader.next_try);
   }

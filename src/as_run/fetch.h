@@ -48,10 +48,10 @@ class AsRunFetch {
   AsRunQuery query_;
   bool partial_;
   const LogWitness& witness_;
-  std::optional<ShowTime> began_;  ///< If the desk had show time.
+  std::optional<ShowTime> began_;     ///< If the desk had show time.
   std::optional<ShowTime> answered_;  ///< The latest time at which a router answered.
-  IndexByRouter indexes_;          ///< Of the routers that have answered, and not fallen silent since.
-  std::map<Id, Reader> readers_;   ///< By router, until it has no more.
+  IndexByRouter indexes_;             ///< Of the routers that have answered, and not fallen silent since.
+  std::map<Id, Reader> readers_;      ///< By router, until it has no more.
   std::vector<std::pair<VolumeId, WindBack>> wind_backs_;
   std::map<AsRunPlace, AsRun> unmerged_;
   AsRunResult result_;

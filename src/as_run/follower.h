@@ -9,11 +9,12 @@ class LogFollower {
  public:
   struct News {
     std::vector<NumberedRow> rows;
-    bool has_skipped = false;  ///< It has joined a volume, or the schedule had forgotten rows that it never saw.
+    bool has_skipped =
+        false;  ///< It has joined a volume, or the schedule had forgotten rows that it never saw.
   };
 
-  /// The state is as of `confirmed` or later. It follows no further, since a row that is wrong would be copied
-  /// to the other routers.
+  /// The state is as of `confirmed` or later. It follows no further, since a row that is wrong would be
+  /// copied to the other routers.
   News follow(const ScheduleState& state, FrameNumber confirmed);
   /// How far it has followed.
   const VolumeHead& head() const { return head_; }

@@ -4,7 +4,9 @@ namespace framelock {
 namespace {
 
 /// The first run that ends on that number or later.
-auto run_from(auto& runs, RowNumber number) { return std::ranges::lower_bound(runs, number, {}, &RowRun::last); }
+auto run_from(auto& runs, RowNumber number) {
+  return std::ranges::lower_bound(runs, number, {}, &RowRun::last);
+}
 
 }  // namespace
 
@@ -27,7 +29,8 @@ RowRuns gaps_in(RowRun whole, const RowRuns& runs) {
   RowRuns gaps;
   for (auto run = run_from(runs, whole.first - 1); run != runs.end() && whole.first <= whole.last; ++run) {
     if (run->first > whole.last + 1) break;
-    if (run->first > whole.first) gaps.push_back({whole.first, run->first - 1, whole.first_time, run->first_time});
+    if (run->first > whole.first)
+      gaps.push_back({whole.first, run->first - 1, whole.first_time, run->first_time});
     whole.first = run->last + 1;
     whole.first_time = run->last_time;
   }
@@ -65,8 +68,8 @@ bool Holdings::has(const AsRun& row) const {
 
 bool Holdings::has_the_rows_of(const Holdings& other) const {
   return std::ranges::all_of(other.volumes, [&](const auto& volume) {
-    return std::ranges::all_of(volume.second.rows,
-                               [&](const RowRun& run) { return gaps_in(run, of(volume.first).rows).empty(); });
+    return std::ranges::all_of(
+        volume.second.rows, [&](const RowRun& run) { return gaps_in(run, of(volume.first).rows).empty(); });
   });
 }
 

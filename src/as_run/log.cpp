@@ -63,7 +63,8 @@ void AsRunLog::join(const Production& production, const LogNumbers& log) {
 
 std::optional<FileInUse> AsRunLog::file_to_report(const Production& production, int place,
                                                   const ScheduleState& state) const {
-  return wording_.file_to_report(production, place, state.log, followed_.at(production.id).follows_another_log);
+  return wording_.file_to_report(production, place, state.log,
+                                 followed_.at(production.id).follows_another_log);
 }
 
 MonoTime AsRunLog::poll(MonoTime now) {
@@ -134,7 +135,8 @@ void AsRunLog::add_status(Status& status) const {
     return each.first == volume.head.root && !volume.is_past_known && followed(volume.production) != nullptr;
   };
   const bool has_all =
-      on_disk_ && peers_.have_all_been_asked() && lacking.empty() && std::ranges::none_of(volumes_.all(), has_unknown_past) &&
+      on_disk_ && peers_.have_all_been_asked() && lacking.empty() &&
+      std::ranges::none_of(volumes_.all(), has_unknown_past) &&
       std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id, Id{}),
                           [&](const std::string& production) { return is_whole(production, own, lacking); });
   status.add("as_run_copying", {}, has_all ? 0 : 1);

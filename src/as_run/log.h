@@ -15,8 +15,8 @@ class AsRunLog {
   AsRunLog(Node& node, Records& records, AsRunDisk& disk);
 
   void on_show();
-  /// Adds what has happened up to `confirmed`, which is negative unless the router is in a generation. Call it
-  /// before the schedule's save of that turn is begun.
+  /// Adds what has happened up to `confirmed`, which is negative unless the router is in a generation. Call
+  /// it before the schedule's save of that turn is begun.
   void follow(const Production& production, const ScheduleState& state, FrameNumber confirmed);
   /// What this router has to tell that production's schedule, in its next batch.
   std::optional<FileInUse> file_to_report(const Production& production, int place,

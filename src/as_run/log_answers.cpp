@@ -22,8 +22,8 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   const auto reply = [this, asker, number, begun = std::move(begun)](AsRunPage page) {
     AsRunAnswer whole = begun;
     whole.page = std::move(page);
-    node_.post([this, asker, made_in = whole.edition, body = encode(AsRunMessage{number, std::move(whole)})](
-                   MonoTime later) {
+    node_.post([this, asker, made_in = whole.edition,
+                body = encode(AsRunMessage{number, std::move(whole)})](MonoTime later) {
       // The index was made before the disk was read. Whoever asked asks again.
       if (made_in == edition()) node_.send_bytes(later, asker, Topic::kAsRun, body);
     });
@@ -37,7 +37,8 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   }
   disk_.read_range(*range, [reply, waiting = waiting_.rows().read_range(*range)](std::vector<AsRun> rows) {
     std::ranges::copy(waiting, std::back_inserter(rows));
-    std::ranges::sort(rows, std::greater(), [](const AsRun& row) { return std::pair(row.number, !row.is_guess); });
+    std::ranges::sort(rows, std::greater(),
+                      [](const AsRun& row) { return std::pair(row.number, !row.is_guess); });
     rows.resize(std::min(rows.size(), kMaxAsRunPage));
     reply({std::move(rows)});
   });
@@ -53,7 +54,8 @@ LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
     for (const auto& [id, held] : index.holdings.volumes) in_full.insert(held.production.name);
     std::erase_if(in_full, [&](const std::string& production) { return !is_sought(search, production); });
   }
-  index.volumes = volumes_.select([&](const std::string& production) { return in_full.contains(production); });
+  index.volumes =
+      volumes_.select([&](const std::string& production) { return in_full.contains(production); });
   std::erase_if(index.holdings.volumes,
                 [&](const auto& held) { return !in_full.contains(held.second.production.name); });
   return index;

@@ -1,4 +1,5 @@
-// What a router does to keep its log whole: it learns of volumes, ends them, and finds the rows that it lacks.
+// What a router does to keep its log whole: it learns of volumes, ends them, and finds the rows that it
+// lacks.
 #include "as_run/log.h"
 
 namespace framelock {
@@ -33,7 +34,8 @@ void AsRunLog::review() {
   for (auto& [id, followed] : followed_) followed.follows_another_log = false;
   for (const auto& [id, volume] : volumes_.all()) {
     const RowRuns* held = on_disk_ ? &on_disk_->holdings.of(id).rows : nullptr;
-    if (const auto& back = volume.head.wind_back; back && held != nullptr &&
+    if (const auto& back = volume.head.wind_back;
+        back && held != nullptr &&
         std::ranges::any_of(*held, [&](const RowRun& run) { return run.last_time >= back->to; }))
       disk_.refile(id, *back);
 
@@ -42,7 +44,8 @@ void AsRunLog::review() {
     if (own == nullptr || !own->is_joined) continue;
     own->follows_another_log |= volume.head.root != own->follower.head().root && volume.head.rows > 0 &&
                                 strange_disk_.strange_volumes().empty();
-    if (id != volume.head.root || volume.is_past_known || could_hide_a_log(*show_, *production, heard)) continue;
+    if (id != volume.head.root || volume.is_past_known || could_hide_a_log(*show_, *production, heard))
+      continue;
     Volume settled = volume;
     settled.is_past_known = true;
     volumes_.learn(settled);
@@ -52,11 +55,13 @@ void AsRunLog::review() {
 std::map<VolumeId, bool> AsRunLog::left_volumes() const {
   std::map<VolumeId, bool> left;
   for (const auto& [id, volume] : volumes_.all()) {
-    if (volume.has_ended || volume.is_only_found() || std::ranges::count(volume.routers, node_.self().id) == 0)
+    if (volume.has_ended || volume.is_only_found() ||
+        std::ranges::count(volume.routers, node_.self().id) == 0)
       continue;
     // One that waits to join may have cuts in its stored schedule that are in no log.
     const Followed* own = followed(volume.production);
-    if (own == nullptr || (own->is_joined && own->follower.head().id != id)) left[id] = volumes_.took_part(id);
+    if (own == nullptr || (own->is_joined && own->follower.head().id != id))
+      left[id] = volumes_.took_part(id);
   }
   return left;
 }
@@ -92,7 +97,8 @@ std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
       const RowNumber last = is_live ? live->follower.head().rows : kForever;
       const auto want = [&, from = router, of = id](const RowRuns& offered, const RowRuns& held) {
         for (RowRun run : offered) {
-          run = {std::max(run.first, volume->expired + 1), std::min(run.last, last), run.first_time, run.last_time};
+          run = {std::max(run.first, volume->expired + 1), std::min(run.last, last), run.first_time,
+                 run.last_time};
           for (const RowRun& gap : gaps_in(run, held)) {
             if (gap.last_time >= kept_from(*show_, *volume, time_.value_or(ShowTime())))
               wanted.push_back({from, {of, gap.first, gap.last}, gap.last_time, volume->is_inherited});
@@ -107,7 +113,8 @@ std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
 }
 
 /// A row that no router has is not waited for.
-bool AsRunLog::is_whole(const std::string& production, const Holdings& own, std::span<const Wanted> wanted) const {
+bool AsRunLog::is_whole(const std::string& production, const Holdings& own,
+                        std::span<const Wanted> wanted) const {
   const Followed* live = followed(production);
   const auto is_its = [&](const Wanted& each) {
     return volumes_.all().at(each.range.volume).production == production;
@@ -119,7 +126,8 @@ bool AsRunLog::is_whole(const std::string& production, const Holdings& own, std:
   };
   const VolumeHead head = live != nullptr ? live->follower.head() : VolumeHead{.until = *time_};
   const bool has_silent_peer =
-      live != nullptr && std::ranges::any_of(lookup_named(show_->productions, production)->routers, is_silent);
+      live != nullptr &&
+      std::ranges::any_of(lookup_named(show_->productions, production)->routers, is_silent);
   return std::ranges::none_of(volumes_.all(), [&](const auto& each) {
     const Volume& volume = each.second;
     const TimeSpan kept{kept_from(*show_, volume, *time_), head.until};
@@ -136,10 +144,11 @@ void AsRunLog::expire(MonoTime now) {
   if (now < *next_expiry_ || !time_ || !on_disk_) return;
   next_expiry_ = now + kExpireEvery;
   volumes_.forget_old(*show_, *time_, holdings());
-  disk_.expire_a_day(*time_ - show_->as_run_life, show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays,
-                     [this](Holdings gone) {
-                       node_.post([this, gone = std::move(gone)](MonoTime /*now*/) { volumes_.expire(gone); });
-                     });
+  disk_.expire_a_day(
+      *time_ - show_->as_run_life, show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays,
+      [this](Holdings gone) {
+        node_.post([this, gone = std::move(gone)](MonoTime /*now*/) { volumes_.expire(gone); });
+      });
 }
 
 }  // namespace framelock

@@ -39,7 +39,8 @@ std::vector<AsRun> MemoryLog::read_range(const RowRange& range) const {
   std::vector<AsRun> found;
   if (!range.is_partly_in(holdings())) return found;
   for (const auto& [key, row] : std::views::reverse(rows_)) {
-    if (row.volume == range.volume && row.number >= range.first && row.number <= range.last) found.push_back(row);
+    if (row.volume == range.volume && row.number >= range.first && row.number <= range.last)
+      found.push_back(row);
     if (found.size() == kMaxAsRunPage) break;
   }
   return found;

@@ -18,8 +18,8 @@ bool is_sound(const AsRunQuery& query) {
 bool is_sound(const RowRuns& runs) {
   RowNumber free_from = 1;
   return std::ranges::all_of(runs, [&](const RowRun& run) {
-    return run.first >= std::exchange(free_from, run.last + 2) && run.first <= run.last && run.last <= kForever &&
-           is_in_log(run.first_time) && is_in_log(run.last_time);
+    return run.first >= std::exchange(free_from, run.last + 2) && run.first <= run.last &&
+           run.last <= kForever && is_in_log(run.first_time) && is_in_log(run.last_time);
   });
 }
 
@@ -32,7 +32,8 @@ bool is_sound(const AsRunAnswer& answer) {
     return is_sound(held.second.rows) && is_sound(held.second.sure);
   };
   return std::ranges::all_of(answer.page.entries, [](const AsRun& row) { return is_well_formed(row); }) &&
-         is_in_log(answer.time.value_or(ShowTime())) && (!answer.page.reached || is_in_log(answer.page.reached->first)) &&
+         is_in_log(answer.time.value_or(ShowTime())) &&
+         (!answer.page.reached || is_in_log(answer.page.reached->first)) &&
          (!answer.index || (is_well_formed(answer.index->volumes) &&
                             std::ranges::all_of(answer.index->holdings.volumes, has_sound_runs)));
 }

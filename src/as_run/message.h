@@ -14,7 +14,7 @@ struct AsRunQuestion {
 };
 
 struct AsRunAnswer {
-  std::uint64_t edition = 0;  ///< It changes when the router starts, or rows leave their places.
+  std::uint64_t edition = 0;     ///< It changes when the router starts, or rows leave their places.
   std::optional<ShowTime> time;  ///< If the router has show time.
   AsRunPage page;
   std::optional<LogIndex> index;  ///< Made before the page was read.

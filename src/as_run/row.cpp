@@ -50,8 +50,8 @@ bool AsRunSearch::matches(const AsRun& entry) const {
     });
   };
   const FrameNumber frame = entry.production.rate.frame_at(entry.time);
-  return entry.cause != RowCause::kBlank && entry.time >= from && entry.time < until && frame >= first_frame &&
-         frame <= last_frame &&
+  return entry.cause != RowCause::kBlank && entry.time >= from && entry.time < until &&
+         frame >= first_frame && frame <= last_frame &&
          (productions.empty() || productions.contains(entry.production.name)) &&
          (operators.empty() || operators.contains(entry.operator_name)) &&
          (outputs.empty() || has(outputs, entry.output)) &&

@@ -50,7 +50,8 @@ struct AsRun {
   VolumeId volume{};
   RowNumber number = 0;
   bool is_off_air = false;  ///< As in NumberedRow.
-  /// Clocks that were wrong dated it so much later than `time`, which is then just before they were put right.
+  /// Clocks that were wrong dated it so much later than `time`, which is then just before they were put
+  /// right.
   Duration dated_ahead{};
 
   std::span<const NameOfTheDay> cameras() const {
@@ -70,7 +71,9 @@ struct AsRun {
   /// itself what an older release stored. Of the rows for one place, a search gives the best.
   bool outranks(const AsRun& other) const;
   /// Whether it is dated ahead of that wind-back, and has yet to be put before it.
-  bool is_ahead_of(const std::optional<WindBack>& wind_back) const { return wind_back && time >= wind_back->to; }
+  bool is_ahead_of(const std::optional<WindBack>& wind_back) const {
+    return wind_back && time >= wind_back->to;
+  }
   void file_before(const WindBack& wind_back);
   bool operator==(const AsRun&) const = default;
 };

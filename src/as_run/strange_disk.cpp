@@ -32,7 +32,8 @@ void StrangeDisk::on_show(const Show& show, Id self) {
       if (last != nullptr && !last->has_ended) (*untried_)[id] = last->head;
     }
   }
-  std::erase_if(*untried_, [&](const auto& each) { return !holds(lookup(show.productions, each.first), self); });
+  std::erase_if(*untried_,
+                [&](const auto& each) { return !holds(lookup(show.productions, each.first), self); });
 }
 
 void StrangeDisk::on_joined(const Production& production, const VolumeHead& volume) {

@@ -6,9 +6,9 @@
 namespace framelock {
 
 /// Keeps another show's log, such as a rehearsal's, out of this one's. If a router joins a schedule that does
-/// not descend from the one that its disk last followed, it holds its log back: it goes on writing it, deletes
-/// nothing, and gives it to nobody. But the disk may just be from before the schedule began afresh, and then
-/// another router knows its volume too.
+/// not descend from the one that its disk last followed, it holds its log back: it goes on writing it,
+/// deletes nothing, and gives it to nobody. But the disk may just be from before the schedule began afresh,
+/// and then another router knows its volume too.
 class StrangeDisk {
  public:
   StrangeDisk(Records& records, const VolumeList& volumes);

@@ -13,7 +13,8 @@ void Volume::merge(const Volume& other) {
     routers = other.routers;
   }
   const VolumeHead& fixed = other.is_only_found() ? head : theirs;
-  const bool was_wound_further = theirs.wind_back && (!head.wind_back || theirs.wind_back->to < head.wind_back->to);
+  const bool was_wound_further =
+      theirs.wind_back && (!head.wind_back || theirs.wind_back->to < head.wind_back->to);
   head = {.id = theirs.id,
           .previous = fixed.previous,
           .root = fixed.root,
@@ -49,7 +50,9 @@ std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id route
     work_together |= std::ranges::count(production.routers, beside) > 0;
   }
   for (const auto& [name, volume] : newest) {
-    const auto stands_for = [&](Id last) { return last == router || (work_together && !show.nodes.contains(last)); };
+    const auto stands_for = [&](Id last) {
+      return last == router || (work_together && !show.nodes.contains(last));
+    };
     if (std::ranges::any_of(volume->routers, stands_for)) kept.insert(name);
   }
   return kept;

@@ -1,5 +1,5 @@
-// What routers know of the log's volumes, and tell each other and the desks. All of it only ever grows, so two
-// accounts of a volume merge into one that is true, in whatever order they come.
+// What routers know of the log's volumes, and tell each other and the desks. All of it only ever grows, so
+// two accounts of a volume merge into one that is true, in whatever order they come.
 #pragma once
 
 #include "as_run/holdings.h"
@@ -13,7 +13,8 @@ struct Volume {
   std::array<Id, 3> routers{};  ///< As of `head.until`.
   /// It gets no further row, since its generation has been followed by another, or two routers have left it.
   bool has_ended = false;
-  /// Of a root. Too few routers have yet to be asked for the production to have an earlier log on those alone.
+  /// Of a root. Too few routers have yet to be asked for the production to have an earlier log on those
+  /// alone.
   bool is_past_known = false;
   bool is_inherited = false;  ///< As in HeldRows.
   RowNumber expired = 0;      ///< Rows up to this one have been deleted for their age.

@@ -95,7 +95,8 @@ WaitingRows::WaitingRows(Node& node, Records& records, AsRunDisk& disk)
   for (const std::string& name : records_.names(kPrefix)) {
     const Buffer record = *records_.get(name);
     const std::uint64_t number = std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10);
-    sheets_.push_back({.number = number, .rows = unpack_rows(record), .bytes = record.size(), .is_closed = true});
+    sheets_.push_back(
+        {.number = number, .rows = unpack_rows(record), .bytes = record.size(), .is_closed = true});
     for (const AsRun& row : sheets_.back().rows) rows_.add(row);
     bytes_ += record.size();
     next_sheet_ = number + 1;
@@ -140,7 +141,8 @@ void WaitingRows::move_to_log(MonoTime now) {
   }
   if (sheets == sheets_.size()) next_move_ = now + kMoveEvery;
   is_moving_ = true;
-  disk_.add(std::move(rows), [this, sheets] { node_.post([this, sheets](MonoTime /*now*/) { release(sheets); }); });
+  disk_.add(std::move(rows),
+            [this, sheets] { node_.post([this, sheets](MonoTime /*now*/) { release(sheets); }); });
 }
 
 void WaitingRows::release(std::size_t sheets) {

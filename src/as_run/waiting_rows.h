@@ -9,9 +9,9 @@
 
 namespace framelock {
 
-/// The rows that are on their way to a router's log. Each is put in a record in the turn that makes it. Records
-/// and schedules are saved in one order, so the disk has a row before its schedule forgets it, however slow or
-/// full the log's own files are.
+/// The rows that are on their way to a router's log. Each is put in a record in the turn that makes it.
+/// Records and schedules are saved in one order, so the disk has a row before its schedule forgets it,
+/// however slow or full the log's own files are.
 class WaitingRows {
  public:
   /// Begins with those that the last process left waiting.

@@ -45,8 +45,8 @@ class Testimony {
     for (const auto& [id, volume] : volumes_) {
       if (volume.production != production.name) continue;
       is_followed |= !volume.head.wind_back && volume.head.until >= aired_until(production.name);
-      if (id == volume.head.root && !volume.is_past_known &&
-          could_hide_a_log(show_, production, answering) && meets(volume, {{}, volume.head.started}))
+      if (id == volume.head.root && !volume.is_past_known && could_hide_a_log(show_, production, answering) &&
+          meets(volume, {{}, volume.head.started}))
         return false;
     }
     return is_followed;

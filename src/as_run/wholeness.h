@@ -10,7 +10,9 @@ struct TimeSpan {
   ShowTime from;
   ShowTime until;
 
-  bool meets(const TimeSpan& other) const { return std::max(from, other.from) < std::min(until, other.until); }
+  bool meets(const TimeSpan& other) const {
+    return std::max(from, other.from) < std::min(until, other.until);
+  }
 };
 
 /// The times of which rows may be missing from `held`, as far as this one of `volumes` shows. Each of

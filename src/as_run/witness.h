@@ -6,8 +6,8 @@
 
 namespace framelock {
 
-/// A desk's note of the volumes that it has seen in use. A production that begins afresh on new machines knows
-/// nothing of its earlier routers, if those have left the show file without ever meeting the new ones.
+/// A desk's note of the volumes that it has seen in use. A production that begins afresh on new machines
+/// knows nothing of its earlier routers, if those have left the show file without ever meeting the new ones.
 class LogWitness {
  public:
   explicit LogWitness(Node& node) : node_(node) {}

@@ -27,7 +27,8 @@ std::uint64_t digest_of_levels(const Output& output) {
     std::vector<std::pair<Id, Id>> mixes;
   };
   std::vector<Rule> rules;
-  for (const SoundLevel& level : output.sound) rules.push_back({level.follow, level.layer, level.initial, level.mixes});
+  for (const SoundLevel& level : output.sound)
+    rules.push_back({level.follow, level.layer, level.initial, level.mixes});
   return hash_of(rules, 0);
 }
 
@@ -48,7 +49,8 @@ bool do_cameras_keep_their_sounds(const Show& before, const Show& after) {
 }
 
 bool follows_cameras(const Output& output) {
-  return std::ranges::any_of(output.sound, [](const SoundLevel& level) { return level.follow != Follow::kNothing; });
+  return std::ranges::any_of(output.sound,
+                             [](const SoundLevel& level) { return level.follow != Follow::kNothing; });
 }
 
 }  // namespace
@@ -72,7 +74,8 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
   if (output != nullptr && output->initial.size() != layers) output = nullptr;  // Another of the same name.
 
   // A generation's notices are numbered before any router has said which file it has.
-  const bool is_own_restart = numbered.cause == RowCause::kRestart && output != nullptr && is_replica(*output);
+  const bool is_own_restart =
+      numbered.cause == RowCause::kRestart && output != nullptr && is_replica(*output);
   AsRun row{.time = numbered.time(),
             .production = {production.name, numbered.rate, production.routers},
             .cause = numbered.cause,
@@ -85,7 +88,8 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
   const auto named = [&](Id id) {
     if (has_thing(show, id)) return NameOfTheDay{id, show.name_of(id)};
     row.is_guess = true;
-    const auto other = std::ranges::find_if(shows_, [&](const ShowPtr& each) { return has_thing(*each, id); });
+    const auto other =
+        std::ranges::find_if(shows_, [&](const ShowPtr& each) { return has_thing(*each, id); });
     return NameOfTheDay{id, other != shows_.end() ? (*other)->name_of(id) : ""};
   };
   row.output = named(numbered.output);
@@ -99,8 +103,8 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
   return row;
 }
 
-std::optional<FileInUse> Wording::file_to_report(const Production& production, int place, const LogNumbers& log,
-                                                 bool follows_another_log) const {
+std::optional<FileInUse> Wording::file_to_report(const Production& production, int place,
+                                                 const LogNumbers& log, bool follows_another_log) const {
   const Show& show = *shows_.front();
   const auto is_unreported = [&](Id id) {
     const LoggedOutput* logged = lookup(log.outputs, id);
@@ -116,7 +120,8 @@ std::optional<FileInUse> Wording::file_to_report(const Production& production, i
     const Output& output = show.outputs.at(id);
     if (!is_replica(output)) continue;
     const std::uint64_t levels = digest_of_levels(output);
-    FileInUse::Sound& sound = file.replica_of[id] = {follows_cameras(output) ? hash_of(cameras, levels) : levels};
+    FileInUse::Sound& sound =
+        file.replica_of[id] = {follows_cameras(output) ? hash_of(cameras, levels) : levels};
     const LoggedOutput* logged = lookup(log.outputs, id);
     const Show* before = logged != nullptr ? file_with(logged->file) : nullptr;
     const Output* was = before != nullptr ? lookup(before->outputs, id) : nullptr;

@@ -5,12 +5,12 @@
 #include <memory>
 
 #include "access/token_sync.h"
+#include "as_run/request.h"
 #include "desk/air_watch.h"
 #include "desk/pages.h"
 #include "desk/sound_watch.h"
 #include "media/proxy_client.h"
 #include "node/node.h"
-#include "as_run/request.h"
 #include "schedule/view.h"
 
 namespace framelock {

@@ -39,7 +39,9 @@ std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
 std::int64_t number_of(VolumeId id) { return static_cast<std::int64_t>(id); }
 
 /// SQLite checks its own structure, but not what is in it.
-std::int32_t checksum(Bytes bytes) { return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size())); }
+std::int32_t checksum(Bytes bytes) {
+  return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
 
 template <class T>
 T decoded(Bytes bytes) {
@@ -59,11 +61,13 @@ AsRunDay::AsRunDay(const std::filesystem::path& path, ShowTime start) : database
   if (version == 0) {
     migrate(path);
   } else if (version != kDayVersion) {
-    throw std::runtime_error(fmt::format("it has format version {}, which this framelock cannot read", version));
+    throw std::runtime_error(
+        fmt::format("it has format version {}, which this framelock cannot read", version));
   }
   for (Statement hours = database_.prepare("SELECT at, checksum, holdings FROM held"); hours.step();) {
     if (hours.number(1) != checksum(hours.bytes(2))) throw CorruptStore("an hour fails its checksum");
-    hours_[start_ + std::clamp<Duration>(Duration(hours.number(0)), 0h, 23h)] = decoded<Holdings>(hours.bytes(2));
+    hours_[start_ + std::clamp<Duration>(Duration(hours.number(0)), 0h, 23h)] =
+        decoded<Holdings>(hours.bytes(2));
   }
 }
 
@@ -111,14 +115,15 @@ void AsRunDay::put(std::span<const AsRun> rows) {
   for (const AsRun& row : rows) {
     const std::int64_t at = (row.time - start_).count();
     const std::int64_t volume = name_key("", number_of(row.volume));
-    if (find.with(at, number_of(row.output.id), volume).step() && ((find.number(0) & kGuessBit) == 0 || row.is_guess)) continue;
+    if (find.with(at, number_of(row.output.id), volume).step() &&
+        ((find.number(0) & kGuessBit) == 0 || row.is_guess))
+      continue;
     std::string sources = ",";
     for (const NameOfTheDay& source : row.sources) sources += std::to_string(key_of(source)) + ',';
-    put.with(at, number_of(row.output.id), volume,
-             static_cast<std::int64_t>(row.number), production_key(row.production.name, encode(row.production)),
-             key_of(row.output), sources, int{row.sound_levels}, kind_of(row),
-             name_key(row.operator_name, 0), name_key(row.id.sender, 0), static_cast<std::int64_t>(row.id.sequence),
-             row.dated_ahead.count(), checksum(encode(row)))
+    put.with(at, number_of(row.output.id), volume, static_cast<std::int64_t>(row.number),
+             production_key(row.production.name, encode(row.production)), key_of(row.output), sources,
+             int{row.sound_levels}, kind_of(row), name_key(row.operator_name, 0), name_key(row.id.sender, 0),
+             static_cast<std::int64_t>(row.id.sequence), row.dated_ahead.count(), checksum(encode(row)))
         .step();
     hours_[hour_of(row.time)].add(row);
     changed.insert(hour_of(row.time));
@@ -128,7 +133,9 @@ void AsRunDay::put(std::span<const AsRun> rows) {
 
 void AsRunDay::save_holdings(ShowTime hour) {
   const Buffer record = encode(hours_[hour]);
-  database_.prepare("REPLACE INTO held VALUES (?, ?, ?)").with((hour - start_).count(), checksum(record), record).step();
+  database_.prepare("REPLACE INTO held VALUES (?, ?, ?)")
+      .with((hour - start_).count(), checksum(record), record)
+      .step();
 }
 
 void AsRunDay::remove(VolumeId volume, ShowTime from, ShowTime until) {
@@ -150,10 +157,10 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
   KeyReader<ProductionOfTheDay> production_of(
       database_.prepare("SELECT record FROM schedules WHERE key = ?"),
       [](Statement& row) { return decoded<ProductionOfTheDay>(row.bytes(0)); });
-  Statement rows = database_.prepare(fmt::format(
-      "SELECT * FROM rows WHERE (at, output_id) > (?, ?) AND (at, output_id) < (?, ?) {0} "
-      "ORDER BY at {1}, output_id {1}",
-      conditions, query.newest_first ? "DESC" : "ASC"));
+  Statement rows = database_.prepare(
+      fmt::format("SELECT * FROM rows WHERE (at, output_id) > (?, ?) AND (at, output_id) < (?, ?) {0} "
+                  "ORDER BY at {1}, output_id {1}",
+                  conditions, query.newest_first ? "DESC" : "ASC"));
   const auto [low, high] = query.bounds();
   rows.with((low.first - start_).count(), number_of(low.second), (high.first - start_).count(),
             number_of(high.second));
@@ -185,7 +192,8 @@ std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
     return &by_text_or_id.with(wanted.name, number_of(wanted.id));
   };
 
-  std::string conditions = fmt::format(" AND kind & {} != {}", kCauseBits, static_cast<int>(RowCause::kBlank));
+  std::string conditions =
+      fmt::format(" AND kind & {} != {}", kCauseBits, static_cast<int>(RowCause::kBlank));
   const auto narrow = [&](const auto& names, const auto& find, std::string_view form,
                           std::string_view joint) {
     std::vector<std::int64_t> keys;

@@ -21,7 +21,9 @@ class AsRunStore final : public AsRunDisk {
   AsRunStore(const std::filesystem::path& folder, const Platform& platform,
              std::uintmax_t room_bytes = kScheduleRoomBytes);
 
-  std::shared_ptr<const DiskHoldings> holdings() const override { return is_surveyed_ ? holdings_.get() : nullptr; }
+  std::shared_ptr<const DiskHoldings> holdings() const override {
+    return is_surveyed_ ? holdings_.get() : nullptr;
+  }
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
   void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;

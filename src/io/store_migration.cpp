@@ -151,9 +151,11 @@ std::vector<RecordSave> take_log_records(OldRecords& old) {
   std::vector<Buffer> packed{parked.snapshot};
   std::ranges::copy(parked.ticks, std::back_inserter(packed));
   std::vector<RecordSave> records;
-  for (auto& [name, record] : waiting_records(migration::number_old_rows(migration::read_parked_rows(packed))))
+  for (auto& [name, record] :
+       waiting_records(migration::number_old_rows(migration::read_parked_rows(packed))))
     records.push_back({name, std::move(record)});
-  if (const Buffer& held_back = old[migration::held_back_key()].snapshot; !held_back.empty() && held_back[0] != 0)
+  if (const Buffer& held_back = old[migration::held_back_key()].snapshot;
+      !held_back.empty() && held_back[0] != 0)
     records.push_back(held_back_for_good());
   for (const Id key : migration::old_log_keys()) old.erase(key);
   return records;

@@ -31,7 +31,8 @@ struct PlainRow {
   Level sound_levels = 0;
 };
 
-/// As format 4 parked it. Names and productions are numbered from 0, in the order in which records bring them.
+/// As format 4 parked it. Names and productions are numbered from 0, in the order in which records bring
+/// them.
 struct PackedRow {
   ShowTime time;
   std::uint32_t production = 0;
@@ -95,7 +96,8 @@ Id held_back_key() { return id_of("as-run held back"); }
 
 std::vector<Id> old_log_keys() {
   std::vector<Id> keys{parked_rows_key(), held_back_key()};
-  for (const char* phrase : {"as-run productions","as-run first sights","as-run gaps","as-run inventory","as-run seals"})
+  for (const char* phrase :
+       {"as-run productions", "as-run first sights", "as-run gaps", "as-run inventory", "as-run seals"})
     keys.push_back(id_of(phrase));
   return keys;
 }
@@ -114,9 +116,10 @@ std::vector<AsRun> read_parked_rows(std::span<const Buffer> records) {
       if (packed.production >= productions.size() || packed.names.size() < kNamesBeforeSources ||
           std::ranges::max(packed.names) >= names.size())
         continue;
-      PlainRow row{packed.time,  productions[packed.production], names[packed.names[0]],      {},
-                   packed.cause, names[packed.names[1]].name,    names[packed.names[2]].name, packed.sequence,
-                   packed.sound_levels};
+      PlainRow row{
+          packed.time,        productions[packed.production], names[packed.names[0]],      {},
+          packed.cause,       names[packed.names[1]].name,    names[packed.names[2]].name, packed.sequence,
+          packed.sound_levels};
       for (const std::uint32_t source : std::span(packed.names).subspan(kNamesBeforeSources))
         row.sources.push_back(names[source]);
       rows.emplace_back(present(row)).is_guess = packed.is_rebuilt;

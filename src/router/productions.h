@@ -4,9 +4,9 @@
 #include <memory>
 #include <stdexcept>
 
+#include "as_run/log.h"
 #include "node/camera_use.h"
 #include "node/node.h"
-#include "as_run/log.h"
 #include "router/custodian.h"
 #include "router/earlier_routers.h"
 #include "router/router_plan.h"

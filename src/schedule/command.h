@@ -159,8 +159,9 @@ struct Declaration {
 /// The show file by which the owner makes its outputs, so that all three routers word the as-run log alike.
 struct FileInUse {
   struct Sound {
-    std::uint64_t digest = 0;         ///< Of all in the file that decides what the output's levels carry.
-    std::uint64_t is_as_in_file = 0;  ///< An earlier file from which that differs only by cameras that came or went.
+    std::uint64_t digest = 0;  ///< Of all in the file that decides what the output's levels carry.
+    std::uint64_t is_as_in_file =
+        0;  ///< An earlier file from which that differs only by cameras that came or went.
   };
 
   std::uint64_t digest = 0;
@@ -177,7 +178,9 @@ struct CommandBatch {
   schedule::SeatChanges seats;
   std::optional<FileInUse> file;
 
-  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty() && seats.empty() && !file; }
+  bool empty() const {
+    return !declaration && !lead && commands.empty() && holders.empty() && seats.empty() && !file;
+  }
 };
 
 enum class Result : std::uint8_t { kAck, kRefused, kUnknown };

@@ -184,9 +184,9 @@ void start_volume(ScheduleState& state, FrameNumber first_tick) {
 bool is_well_formed(const VolumeHead& head) {
   const WindBack wind_back = head.wind_back.value_or(WindBack());
   return head.rows <= kForever &&
-         std::ranges::all_of(std::array{head.from, head.started, head.until, head.last_row, wind_back.to,
-                                        wind_back.filed_at},
-                             is_in_log);
+         std::ranges::all_of(
+             std::array{head.from, head.started, head.until, head.last_row, wind_back.to, wind_back.filed_at},
+             is_in_log);
 }
 
 bool is_well_formed(const LogNumbers& log) {

@@ -64,9 +64,9 @@ struct NumberedRow {
   Sources sources;
   Level sound_levels = 0;
   std::string operator_name;
-  CommandId id;                ///< A restart has only a sequence, which is the first frame that was not saved.
-  bool is_off_air = false;     ///< A booking that fell due between two generations.
-  std::uint64_t file = 0;      ///< The digest of the show file of the output's replicas. Zero if not known.
+  CommandId id;             ///< A restart has only a sequence, which is the first frame that was not saved.
+  bool is_off_air = false;  ///< A booking that fell due between two generations.
+  std::uint64_t file = 0;   ///< The digest of the show file of the output's replicas. Zero if not known.
   FrameNumber kept_since = 0;  ///< The tick that numbered it, or that began a generation since.
 
   /// A notice is a moment after its frame's capture, so that it follows a cut on that frame.

@@ -198,7 +198,8 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
 
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
-         is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) && is_well_formed(state.log) &&
+         is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
+         is_well_formed(state.log) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });

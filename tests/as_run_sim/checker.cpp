@@ -12,7 +12,8 @@ std::string check_rows(const History& history, const Search& search) {
   std::set<std::string> senders;
   Frame last = search.first;
   for (const Row& row : search.rows) {
-    if (row.frame < last || row.frame > search.last) return fmt::format("order: a row has frame {}", row.frame);
+    if (row.frame < last || row.frame > search.last)
+      return fmt::format("order: a row has frame {}", row.frame);
     last = row.frame;
     if (row.sender.empty()) continue;
     const auto take = history.takes.find(row.sender);
@@ -35,7 +36,8 @@ std::string check_rows(const History& history, const Search& search) {
   return {};
 }
 
-/// The last row at or before each picture names its camera, but where a restart's notice says that it is unsure.
+/// The last row at or before each picture names its camera, but where a restart's notice says that it is
+/// unsure.
 std::string check_air(const History& history, const Search& whole) {
   const auto is_unsure = [&](Frame frame) {
     return std::ranges::any_of(whole.rows, [&](const Row& row) {
@@ -46,7 +48,8 @@ std::string check_air(const History& history, const Search& whole) {
     const auto after = std::ranges::upper_bound(whole.rows, frame, {}, &Row::frame);
     if (after == whole.rows.begin() || frame >= whole.owed_until || is_unsure(frame)) continue;
     const Row& row = *std::prev(after);
-    if (row.camera != camera) return fmt::format("wrong air: frame {} was {}, not {}", frame, camera, row.camera);
+    if (row.camera != camera)
+      return fmt::format("wrong air: frame {} was {}, not {}", frame, camera, row.camera);
     if (row.frame == frame && row.is_off_air) return fmt::format("off air: frame {} did air", frame);
   }
   return {};
@@ -64,7 +67,8 @@ std::string check(const History& history) {
   if (!history.has_stopped_copying) return "copying: a router never stops";
   if (std::ranges::count(history.routers_logs, history.routers_logs.front()) != 3)
     return "copying: the routers' logs differ at the end";
-  if (history.has_kept_every_row && !history.is_whole_at_the_end) return "doubt: the log is not whole at the end";
+  if (history.has_kept_every_row && !history.is_whole_at_the_end)
+    return "doubt: the log is not whole at the end";
   return {};
 }
 

@@ -1,4 +1,5 @@
-// What operators, viewers and searchers saw in one play. The checker has nothing else, and no code of the log's.
+// What operators, viewers and searchers saw in one play. The checker has nothing else, and no code of the
+// log's.
 #pragma once
 
 #include <cstdint>
@@ -40,7 +41,7 @@ struct History {
   std::map<std::string, Take> takes;  ///< By sender, of which each has its own.
   std::vector<Search> searches;
   int doubts = 0;
-  std::map<Frame, std::string> aired;  ///< The camera of each picture that reached the receiver.
+  std::map<Frame, std::string> aired;            ///< The camera of each picture that reached the receiver.
   std::vector<std::pair<Frame, Frame>> outages;  ///< All three routers were off from the first to the second.
 
   /// Some disk has always had every row, so in the end all must.

@@ -110,7 +110,8 @@ class Play {
 
   /// As the manual says to, before the next disk is touched.
   void settle() {
-    for (int looks = 0; looks < 60 && !(are_all("as_run_copying", 0) && are_all("schedule_votes", 1)); ++looks)
+    for (int looks = 0; looks < 60 && !(are_all("as_run_copying", 0) && are_all("schedule_votes", 1));
+         ++looks)
       work_for(1s);
     work_for(500ms);
   }
@@ -177,7 +178,8 @@ class Play {
   void lose_logs() {
     if (!is_reckless_) settle();
     history_.has_kept_every_row &= !is_reckless_;
-    for (std::size_t left = is_reckless_ ? 1 + chance_.below(3) : 1, place = chance_.below(3); left > 0; --left) {
+    for (std::size_t left = is_reckless_ ? 1 + chance_.below(3) : 1, place = chance_.below(3); left > 0;
+         --left) {
       const Id router = kRouters.at(++place % 3);
       if (chance_.happens(0.3)) {
         disk(router).lose_day(day_of(studio_.world.now()));

@@ -1,8 +1,8 @@
 // The nodes of a show with twins, sound and a fallback send each other messages that decode, and make no
 // sense. Subscriptions and reports have media_message_fuzz.cpp, and the schedule schedule_report_fuzz.cpp.
-#include "as_run/message.h"
 #include "access/pages.h"
 #include "access/token_sync.h"
+#include "as_run/message.h"
 #include "fuzz/inventor.h"
 #include "fuzz/tiny_show.h"
 #include "media/allowance.h"

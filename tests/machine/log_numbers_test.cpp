@@ -37,8 +37,9 @@ class LogNumbersTest : public testing::Test {
 };
 
 auto is_row(RowNumber number, FrameNumber frame, Id output, RowCause cause = RowCause::kExactTake) {
-  return testing::AllOf(testing::Field(&NumberedRow::number, number), testing::Field(&NumberedRow::frame, frame),
-                        testing::Field(&NumberedRow::output, output), testing::Field(&NumberedRow::cause, cause));
+  return testing::AllOf(
+      testing::Field(&NumberedRow::number, number), testing::Field(&NumberedRow::frame, frame),
+      testing::Field(&NumberedRow::output, output), testing::Field(&NumberedRow::cause, cause));
 }
 
 TEST_F(LogNumbersTest, ARowHasTheSameNumberOverEmptyTicksAsWhenTheStateNextChanges) {
@@ -50,8 +51,9 @@ TEST_F(LogNumbersTest, ARowHasTheSameNumberOverEmptyTicksAsWhenTheStateNextChang
               ElementsAre(is_row(1, kFirst + 50, kOne), is_row(2, kFirst + 50, kTwo)));
   change(kFirst + 70);
   EXPECT_THAT(early.follow(state, kFirst + 70).rows, ElementsAre(is_row(3, kFirst + 60, kOne)));
-  EXPECT_THAT(LogFollower().follow(state, kFirst + 70).rows,
-              ElementsAre(is_row(1, kFirst + 50, kOne), is_row(2, kFirst + 50, kTwo), is_row(3, kFirst + 60, kOne)));
+  EXPECT_THAT(
+      LogFollower().follow(state, kFirst + 70).rows,
+      ElementsAre(is_row(1, kFirst + 50, kOne), is_row(2, kFirst + 50, kTwo), is_row(3, kFirst + 60, kOne)));
 }
 
 TEST_F(LogNumbersTest, AFollowerStopsAtWhatAPeerHasConfirmedAndNoticesWhatItNeverSaw) {
@@ -96,7 +98,8 @@ TEST_F(LogNumbersTest, ANoticeNamesACutThatALaterSlotPutsOnItsFrame) {
   report(kFirst + 50, 8);
   book(kFirst + 50, kFirst + 50, {{kOne, {Id{11}}}});
   const std::vector<NumberedRow> rows = LogFollower().follow(state, kFirst + 50).rows;
-  ASSERT_THAT(rows, ElementsAre(is_row(1, kFirst + 50, kOne), is_row(2, kFirst + 50, kOne, RowCause::kShowFile)));
+  ASSERT_THAT(rows,
+              ElementsAre(is_row(1, kFirst + 50, kOne), is_row(2, kFirst + 50, kOne, RowCause::kShowFile)));
   EXPECT_THAT(rows[1].sources, ElementsAre(Id{11}));
   EXPECT_EQ(rows[0].file, 8);
 }
@@ -127,7 +130,8 @@ TEST(RowRuns, AgreeWithASetOfNumbers) {
       ASSERT_EQ(has_row(gaps, number), number >= 5 && number <= 90 && !numbers.contains(number));
     }
     for (const RowRun& gap : gaps)
-      ASSERT_EQ(std::pair(gap.first_time, gap.last_time), std::pair(time_of(gap.first - 1), time_of(gap.last + 1)));
+      ASSERT_EQ(std::pair(gap.first_time, gap.last_time),
+                std::pair(time_of(gap.first - 1), time_of(gap.last + 1)));
   }
 }
 

@@ -194,7 +194,8 @@ TEST_F(AsRunFolderTest, ADayThatIsDeletedWhileTheRouterRunsCountsAsLost) {
   ASSERT_TRUE(fs::remove(scratch.path() / "2030-03-26.db"));
   EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight)));
   EXPECT_EQ(folder->holdings().losses, 1);
-  EXPECT_THAT(folder->holdings().holdings.of(VolumeId{1}).rows, ElementsAre(RowRun{3, 3, kMidnight, kMidnight}));
+  EXPECT_THAT(folder->holdings().holdings.of(VolumeId{1}).rows,
+              ElementsAre(RowRun{3, 3, kMidnight, kMidnight}));
 }
 
 TEST_F(AsRunFolderTest, RoutersThatStoredTheSameDayInAnOlderFormatNumberItAlike) {

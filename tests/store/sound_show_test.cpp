@@ -130,7 +130,8 @@ TEST(Migration, CutsThatWaitedForRoomInTheLogStillWait) {
   EXPECT_EQ(waiting.size(), 5);
   std::vector<AsRun> rows = AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries;
   rows.insert(rows.end(), waiting.begin(), waiting.end());
-  EXPECT_EQ(json::parse(as_run_json(rows, ""))["cuts"], json::parse(std::ifstream(fixture / "as-told.json"))["cuts"]);
+  EXPECT_EQ(json::parse(as_run_json(rows, ""))["cuts"],
+            json::parse(std::ifstream(fixture / "as-told.json"))["cuts"]);
 }
 
 TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {

@@ -158,7 +158,8 @@ TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   // One finds the day on its disk, and the other copies it.
   stop_in_order(studio, kRouters);
   const AsRun earlier =
-      give_rows(studio, std::array{kRouters[0], kRouters[2]}, {cut_at(studio.world.now() - 2 * kDay)}).front();
+      give_rows(studio, std::array{kRouters[0], kRouters[2]}, {cut_at(studio.world.now() - 2 * kDay)})
+          .front();
   start_all();
   stop_in_order(studio, kRouters);
   start_two();

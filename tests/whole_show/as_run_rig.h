@@ -36,7 +36,8 @@ inline void let_schedule_forget(Studio& studio) {
 }
 
 /// As an older release stored them.
-inline std::vector<AsRun> give_rows(Studio& studio, std::span<const std::string> routers, std::vector<AsRun> rows) {
+inline std::vector<AsRun> give_rows(Studio& studio, std::span<const std::string> routers,
+                                    std::vector<AsRun> rows) {
   rows = migration::number_old_rows(std::move(rows));
   for (const std::string& router : routers) {
     for (const AsRun& row : rows) log_of(studio, router).add(row);

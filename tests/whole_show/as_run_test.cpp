@@ -86,7 +86,8 @@ TEST(AsRunLog, ADayGoesEachHourOnceItIsOlderThanTheShowKeeps) {
   Studio studio;
   Disk disk(studio.world, 1);
   const ShowTime now = studio.world.now();
-  for (const AsRun& row : numbered({cut_at(now - 32 * kDay), cut_at(now - 31 * kDay), cut_at(now - 29 * kDay)}))
+  for (const AsRun& row :
+       numbered({cut_at(now - 32 * kDay), cut_at(now - 31 * kDay), cut_at(now - 29 * kDay)}))
     disk.contents.log.add(row);
   AsRunLog log(studio.desk(), disk, disk);
   log.on_show();
@@ -102,7 +103,8 @@ TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
   Studio studio;
   const ShowTime now = studio.world.now();
   const AsRun inherited =
-      give_rows(studio, std::span(kRouters).first(1), {cut_at(now - 400 * kDay), cut_at(now - 40 * kDay)}).front();
+      give_rows(studio, std::span(kRouters).first(1), {cut_at(now - 400 * kDay), cut_at(now - 40 * kDay)})
+          .front();
   disk_of(studio, "a/r1").mark_inherited(day_of(inherited.time));
   studio.world.run_for(10s);
   Disk& copy = disk_of(studio, "a/r2");
@@ -361,7 +363,8 @@ TEST(AsRunLog, ABookingThatAiredWhileTheSchedulesDisksHungIsGivenOnceAndAsAired)
   studio.world.run_for(5s);
   restart(studio, kRouters, studio.show);
   ASSERT_THAT(log_of(studio, "a/r1").rows(), SizeIs(3)) << "both generations have numbered it";
-  EXPECT_THAT(fetch(studio, {{.operators = {"anna"}}}).cuts, ElementsAre(testing::Field(&AsRun::is_off_air, false)));
+  EXPECT_THAT(fetch(studio, {{.operators = {"anna"}}}).cuts,
+              ElementsAre(testing::Field(&AsRun::is_off_air, false)));
 }
 
 TEST(AsRunLog, ACameraThatIsAddedOnAirGivesNoNotice) {

@@ -33,7 +33,9 @@ std::string json_origin(const AsRun& row) {
                      row.unsure_from() > 0 ? fmt::format(R"(,"unsure_from":{})", row.unsure_from()) : "");
 }
 
-Duration since_1970_utc(const AsRun& cut) { return (cut.time + cut.dated_ahead).time_since_epoch() - tai_ahead_of_utc(); }
+Duration since_1970_utc(const AsRun& cut) {
+  return (cut.time + cut.dated_ahead).time_since_epoch() - tai_ahead_of_utc();
+}
 
 /// A month, whole or cut short, or a half of the day.
 bool is_word_of_a_date(std::string_view word) {
@@ -109,7 +111,8 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
                     json_string(cut.output.text()), id_text(cut.output.id), json_string(cut.production.name),
                     cut.frame(), fmt::gmtime(utc / 1s), utc / 1ms % 1000,
                     timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
-                    json_origin(cut), is_exact(cut), is_fallback(cut), cut.is_off_air ? R"(,"off_air":true)" : "",
+                    json_origin(cut), is_exact(cut), is_fallback(cut),
+                    cut.is_off_air ? R"(,"off_air":true)" : "",
                     cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)" : ""));
   }
   text += R"(],"missing":[)";

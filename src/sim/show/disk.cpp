@@ -70,7 +70,8 @@ std::vector<AsRun> Disk::remove(const std::function<bool(const AsRun&)>& is_to_g
 
 void Disk::refile(VolumeId volume, WindBack wind_back) {
   if (holds_up_log || full > 0) return;
-  for (AsRun& row : remove([&](const AsRun& row) { return row.volume == volume && row.is_ahead_of(wind_back); })) {
+  for (AsRun& row :
+       remove([&](const AsRun& row) { return row.volume == volume && row.is_ahead_of(wind_back); })) {
     row.file_before(wind_back);
     contents.log.add(std::move(row));
   }
