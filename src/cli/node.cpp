@@ -4,11 +4,13 @@
 
 #include "access/page_keeper.h"
 #include "access/token_keeper.h"
+#include "as_run/witness.h"
 #include "cli/commands.h"
 #include "cli/node_process.h"
 #include "desk/api/api_server.h"
-#include "desk/lineup_keeper.h"
+#include "drill/record/instruments.h"
 #include "io/queued_log.h"
+#include "io/record_folder.h"
 #include "io/store.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
@@ -123,7 +125,8 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
   const auto process = open();
   Desk desk(process->setup(show.records()));
   const TokenKeeper tokens(desk, desk.tokens());
-  const LineupKeeper lineups(process->config().store, desk.lineups());
+  RecordFolder records(process->config().store / "records");
+  desk.log_witness().keep_in(records);
   Historian historian(desk, show.follows_crash(), show.home().folder());
   const ApiServer api(desk, historian, platform);
   return process->run(desk, &historian);

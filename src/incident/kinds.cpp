@@ -97,6 +97,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Mend the line that the cause names, and reload."},
     {"show_differs", kShowFile, kWitness, kNotice, "Show files differ, as seen at {}",
      "Apply the edited file, or mend the link to the node that is behind."},
+    {"catalogue_down", kShowFile, kWitness, kNotice, "The catalogue is out of reach at {}",
+     "Start its other routers, or mend the network between them."},
     {"name_in_use", kSetup, kSubject, kAtRisk, "Two processes run as {}",
      "Stop the old one, and its service."},
     {"bundle_refused", kSetup, kWitness, kNotice, "The new bundle is refused at {}",

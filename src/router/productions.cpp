@@ -40,7 +40,7 @@ Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& st
     : node_(node),
       outlook_(outlook),
       store_(store),
-      as_run_(node, store),
+      as_run_(node, store, store.as_run()),
       founder_(std::make_unique<CatalogueFounder>(node)) {}
 
 Productions::~Productions() = default;

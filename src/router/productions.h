@@ -4,8 +4,8 @@
 #include <memory>
 #include <stdexcept>
 
+#include "as_run/log.h"
 #include "node/node.h"
-#include "router/as_run_log.h"
 #include "router/router_plan.h"
 #include "schedule/store.h"
 

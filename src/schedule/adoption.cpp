@@ -121,6 +121,11 @@ bool is_well_formed(const Adopt& adopt) {
 
 }  // namespace
 
+std::uint64_t Adoption::file_at(FrameNumber frame) const {
+  const auto after = files.upper_bound(frame);
+  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
+}
+
 void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
   if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
@@ -145,6 +150,7 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
     }
     reshape(output, shape, adopt, open);
   }
+  note_adoption(state, adopt);
 }
 
 void apply(ScheduleState& state, FrameNumber tick, const Review& review) {

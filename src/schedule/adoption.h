@@ -15,6 +15,13 @@ struct ScheduleState;
 /// Stands for the operator and the sender of a cut that a new version has made.
 inline constexpr std::string_view kShowFileOperator = "show file";
 
+/// Tells the as-run log whether a new file changes what an output's sound levels carry.
+struct SoundRules {
+  std::uint64_t digest = 0;  ///< Of all in the file that decides it.
+  /// An earlier file from which that differs only by cameras that came or went.
+  std::uint64_t are_as_in_file = 0;
+};
+
 /// The first entry. From here on, only commands that this version has judged count. It never fails.
 struct Adopt {
   std::uint64_t version = 0;
@@ -23,6 +30,7 @@ struct Adopt {
   FrameNumber cold = 0;  ///< From this frame on, any of the production's sources arrives.
   std::map<Id, OutputShape> outputs;
   std::vector<std::string> objections;  ///< To the file that the version proposes, as far as they are known.
+  std::map<Id, SoundRules> sounds;  ///< By output.
 };
 
 /// A source that an output's level has, and may no longer have.
@@ -52,6 +60,8 @@ struct Adoption {
   std::optional<FrameNumber> reviewed;  ///< The tick of this version's Review.
   std::vector<std::string> objections;  ///< Once there is one, they stay until the next version.
 
+  /// Zero before the first Adopt.
+  std::uint64_t file_at(FrameNumber frame) const;
   bool is_before(std::uint64_t other) const { return files.empty() || version < other; }
 };
 

@@ -5,12 +5,10 @@
 #include <utility>
 
 #include "schedule/retime.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
-
-/// Wind-backs are counted in ScheduleState::commands, above any number of commands that a show can reach.
-constexpr std::uint64_t kOneWindBack = std::uint64_t{1} << 48;
 
 using Offers = std::span<const Offer>;
 
@@ -106,9 +104,13 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   state.answers.clear();
   state.turns.clear();
   state.remembers = tick;
-  state.commands += kOneWindBack;
   ledger.age_at_first = ledger.point().age;
   ledger.first = ledger.next = tick;
+}
+
+VolumeId volume_of(const Generation& generation) {
+  const Buffer name = encode(generation);  // Its draw is random.
+  return VolumeId{XXH64(name.data(), name.size(), 0)};
 }
 
 bool is_far_ahead(const Ledger& ledger, FrameNumber first) {
@@ -136,7 +138,9 @@ Opening open_generation(Offers offers, bool lacks_third, const Generation& fresh
   if (opening.doubt == Doubt::kRenamed && std::ranges::none_of(disks, has_kept_it)) ledger = {};
   if (!is_whole && opening.doubt == Doubt::kNone) ledger = {};
 
-  // Bookings that fell due while it was set aside are in force, but must not be logged as having aired.
+  begin_volume(ledger.state, volume_of(fresh), ledger.next, now);
+
+  // Bookings that fell due while it was set aside are in force.
   const auto sets_aside = [&](Custody custody) { return any_is(offers, custody); };
   const bool was_set_aside =
       !is_whole && std::ranges::any_of(std::array{Custody::kElsewhere, Custody::kRemoved, Custody::kSuccessor,
@@ -160,13 +164,12 @@ Opening open_generation(Offers offers, bool lacks_third, const Generation& fresh
 
 Ledger open_era(Offers offers, bool is_fresh, const Generation& fresh, Rate rate, FrameNumber first) {
   Ledger ledger = is_fresh ? Ledger{} : *most_advanced(offers).ledger;
+  begin_volume(ledger.state, volume_of(fresh), ledger.next, rate.capture(first));
   if (ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(rate.capture(first)) - 1);
   if (is_far_ahead(ledger, first)) wind_back(ledger, first);
   ledger.begin(fresh, std::max(first, ledger.next));
   return ledger;
 }
-
-int count_wind_backs(const ScheduleState& state) { return static_cast<int>(state.commands / kOneWindBack); }
 
 bool has_breakaway(const OutputState& output) {
   const auto breaks_away = [&](const auto& cut) {

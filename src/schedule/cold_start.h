@@ -36,9 +36,6 @@ Opening open_generation(std::span<const Offer> offers, bool lacks_third, const G
 Ledger open_era(std::span<const Offer> offers, bool is_fresh, const Generation& fresh, Rate rate,
                 FrameNumber first);
 
-/// How often it has been wound back. Each of its cuts is from after the last time.
-int count_wind_backs(const ScheduleState& state);
-
 /// Whether a sound level of that output is broken away in any of its cuts, or on preview.
 bool has_breakaway(const OutputState& output);
 

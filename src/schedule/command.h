@@ -163,9 +163,10 @@ struct CommandBatch {
   std::uint64_t version = 0;  ///< Of the show that judged the commands.
   std::vector<catalogue::Entry> catalogue;
   schedule::SeatChanges seats;
+  bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
 
   bool empty() const {
-    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() && catalogue.empty();
+    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() && catalogue.empty() && !follows_another_log;
   }
 };
 

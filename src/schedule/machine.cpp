@@ -136,6 +136,7 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
          is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
+         is_well_formed(state.log) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });
@@ -143,6 +144,7 @@ bool is_well_formed(const ScheduleState& state) {
 
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*owner*/, const CommandBatch& batch) {
   if (batch.empty()) return {};
+  number_rows(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
@@ -150,6 +152,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (batch.adopt) apply(state, tick, *batch.adopt);
   if (batch.review) apply(state, tick, *batch.review);
   for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
+  note_outputs(state, tick, batch.follows_another_log);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;
   answers.reserve(batch.commands.size());
@@ -167,6 +170,7 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   doubt_holders(state.leases, first_tick);
   restart_adoption(state, first_tick);
   state.catalogue.changed = std::min(state.catalogue.changed, first_tick - 1);
+  start_volume(state, first_tick);
 }
 
 }  // namespace framelock

@@ -7,11 +7,14 @@
 
 #include "node/records.h"
 #include "node/status.h"
-#include "schedule/as_run.h"
 #include "schedule/papers.h"
 #include "schedule/view.h"
 #include "wire/bytes.h"
 #include "wire/id.h"
+
+namespace framelock {
+class AsRunDisk;
+}
 
 namespace framelock::schedule {
 

@@ -2,6 +2,7 @@
 // sense. Subscriptions and reports have media_message_fuzz.cpp, and the schedule schedule_report_fuzz.cpp.
 #include "access/pages.h"
 #include "access/token_sync.h"
+#include "as_run/message.h"
 #include "fuzz/inventor.h"
 #include "fuzz/tiny_show.h"
 #include "media/allowance.h"
@@ -13,7 +14,6 @@
 #include "node/reach.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
-#include "schedule/as_run.h"
 #include "schedule/lease_messages.h"
 #include "schedule/view.h"
 #include "show/worker_placement.h"

@@ -94,7 +94,7 @@ TEST(StoreFixture, DISABLED_Write) {
         {{.number = kGeneration.number}, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
     file.commit();
   }
-  AsRunFolder(folder / "as-run").add(kAsRun);
+  AsRunFolder(folder / "as-run").add(migration::number_old_rows(kAsRun));
   // The rest is space that has yet to be used.
   std::filesystem::resize_file(folder / "schedule.db", 16 << 10);
 }
@@ -136,7 +136,7 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     auto log = AsRunFolder(scratch.path() / "as-run").read({}).entries;
     // That fixture's key is not of any name and rate.
     for (AsRun& cut : log) cut.production.name = version == 1 ? "world" : cut.production.name;
-    EXPECT_EQ(log, kAsRun);
+    EXPECT_EQ(without_numbers(log), kAsRun);
   }
 }
 

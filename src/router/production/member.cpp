@@ -108,6 +108,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
+  log_.follow(*production_, member_.state(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow();
 
@@ -115,7 +116,6 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
-  log_.follow(now, *production_, member_.ledger(), member_.joined(), member_.confirmed());
   if (on_time(now)) {
     node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
@@ -164,9 +164,11 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
+    batch.follows_another_log = log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
     if (!batch.empty()) settings_offered_ = tick;
   }
   adopter_.offer(now_, lead(), leaving(now_), tick, batch);
+  if (batch.adopt) batch.adopt->sounds = log_.sounds_of(*production_, member_.state());
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
   adopter_.judge(batch);
   return batch;
