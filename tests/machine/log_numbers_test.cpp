@@ -4,6 +4,7 @@
 #include "as_run/follower.h"
 #include "as_run/holdings.h"
 #include "wire/codec.h"
+#include "support/adopt.h"
 
 namespace framelock {
 namespace {
@@ -20,7 +21,7 @@ class LogNumbersTest : public testing::Test {
  protected:
   LogNumbersTest() {
     begin(1, 0, kFirst);
-    apply_slot(state, kFirst, 0, {.declaration = Declaration{{{kOne, {kCamera}}, {kTwo, {kCamera}}}}});
+    apply_slot(state, kFirst, 0, {.adopt = adopt_of({{kOne, {kCamera}}, {kTwo, {kCamera}}})});
   }
   void begin(std::uint64_t volume, FrameNumber saved, FrameNumber first) {
     begin_volume(state, VolumeId{volume}, saved, state.rate.capture(first));
@@ -28,7 +29,7 @@ class LogNumbersTest : public testing::Test {
   }
   void book(FrameNumber tick, FrameNumber frame, const Changes& changes) {
     const Command take{{"anna", ++sequence}, "anna", tick, Take{changes, frame, frame, true}};
-    ASSERT_EQ(apply_slot(state, tick, 0, {.commands = {{take}}}).at(0).result, Result::kAck);
+    ASSERT_EQ(apply_slot(state, tick, 0, {.commands = {{take}}, .version = state.adoption.version}).at(0).result, Result::kAck);
   }
   void change(FrameNumber tick) { apply_slot(state, tick, 0, {.lead = 30ms}); }
 
@@ -92,7 +93,9 @@ TEST_F(LogNumbersTest, AGenerationThatCommitsNothingHandsItsDoubtOn) {
 
 TEST_F(LogNumbersTest, ANoticeNamesACutThatALaterSlotPutsOnItsFrame) {
   const auto report = [&](FrameNumber tick, std::uint64_t file) {
-    apply_slot(state, tick, 0, {.file = FileInUse{file, {{kOne, {file}}}}});
+    Adopt adopt = adopt_of({{kOne, {kCamera}}, {kTwo, {kCamera}}}, tick, file);
+    adopt.sounds[kOne] = {file};
+    apply_slot(state, tick, 0, {.adopt = adopt});
   };
   report(kFirst + 1, 7);
   report(kFirst + 50, 8);

@@ -35,7 +35,7 @@ void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, b
   Disk& store = disk_of(studio, hub + "/desk");
   store.crash();
   store.contents.records.put("as-run/seen", encode(seen));
-  studio.cluster.machine(id_of(hub + "/desk")).start<Desk>(show).log_witness().keep_in(store);
+  studio.cluster.machine(id_of(hub + "/desk")).start<Desk>(studio.as_version(show)).log_witness().keep_in(store);
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
@@ -220,7 +220,7 @@ TEST_F(SealedLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
   kill(studio, "a/r3");
   const Studio larger("", R"(, { name = "late", outputs = 1 })");
   for (const auto& [id, config] : studio.show->nodes) {
-    if (Node* node = studio.cluster.machine(id).node()) node->reload(larger.show);
+    if (Node* node = studio.cluster.machine(id).node()) node->reload(studio.as_version(larger.show));
   }
   studio.world.run_for(3s);
   expect_whole(studio, 3, annas);
@@ -230,7 +230,7 @@ TEST_F(SealedLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
   kill(studio, "a/r3");
   Machine& desk = studio.cluster.machine(id_of("b/desk"));
   desk.kill();
-  desk.start<Desk>(studio.show);
+  desk.start<Desk>(studio.as_version(studio.show));
   ASSERT_FALSE(desk.node()->timebase().locked);
   expect_whole(studio, 3, annas);
 }
@@ -415,8 +415,8 @@ TEST_F(PastProduction, IsMissedWhereAllItsRoutersHaveLostRows) {
 
 TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
   studio.world.run_for(5s);
-  studio.cluster.machine(early.routers[0]).node()->reload(without);
-  studio.desk("b").reload(without);
+  studio.cluster.machine(early.routers[0]).node()->reload(studio.as_version(without));
+  studio.desk("b").reload(studio.as_version(without));
   studio.world.run_for(8s);
   ASSERT_EQ(studio
                 .submit({.operator_name = "anna",
@@ -489,7 +489,7 @@ TEST_F(PastProduction, ThatIsAddedAgainIsNotMissedWhileTheOtherRoutersAreOff) {
   for (const Id router : studio.show->productions.at(kHome).routers)
     kill(studio, studio.show->name_of(router));
   for (const ShowPtr& show : {without, studio.show}) {
-    for (const Id router : early.routers) studio.cluster.machine(router).node()->reload(show);
+    for (const Id router : early.routers) studio.cluster.machine(router).node()->reload(studio.as_version(show));
     studio.world.run_for(5s);
   }
   const AsRunResult log = fetch(studio, {{.productions = {"early"}}}, true);
@@ -521,7 +521,7 @@ class MovedProduction : public PastProduction {
     for (const auto& [id, node] : show->nodes) {
       if (node.role != Role::kDesk) continue;
       studio.cluster.machine(id).kill();
-      studio.cluster.machine(id).start<Desk>(show);
+      studio.cluster.machine(id).start<Desk>(studio.as_version(show));
     }
     studio.world.run_for(20s);
   }

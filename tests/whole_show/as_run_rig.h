@@ -66,6 +66,12 @@ inline Disk& disk_of(Studio& studio, const std::string& router) { return studio.
 /// As when schedule.db is deleted.
 inline void keep_only_the_log(Disk::Contents& disk) { disk = {.log = disk.log}; }
 
+inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
+  const ShowPtr& version = studio.as_version(show);
+  if (version->version == 1) return studio.cluster.start(id_of(router));
+  studio.cluster.machine(id_of(router)).start<Router>(version, disk_of(studio, router));
+}
+
 /// They lose power together, and come back on healthy disks.
 inline void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
   for (const std::string& router : routers) {
@@ -75,13 +81,12 @@ inline void restart(Studio& studio, std::span<const std::string> routers, const 
     disk.holds_up_log = disk.holds_up_reads = disk.holds_up_schedules = false;
   }
   studio.world.run_for(1s);
-  for (const std::string& router : routers)
-    studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
+  for (const std::string& router : routers) start(studio, router, show);
   studio.world.run_for(5s);
 }
 
 inline void reload(Studio& studio, const ShowPtr& show) {
-  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(show);
+  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(studio.as_version(show));
   studio.world.run_for(3s);
 }
 
@@ -92,16 +97,13 @@ inline ShowPtr with_text_changed(const Studio& studio, std::string_view from, st
 inline double metric(Studio& studio, const std::string& router, std::string_view name) {
   Machine& machine = studio.cluster.machine(id_of(router));
   const Status status = machine.node()->status(machine.now());
-  return std::ranges::find(status.metrics, name, &Metric::name)->value;
+  const auto found = std::ranges::find(status.metrics, name, &Metric::name);
+  return found != status.metrics.end() ? found->value : -1;
 }
 
 inline void kill(Studio& studio, const std::string& router) {
   studio.cluster.machine(id_of(router)).kill();
   disk_of(studio, router).crash();
-}
-
-inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
-  studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
 }
 
 inline void stop_in_order(Studio& studio, std::span<const std::string> routers) {

@@ -290,7 +290,7 @@ TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
   reload(studio, with_initial_sound(studio, "v1/cam3"));
   const ShowPtr next = with_initial_sound(studio, "v1/cam4");
   for (const Id replica : next->outputs.at(kOutput).replicas)
-    studio.cluster.machine(replica).node()->reload(next);
+    studio.cluster.machine(replica).node()->reload(studio.as_version(next));
   studio.world.run_for(1s);
   studio.press(Take{to(2)});
   studio.world.run_for(1s);
@@ -320,7 +320,7 @@ TEST_P(AsRunAtAReload, AllThreeRoutersWriteTheSameRows) {
   studio.press(Take{to(2), frame, frame, true});
   studio.world.run_until(next->productions.at(kHome).due(next->rate, frame) - GetParam() * 1ms);
   for (const Id replica : next->outputs.at(kOutput).replicas)
-    studio.cluster.machine(replica).node()->reload(next);
+    studio.cluster.machine(replica).node()->reload(studio.as_version(next));
   studio.world.run_for(1s);
   reload(studio, next);
   studio.world.run_for(40s);

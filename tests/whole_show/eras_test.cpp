@@ -166,6 +166,16 @@ TEST_F(Eras, TheNextMatchsFileNeedsNoOrderOnceNoBookingOrLockWouldBeLost) {
   EXPECT_TRUE(studio.record.streams.at({id_of("final/out1"), id_of("a/receiver")}).rows.back().picture);
 }
 
+TEST_F(Eras, NorDoesItAfterACrashThatLeftALockOnOneDiskOnly) {
+  studio.press(CancelAt{booking});
+  studio.cluster.disk(id_of("a/r3")).holds_up_schedules = true;
+  ASSERT_EQ(studio.press(Lock{.output = kOutput, .locked = false}).result, Result::kAck);
+  stop(studio, kRouters);
+  studio.cluster.disk(id_of("a/r3")).holds_up_schedules = false;
+  restart(studio);
+  EXPECT_EQ(apply_text(studio, renamed("final"), Insistence::kOffAir).result, ApplyResult::kApplied);
+}
+
 TEST_F(Eras, ANewProductionStartsWithOneOfItsRoutersDead) {
   stop(studio, {"a/r2"});
   ASSERT_EQ(apply_text(studio, renamed("final"), Insistence::kForce).result, ApplyResult::kApplied);

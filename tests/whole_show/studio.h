@@ -22,6 +22,8 @@ struct Studio {
   drill::Record record;
   bool is_founded = true;
   SimCluster cluster{drill, staging, world, record, is_founded};
+  ShowPtr handed = cluster.engineer().read(cluster.engineer().first_version());
+  std::uint64_t handed_file = show->digest;
 
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
                   int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "",
@@ -38,6 +40,16 @@ struct Studio {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();
+  }
+
+  /// For a test that hands nodes a file itself, with no catalogue: the file as a version, which is a new one
+  /// unless it is the last that was handed out.
+  const ShowPtr& as_version(const ShowPtr& file) {
+    if (std::exchange(handed_file, file->digest) == file->digest) return handed;
+    Show next = *file;
+    next.id = handed->id;
+    next.version = handed->version + 1;
+    return handed = std::make_shared<const Show>(std::move(next));
   }
 
   Desk& desk(const std::string& hub = "a") const { return *cluster.desk(id_of(hub + "/desk")); }

@@ -55,16 +55,20 @@ void Adopter::follow() {
     shows_.erase(shows_.begin());
 }
 
-/// With one router alone on a version, its death would leave the other two unable to take commands.
+/// With one router alone on a version, its death would leave the other two unable to take commands. And a take
+/// of a new camera must not be promised a frame before its gateway knows of it.
 bool Adopter::are_peers_ready(MonoTime now) const {
-  int ready = 0;
-  int awaited = 0;
-  for (const Id router : node_.show().productions.at(id_).routers) {
-    if (router == node_.self().id) continue;
-    const LinkHealth& link = node_.link(now, router);
-    if (link.up) ++(link.versions.in_use >= node_.show().version ? ready : awaited);
-  }
-  return ready > 0 && (awaited == 0 || now >= behind_since_ + kWaitForThird);
+  const Show& show = node_.show();
+  const Production& production = show.productions.at(id_);
+  const auto is_ready = [&](Id peer) { return node_.link(now, peer).versions.in_use >= show.version; };
+  const auto is_awaited = [&](Id peer) { return node_.link(now, peer).up && !is_ready(peer); };
+  const auto has_awaited_gateway = [&](Id venue) {
+    return std::ranges::any_of(show.sites.at(venue).gateways, is_awaited);
+  };
+  const bool changes_file = !adoption().files.empty() && adoption().files.rbegin()->second != show.digest;
+  const bool awaits_any = std::ranges::any_of(production.routers, is_awaited) ||
+                          (changes_file && std::ranges::any_of(production.venues, has_awaited_gateway));
+  return std::ranges::any_of(production.routers, is_ready) && (!awaits_any || now >= behind_since_ + kWaitForThird);
 }
 
 void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch) {

@@ -27,7 +27,8 @@ class OutputChange {
 
   bool ends_output() const { return output_ == nullptr; }
 
-  /// Why the next show cannot have these on its levels. `how` is such as "on air".
+  /// Why the next show cannot have these on its levels. One that a forced file has taken is as good as gone.
+  /// `how` is such as "on air".
   void object_to(const Sources& sources, std::string_view how, std::vector<std::string>& objections) const {
     for (std::size_t level = 0; level < sources.size(); ++level) {
       const Id source = sources[level];
@@ -36,7 +37,7 @@ class OutputChange {
         objections.push_back(fmt::format("{} is {} on sound level {} of {}, so that level cannot change yet",
                                          running_.name_of(source), how, level - was_.initial.size() + 1,
                                          was_.name));
-      } else if (!fits(next_, *output_, level, source)) {
+      } else if (!fits(next_, *output_, level, source) && fits(running_, was_, level, source)) {
         objections.push_back(removal_refusal(running_, next_, was_, source, how));
       }
     }

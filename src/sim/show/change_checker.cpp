@@ -88,7 +88,9 @@ void ChangeChecker::judge_frames(const drill::Record& record, const std::vector<
       std::vector<Removal> so_far = removals;
       std::erase_if(so_far, [&](const Removal& removal) { return removal.at > row.at; });
       const drill::Layer& layer = stream.layers_of(row).front();
-      if (layer.number == row.frame && cameras_allowed(*output, row.frame, so_far).contains(layer.camera)) continue;
+      // A receiver records a camera by its name, and has none for one that its version lacks.
+      const auto is_it = [&](Id camera) { return layer.camera == camera || layer.camera == id_of(Show{}.name_of(camera)); };
+      if (layer.number == row.frame && std::ranges::any_of(cameras_allowed(*output, row.frame, so_far), is_it)) continue;
       complaints.push_back(fmt::format("wrong frame: {} shows frame {} of {} as frame {}", output->name, layer.number,
                                        versions_.begin()->second.show->name_of(layer.camera), row.frame));
       break;
