@@ -127,7 +127,8 @@ void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) 
     if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
       if (packet.is_misled && sender->alive) crash(sender, true);
-      if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
+      if (hitch == Hitch::kLedgersLost || (hitch == Hitch::kFirstsLedgersLost && sender == group.front()))
+        lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }
   }

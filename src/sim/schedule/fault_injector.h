@@ -9,7 +9,7 @@ inline constexpr int kRecoveryTicks = 150;
 
 enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
 
-enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kDisksStalled, kLastsDiskStalled };
+enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kLedgersLost, kDisksStalled, kLastsDiskStalled };
 
 /// Does to a cluster all that docs/schedule.md says it survives. Its one restraint is one bad disk at a time.
 class FaultInjector {

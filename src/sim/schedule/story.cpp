@@ -16,6 +16,7 @@ namespace {
 //   0A    starts on an empty disk       ^A   starts on the member's first disk
 //   *A    takes a long lead             >A   its clock jumps ahead
 //   AB#   as AB+, for longer than vouching allows
+//   AB$   as AB+, but every ledger is lost            A1   one turn
 //   =A    its disk is backed up         <A   restarts on that backup, which shows no sign of it
 constexpr std::array kStories = {
     // A zombie lets in a router that never heard of its replacement.
@@ -31,6 +32,10 @@ constexpr std::array kStories = {
     // A disk that hangs never learns that a zombie has been replaced, and is then the only one that could
     // tell.
     "ABC ABC+ 0B ABC. AB+ AB+ 0A -a !C AbC",
+    // Two routers would open a generation with no save, and one of them then founds another with the third.
+    "ABC ABC+ !A !B AB~ AB~ AB~ B1 !A !C AC AC AC AC+ !A !B AB AB AB",
+    // A router is seated by a claim, but promises to a peer's next life before it hears of that.
+    "ABC ABC+ !A ABC$ !B AB. AB. AB. AB. AB. B1 B1 AC+ !A !B AB AB AB",
     // A disk is put back, and meets a router that was long away. Either may be the one that proposes.
     "ABC ABC+ AC# =A AC+ <A !B AB AB AB AB+",
     "ABC ABC+ BC# =B BC+ <B !A AB AB AB AB+",
@@ -91,10 +96,11 @@ class Story {
   }
 
   void talk(const std::vector<ProcessPtr>& cast, char manner) {
-    const bool committing = manner == '+' || manner == '.' || manner == '#';
-    const auto rounds = manner == '#' ? 2 * kVouchingAllowance / hop_ : 32;
+    const bool committing = manner == '+' || manner == '.' || manner == '#' || manner == '$';
+    const auto rounds = manner == '#' ? 2 * kVouchingAllowance / hop_ : (manner == '1' ? 1 : 32);
     Hitch hitch = Hitch::kNone;
     if (manner == '?') hitch = Hitch::kFirstsLedgersLost;
+    if (manner == '$') hitch = Hitch::kLedgersLost;
     if (manner == '~') hitch = Hitch::kDisksStalled;
     if (manner == '.') hitch = Hitch::kLastsDiskStalled;
     for (int round = 0; round < rounds; ++round) {
