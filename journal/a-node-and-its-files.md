@@ -73,6 +73,5 @@ trusted. So the finding is saved with each schedule, in the transaction that rec
 
 ## What it gives up
 
-- `check --from` no longer asks a desk what is on air. `apply` does that, and is not overtaken by a take.
 - A script that empties every store no longer gets a first start. It must found another show.
 - A production that is renamed in the same stop as an upgrade begins afresh with no order, unless the founding machine has a router's last good file. Its old schedule stays on disk.

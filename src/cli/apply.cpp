@@ -24,6 +24,8 @@ using nlohmann::json;
 /// For every node to fetch a version, and to restart if it must.
 constexpr Duration kSpreadPatience = 5s;
 
+constexpr Duration kCataloguePatience = 8s;
+
 struct ApplyOptions {
   std::filesystem::path file;
   bool is_new = false;
@@ -133,6 +135,21 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
   if (!fresh.empty()) fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
 }
 
+/// Routers that have just started take a few seconds to say so.
+bool does_catalogue_wait(const DeskClient& desk) {
+  const auto waits = [](const json& alarm) {
+    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
+  };
+  const auto votes = [](const json& node) { return !node["metrics"].empty() && node["metrics"][0]["value"] == 1; };
+  for (const MonoTime deadline = real_platform().now() + kCataloguePatience; real_platform().now() < deadline;) {
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    if (std::ranges::any_of(status["alarms"], waits)) return true;
+    if (std::ranges::any_of(status["nodes"], votes)) return false;
+    std::this_thread::sleep_for(300ms);
+  }
+  return false;
+}
+
 ShowKey require_key(const Show& show) {
   if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return *key;
   throw InputError(show_key_file(show.secrets).string() +
@@ -217,10 +234,7 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 }  // namespace
 
 void order_catalogue_if_it_waits(const DeskClient& desk) {
-  const auto waits = [](const json& alarm) {
-    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
-  };
-  if (std::ranges::none_of(json::parse(desk.get("/v1/status?metric=show_version").body)["alarms"], waits)) return;
+  if (!does_catalogue_wait(desk)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
   Version version = fetch_version(desk);
   version.file.approval = {.follows = version.number, .by = this_user()};

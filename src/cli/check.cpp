@@ -3,17 +3,19 @@
 #include <fstream>
 
 #include "cli/commands.h"
+#include "cli/desk_client.h"
+#include "desk/api/reports.h"
 #include "io/platform.h"
 #include "io/process_host.h"
 #include "plan/findings.h"
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
-#include "show/hosts.h"
+#include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
-#include "show/show_file.h"
+#include "show/version.h"
 
 namespace framelock {
 namespace {
@@ -77,16 +79,87 @@ void check_first_delays(const Show& show, const Show* running, Findings& finding
   }
 }
 
+/// What the desk says of each output. Without a desk, all that is known is what each started on.
+nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findings& findings) {
+  try {
+    return nlohmann::json::parse(desk.get("/v1/outputs").body).at("outputs");
+  } catch (const std::exception& error) {
+    findings.warnings.push_back(
+        fmt::format("No desk says which cameras are on air ({}), so each output is taken to be on its "
+                    "initial cameras. The "
+                    "nodes will refuse the file while anything shows a camera that it drops.",
+                    error.what()));
+  }
+  nlohmann::json outputs;
+  for (const auto& [id, output] : running.outputs) {
+    std::vector<Id> heard;
+    for (std::size_t level = 0; level < output.sound.size(); ++level)
+      heard.push_back(sound_on(running, output, initial_sources(output), level));
+    std::erase(heard, Id{});
+    outputs.push_back({{"name", output.name},
+                       {"program", names_of(running, output.initial)},
+                       {"heard", names_of(running, heard)}});
+  }
+  return outputs;
+}
+
+/// Whether the output could not keep that camera, sound or still.
+bool is_taken_from(const Output& output, Id source, const Show& running, const Show& next) {
+  const Output& successor = next.outputs.at(output.id);
+  if (running.stills.contains(source)) return std::ranges::count(successor.fallback.sources, source) == 0;
+  const Camera* const camera = lookup(next.cameras, source);
+  return !may_use(next, next.productions.at(output.production), source) ||
+         (camera != nullptr && !can_show(successor, *camera));
+}
+
+/// A forecast of what the productions' routers will say when the file is applied.
+void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
+  std::set<Id> unseen = productions_to_ask(running, next);
+  if (unseen.empty()) return;
+  std::map<std::string, Id> sources;
+  for (const auto& [id, flow] : running.flows) sources[running.name_of(flow.source)] = flow.source;
+  for (const auto& [id, still] : running.stills) sources[still.name] = id;
+  for (nlohmann::json& shown : outputs_on_air(running, desk, findings)) {
+    const Output* output = lookup_named(running.outputs, shown["name"].get<std::string>());
+    if (output == nullptr) continue;
+    if (shown.value("live", true)) unseen.erase(output->production);
+    if (successor_of(*output, next) == nullptr) {
+      if (shown["locked_by"].is_string() || !shown["bookings"].empty())
+        findings.mistakes.push_back(output->name + " has a lock or bookings, so it cannot be removed yet");
+      continue;
+    }
+    const auto check = [&](const nlohmann::json& names, std::string_view how) {
+      for (const nlohmann::json& name : names) {
+        const Id* source = name.is_string() ? lookup(sources, name.get<std::string>()) : nullptr;
+        if (source != nullptr && is_taken_from(*output, *source, running, next))
+          throw InputError(removal_refusal(running, next, *output, *source, how));
+      }
+    };
+    for (const char* key : {"program", "sound", "heard"}) check(shown[key], "on air");
+    for (nlohmann::json& cut : shown["cuts"]) {
+      for (const char* key : {"cameras", "sound", "heard"}) check(cut[key], "booked");
+    }
+    for (const char* key : {"preview", "sound_preview"}) check(shown[key], "on preview");
+  }
+  for (const Id production : unseen) {
+    findings.warnings.push_back(
+        fmt::format("The desk does not say what {} has on air: the token may not see it, or it is not live. "
+                    "The file will be refused while that uses anything that it takes away.",
+                    running.name_of(production)));
+  }
+}
+
 /// What must be done besides applying it. Nothing at all if the change cannot be made on air.
 using Steps = std::optional<std::vector<std::string>>;
 
-Steps check_change(const Show& running, const Show& next, Findings& findings) {
+Steps check_change(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
   try {
     check_reload(running, next, nullptr, real_platform().wall());
     for (const auto& [id, node] : next.nodes) {
       const NodeConfig* was = lookup(running.nodes, id);
       if (was != nullptr && exists(find_bundle(running, *was))) check_secrets(running, next, node);
     }
+    check_removals(running, next, desk, findings);
   } catch (const InputError& error) {
     findings.mistakes.emplace_back(error.what());
     return std::nullopt;
@@ -107,7 +180,7 @@ void print_text(const Show& show, std::size_t bundles, const Steps& steps, const
   fmt::print("\nSecrets: {} of the {} nodes have their bundle in {}\n", bundles, show.nodes.size(),
              show.secrets.string());
   if (steps) {
-    fmt::print("\nThe change can be made on air, unless it takes away what is in use\n");
+    fmt::print("\nThe change can be made on air, by `framelock apply`\n");
     for (const std::string& step : *steps) fmt::print("  {}\n", step);
   }
   fmt::print("\n");
@@ -129,20 +202,18 @@ void print_json(const Show& show, bool is_change, const Steps& steps, const Find
   fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-void check(const CheckOptions& options) {
-  const ShowPtr show = load_show(options.file);
-  Hosts hosts;
+void check(const CheckOptions& options, DeskClient desk) {
+  std::optional<ShowFile> before;
+  if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, nullptr);
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
-  const ShowPtr running =
-      options.running_file.empty()
-          ? nullptr
-          : parse_show(read_text_file(options.running_file),
-                       options.file.parent_path() / options.running_file.filename(), &hosts);
+  const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
+  const ShowPtr show = read_show({.file = pack_show_without_stills(options.file, before ? &*before : nullptr)}, {options.file});
   Findings findings = examine(*show);
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);
   for (const auto& [still, fault] : rtp::make_stills(*show).faults) findings.mistakes.push_back(fault);
-  const Steps steps = running ? check_change(*running, *show, findings) : std::nullopt;
+  desk.use_show_file(options.file);
+  const Steps steps = running ? check_change(*running, *show, desk, findings) : std::nullopt;
   if (options.json) {
     print_json(*show, running != nullptr, steps, findings);
   } else {
@@ -160,9 +231,9 @@ void add_check(CLI::App& app) {
   command->add_option("--from", options->running_file,
                       "The file that is on air: check the change from it too");
   command->add_flag("--json", options->json, "Print it all as JSON");
-  for (const char* name : {"--desk", "--token-file", "--ca-file"})
-    command->add_option(name)->group("");  // Earlier releases asked a desk, as `apply` now does.
-  command->callback([=] { check(*options); });
+  const auto desk = std::make_shared<DeskClient>(*command);
+  command->remove_option(command->get_option("--show"));
+  command->callback([=] { check(*options, *desk); });
 }
 
 }  // namespace framelock

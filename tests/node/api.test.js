@@ -271,7 +271,7 @@ describe("the desk's API", () => {
     const { version, nodes } = (await show.call("/v1/status")).body;
     assert.match(version.applied_by, /^reload on /);
     assert.equal(nodes.find((/** @type {any} */ { role }) => role === "desk").version, version.number);
-    assert.match((await show.call("/v1/version")).body, /cameras = 5/);
+    assert.match((await show.call("/v1/version")).body, /count = 5/);
     // In Protobuf, a text of one letter, and an approval that follows this version.
     const unsigned = `\x0a\x01x\x32\x02\x08${String.fromCharCode(version.number)}`;
     const { result, objections } = (await show.call("/v1/versions", unsigned)).body;

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "setup/token_in.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -22,7 +23,7 @@ class LiveApply : public testing::Test {
     fs::create_directory(scratch / "engineer");
     edit(first);
     scratch.write("engineer/secrets/engineer.token",
-                  succeed({"token", "add", "-s", file, "anna", "--production", "*", "--supervisor"}).substr(0, 51));
+                  token_in(succeed({"token", "add", "-s", file, "anna", "--production", "*", "--supervisor"})));
     for (const std::string name : {"h/r1", "h/r2", "h/r3", "h/desk"}) {
       hand_out(name);
       fs::copy(file, folder_of(name));

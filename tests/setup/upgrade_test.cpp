@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "show/private_file.h"
+#include "setup/token_in.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -78,7 +79,7 @@ TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
   EXPECT_THAT(run_framelock({"router", show, "h/r1"}).output, testing::HasSubstr("run `framelock secrets SHOW`"));
   ASSERT_EQ(run_framelock({"secrets", show}).status, 0);
   EXPECT_THAT(read_text_file(scratch / "secrets/h/r1.bundle"), testing::HasSubstr(std::string(64, 'a')));
-  scratch.write("secrets/engineer.token", run({"token", "add", "anna", "--production", "*"}).substr(0, 51));
+  scratch.write("secrets/engineer.token", token_in(run({"token", "add", "anna", "--production", "*"})));
   const Child up({FRAMELOCK_PROGRAM, "up", show}, scratch / "log");
 
   json status;
