@@ -83,7 +83,7 @@ The last column names what a later entry has replaced.
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
-| [last-good-file](last-good-file.md) | Which show file a node starts on, after one was refused. | |
+| [a-node-and-its-files](a-node-and-its-files.md) | How a node finds its version and its own settings, and how a show is founded. It replaced [last-good-file](last-good-file.md). | |
 | [show-file-defaults](show-file-defaults.md) | Placement that every node works out alone, and that a change on air does not move. | Workers, by [worker-placement](worker-placement.md). |
 | [safe-changes](safe-changes.md) | One stream to an address, replacing gateways, renames, and test tones that nobody chose. | |
 | [planning](planning.md) | How `check` works out each path's rate and each machine's size, and the short form for like cameras. | |

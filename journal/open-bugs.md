@@ -6,23 +6,14 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
-| An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
-| Such an edit and a dead spare slow a start | `slow_start_with_an_edit_and_a_dead_spare` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
-| A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
-| A rehearsal on a backup does so too | `EarlierFile.KnownBugNeedsNoOrder*` |
-| A show begins afresh in another folder | `LinkedFolder.KnownBugIsSeen*` |
-| A link that is put back holds up a start | `LinkedFolder.KnownBugNeedsNoOrder*` |
-| Files follow a link that is pointed elsewhere | `files_follow_a_repointed_link` |
 | An earlier file wakes its own schedule, or begins afresh | `EarlierFile.KnownBugWaitsForAnOrder*` |
 | A show's own backup is held back | `own_backup_is_held_back` |
-| An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| `up` starts no added node on a hung disk | `up_starts_no_added_node_on_a_hung_disk` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
 | A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
 | A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
@@ -52,11 +43,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
 | A reload in a start that waits forgets the levels | `Breakaway.KnownBugWaitsForAnOrder*` |
 | A take crosses a removal that has not reached every router | `LeavingSources.KnownBug*` |
-| A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
-| An old crash counts after a rename | `LastGoodFile.KnownBugForgetsACrash*` |
-| A paused node keeps a false refusal | `paused_node_keeps_a_false_refusal` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
-| A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
@@ -105,7 +92,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Two receivers on one address | `two_receivers_one_address` |
 | A cancel between twins that hear one way | `TwinsInTurn.KnownBug*` |
-| A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
