@@ -193,13 +193,13 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   const auto prepare = [&](bool is_off_air) {
     return prepare_change(in_force, options.file, key, {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
   };
-  // What is a mistake even off air is no refusal.
-  Change next = prepare(true);
+  Change next;
   std::vector<std::string> bars;
   try {
     next = prepare(false);
   } catch (const InputError& error) {
     bars.emplace_back(error.what());
+    next = prepare(true);  // What is a mistake even off air is thrown again.
   }
   check_stills(*next.to, next.from.get());
 

@@ -78,7 +78,10 @@ void join(const JoinOptions& options) {
   // A file that is there may have this machine's own settings.
   const bool has_file = fs::exists(file);
   const ShowPtr own = has_file ? load_show(file) : show;
-  if (!has_file) write_secret_file(file, version.file.text);
+  if (!has_file) {
+    write_secret_file(file, version.file.text);
+    fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  }
   write_secret_file(bundle_file(*own, *node), read_private_file(options.bundle));
   const Home home(file, version.show, node->id);
   RecordFolder records(home.folder());
@@ -124,7 +127,8 @@ void reset(const ResetOptions& options) {
   }
   int count = 0;
   for (const NodeConfig* router : routers) {
-    if (!fs::exists(router->store / "schedule.db")) continue;
+    // One that runs on its store has found it to be this show's.
+    if (!fs::exists(router->store / "schedule.db") || is_locked(router->store)) continue;
     const auto version = saved_version(SqliteStore(router->store, real_platform(), *show));
     if (!version || version->show == load_identity(*show, *router).id) continue;
     fmt::print("{} had the store of show {}, which is now in {}\n", router->name, to_string(version->show),

@@ -140,7 +140,16 @@ void run_node(const NodeOptions& options, Role role, Run run) {
   if (!options.board.empty()) board.emplace(options.board);
   for (Step step = Step::kStartAfresh; step == Step::kStartAfresh;) {
     NodeShow show(options.show_file, options.name, role, board ? board->read_after(0) : std::nullopt);
-    const auto open = [&] { return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr); };
+    const auto open = [&] {
+      try {
+        return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
+      } catch (const std::system_error& error) {
+        if (step != Step::kRestart) throw;
+        // Another node may have yet to give up the ports, so this needs a restart and not a person.
+        spdlog::critical("{}", error.what());
+        throw CLI::RuntimeError(1);
+      }
+    };
     do {
       step = run(show, instruments.faults ? *instruments.faults : real_platform(), open);
     } while (step == Step::kRestart);

@@ -31,11 +31,14 @@ ShowPtr show_in_use(const TokenOptions& options) try {
 
 void add(const TokenOptions& options) {
   const ShowPtr show = load_show(options.show_file);
+  // This machine's copy of the file may be stale.
+  const Pins in_force = newest_version_here(options.show_file).value_or(Version{}).file.pins;
   Grant grant = options.grant;
   for (const auto& [option, names] :
        {std::pair{"--production", grant.productions}, {"--watch", grant.watches}}) {
     for (const std::string& name : names) {
-      if (name != kEveryProduction && !show->productions.contains(id_of(name)))
+      if (name != kEveryProduction && !show->productions.contains(id_of(name)) &&
+          !in_force.routers.contains(id_of(name)))
         throw InputError(fmt::format("{}: {} has no production \"{}\"", option, options.show_file, name));
     }
   }

@@ -38,6 +38,11 @@ fs::path resolved(const fs::path& path) {
   return unknown ? path : real;
 }
 
+bool is_locked(const fs::path& path) {
+  const Descriptor folder = open_folder(path);
+  return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
+}
+
 Home::Home(const fs::path& show_file, ShowId show, Id node)
     : show_(show),
       node_(node),
@@ -80,10 +85,7 @@ Descriptor Home::use() const {
   return folder;
 }
 
-bool Home::is_in_use() const {
-  const Descriptor folder = open_folder(folder_);
-  return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
-}
+bool Home::is_in_use() const { return is_locked(folder_); }
 
 std::optional<Version> saved_version(const Records& records) {
   return decoded<Version>(records.get(kVersionRecord));

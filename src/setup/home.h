@@ -16,6 +16,9 @@ std::filesystem::path state_folder(const std::filesystem::path& show_file);
 /// With every link in it followed, as far as it exists.
 std::filesystem::path resolved(const std::filesystem::path& path);
 
+/// Whether a process has a lock on that folder.
+bool is_locked(const std::filesystem::path& path);
+
 /// How a node was last started.
 struct Identity {
   ShowId show{};

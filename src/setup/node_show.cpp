@@ -43,7 +43,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
 
   file_.read(version_.file);
   show_ = file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
-  find_node(*show_, show_->name_of(home_.node()), role);
+  find_node(*show_, show_->nodes.contains(home_.node()) ? self().name : name, role);
   show_ = with_store_resolved(show_);
   identity_ = load_identity(*show_, self());
   if (identity_.id != version_.show) {
@@ -53,11 +53,10 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   if (version_.number == 0) version_.file.show_key = identity_.key;
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
 
-  if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets))) {
+  if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets)))
     wish_.make(Wish::Kind::kFound);
-  } else if (role == Role::kRouter && is_marked_stopped_) {
+  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_)
     wish_.make(have_all_routers_stopped() ? Wish::Kind::kStartOffAir : Wish::Kind::kStart);
-  }
   if (!file_.error().empty()) wish_.refuse(file_.error());
 }
 
@@ -156,7 +155,7 @@ NodeShow::Step NodeShow::reread() {
     return use(file_.lay_over(version_, OwnFile::Moment::kReload));
   } catch (const InputError& error) {
     // Beside the key, the file becomes a version, and the node restarts for that.
-    if (!exists(show_key_file(show_->secrets)) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());
+    if (!has_show_key(show_->secrets) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());
     return Step::kNone;
   }
 }

@@ -67,7 +67,7 @@ OwnFile::Note OwnFile::next_note(const Version& version, const Show& plain, Mome
   if (matches_) return {digest_, written_digest(version.file), own, differences(own, usual)};
   if (!note_) {
     // The first version was made from the file beside the key, which has since been edited.
-    if (version.number == 1 && fs::exists(show_key_file(show_->secrets)))
+    if (version.number == 1 && has_show_key(show_->secrets))
       return {written_digest(version.file), written_digest(version.file), own, differences(own, usual)};
     note = {.own = digest_, .seen = own, .differ = differences(own, usual)};
     drop_addresses(note.differ);

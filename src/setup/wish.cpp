@@ -18,15 +18,20 @@ std::string by_nodes(std::string_view act) { return fmt::format("{} on {}", act,
 }  // namespace
 
 void Wish::make(Kind kind) {
+  refusal_.clear();
+  if (kind_ == Kind::kFound && kind != Kind::kNone) {
+    after_founding_ = kind;
+    return;
+  }
   kind_ = kind;
   if (asking_for_) asking_for_ = Kind::kNone;
   awaited_version_ = 0;
-  refusal_.clear();
 }
 
 std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& show, std::optional<ShowTime> now) {
   if (kind_ == Kind::kNone || asking_for_ || in_force.number < awaited_version_) return std::nullopt;
-  std::optional<ShowFile> request = kind_ == Kind::kFound ? found(in_force, show) : change(in_force, show, now);
+  std::optional<ShowFile> request = kind_ == Kind::kFound ? found(in_force, show) : std::nullopt;
+  if (kind_ != Kind::kFound && kind_ != Kind::kNone) request = change(in_force, show, now);
   if (request) asking_for_ = kind_;
   asked_at_version_ = in_force.number;
   return request;
@@ -43,7 +48,7 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
   }
   if (may_found) finish_founding(show.secrets);
   founding_trouble_.clear();
-  kind_ = Kind::kNone;
+  kind_ = in_force.number > 0 ? after_founding_ : Kind::kNone;
   return std::nullopt;
 } catch (const std::exception& error) {
   if (std::exchange(founding_trouble_, error.what()) != error.what())

@@ -20,7 +20,7 @@ class Wish {
 
   Wish(const OwnFile& file, NameService names) : file_(file), names_(std::move(names)) {}
 
-  /// It replaces any other, and ends any refusal.
+  /// It ends any refusal, and replaces any other wish, but waits for a founding.
   void make(Kind kind);
   Kind kind() const { return kind_; }
 
@@ -44,6 +44,7 @@ class Wish {
   const OwnFile& file_;
   NameService names_;
   Kind kind_ = Kind::kNone;
+  Kind after_founding_ = Kind::kNone;
   std::optional<Kind> asking_for_;  ///< kNone if that wish has been replaced.
   std::uint64_t asked_at_version_ = 0;
   std::uint64_t awaited_version_ = 0;

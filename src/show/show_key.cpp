@@ -19,9 +19,14 @@ std::string to_string(ShowId id) { return fmt::format("{:016x}", static_cast<std
 
 std::filesystem::path show_key_file(const std::filesystem::path& secrets) { return secrets / "show.key"; }
 
+bool has_show_key(const std::filesystem::path& secrets) {
+  std::error_code unknown;
+  return std::filesystem::exists(show_key_file(secrets), unknown);
+}
+
 std::optional<ShowKey> read_show_key(const std::filesystem::path& secrets) {
   const std::filesystem::path file = show_key_file(secrets);
-  if (std::error_code unknown; !std::filesystem::exists(file, unknown)) return std::nullopt;
+  if (!has_show_key(secrets)) return std::nullopt;
   const Setting text = Setting::parse(read_private_file(file), file);
   text["version"].count(kKeyFileVersion, kKeyFileVersion);
   const ShowKey key{read_show_id(text["show"]), {read_secret(text["secret"])}};

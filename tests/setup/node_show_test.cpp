@@ -169,6 +169,19 @@ TEST_F(NewFolder, ResumesItsFoundingWithTheSameFileAndThenTakesTheEdit) {
   expect_running(farther, "");
 }
 
+TEST_F(NewFolder, FinishesItsFoundingBeforeItAppliesAnEdit) {
+  start("london/r1");
+  in_force = {node->identity().id, 1, request.value()};
+  node->take(in_force);
+  stop();
+  edit(farther);
+  start("london/r1");
+  EXPECT_EQ(request, in_force.file);
+  node->hear({ApplyResult::kApplied, 1});
+  EXPECT_EQ(node->next_request(std::nullopt).value().text, farther);
+  EXPECT_TRUE(is_founded(scratch / "secrets"));
+}
+
 TEST_F(NewFolder, WaitsWithAnAlarmUntilTheNoteOfItsFoundingCanBeWritten) {
   {
     const FullDisk full;
