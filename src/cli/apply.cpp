@@ -24,6 +24,8 @@ using nlohmann::json;
 /// For every node to fetch a version, and to restart if it must.
 constexpr Duration kSpreadPatience = 5s;
 
+constexpr Duration kCataloguePatience = 8s;
+
 struct ApplyOptions {
   std::filesystem::path file;
   bool is_new = false;
@@ -133,6 +135,21 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
   if (!fresh.empty()) fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
 }
 
+/// Routers that have just started take a few seconds to say so.
+bool does_catalogue_wait(const DeskClient& desk) {
+  const auto waits = [](const json& alarm) {
+    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
+  };
+  const auto votes = [](const json& node) { return !node["metrics"].empty() && node["metrics"][0]["value"] == 1; };
+  for (const MonoTime deadline = real_platform().now() + kCataloguePatience; real_platform().now() < deadline;) {
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    if (std::ranges::any_of(status["alarms"], waits)) return true;
+    if (std::ranges::any_of(status["nodes"], votes)) return false;
+    std::this_thread::sleep_for(300ms);
+  }
+  return false;
+}
+
 ShowKey require_key(const Show& show) {
   if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return *key;
   throw InputError(show_key_file(show.secrets).string() +
@@ -176,13 +193,13 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   const auto prepare = [&](bool is_off_air) {
     return prepare_change(in_force, options.file, key, {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
   };
-  // What is a mistake even off air is no refusal.
-  Change next = prepare(true);
+  Change next;
   std::vector<std::string> bars;
   try {
     next = prepare(false);
   } catch (const InputError& error) {
     bars.emplace_back(error.what());
+    next = prepare(true);  // What is a mistake even off air is thrown again.
   }
   check_stills(*next.to, next.from.get());
 
@@ -217,10 +234,7 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 }  // namespace
 
 void order_catalogue_if_it_waits(const DeskClient& desk) {
-  const auto waits = [](const json& alarm) {
-    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
-  };
-  if (std::ranges::none_of(json::parse(desk.get("/v1/status?metric=show_version").body)["alarms"], waits)) return;
+  if (!does_catalogue_wait(desk)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
   Version version = fetch_version(desk);
   version.file.approval = {.follows = version.number, .by = this_user()};
