@@ -90,7 +90,7 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
   if (!body || !is_well_formed(*body)) return false;
   if (const auto* question = std::get_if<AsRunQuestion>(&body->what)) {
     answer(now, message.from, body->number, *question);
-  } else if (const auto* held_back = std::get_if<HeldBack>(&body->what)) {
+  } else if (const auto* held_back = std::get_if<StrangeVolumes>(&body->what)) {
     if (!peers_.take_answer(now, message.from, body->number, std::nullopt)) return true;
     for (const VolumeId volume : held_back->volumes) strange_disk_.on_known_elsewhere(volume);
   } else if (auto& found = std::get<AsRunAnswer>(body->what); !found.index) {

@@ -5,7 +5,8 @@ namespace framelock {
 
 void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question) {
   if (const auto& strange = strange_disk_.strange_volumes(); !strange.empty())
-    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, HeldBack{strange}}, Haste::kRoutine);
+    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, StrangeVolumes{strange}},
+                      Haste::kRoutine);
   look_at_disk();
   if (!on_disk_ || strange_disk_.must_wait(show_->nodes.at(asker))) return;
 

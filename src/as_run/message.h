@@ -21,13 +21,13 @@ struct AsRunAnswer {
 };
 
 /// In place of an answer, from a router that holds its log back because it alone seems to know these volumes.
-struct HeldBack {
+struct StrangeVolumes {
   std::set<VolumeId> volumes;
 };
 
 struct AsRunMessage {
   std::uint64_t number = 0;  ///< An answer has its question's.
-  std::variant<AsRunQuestion, AsRunAnswer, HeldBack> what;
+  std::variant<AsRunQuestion, AsRunAnswer, StrangeVolumes> what;
 };
 
 /// Whether its times, rates and lists are within their limits.
