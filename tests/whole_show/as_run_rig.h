@@ -66,10 +66,13 @@ inline Disk& disk_of(Studio& studio, const std::string& router) { return studio.
 /// As when schedule.db is deleted.
 inline void keep_only_the_log(Disk::Contents& disk) { disk = {.log = disk.log}; }
 
+/// A schedule that none of its routers has begins afresh, as if by an order.
 inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
   const ShowPtr& version = studio.as_version(show);
+  Disk& disk = found_eras(disk_of(studio, router), *version, id_of(router));
+  disk.contents.records.put(std::string(kVersionRecord), encode(studio.cluster.engineer().first_version()));
   if (version->version == 1) return studio.cluster.start(id_of(router));
-  studio.cluster.machine(id_of(router)).start<Router>(version, disk_of(studio, router));
+  studio.cluster.machine(id_of(router)).start<Router>(version, disk);
 }
 
 /// They lose power together, and come back on healthy disks.

@@ -264,6 +264,15 @@ ShowPtr with_initial_sound(const Studio& studio, const std::string& camera) {
   return std::make_shared<const Show>(std::move(show));
 }
 
+/// What the receiver has handed on as that frame of the first sound level.
+NameOfTheDay heard_at(const Studio& studio, FrameNumber frame) {
+  const Id flow = studio.handed->outputs.at(kOutput).sound.at(0).flow;
+  const drill::Stream& stream = studio.record.streams.at({flow, id_of("a/receiver")});
+  const auto row = std::ranges::find(stream.rows, frame, &drill::Row::frame);
+  const bool has_sound = row != stream.rows.end() && row->picture;
+  return name_of_the_day(has_sound ? studio.handed->name_of(stream.layers_of(*row).front().camera) : "nothing");
+}
+
 TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
   Studio studio;
   const auto last_heard = [&] { return fetch(studio, {}).cuts.back().sounds().back().name; };
@@ -275,10 +284,11 @@ TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
   reload(studio, with_initial_sound(studio, "v1/cam3"));
   EXPECT_EQ(fetch(studio, {}).cuts, before);
 
-  const FrameNumber frame = studio.leaving_in(0s);
   reload(studio, with_initial_sound(studio, "v1/cam4"));
   EXPECT_EQ(last_heard(), "v1/cam4/sound");
-  EXPECT_THAT(fetch(studio, {}).cuts.back().frame() - frame, testing::AllOf(testing::Ge(0), testing::Le(2)));
+  const FrameNumber frame = fetch(studio, {}).cuts.back().frame();
+  EXPECT_EQ(heard_at(studio, frame - 1).name, "v1/cam3/sound");
+  EXPECT_EQ(heard_at(studio, frame).name, "v1/cam4/sound");
 
   const ShowPtr next = with_initial_sound(studio, "v1/cam1");
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, next);
@@ -291,7 +301,7 @@ TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
   const ShowPtr next = with_initial_sound(studio, "v1/cam4");
   for (const Id replica : next->outputs.at(kOutput).replicas)
     studio.cluster.machine(replica).node()->reload(studio.as_version(next));
-  studio.world.run_for(1s);
+  studio.world.run_for(4s);  // They wait for the third.
   studio.press(Take{to(2)});
   studio.world.run_for(1s);
   EXPECT_EQ(fetch(studio, {}).cuts.back().sounds().back().name, "v1/cam4/sound");
@@ -328,10 +338,11 @@ TEST_P(AsRunAtAReload, AllThreeRoutersWriteTheSameRows) {
   const std::vector<AsRun> rows = rows_of(studio, "a/r1");
   for (const std::string& router : kRouters) EXPECT_EQ(rows_of(studio, router), rows) << router;
   EXPECT_THAT(rows, testing::Each(testing::Field(&AsRun::is_guess, false)));
-  // The schedule's lead is two frames at most.
-  const AsRunQuery soon_after{.search = {.last_frame = frame + (GetParam() < 1000 ? 2 : 0)}, .most = 1};
-  const AsRun on_air = fetch(studio, soon_after).cuts.at(0);
-  EXPECT_THAT(on_air.sources, ElementsAre(name_of_the_day("v1/cam2"), name_of_the_day("v1/cam4/sound")));
+  for (const FrameNumber last : {frame, frame + 25, frame + 250}) {
+    const AsRun on_air = fetch(studio, {.search = {.last_frame = last}, .most = 1}).cuts.at(0);
+    EXPECT_THAT(on_air.sources, ElementsAre(name_of_the_day("v1/cam2"), heard_at(studio, last)));
+  }
+  EXPECT_EQ(heard_at(studio, frame + 250).name, "v1/cam4/sound");
 }
 INSTANTIATE_TEST_SUITE_P(Milliseconds, AsRunAtAReload, testing::Values(1000, 44, 40, 36, 32, 28, 10));
 

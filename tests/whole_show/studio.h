@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "drill/file/drill_file.h"
+#include "sim/show/founding.h"
 #include "sim/show/sim_cluster.h"
 
 namespace framelock::sim {
@@ -43,12 +44,15 @@ struct Studio {
   }
 
   /// For a test that hands nodes a file itself, with no catalogue: the file as a version, which is a new one
-  /// unless it is the last that was handed out.
+  /// unless it is the last that was handed out. A production that no disk has begins afresh, as if by an order.
   const ShowPtr& as_version(const ShowPtr& file) {
     if (std::exchange(handed_file, file->digest) == file->digest) return handed;
     Show next = *file;
     next.id = handed->id;
     next.version = handed->version + 1;
+    for (const auto& [id, node] : show->nodes) {
+      if (node.role == Role::kRouter) found_eras(cluster.disk(id), next, id);
+    }
     return handed = std::make_shared<const Show>(std::move(next));
   }
 
