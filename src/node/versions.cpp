@@ -69,7 +69,11 @@ MonoTime Versions::copy(MonoTime now) {
     take(now, copying_->listing);
     copying_.reset();
   }
-  if (ahead_.empty() || (copying_ && !copying_->fetch->has_stalled(now))) return kNever;
+  if (copying_ && !copying_->fetch->has_stalled(now)) return kNever;
+  if (ahead_.empty()) {
+    copying_.reset();
+    return kNever;
+  }
   if (now < ask_at_) return ask_at_;
   const std::optional<Id> source = choose_source(now);
   if (!source) return kNever;

@@ -45,7 +45,8 @@ class Play {
 
   double metric(Id router, std::string_view name) const {
     const Status status = machine(router).node()->status(machine(router).now());
-    return std::ranges::find(status.metrics, name, &Metric::name)->value;
+    const auto found = std::ranges::find(status.metrics, name, &Metric::name);
+    return found != status.metrics.end() ? found->value : -1;
   }
   bool are_all(std::string_view name, double value) const {
     return std::ranges::all_of(kRouters, [&](Id router) { return metric(router, name) == value; });

@@ -176,6 +176,16 @@ TEST_F(Eras, NorDoesItAfterACrashThatLeftALockOnOneDiskOnly) {
   EXPECT_EQ(apply_text(studio, renamed("final"), Insistence::kOffAir).result, ApplyResult::kApplied);
 }
 
+TEST_F(Eras, ANewRateNeedsNoOrderAndKeepsTheTimesOfBookings) {
+  ASSERT_EQ(apply_text(studio, replaced(opening, R"(fps = "50")", R"(fps = "25")"), Insistence::kOffAir).result,
+            ApplyResult::kApplied);
+  studio.world.run_for(8s);
+  studio.show = studio.desk().shared_show();
+  booking = (booking + 1) / 2;
+  expect_all_kept();
+  EXPECT_EQ(apply_text(studio, with_camera(text_at(studio), 5)).result, ApplyResult::kApplied);
+}
+
 TEST_F(Eras, ANewProductionStartsWithOneOfItsRoutersDead) {
   stop(studio, {"a/r2"});
   ASSERT_EQ(apply_text(studio, renamed("final"), Insistence::kForce).result, ApplyResult::kApplied);

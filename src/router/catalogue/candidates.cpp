@@ -15,14 +15,15 @@ std::string record_of(FileKey key) { return fmt::format("{}{:016x}", kRecords, s
 
 }  // namespace
 
-Candidates::Candidates(Node& node, Records& records) : node_(node), records_(records) {
+Candidates::Candidates(Node& node, Records& records, MonoTime now) : node_(node), records_(records) {
   for (const std::string& name : records.names(kRecords)) {
     auto file = decode<ShowFile>(records.get(name).value());
     if (!file) continue;
     Parts held;
     const FileListing listing = node.versions().parts().shelf().put(*file, held);
+    // The earlier process may have vouched for it in a tick that is still to be committed.
     candidates_[listing.key()] = {
-        .listing = listing, .follows = file->approval.follows, .asked = file->approval.asked, .held = held};
+        .listing = listing, .follows = file->approval.follows, .asked_at = now - kAskedFor, .asked = file->approval.asked, .held = held};
   }
 }
 

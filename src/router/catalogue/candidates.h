@@ -9,7 +9,7 @@ namespace framelock {
 class Candidates {
  public:
   /// Reads those that an earlier process saved.
-  Candidates(Node& node, Records& records);
+  Candidates(Node& node, Records& records, MonoTime now);
 
   /// Fetches, checks and saves the file, which must follow the node's newest version. It takes several calls.
   /// False if the file does not have the approval of the show's key.

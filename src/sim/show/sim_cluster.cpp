@@ -126,7 +126,8 @@ void SimCluster::start(SimNode& sim_node) {
 
 void SimCluster::use_version(SimNode& sim_node, const Version& version) {
   const ShowPtr& show = engineer_.read(version);
-  if (std::exchange(sim_node.version_used, {sim_node.machine.runs(), version.number}) == sim_node.version_used) return;
+  const std::pair used(sim_node.machine.runs(), version.number);
+  if (std::exchange(sim_node.version_used, used) == used) return;
   if (!show->nodes.contains(sim_node.machine.config().id)) return stop(sim_node);
   add_new_nodes(version);
   const Show& running = sim_node.machine.node()->show();
