@@ -117,6 +117,19 @@ TEST_F(Moves, ASpareTakesADeadSeatAndKeepsItWhenTheRouterReturns) {
   EXPECT_EQ(voters(), (std::set{1, 2, 4}));
 }
 
+TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
+  const Era era{
+      1, process(0)->wanted, {*logic(0).drawn_ticket(), *logic(1).drawn_ticket(), *logic(2).drawn_ticket()}};
+  want({3, 4, 2});
+  run_all(2s);
+  press();
+  run(200ms, {3, 4});
+  cut_power({0, 1, 2});
+  for (const int member : {0, 1, 2}) logic(member).found(era);
+  run(10s);
+  EXPECT_EQ(voters(), std::set<int>());
+}
+
 TEST_F(Moves, AnEraStartsFromWhatItsRoutersHoldAndEndsTheLastOne) {
   const std::uint64_t take = press();
   run_all(200ms);

@@ -35,7 +35,9 @@ constexpr std::array kStories = {
     // Two routers would open a generation with no save, and one of them then founds another with the third.
     "ABC ABC+ !A !B AB~ AB~ AB~ B1 !A !C AC AC AC AC+ !A !B AB AB AB",
     // A router is seated by a claim, but promises to a peer's next life before it hears of that.
-    "ABC ABC+ !A ABC$ !B AB. AB. AB. AB. AB. B1 B1 AC+ !A !B AB AB AB",
+    "ABC ABC+ !A ABC$ !B AB. B1 B1 B1 AC. AC+ !A !B AB AB AB",
+    // Two fast clocks take one disk past the ticks of the next generation.
+    "ABC ABC+ >A >C CA. !A AB AB AB AB+ !A !B !C ABC",
     // A disk is put back, and meets a router that was long away. Either may be the one that proposes.
     "ABC ABC+ AC# =A AC+ <A !B AB AB AB AB+",
     "ABC ABC+ BC# =B BC+ <B !A AB AB AB AB+",
@@ -51,10 +53,10 @@ constexpr int kLeapTicks = 40;
 
 class Story {
  public:
-  explicit Story(std::uint64_t seed) : chance_(seed) {}
+  Story(std::uint64_t seed, std::string text) : text_(std::move(text)), chance_(seed) {}
 
-  RunCounts tell(const std::string& text) {
-    std::istringstream scenes(text);
+  RunCounts tell() {
+    std::istringstream scenes(text_);
     for (std::string scene; scenes >> scene;) play(scene);
     injector_.require_recovery();
     return RunCounts::of(cluster_);
@@ -110,10 +112,13 @@ class Story {
     }
   }
 
+  std::string text_;
   Chance chance_;
   Rate rate_{pick(chance_, {1, 2, 4})};
   Duration hop_ = rate_.period() / 4;
-  Cluster cluster_{{.rate = rate_, .hops = {hop_, hop_, hop_}}, chance_};
+  Cluster cluster_{
+      {.rate = rate_, .hops = {hop_, hop_, hop_}, .clocks_mostly_true = std::ranges::count(text_, '>') < 2},
+      chance_};
   FaultInjector injector_{cluster_, chance_, false};
   PerMember<Stored> backups_;
   PerMember<Disk> first_disks_{cluster_.home(0).disk, cluster_.home(1).disk, cluster_.home(2).disk};
@@ -121,6 +126,6 @@ class Story {
 
 }  // namespace
 
-RunCounts run_story(std::uint64_t seed) { return Story(seed).tell(kStories[seed % kStories.size()]); }
+RunCounts run_story(std::uint64_t seed) { return Story(seed, kStories[seed % kStories.size()]).tell(); }
 
 }  // namespace framelock::schedule::sim
