@@ -12,6 +12,9 @@
 namespace framelock {
 namespace {
 
+/// Routers on several machines may each have been given the key, and must then all found the same file.
+constexpr const char* kByFirstStart = "first start";
+
 /// Every node in the folder says the same, so that they all ask for one and the same file.
 std::string by_nodes(std::string_view act) { return fmt::format("{} on {}", act, host_name()); }
 
@@ -42,7 +45,7 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
   const bool may_found = key && key->id == show.id && !is_founded(show.secrets);
   // The catalogue may have yet to start on a first version that has arrived.
   if (may_found && !is_founding_over_ && (in_force.number == 0 || is_being_founded(show.secrets))) {
-    ShowFile first = begin_founding(file_.path(), show.secrets, *key, by_nodes("first start"), names_);
+    ShowFile first = begin_founding(file_.path(), show.secrets, *key, kByFirstStart, names_);
     founding_trouble_.clear();
     return first;
   }

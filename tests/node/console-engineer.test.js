@@ -357,7 +357,7 @@ describe("the engineer's page", () => {
   });
 
   test("it names the version in force, who applied it, and the nodes that may lack it", async () => {
-    await tab.says("#version", /1\s*first start on .*(all \d+ have it|Silent: )/s);
+    await tab.says("#version", /1\s*first start.*(all \d+ have it|Silent: )/s);
   });
 
   test("a refused show file is one incident, and the page fits a tablet", async () => {
