@@ -166,6 +166,26 @@ TEST_F(Eras, TheNextMatchsFileNeedsNoOrderOnceNoBookingOrLockWouldBeLost) {
   EXPECT_TRUE(studio.record.streams.at({id_of("final/out1"), id_of("a/receiver")}).rows.back().picture);
 }
 
+TEST_F(Eras, NorDoesItAfterACrashThatLeftALockOnOneDiskOnly) {
+  studio.press(CancelAt{booking});
+  studio.cluster.disk(id_of("a/r3")).holds_up_schedules = true;
+  ASSERT_EQ(studio.press(Lock{.output = kOutput, .locked = false}).result, Result::kAck);
+  stop(studio, kRouters);
+  studio.cluster.disk(id_of("a/r3")).holds_up_schedules = false;
+  restart(studio);
+  EXPECT_EQ(apply_text(studio, renamed("final"), Insistence::kOffAir).result, ApplyResult::kApplied);
+}
+
+TEST_F(Eras, ANewRateNeedsNoOrderAndKeepsTheTimesOfBookings) {
+  ASSERT_EQ(apply_text(studio, replaced(opening, R"(fps = "50")", R"(fps = "25")"), Insistence::kOffAir).result,
+            ApplyResult::kApplied);
+  studio.world.run_for(8s);
+  studio.show = studio.desk().shared_show();
+  booking = (booking + 1) / 2;
+  expect_all_kept();
+  EXPECT_EQ(apply_text(studio, with_camera(text_at(studio), 5)).result, ApplyResult::kApplied);
+}
+
 TEST_F(Eras, ANewProductionStartsWithOneOfItsRoutersDead) {
   stop(studio, {"a/r2"});
   ASSERT_EQ(apply_text(studio, renamed("final"), Insistence::kForce).result, ApplyResult::kApplied);
