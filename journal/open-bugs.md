@@ -10,14 +10,12 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
-| An earlier file wakes its own schedule, or begins afresh | `EarlierFile.KnownBugWaitsForAnOrder*` |
+| An earlier file wakes its own schedule, or begins afresh | None |
 | A show's own backup is held back | `own_backup_is_held_back` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
-| A needless order beside an old backup | `Backup.KnownBug*` |
-| A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
+| An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
-| A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
@@ -31,7 +29,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
-| Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 
 | wrong or missing pictures and sound | test |
