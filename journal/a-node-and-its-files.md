@@ -11,7 +11,7 @@ store that the machine had used. That was 800 lines, and each case that it mende
 A node runs the newest version that it has saved or fetched, and nothing else. Its machine's file has two jobs left. It gives that machine's own settings.
 And where the show's key is beside it, an edit is a wish to apply it, which goes through the catalogue like any other.
 
-No figure here is a measurement. The options were weighed against the cases in the old tests, and only the last of each table was built.
+The options were weighed against the cases in the old tests, and only the last of each table was built.
 
 ### Which settings are a machine's own
 
@@ -70,6 +70,14 @@ It used to read its nodes' notes, and so did nothing on a hung disk. Now routers
 
 The seam first had one flag for the process. But a crash after the new marker was recorded, and before a member had dropped its ticket, would have left a copy that was
 trusted. So the finding is saved with each schedule, in the transaction that records the new marker.
+
+## What was seen
+
+On one busy machine, with 7 nodes on loopback, `apply` of one more camera took 0.65 s from the command to "All 7 nodes have it", and a refusal took 0.44 s. Each is one run.
+After a power cut with an edit on disk and a spare down, pictures were back in 1.9 s in one run, where [the scout](last-good-file.md#left-a-slow-start) had taken 4.3 to 4.5 s.
+
+Two guesses were wrong. `framelock start` first looked once for the catalogue's `start_needs_order`, but that alarm comes 4 s after the production's, so the order was lost.
+It now waits until the catalogue either votes or asks. And `check --from` was first left to `apply`, which broke scripts that go by its exit status, so it keeps its forecast.
 
 ## What it gives up
 

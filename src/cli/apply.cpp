@@ -87,19 +87,22 @@ std::uint64_t submit(const DeskClient& desk, const ShowFile& file) {
   std::fflush(stdout);
   const json answer = post_file(desk, file);
   if (answer["result"] == "refused")
-    refuse(answer["objections"], file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
+    refuse(answer["objections"],
+           file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
   if (answer["result"] == "overtaken") {
     refuse({fmt::format("the show is now at version {}", answer["version"].dump())},
            "`framelock show` prints its file. Make the change to that, and apply it again.\n");
   }
   if (answer["result"] != "applied") {
-    fmt::print("Unknown: the desk or the catalogue's routers did not answer in time. `framelock status` shows the version.\n");
+    fmt::print(
+        "Unknown: the desk or the catalogue's routers did not answer in time. `framelock status` shows the "
+        "version.\n");
     throw CLI::RuntimeError(1);
   }
   fmt::print("Applied as version {}.\n", answer["version"].dump());
   for (const json& start : answer["productions"]) {
-    fmt::print("  {} takes it at frame {}, {}\n", start["production"].get<std::string>(), start["frame"].dump(),
-               describe_time(start));
+    fmt::print("  {} takes it at frame {}, {}\n", start["production"].get<std::string>(),
+               start["frame"].dump(), describe_time(start));
   }
   std::fflush(stdout);
   return answer["version"];
@@ -131,8 +134,10 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
   const std::size_t lacking = behind.size() + fresh.size();
   if (lacking == 0) return fmt::print("All {} nodes have it.\n", show.nodes.size());
   fmt::print("{} of {} nodes have it.\n", show.nodes.size() - lacking, show.nodes.size());
-  if (!behind.empty()) fmt::print("  These take it when they next reach a router: {}\n", fmt::join(behind, ", "));
-  if (!fresh.empty()) fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
+  if (!behind.empty())
+    fmt::print("  These take it when they next reach a router: {}\n", fmt::join(behind, ", "));
+  if (!fresh.empty())
+    fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
 }
 
 /// Routers that have just started take a few seconds to say so.
@@ -140,8 +145,11 @@ bool does_catalogue_wait(const DeskClient& desk) {
   const auto waits = [](const json& alarm) {
     return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
   };
-  const auto votes = [](const json& node) { return !node["metrics"].empty() && node["metrics"][0]["value"] == 1; };
-  for (const MonoTime deadline = real_platform().now() + kCataloguePatience; real_platform().now() < deadline;) {
+  const auto votes = [](const json& node) {
+    return !node["metrics"].empty() && node["metrics"][0]["value"] == 1;
+  };
+  for (const MonoTime deadline = real_platform().now() + kCataloguePatience;
+       real_platform().now() < deadline;) {
     const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
     if (std::ranges::any_of(status["alarms"], waits)) return true;
     if (std::ranges::any_of(status["nodes"], votes)) return false;
@@ -158,17 +166,20 @@ ShowKey require_key(const Show& show) {
 
 void found_another(const ApplyOptions& options, const Show& show, const ShowKey& key) {
   fmt::print(
-      "Show {} has been founded already. --new makes this folder that of another show, which begins with no cuts, "
+      "Show {} has been founded already. --new makes this folder that of another show, which begins with no "
+      "cuts, "
       "bookings, locks or log. Every node then needs a new bundle.\n",
       to_string(key.id));
   if (options.is_dry_run) return;
   if (!options.is_sure) {
     fmt::print("Type the show's name, {}, to go on: ", show.name);
     std::fflush(stdout);
-    if (std::string typed; !std::getline(std::cin, typed) || typed != show.name) refuse({"that is not its name"}, "");
+    if (std::string typed; !std::getline(std::cin, typed) || typed != show.name)
+      refuse({"that is not its name"}, "");
   }
   fmt::print(
-      "This is now show {}. Hand out the bundles in {}, run `framelock reset` at each router, and restart every "
+      "This is now show {}. Hand out the bundles in {}, run `framelock reset` at each router, and restart "
+      "every "
       "node. Then run `framelock apply --new` again, which a show in one folder does not need.\n",
       to_string(become_another_show(show).id), show.secrets.string());
 }
@@ -189,9 +200,11 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
 
 void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
-  if (in_force.proposed && !options.is_order) refuse({"another file is being applied"}, "Try again in a few seconds.\n");
+  if (in_force.proposed && !options.is_order)
+    refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   const auto prepare = [&](bool is_off_air) {
-    return prepare_change(in_force, options.file, key, {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
+    return prepare_change(in_force, options.file, key,
+                          {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
   };
   Change next;
   std::vector<std::string> bars;
@@ -206,7 +219,8 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order)
     return fmt::print("Version {} has this file already.\n", in_force.number);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
-  if (options.is_order) lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
+  if (options.is_order)
+    lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
   for (const Id id : next.from->node_order) {
@@ -219,7 +233,8 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
   fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
-  if (!bars.empty() && !options.restart) refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
+  if (!bars.empty() && !options.restart)
+    refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
   if (options.is_dry_run) return;
   print_spread(desk, submit(desk, next.file), *next.to, next.from.get());
 }
@@ -240,7 +255,8 @@ void order_catalogue_if_it_waits(const DeskClient& desk) {
   version.file.approval = {.follows = version.number, .by = this_user()};
   version.file.approval.orders_catalogue = true;
   sign(version.file, key.id, key.key);
-  fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n", version.number);
+  fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
+             version.number);
   const json answer = desk.post_bytes("/v1/versions", encode(version.file));
   if (answer["result"] != "applied") throw InputError("the catalogue has not started: " + answer.dump());
 }
@@ -249,15 +265,20 @@ void add_apply(CLI::App& app) {
   const auto options = std::make_shared<ApplyOptions>();
   auto* command = app.add_subcommand("apply", "Put a show file in force at every node");
   command->add_option("FILE", options->file, "The new show file")->required();
-  auto* is_new = command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
-  auto* force = command->add_flag("--force", options->force, "Take away even what is on air, booked or locked");
+  auto* is_new =
+      command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
+  auto* force =
+      command->add_flag("--force", options->force, "Take away even what is on air, booked or locked");
   force->excludes(is_new);
-  command->add_flag("--start-catalogue", options->is_order, "Start the catalogue again, when two of its routers are lost")
+  command
+      ->add_flag("--start-catalogue", options->is_order,
+                 "Start the catalogue again, when two of its routers are lost")
       ->needs(force);
   command->add_flag("--restart", options->restart, "Make a change that costs frames, such as a new rate")
       ->excludes(is_new);
   command->add_flag("--dry-run", options->is_dry_run, "Only print what it would do");
-  command->add_flag("--yes", options->is_sure, "Do not ask before leaving a show that has been founded")->needs(is_new);
+  command->add_flag("--yes", options->is_sure, "Do not ask before leaving a show that has been founded")
+      ->needs(is_new);
   const auto desk = std::make_shared<DeskClient>(*command);
   command->remove_option(command->get_option("--show"));
   command->callback([=] { apply(*options, *desk); });

@@ -117,7 +117,8 @@ void check_removals(const Show& running, const Show& next, const DeskClient& des
   std::set<Id> unseen = productions_to_ask(running, next);
   if (unseen.empty()) return;
   std::map<std::string, Id> sources;
-  for (const auto& [id, flow] : running.flows) sources[running.name_of(flow.source)] = flow.source;
+  for (const auto& [id, camera] : running.cameras) sources[camera.name] = id;
+  for (const auto& [id, sound] : running.sounds) sources[sound.name] = id;
   for (const auto& [id, still] : running.stills) sources[still.name] = id;
   for (nlohmann::json& shown : outputs_on_air(running, desk, findings)) {
     const Output* output = lookup_named(running.outputs, shown["name"].get<std::string>());
@@ -207,7 +208,8 @@ void check(const CheckOptions& options, DeskClient desk) {
   if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, nullptr);
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
   const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
-  const ShowPtr show = read_show({.file = pack_show_without_stills(options.file, before ? &*before : nullptr)}, {options.file});
+  const ShowPtr show = read_show(
+      {.file = pack_show_without_stills(options.file, before ? &*before : nullptr)}, {options.file});
   Findings findings = examine(*show);
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);

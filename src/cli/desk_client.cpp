@@ -97,7 +97,8 @@ nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json&
 }
 
 nlohmann::json DeskClient::post_bytes(const std::string& target, Bytes body) const {
-  const http::Request request{"POST", target, {{"content-type", "application/x-protobuf"}}, {body.begin(), body.end()}};
+  const http::Request request{
+      "POST", target, {{"content-type", "application/x-protobuf"}}, {body.begin(), body.end()}};
   return nlohmann::json::parse(call(request, {}, {}, 5min).body);
 }
 

@@ -50,7 +50,8 @@ void write_secrets(const fs::path& file) {
   const bool had_key = fs::exists(key);
   const auto written = write_missing_bundles(*show);
   if (!had_key && fs::exists(key))
-    fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n", key.string());
+    fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
+               key.string());
   for (const fs::path& bundle : written) fmt::print("Wrote {}\n", bundle.string());
   if (written.empty()) fmt::print("Every node has its bundle.\n");
 }

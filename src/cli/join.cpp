@@ -50,12 +50,14 @@ Version fetch_version(const Address& router, const BundleFile& bundle) {
       });
     }
     if (client.is_unfounded())
-      throw InputError(router.to_string() + " has no version of the show yet; `framelock apply --new` founds it");
+      throw InputError(router.to_string() +
+                       " has no version of the show yet; `framelock apply --new` founds it");
     if (std::optional<Version> version = client.version()) return *std::move(version);
   }
-  throw InputError(fmt::format(
-      "{} does not answer; it must be the address of a router, whose version of the show has this bundle's node",
-      router.to_string()));
+  throw InputError(
+      fmt::format("{} does not answer; it must be the address of a router, whose version of the show has "
+                  "this bundle's node",
+                  router.to_string()));
 }
 
 void join(const JoinOptions& options) {
@@ -68,12 +70,14 @@ void join(const JoinOptions& options) {
   const fs::path file = options.show_file;
   const Version version = fetch_version(*router, bundle);
   if (version.show != bundle.show.id) {
-    throw InputError(fmt::format("{} runs show {}, and {} is for show {}", options.address, to_string(version.show),
-                                 options.bundle.string(), to_string(bundle.show.id)));
+    throw InputError(fmt::format("{} runs show {}, and {} is for show {}", options.address,
+                                 to_string(version.show), options.bundle.string(),
+                                 to_string(bundle.show.id)));
   }
   const ShowPtr show = read_show(version, {file});
   const NodeConfig* const node = lookup(show->nodes, bundle.node);
-  if (node == nullptr) throw InputError(fmt::format("version {} of the show has dropped this node", version.number));
+  if (node == nullptr)
+    throw InputError(fmt::format("version {} of the show has dropped this node", version.number));
 
   // A file that is there may have this machine's own settings.
   const bool has_file = fs::exists(file);
@@ -88,14 +92,15 @@ void join(const JoinOptions& options) {
   if (saved_version(records).value_or(Version{}).number < version.number)
     records.put(std::string(kVersionRecord), encode(version), {});
   if (!home.exists()) {
-    records.put(std::string(kIdentityRecord), encode(Identity{version.show, node->id, file.filename(), node->name}), {});
+    records.put(std::string(kIdentityRecord),
+                encode(Identity{version.show, node->id, file.filename(), node->name}), {});
     records.wait(1min);
     home.set_stopped(true);
   }
   records.wait(1min);
   if (const std::string trouble = records.trouble(); !trouble.empty()) throw InputError(trouble);
-  fmt::print("This machine is now {} of \"{}\", at version {}.\nStart it with: framelock {} {} '{}'\n", node->name,
-             show->name, version.number, role_name(node->role), file.string(), node->name);
+  fmt::print("This machine is now {} of \"{}\", at version {}.\nStart it with: framelock {} {} '{}'\n",
+             node->name, show->name, version.number, role_name(node->role), file.string(), node->name);
 }
 
 struct ResetOptions {
@@ -135,14 +140,16 @@ void reset(const ResetOptions& options) {
                set_aside(router->store).string());
     ++count;
   }
-  fmt::print("{}\n", count > 0 ? "Reload or start each of those routers." : "No store here is another show's.");
+  fmt::print("{}\n",
+             count > 0 ? "Reload or start each of those routers." : "No store here is another show's.");
 }
 
 }  // namespace
 
 void add_join(CLI::App& app) {
   const auto options = std::make_shared<JoinOptions>();
-  auto* command = app.add_subcommand("join", "Make this machine a node of a show, which it fetches from a router");
+  auto* command =
+      app.add_subcommand("join", "Make this machine a node of a show, which it fetches from a router");
   command->add_option("ADDRESS", options->address, "Any router's, as the show file has it")->required();
   command->add_option("BUNDLE", options->bundle, "The node's bundle")->required();
   add_show_option(*command, options->show_file);

@@ -97,7 +97,8 @@ NodeShow::Step NodeProcess::serve(Node& node) {
     if (signal == SIGINT || signal == SIGTERM) return Step::kNone;
     for (const ApplyAnswer& answer : answers_.take()) show_.hear(answer);
     Step step = Step::kNone;
-    if (const auto versions = versions_.take(); !versions.empty()) step = take_version(node, *versions.back());
+    if (const auto versions = versions_.take(); !versions.empty())
+      step = take_version(node, *versions.back());
     if (signal == SIGHUP && step != Step::kNone) kill(getpid(), SIGHUP);  // The next run has it.
     if (signal == SIGHUP && step == Step::kNone) step = reread(node);
     if (step != Step::kNone) return step;

@@ -26,7 +26,8 @@ class NodeProcess {
   /// Slow work for each show, on no thread of the node's. A reload waits for it, and a start does not.
   std::function<void(const Show&)> prepare = [](const Show& /*show*/) {};
 
-  /// Returns kNone when the process is told to stop, or else how it must start again. Throws if the node does.
+  /// Returns kNone when the process is told to stop, or else how it must start again. Throws if the node
+  /// does.
   NodeShow::Step run(Node& node, Historian* historian, std::vector<rtp::Service*> services = {});
 
  private:

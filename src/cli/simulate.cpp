@@ -56,7 +56,8 @@ void report_part(Duration played, const sim::Outcome& outcome) {
 }
 
 /// Calls `play` with each seed, from as many threads as there are jobs.
-void for_each_seed(const Options& options, std::uint64_t first, const std::function<void(std::uint64_t)>& play) {
+void for_each_seed(const Options& options, std::uint64_t first,
+                   const std::function<void(std::uint64_t)>& play) {
   std::atomic<std::uint64_t> next = first;
   const auto work = [&] {
     for (std::uint64_t seed = next++; seed - first < options.runs; seed = next++) play(seed);
@@ -80,7 +81,8 @@ void simulate_changes(const Options& options) {
     if (options.runs == 1) fmt::print("{}\n", fmt::join(outcome.story, "\n"));
     if (outcome.complaints.empty()) return;
     ++failed;
-    fmt::print("FAILED: framelock simulate {} --seed {}\n- {}\n", kChanges, seed, fmt::join(outcome.complaints, "\n- "));
+    fmt::print("FAILED: framelock simulate {} --seed {}\n- {}\n", kChanges, seed,
+               fmt::join(outcome.complaints, "\n- "));
     std::fflush(stdout);
   });
   fmt::print("{} of {} runs passed, with {} commands acknowledged, {} files applied and {} refused.\n",
@@ -103,16 +105,16 @@ void simulate(const Options& options) {
   Sweep sweep;
   std::mutex mutex;
   for_each_seed(options, first, [&](std::uint64_t seed) {
-      drill::Overrides overrides = options.overrides;
-      overrides.seed = seed;
-      const drill::Drill drill = drill::parse_drill(text_for(seed), options.what, overrides);
-      const sim::Outcome outcome =
-          drill.duration > sim::kJudgedPart ? sim::play(drill, report_part) : sim::play(drill);
-      const std::scoped_lock lock(mutex);
-      sweep.add(drill, outcome);
-      if (!outcome.passed()) fmt::print("FAILED: framelock simulate {} --seed {}\n", options.what, seed);
-      if (!outcome.passed() || options.runs == 1) fmt::print("{}\n", outcome.to_string());
-      std::fflush(stdout);
+    drill::Overrides overrides = options.overrides;
+    overrides.seed = seed;
+    const drill::Drill drill = drill::parse_drill(text_for(seed), options.what, overrides);
+    const sim::Outcome outcome =
+        drill.duration > sim::kJudgedPart ? sim::play(drill, report_part) : sim::play(drill);
+    const std::scoped_lock lock(mutex);
+    sweep.add(drill, outcome);
+    if (!outcome.passed()) fmt::print("FAILED: framelock simulate {} --seed {}\n", options.what, seed);
+    if (!outcome.passed() || options.runs == 1) fmt::print("{}\n", outcome.to_string());
+    std::fflush(stdout);
   });
 
   fmt::print(

@@ -113,7 +113,8 @@ void print_version(const json& status) {
   if (version.is_null()) return;
   Row behind;
   for (const json& node : status["nodes"]) {
-    if (node["version"].is_number() && node["version"] < version["number"]) behind.push_back(text(node["name"]));
+    if (node["version"].is_number() && node["version"] < version["number"])
+      behind.push_back(text(node["name"]));
   }
   fmt::print("\nVersion {} of the show, by {}.\n", text(version["number"]), text(version["applied_by"]));
   if (!behind.empty()) fmt::print("These lack it: {}\n", fmt::join(behind, ", "));

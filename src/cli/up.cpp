@@ -62,8 +62,8 @@ class LocalShow {
         spdlog::warn("{} ended with status {}; starting it again", node.name, *status);
         children_.erase(id);
       }
-      const std::vector<std::string> command{this_program_, std::string(role_name(node.role)), file_, node.name,
-                                             "--board",     board_.path()};
+      const std::vector<std::string> command{
+          this_program_, std::string(role_name(node.role)), file_, node.name, "--board", board_.path()};
       children_.try_emplace(id, command, is_starting_);
     }
     is_starting_ = false;

@@ -8,8 +8,8 @@
 namespace framelock {
 namespace {
 
-/// The board is a list of these, each before its version. Nothing is overwritten, so nobody takes a lock, and a
-/// node that is paused holds up no other.
+/// The board is a list of these, each before its version. Nothing is overwritten, so nobody takes a lock, and
+/// a node that is paused holds up no other.
 struct Head {
   std::uint64_t number = 0;
   std::uint64_t bytes = 0;
@@ -19,7 +19,8 @@ struct Head {
 std::pair<Head, off_t> find_newest(int file) {
   std::pair<Head, off_t> newest;
   Head head;
-  for (off_t at = 0; pread(file, &head, sizeof head, at) == sizeof head; at += static_cast<off_t>(head.bytes)) {
+  for (off_t at = 0; pread(file, &head, sizeof head, at) == sizeof head;
+       at += static_cast<off_t>(head.bytes)) {
     at += sizeof head;
     if (head.number > newest.first.number) newest = {head, at};
   }
@@ -53,7 +54,7 @@ std::optional<Version> VersionBoard::read_after(std::uint64_t number) const {
   if (head.number <= number) return std::nullopt;
   Buffer bytes(head.bytes);
   return pread(file_.get(), bytes.data(), bytes.size(), at) == std::ssize(bytes) ? decode<Version>(bytes)
-                                                                                : std::nullopt;
+                                                                                 : std::nullopt;
 }
 
 }  // namespace framelock

@@ -8,8 +8,8 @@
 
 namespace framelock {
 
-/// Where `framelock up` and its nodes keep the newest version that any of them has. It is in memory, so that no
-/// disk can keep `up` from starting and stopping nodes.
+/// Where `framelock up` and its nodes keep the newest version that any of them has. It is in memory, so that
+/// no disk can keep `up` from starting and stopping nodes.
 class VersionBoard {
  public:
   /// For `up`.

@@ -37,7 +37,8 @@ std::vector<fs::path> last_good_files(const fs::path& state, const fs::path& sho
   for (const auto& [id, node] : show.nodes) {
     const std::string key = fs::absolute(show_file).lexically_normal().string() + "\n" + node.name;
     const fs::path copy = state / kFolder / fmt::format("{:016x}.toml", XXH3_64bits(key.data(), key.size()));
-    if (std::error_code unknown; node.role == Role::kRouter && fs::exists(copy, unknown)) copies.push_back(copy);
+    if (std::error_code unknown; node.role == Role::kRouter && fs::exists(copy, unknown))
+      copies.push_back(copy);
   }
   return copies;
 }

@@ -10,7 +10,8 @@ class Applier {
  public:
   using Done = std::function<void(const ApplyAnswer&)>;
 
-  /// From the last request for a part of the file, until the answer is that nobody knows. It outlasts the asking of productions.
+  /// From the last request for a part of the file, until the answer is that nobody knows. It outlasts the
+  /// asking of productions.
   static constexpr Duration kPatience = 15s;
 
   Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done);

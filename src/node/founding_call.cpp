@@ -8,7 +8,7 @@ FoundingCall::FoundingCall(Node& node, MonoTime now, const Digest& digest, ShowF
     : node_(node),
       era_{catalogue_era_of(version_after_order(file.approval.follows)), file.pins.catalogue},
       request_{{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
- node.host().wall(now)},
+               node.host().wall(now)},
       done_(std::move(done)),
       began_(now),
       ask_at_(now) {}

@@ -38,7 +38,8 @@ Buffer seal(const Keyring& keyring, KeyId key, const ControlHeader& header, cons
 
 template <class T>
 std::optional<T> open(const Keyring& keyring, KeyId key, const ControlHeader& header, Bytes packet) {
-  const auto plain = open_packet(keyring.cipher(key, header.sender, kAnyone, header.session).value(), header, packet);
+  const auto plain =
+      open_packet(keyring.cipher(key, header.sender, kAnyone, header.session).value(), header, packet);
   return plain ? decode<T>(*plain) : std::nullopt;
 }
 
@@ -50,21 +51,24 @@ std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr
                                          Bytes request) {
   const auto header = read_control_header(request);
   const NodeConfig* const asker = header ? lookup(show.nodes, header->sender) : nullptr;
-  const auto asked = asker != nullptr ? open<Request>(keyring_, asker->key(), *header, request) : std::nullopt;
+  const auto asked =
+      asker != nullptr ? open<Request>(keyring_, asker->key(), *header, request) : std::nullopt;
   if (!asked || asked->padding.size() < kPaddingBytes) return std::nullopt;
-  if (version && std::exchange(encoded_number_, version->number) != version->number) encoded_ = encode(*version);
+  if (version && std::exchange(encoded_number_, version->number) != version->number)
+    encoded_ = encode(*version);
 
   const Bytes rest = Bytes(encoded_).subspan(std::min<std::uint64_t>(asked->offset, encoded_.size()));
   const Bytes bytes = rest.first(std::min(rest.size(), kPieceBytes));
-  const Piece piece{header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}};
+  const Piece piece{
+      header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}};
   return seal(keyring_, asker->key(), {self_, session_, ++counter_}, piece);
 }
 
 std::vector<Buffer> JoinClient::requests() {
   std::vector<Buffer> packets;
   for (auto offset = missing_.begin(); offset != missing_.end() && packets.size() < kMostRequests; ++offset) {
-    packets.push_back(
-        seal(keyring_, keyring_.key(), {self_, session_, ++counter_}, Request{*offset, Buffer(kPaddingBytes)}));
+    packets.push_back(seal(keyring_, keyring_.key(), {self_, session_, ++counter_},
+                           Request{*offset, Buffer(kPaddingBytes)}));
   }
   return packets;
 }
@@ -72,20 +76,24 @@ std::vector<Buffer> JoinClient::requests() {
 bool JoinClient::hear(Bytes packet) {
   const auto header = is_join_packet(packet) ? read_control_header(packet) : std::nullopt;
   const auto piece = header ? open<Piece>(keyring_, keyring_.key(), *header, packet) : std::nullopt;
-  if (!piece || piece->asker != session_ || piece->number < number_ || piece->whole_bytes > kMostBytes) return false;
+  if (!piece || piece->asker != session_ || piece->number < number_ || piece->whole_bytes > kMostBytes)
+    return false;
   if (piece->number != number_) {
     number_ = piece->number;
     bytes_.assign(piece->whole_bytes, 0);
     missing_ = {0};
     for (std::uint64_t offset = 0; offset < bytes_.size(); offset += kPieceBytes) missing_.insert(offset);
   }
-  if (piece->offset >= bytes_.size() || piece->bytes.size() != std::min(kPieceBytes, bytes_.size() - piece->offset) ||
+  if (piece->offset >= bytes_.size() ||
+      piece->bytes.size() != std::min(kPieceBytes, bytes_.size() - piece->offset) ||
       missing_.erase(piece->offset) == 0)
     return false;
   std::ranges::copy(piece->bytes, bytes_.begin() + static_cast<std::ptrdiff_t>(piece->offset));
   return true;
 }
 
-std::optional<Version> JoinClient::version() const { return missing_.empty() ? decode<Version>(bytes_) : std::nullopt; }
+std::optional<Version> JoinClient::version() const {
+  return missing_.empty() ? decode<Version>(bytes_) : std::nullopt;
+}
 
 }  // namespace framelock

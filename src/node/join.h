@@ -1,5 +1,6 @@
-// How a machine that has only a bundle gets the show from a router. It knows no other node, nor its own address,
-// so it cannot have a link. It asks for pieces of the router's version, and the router keeps nothing about it.
+// How a machine that has only a bundle gets the show from a router. It knows no other node, nor its own
+// address, so it cannot have a link. It asks for pieces of the router's version, and the router keeps nothing
+// about it.
 #pragma once
 
 #include <map>
@@ -15,11 +16,13 @@ bool is_join_packet(Bytes packet);
 class JoinServer {
  public:
   /// `session` is drawn at random.
-  JoinServer(Id self, Keyring keyring, Session session) : self_(self), keyring_(std::move(keyring)), session_(session) {}
+  JoinServer(Id self, Keyring keyring, Session session)
+      : self_(self), keyring_(std::move(keyring)), session_(session) {}
 
-  /// Empty unless the request is from a node of the show. The answer is no longer than the request, so one that
-  /// is replayed from a false address gains its sender nothing. `version` may be null.
-  std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version, Bytes request);
+  /// Empty unless the request is from a node of the show. The answer is no longer than the request, so one
+  /// that is replayed from a false address gains its sender nothing. `version` may be null.
+  std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version,
+                               Bytes request);
 
  private:
   Id self_;
@@ -32,7 +35,8 @@ class JoinServer {
 
 class JoinClient {
  public:
-  JoinClient(Id self, const Bundle& bundle, Session session) : self_(self), keyring_(bundle), session_(session) {}
+  JoinClient(Id self, const Bundle& bundle, Session session)
+      : self_(self), keyring_(bundle), session_(session) {}
 
   /// For the first pieces that are missing.
   std::vector<Buffer> requests();

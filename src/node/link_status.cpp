@@ -105,8 +105,9 @@ void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool 
                     name));
   }
   if (!link_up && peer.other_show_at > now - kSignLasts) {
-    status.alarm("other_show", name,
-                 fmt::format("{} has this show's secret, but belongs to another show, so it is not heard.", name));
+    status.alarm(
+        "other_show", name,
+        fmt::format("{} has this show's secret, but belongs to another show, so it is not heard.", name));
   }
   // A link that nobody keeps any longer stays up for a while, with no news of either end's version.
   if (link_up && peer.differs_since < peer.main_run(now)->heard_at - kSpreadsWithin) {

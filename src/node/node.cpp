@@ -54,12 +54,14 @@ struct Node::Parts final : Mesh::Owner {
       tell_all<FoundingReply>(now, founding_calls, message);
     } else {
       if (message.topic == Topic::kAdoption) tell_all<AdoptionReply>(now, appliers, message);
-      if (node.self().role == Role::kRouter || !is_about_versions(message.topic)) node.on_message(now, message);
+      if (node.self().role == Role::kRouter || !is_about_versions(message.topic))
+        node.on_message(now, message);
     }
   }
 
   static bool is_about_versions(Topic topic) {
-    return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest || topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
+    return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest ||
+           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
   }
 
   template <class Reply>
@@ -95,8 +97,8 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   void tell_versions(MonoTime now) {
-    mesh.tell_versions(
-        now, {versions.published_number(), setup.show->version, static_cast<std::uint32_t>(setup.show->digest)});
+    mesh.tell_versions(now, {versions.published_number(), setup.show->version,
+                             static_cast<std::uint32_t>(setup.show->digest)});
   }
 
   void hear_of_newer_version(const NodeConfig& peer) override {
@@ -151,10 +153,10 @@ Node::~Node() = default;
 
 void Node::receive(MonoTime now, const Batch& batch) {
   const MonoTime latest = parts_->advance(now);
-  batch.for_each_packet(
-      [&](Bytes packet) {
-        if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
-        parts_->mesh.receive(latest, now, batch.path, batch.peer, packet); });
+  batch.for_each_packet([&](Bytes packet) {
+    if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
+    parts_->mesh.receive(latest, now, batch.path, batch.peer, packet);
+  });
 }
 
 MonoTime Node::poll(MonoTime now) {
@@ -241,7 +243,9 @@ const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health
 
 void Node::call_bytes(MonoTime now, Id to, Topic topic, Buffer body) {
   if (to == self().id) {
-    return post([this, message = Message{to, topic, std::move(body)}](MonoTime then) { parts_->deliver(then, message); });
+    return post([this, message = Message{to, topic, std::move(body)}](MonoTime then) {
+      parts_->deliver(then, message);
+    });
   }
   keep(now, to, Attention::kSteady);
   send_bytes(now, to, topic, std::move(body), Haste::kPrompt);

@@ -30,7 +30,7 @@ struct NodeSetup {
   Id self{};
   Keyring keyring;
   Host& host;
-  Records& records;  ///< A router's must be its store.
+  Records& records;      ///< A router's must be its store.
   PublicKey show_key{};  ///< It must have signed the first version, if the node is to found the show.
 };
 
@@ -82,8 +82,8 @@ class Node : public Actor {
   /// Gives it the messages about facts and history, in place of the role. Call it before the node's threads
   /// start.
   void set_historian(std::function<void(MonoTime now, const Message&)> historian);
-  /// It is given each newer version, on the control thread, and must have it read and passed to `reload`. Call
-  /// it before the node's threads start.
+  /// It is given each newer version, on the control thread, and must have it read and passed to `reload`.
+  /// Call it before the node's threads start.
   void set_on_version(std::function<void(VersionPtr)> on_version);
   Versions& versions();
 

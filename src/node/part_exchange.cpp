@@ -13,7 +13,8 @@ constexpr Duration kAskAgainAfter = 400ms;
 
 std::shared_ptr<const PartFetch> PartExchange::fetch(MonoTime now, Id source,
                                                      const std::vector<PartName>& parts) {
-  const auto fetch = std::make_shared<PartFetch>(PartFetch{.source = source, .progressed = now, .ask_at = now});
+  const auto fetch =
+      std::make_shared<PartFetch>(PartFetch{.source = source, .progressed = now, .ask_at = now});
   for (const PartName& name : std::set(parts.begin(), parts.end())) {
     if (PartBytes part = shelf_.find(name)) {
       fetch->held[name] = std::move(part);

@@ -86,8 +86,9 @@ std::optional<Id> Versions::choose_source(MonoTime now) {
   std::erase_if(ahead_, [&](Id router) { return node_.link(now, router).versions.held <= newest_.number; });
   if (ahead_.empty()) return std::nullopt;
   if (std::ranges::includes(tried_, ahead_)) tried_.clear();
-  const Id source = std::ranges::min(
-      ahead_, {}, [&](Id router) { return std::pair(tried_.contains(router), node_.link(now, router).delay); });
+  const Id source = std::ranges::min(ahead_, {}, [&](Id router) {
+    return std::pair(tried_.contains(router), node_.link(now, router).delay);
+  });
   tried_.insert(source);
   return source;
 }

@@ -66,9 +66,10 @@ void check_last_good(const fs::path& file, const ShowFile& first) {
     }
   };
   if (copies.empty() || !std::ranges::all_of(copies, differs)) return;
-  throw InputError(fmt::format(
-      "{} takes away or moves what the routers last ran; start on a copy of {} in its place, and then make the change",
-      file.string(), copies.front().string()));
+  throw InputError(
+      fmt::format("{} takes away or moves what the routers last ran; start on a copy of {} in its place, and "
+                  "then make the change",
+                  file.string(), copies.front().string()));
 }
 
 /// Does nothing if it is there already.
@@ -97,10 +98,12 @@ Version provisional_version(const fs::path& file, const ShowIdentity& show, cons
 
 bool is_founded(const fs::path& secrets) { return has_note(secrets, "founded"); }
 
-bool is_being_founded(const fs::path& secrets) { return has_note(secrets, "founding") && !is_founded(secrets); }
+bool is_being_founded(const fs::path& secrets) {
+  return has_note(secrets, "founding") && !is_founded(secrets);
+}
 
-ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const ShowKey& key, const std::string& by,
-                        const NameService& names) {
+ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const ShowKey& key,
+                        const std::string& by, const NameService& names) {
   const fs::path note = note_of(secrets, "founding");
   if (!fs::exists(note)) {
     const ShowFile before = before_first(file, key.identity(), names);
@@ -118,8 +121,9 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
 
 void finish_founding(const fs::path& secrets) {
   if (!is_founded(secrets)) {
-    write_secret_file(note_of(secrets, "founded"),
-                      "This show has been founded. Keep this file with its key, so that it is not founded again.\n");
+    write_secret_file(
+        note_of(secrets, "founded"),
+        "This show has been founded. Keep this file with its key, so that it is not founded again.\n");
   }
 }
 

@@ -46,7 +46,8 @@ bool is_locked(const fs::path& path) {
 Home::Home(const fs::path& show_file, ShowId show, Id node)
     : show_(show),
       node_(node),
-      folder_(homes_folder(show_file) / fmt::format("{}-{:08x}", to_string(show), static_cast<std::uint32_t>(node))) {}
+      folder_(homes_folder(show_file) /
+              fmt::format("{}-{:08x}", to_string(show), static_cast<std::uint32_t>(node))) {}
 
 std::vector<Home> Home::all_for(const fs::path& show_file, std::string_view name) {
   std::multimap<fs::file_time_type, Home, std::greater<>> by_time;

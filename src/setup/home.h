@@ -31,8 +31,8 @@ inline constexpr std::string_view kIdentityRecord = "identity";
 class Home {
  public:
   Home(const std::filesystem::path& show_file, ShowId show, Id node);
-  /// Those of the nodes that were last started with that file, and with that name if one is given. The last to
-  /// start comes first.
+  /// Those of the nodes that were last started with that file, and with that name if one is given. The last
+  /// to start comes first.
   static std::vector<Home> all_for(const std::filesystem::path& show_file, std::string_view name = {});
 
   ShowId show() const { return show_; }

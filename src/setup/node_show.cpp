@@ -42,13 +42,15 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   if (version_.number == 0) version_ = provisional_version(file, {.id = home_.show()}, names);
 
   file_.read(version_.file);
-  show_ = file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
+  show_ =
+      file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
   find_node(*show_, show_->nodes.contains(home_.node()) ? self().name : name, role);
   show_ = with_store_resolved(show_);
   identity_ = load_identity(*show_, self());
   if (identity_.id != version_.show) {
-    throw InputError(fmt::format("{}: is for show {}, and {} has run show {}", find_bundle(*show_, self()).string(),
-                                 to_string(identity_.id), self().name, to_string(version_.show)));
+    throw InputError(fmt::format("{}: is for show {}, and {} has run show {}",
+                                 find_bundle(*show_, self()).string(), to_string(identity_.id), self().name,
+                                 to_string(version_.show)));
   }
   if (version_.number == 0) version_.file.show_key = identity_.key;
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
@@ -130,7 +132,8 @@ NodeShow::Step NodeShow::take(Version version) {
   file_.read(version_.file);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
   if (!next->nodes.contains(home_.node()))
-    throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
+    throw InputError(
+        fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
 }
@@ -161,7 +164,8 @@ NodeShow::Step NodeShow::reread() {
 }
 
 std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
-  // Routers that start a moment later must still see that all had stopped, or they would ask for another file.
+  // Routers that start a moment later must still see that all had stopped, or they would ask for another
+  // file.
   const auto clear_mark = [&] {
     const bool is_wanted = wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited();
     if (!is_wanted && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
@@ -178,24 +182,28 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
   std::vector<Alarm> alarms;
   const std::string& name = self().name;
   if (other_show_) {
-    alarms.push_back({"other_show", name,
-                      fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
-                                  "`framelock reset` sets that store aside.",
-                                  self().store.string(), to_string(*other_show_), name, to_string(version_.show))});
+    alarms.push_back(
+        {"other_show", name,
+         fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
+                     "`framelock reset` sets that store aside.",
+                     self().store.string(), to_string(*other_show_), name, to_string(version_.show))});
   } else if (!wish_.founding_trouble().empty()) {
     alarms.push_back({"no_version", name, "The show cannot be founded: " + wish_.founding_trouble()});
   } else if (version_.number == 0 && is_late) {
-    alarms.push_back({"no_version", name,
-                      "No router has given it a version of the show. If the show is new, or every router's disk "
-                      "has been lost, `framelock apply --new` founds it."});
+    alarms.push_back(
+        {"no_version", name,
+         "No router has given it a version of the show. If the show is new, or every router's disk "
+         "has been lost, `framelock apply --new` founds it."});
   }
   if (!wish_.refusal().empty()) {
     alarms.push_back({"show_refused", name, wish_.refusal()});
-  } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() && !version_.proposed) {
-    alarms.push_back({"show_differs", name,
-                      fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
-                                  "file in force, and `framelock show` prints the one that is.",
-                                  file_.path().string(), name, version_.number)});
+  } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&
+             !version_.proposed) {
+    alarms.push_back(
+        {"show_differs", name,
+         fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
+                     "file in force, and `framelock show` prints the one that is.",
+                     file_.path().string(), name, version_.number)});
   }
   return alarms;
 }

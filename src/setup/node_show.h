@@ -13,8 +13,9 @@ namespace framelock {
 /// the version that it saved, and asks nobody. It has no socket or signal: the process tells it what happens.
 class NodeShow {
  public:
-  /// `name` may be one that the node had before a rename. `offered` is a version that the caller knows of, which
-  /// has a node of that name. Throws an InputError if there is neither a saved version nor a file to start on.
+  /// `name` may be one that the node had before a rename. `offered` is a version that the caller knows of,
+  /// which has a node of that name. Throws an InputError if there is neither a saved version nor a file to
+  /// start on.
   NodeShow(const std::filesystem::path& file, std::string_view name, Role role,
            const std::optional<Version>& offered = {}, const NameService& names = ask_system);
 

@@ -15,13 +15,16 @@ namespace fs = std::filesystem;
 constexpr std::string_view kNoteRecord = "show/own-file";
 
 /// Of what a person writes, and the name service says.
-Digest written_digest(const ShowFile& file) { return digest_of(ShowFile{.text = file.text, .hosts = file.hosts}); }
+Digest written_digest(const ShowFile& file) {
+  return digest_of(ShowFile{.text = file.text, .hosts = file.hosts});
+}
 
 /// Those of `values` that `others` has otherwise.
 LocalValues differences(const LocalValues& values, const LocalValues& others) {
   LocalValues differ;
   for (const auto& [key, value] : values) {
-    if (const std::string* other = lookup(others, key); other != nullptr && *other != value) differ[key] = value;
+    if (const std::string* other = lookup(others, key); other != nullptr && *other != value)
+      differ[key] = value;
   }
   return differ;
 }
@@ -30,7 +33,9 @@ void drop_addresses(LocalValues& values) {
   std::erase_if(values, [](const auto& value) { return is_address_setting(value.first); });
 }
 
-bool has_schedules(const fs::path& store) { return ::access((store / "schedule.db").c_str(), R_OK | W_OK) == 0; }
+bool has_schedules(const fs::path& store) {
+  return ::access((store / "schedule.db").c_str(), R_OK | W_OK) == 0;
+}
 
 }  // namespace
 
@@ -90,17 +95,20 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   };
   Note note = next_note(version, *plain, moment);
   ShowPtr show = with(note.differ);
-  if (const LocalValues last = note_.value_or(Note{}).differ; note.differ != last && show->nodes.contains(node_)) {
+  if (const LocalValues last = note_.value_or(Note{}).differ;
+      note.differ != last && show->nodes.contains(node_)) {
     const ShowPtr before = with(last);
     const NodeConfig& was = before->nodes.at(node_);
     const auto cause = moment == Moment::kReload ? why_restart(*before, was, *show) : std::nullopt;
     if (cause) throw InputError(*cause);
-    if (moment == Moment::kStartAfterCrash && has_schedules(was.store) && !has_schedules(show->nodes.at(node_).store)) {
+    if (moment == Moment::kStartAfterCrash && has_schedules(was.store) &&
+        !has_schedules(show->nodes.at(node_).store)) {
       matches_ = false;
       return before;
     }
   }
-  if (note != note_ && (note_ || show_)) records_.put(std::string(kNoteRecord), encode(note_.emplace(note)), {});
+  if (note != note_ && (note_ || show_))
+    records_.put(std::string(kNoteRecord), encode(note_.emplace(note)), {});
   return show;
 }
 
@@ -108,6 +116,8 @@ bool OwnFile::is_edited() const { return show_ && note_ && note_->own != digest_
 
 bool OwnFile::is_text_of(const ShowFile& file) const { return show_ && digest_ == written_digest(file); }
 
-bool OwnFile::was_made_from(const ShowFile& file) const { return note_ && note_->matched == written_digest(file); }
+bool OwnFile::was_made_from(const ShowFile& file) const {
+  return note_ && note_->matched == written_digest(file);
+}
 
 }  // namespace framelock

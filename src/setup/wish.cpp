@@ -31,7 +31,8 @@ void Wish::make(Kind kind) {
   awaited_version_ = 0;
 }
 
-std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& show, std::optional<ShowTime> now) {
+std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& show,
+                                           std::optional<ShowTime> now) {
   if (kind_ == Kind::kNone || asking_for_ || in_force.number < awaited_version_) return std::nullopt;
   std::optional<ShowFile> request = kind_ == Kind::kFound ? found(in_force, show) : std::nullopt;
   if (kind_ != Kind::kFound && kind_ != Kind::kNone) request = change(in_force, show, now);
@@ -59,13 +60,16 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
   return std::nullopt;
 }
 
-std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show, std::optional<ShowTime> now) try {
+std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show,
+                                     std::optional<ShowTime> now) try {
   // Another node has asked first. If that is for this very file, its verdict is this node's too.
   if (in_force.proposed) return file_.is_text_of(*in_force.proposed) ? in_force.proposed : std::nullopt;
 
   const auto has_file = [](const auto& still) { return !still.second.file.empty(); };
-  const bool may_differ = file_.is_edited() || (file_.matches() && std::ranges::any_of(show.stills, has_file));
-  const auto key = may_differ && file_.was_made_from(in_force.file) ? read_show_key(show.secrets) : std::nullopt;
+  const bool may_differ =
+      file_.is_edited() || (file_.matches() && std::ranges::any_of(show.stills, has_file));
+  const auto key =
+      may_differ && file_.was_made_from(in_force.file) ? read_show_key(show.secrets) : std::nullopt;
   if (key) {
     const ChangeOptions options{.is_off_air = kind_ == Kind::kStartOffAir,
                                 .by = by_nodes(kind_ == Kind::kReload ? "reload" : "start"),
@@ -76,7 +80,8 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show, 
       return std::move(change.file);
     }
   }
-  if (kind_ == Kind::kReload && file_.matches() && refusal_.empty()) spdlog::info("the new show file is in use");
+  if (kind_ == Kind::kReload && file_.matches() && refusal_.empty())
+    spdlog::info("the new show file is in use");
   kind_ = Kind::kNone;
   return std::nullopt;
 } catch (const InputError& error) {
@@ -99,7 +104,8 @@ void Wish::hear(const ApplyAnswer& answer) {
   if (answer.result == ApplyResult::kUnknown && asked_for != Kind::kReload) return;
   kind_ = Kind::kNone;
   if (answer.result == ApplyResult::kRefused) refuse(fmt::to_string(fmt::join(answer.objections, "; ")));
-  if (answer.result == ApplyResult::kUnknown) refuse("two of the catalogue's routers must answer, and they do not");
+  if (answer.result == ApplyResult::kUnknown)
+    refuse("two of the catalogue's routers must answer, and they do not");
 }
 
 void Wish::judge(const Version& in_force, const Show& show) try {

@@ -6,8 +6,8 @@
 
 namespace framelock {
 
-/// A node's wish to put its own file in force. Only one that has the show's key beside it can have one, as in a
-/// show that runs from one folder.
+/// A node's wish to put its own file in force. Only one that has the show's key beside it can have one, as in
+/// a show that runs from one folder.
 class Wish {
  public:
   enum class Kind : std::uint8_t {
@@ -25,7 +25,8 @@ class Wish {
   Kind kind() const { return kind_; }
 
   /// What to ask the catalogue for, if anything is to be asked now. `show` is the one that the node runs.
-  std::optional<ShowFile> next_request(const Version& in_force, const Show& show, std::optional<ShowTime> now);
+  std::optional<ShowFile> next_request(const Version& in_force, const Show& show,
+                                       std::optional<ShowTime> now);
   void hear(const ApplyAnswer& answer);
 
   /// Refuses the file, if it would be refused on air.

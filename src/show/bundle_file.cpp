@@ -83,9 +83,8 @@ void write_bundle(const std::filesystem::path& file, std::string_view node, cons
                                 "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [{}]\n"
                                 "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n",
                                 node, kBundleVersion, static_cast<std::uint32_t>(bundle.key),
-                                fmt::join(bundle.secret, ""), spare, lineage,
-                                to_string(contents.show.id), fmt::join(contents.show.key, ""),
-                                static_cast<std::uint32_t>(contents.node)));
+                                fmt::join(bundle.secret, ""), spare, lineage, to_string(contents.show.id),
+                                fmt::join(contents.show.key, ""), static_cast<std::uint32_t>(contents.node)));
 }
 
 }  // namespace framelock

@@ -11,7 +11,7 @@ struct ChangeOptions {
   bool is_off_air = false;
   bool force = false;  ///< No production is asked.
   std::string by;
-  std::optional<ShowTime> now;  ///< As for `check_reload`.
+  std::optional<ShowTime> now;    ///< As for `check_reload`.
   bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
 };
 

@@ -16,10 +16,11 @@ using Names = std::map<Id, std::string>;
 constexpr std::size_t kMostNames = 8;
 
 std::string list_of(const std::set<std::string>& names) {
-  const std::vector<std::string> first(names.begin(),
-                                       std::next(names.begin(), static_cast<std::ptrdiff_t>(
-                                                                    std::min(names.size(), kMostNames))));
-  const std::string rest = names.size() > kMostNames ? fmt::format(" and {} more", names.size() - kMostNames) : "";
+  const std::vector<std::string> first(
+      names.begin(),
+      std::next(names.begin(), static_cast<std::ptrdiff_t>(std::min(names.size(), kMostNames))));
+  const std::string rest =
+      names.size() > kMostNames ? fmt::format(" and {} more", names.size() - kMostNames) : "";
   return fmt::format("{}{}", fmt::join(first, ", "), rest);
 }
 
@@ -38,18 +39,19 @@ std::vector<std::pair<std::string_view, Names>> things_of(const Show& show) {
   const auto nodes = [&](Role role) {
     return names_of(show.nodes, [&](const NodeConfig& node) { return node.role == role; });
   };
-  return {
-      {"hub", names_of(show.sites, [](const Site& site) { return site.gateways.empty(); })},
-      {"venue", names_of(show.sites, [](const Site& site) { return !site.gateways.empty() && !site.is_cascade; })},
-      {"gateway", nodes(Role::kVenue)},
-      {"router", nodes(Role::kRouter)},
-      {"receiver", nodes(Role::kReceiver)},
-      {"desk", nodes(Role::kDesk)},
-      {"camera", names_of(show.cameras, [&](const Camera& camera) { return !show.outputs.contains(camera.id); })},
-      {"sound", names_of(show.sounds, [](const Sound& sound) { return sound.camera == Id{}; })},
-      {"still", names_of(show.stills, all)},
-      {"production", names_of(show.productions, all)},
-      {"output", names_of(show.outputs, all)}};
+  return {{"hub", names_of(show.sites, [](const Site& site) { return site.gateways.empty(); })},
+          {"venue",
+           names_of(show.sites, [](const Site& site) { return !site.gateways.empty() && !site.is_cascade; })},
+          {"gateway", nodes(Role::kVenue)},
+          {"router", nodes(Role::kRouter)},
+          {"receiver", nodes(Role::kReceiver)},
+          {"desk", nodes(Role::kDesk)},
+          {"camera",
+           names_of(show.cameras, [&](const Camera& camera) { return !show.outputs.contains(camera.id); })},
+          {"sound", names_of(show.sounds, [](const Sound& sound) { return sound.camera == Id{}; })},
+          {"still", names_of(show.stills, all)},
+          {"production", names_of(show.productions, all)},
+          {"output", names_of(show.outputs, all)}};
 }
 
 void compare_things(std::string_view kind, const Names& from, const Names& to, Lines& lines) {
@@ -73,7 +75,8 @@ void compare_routers(std::string_view what, const Show& from, const std::array<I
                      const std::array<Id, 3>& now, Lines& lines) {
   for (std::size_t seat = 0; seat < now.size(); ++seat) {
     if (was[seat] != now[seat])
-      lines.push_back(fmt::format("moves {} from {} to {}", what, from.name_of(was[seat]), to.name_of(now[seat])));
+      lines.push_back(
+          fmt::format("moves {} from {} to {}", what, from.name_of(was[seat]), to.name_of(now[seat])));
   }
 }
 
@@ -107,7 +110,8 @@ std::map<std::string, std::string> addresses_in(const std::string& hosts) {
 
 }  // namespace
 
-Lines describe_difference(const ShowFile& from_file, const Show& from, const ShowFile& to_file, const Show& to) {
+Lines describe_difference(const ShowFile& from_file, const Show& from, const ShowFile& to_file,
+                          const Show& to) {
   Lines lines;
   const auto before = things_of(from);
   const auto after = things_of(to);

@@ -13,15 +13,17 @@ std::uint32_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
 std::uint32_t hash_of(const std::string& text) { return number_of(id_of(text)); }
 
 LevelMark mark_of(const Output& output, const SoundLevel& level) {
-  std::string settings = fmt::format("{} {} {} {} {}", level.format.to_string(), static_cast<int>(level.follow),
-                                     level.layer, level.mix, number_of(level.initial));
+  std::string settings =
+      fmt::format("{} {} {} {} {}", level.format.to_string(), static_cast<int>(level.follow), level.layer,
+                  level.mix, number_of(level.initial));
   for (const Id spare : level.fallback) settings += fmt::format(" {}", number_of(spare));
   LevelMark mark{hash_of(settings)};
   for (const Delivery& delivery : output.deliveries) {
     for (const RtpOutput& rtp : delivery.rtp) {
       if (rtp.flow != level.flow) continue;
       for (const Address& address : rtp.layers)
-        mark.addresses.insert(hash_of(fmt::format("{} {}", number_of(delivery.receiver), address.to_string())));
+        mark.addresses.insert(
+            hash_of(fmt::format("{} {}", number_of(delivery.receiver), address.to_string())));
     }
   }
   return mark;

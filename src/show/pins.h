@@ -26,8 +26,8 @@ struct Pins {
   std::map<Id, std::array<Id, 3>> routers;  ///< By production. Its outputs' replicas follow from them.
   std::map<Id, int> workers;                ///< By node.
   std::map<Id, std::vector<DestinationNumber>> destinations;  ///< By receiver, or the first of two twins.
-  std::map<Id, std::uint64_t> added;  ///< As in Production.
-  std::uint64_t additions = 0;        ///< How many files have added a production, this one included.
+  std::map<Id, std::uint64_t> added;                          ///< As in Production.
+  std::uint64_t additions = 0;  ///< How many files have added a production, this one included.
 
   bool operator==(const Pins&) const = default;
 };

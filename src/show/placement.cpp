@@ -30,8 +30,8 @@ std::uint32_t turn_of(std::string_view output) {
 }
 
 std::ptrdiff_t count_in_hub(const Show& show, const std::array<Id, 3>& routers, Id hub) {
-  return std::ranges::count_if(routers,
-                               [&](Id router) { return router != Id{} && show.nodes.at(router).site == hub; });
+  return std::ranges::count_if(
+      routers, [&](Id router) { return router != Id{} && show.nodes.at(router).site == hub; });
 }
 
 }  // namespace
@@ -102,7 +102,8 @@ std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept) {
   std::vector<Id> routers;
   for (const Id production : show.production_order)
     std::ranges::copy(show.productions.at(production).routers, std::back_inserter(routers));
-  for (const Id hub : show.hub_order) std::ranges::copy(show.sites.at(hub).routers, std::back_inserter(routers));
+  for (const Id hub : show.hub_order)
+    std::ranges::copy(show.sites.at(hub).routers, std::back_inserter(routers));
   for (Id& seat : kept) {
     if (seat != Id{}) continue;
     std::erase_if(routers, [&](Id router) { return std::ranges::count(kept, router) > 0; });

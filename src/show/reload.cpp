@@ -96,8 +96,9 @@ void check_sound_levels(const Output& was, const Output& output) {
     for (const RtpOutput& rtp : delivery.rtp) {
       const auto old = std::ranges::find(before->rtp, rtp.layers, &RtpOutput::layers);
       if (old == before->rtp.end() || old->flow == rtp.flow || !is_level(*old)) continue;
-      throw InputError(fmt::format("{} would move from {} to {}; on air, a sound level keeps its place if it keeps its address",
-                                   rtp.layers.front().to_string(), old->name, rtp.name));
+      throw InputError(fmt::format(
+          "{} would move from {} to {}; on air, a sound level keeps its place if it keeps its address",
+          rtp.layers.front().to_string(), old->name, rtp.name));
     }
   }
 }
@@ -284,7 +285,8 @@ bool may_use(const Show& show, const Production& production, Id source) {
 
 const Output* successor_of(const Output& output, const Show& next) {
   const Output* same = lookup(next.outputs, output.id);
-  return same != nullptr && same->production == output.production && same->initial.size() == output.initial.size()
+  return same != nullptr && same->production == output.production &&
+                 same->initial.size() == output.initial.size()
              ? same
              : nullptr;
 }

@@ -154,7 +154,8 @@ std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConf
   std::vector<fs::path> written;
   for (const NodeConfig* node : nodes) {
     written.push_back(bundle_file(show, *node));
-    write_bundle(written.back(), node->name, {root.bundle.derive(node->key()).value(), root.lineage, root.show, node->id});
+    write_bundle(written.back(), node->name,
+                 {root.bundle.derive(node->key()).value(), root.lineage, root.show, node->id});
   }
   return written;
 }
@@ -310,7 +311,8 @@ void replace_secrets(const Show& show, int step) {
   std::optional<BundleFile> root = require_root(show, folder);
   if (!root) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
   const std::optional<ShowIdentity> identity = find_identity(show, folder);
-  if (!identity) throw InputError("the bundles are from before release 4.0.0; run `framelock secrets SHOW` first");
+  if (!identity)
+    throw InputError("the bundles are from before release 4.0.0; run `framelock secrets SHOW` first");
   root->show = *identity;
   std::vector<const NodeConfig*> nodes;
   int next = step_of(root->bundle) % 3 + 1;

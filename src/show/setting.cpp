@@ -104,7 +104,8 @@ void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings&
       key.back() = word.str();
       flatten(value, key, flat);
     }
-  } else if (const auto* items = node.as_array(); items != nullptr && std::any_of(items->begin(), items->end(), is_table)) {
+  } else if (const auto* items = node.as_array();
+             items != nullptr && std::any_of(items->begin(), items->end(), is_table)) {
     const std::string kind = key.back();
     for (int place = 1; const toml::node& item : *items) {
       const toml::node_view entry(item);

@@ -37,10 +37,11 @@ std::optional<ShowKey> read_show_key(const std::filesystem::path& secrets) {
 ShowKey draw_show_key(const std::filesystem::path& secrets) {
   ShowKey key{.key = {draw_secret()}};
   while (key.id == ShowId{}) std::memcpy(&key.id, draw_secret().data(), sizeof key.id);
-  write_secret_file(show_key_file(secrets),
-                    fmt::format("# Whoever has this key can change the show. Keep a copy, and give it to no node.\n"
-                                "version = {}\nshow = \"{}\"\nsecret = \"{:02x}\"\n",
-                                kKeyFileVersion, to_string(key.id), fmt::join(key.key.seed, "")));
+  write_secret_file(
+      show_key_file(secrets),
+      fmt::format("# Whoever has this key can change the show. Keep a copy, and give it to no node.\n"
+                  "version = {}\nshow = \"{}\"\nsecret = \"{:02x}\"\n",
+                  kKeyFileVersion, to_string(key.id), fmt::join(key.key.seed, "")));
   return key;
 }
 

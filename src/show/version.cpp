@@ -32,21 +32,23 @@ Pins pins_of(const Show& show, const Pins& before) {
   for (const auto& [id, production] : show.productions) {
     pins.routers[id] = production.routers;
     const std::uint64_t* added = lookup(before.added, id);
-    pins.added[id] = added != nullptr ? *added : pins.additions = before.additions + 1;
+    pins.added[id] = added != nullptr ? * added : pins.additions = before.additions + 1;
   }
   for (const auto& [id, node] : show.nodes) pins.workers[id] = node.workers;
   return pins;
 }
 
 /// Returns the show too, so that the caller can find its stills.
-std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& origin, const ShowFile* in_force,
-                               const NameService& names) {
+std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& origin,
+                               const ShowFile* in_force, const NameService& names) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts);
   Show show = parse_pinned_show(text, origin, &hosts, before.pins);
-  ShowFile file{
-      .text = std::move(text), .hosts = hosts.to_text(), .pins = pins_of(show, before.pins), .show_key = before.show_key};
+  ShowFile file{.text = std::move(text),
+                .hosts = hosts.to_text(),
+                .pins = pins_of(show, before.pins),
+                .show_key = before.show_key};
   return {std::move(file), std::move(show)};
 }
 

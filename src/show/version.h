@@ -19,7 +19,7 @@ struct Approval {
   std::set<Id> asked;
   /// The nodes restart for it, so bookings, locks and breakaways object, but not what is on air or previewed.
   bool is_off_air = false;
-  std::string by;             ///< Who applied it.
+  std::string by;  ///< Who applied it.
   Signature signature{};
   /// The catalogue is to start again on the file's routers, whatever has become of it. Nobody is asked.
   bool orders_catalogue = false;

@@ -44,7 +44,8 @@ TEST_F(Join, FetchesTheNewestVersionThroughLossAndAChange) {
 
 TEST_F(Join, IsOnlyForANodeOfTheShowWithItsOwnBundle) {
   EXPECT_FALSE(answer(client_for("v9").requests().at(0)));
-  EXPECT_FALSE(answer(JoinClient(id_of("london/r2"), root.derive(edge_key(id_of("v1"))).value(), 1).requests().at(0)));
+  EXPECT_FALSE(
+      answer(JoinClient(id_of("london/r2"), root.derive(edge_key(id_of("v1"))).value(), 1).requests().at(0)));
   EXPECT_FALSE(answer(Buffer(600)));
 }
 

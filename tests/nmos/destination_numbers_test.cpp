@@ -16,7 +16,8 @@ class Numbers : public testing::Test {
   ShowPtr apply(const std::vector<int>& ports) {
     std::string entries;
     for (const int port : ports) entries += fmt::format(R"({{ to = "239.20.1.1:{}" }},)", port);
-    file_ = pack_show_text(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", "rtp = [" + entries + "]"), &file_);
+    file_ =
+        pack_show_text(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", "rtp = [" + entries + "]"), &file_);
     return read_show({.file = file_});
   }
   std::vector<std::string> files(const std::vector<int>& ports) {

@@ -22,8 +22,9 @@ class LiveApply : public testing::Test {
   void SetUp() override {
     fs::create_directory(scratch / "engineer");
     edit(first);
-    scratch.write("engineer/secrets/engineer.token",
-                  token_in(succeed({"token", "add", "-s", file, "anna", "--production", "*", "--supervisor"})));
+    scratch.write(
+        "engineer/secrets/engineer.token",
+        token_in(succeed({"token", "add", "-s", file, "anna", "--production", "*", "--supervisor"})));
     for (const std::string name : {"h/r1", "h/r2", "h/r3", "h/desk"}) {
       hand_out(name);
       fs::copy(file, folder_of(name));
@@ -53,7 +54,9 @@ class LiveApply : public testing::Test {
     return run_framelock(flags);
   }
   fs::path folder_of(const std::string& node) const { return scratch / "machines" / node; }
-  fs::path bundle_of(const std::string& node) const { return scratch / "engineer/secrets" / (node + ".bundle"); }
+  fs::path bundle_of(const std::string& node) const {
+    return scratch / "engineer/secrets" / (node + ".bundle");
+  }
   void hand_out(const std::string& node) const {
     const fs::path copy = folder_of(node) / "secrets" / (node + ".bundle");
     fs::create_directories(copy.parent_path());
@@ -61,7 +64,8 @@ class LiveApply : public testing::Test {
   }
   void start(const std::string& role, const std::string& node) {
     nodes.erase(node);
-    nodes.try_emplace(node, std::vector<std::string>{FRAMELOCK_PROGRAM, role, folder_of(node) / "show.toml", node},
+    nodes.try_emplace(node,
+                      std::vector<std::string>{FRAMELOCK_PROGRAM, role, folder_of(node) / "show.toml", node},
                       scratch / "log");
   }
   void join(const std::string& role, const std::string& node) {
@@ -106,23 +110,30 @@ outputs = 2
 
 TEST_F(LiveApply, AddsAVenueAndASlateEverywhereAndReachesANodeThatWasDown) {
   nodes.erase("h/receiver");
-  ASSERT_EQ(run_command({"ffmpeg", "-f", "lavfi", "-i", "nullsrc=s=640x360,geq=random(1)*255:128:128", "-frames:v", "1",
-                         scratch / "engineer/slate.png"})
+  ASSERT_EQ(run_command({"ffmpeg", "-f", "lavfi", "-i", "nullsrc=s=640x360,geq=random(1)*255:128:128",
+                         "-frames:v", "1", scratch / "engineer/slate.png"})
                 .status,
             0);
-  ASSERT_GT(fs::file_size(scratch / "engineer/slate.png"), 256 << 10) << "which is the most for other requests";
+  ASSERT_GT(fs::file_size(scratch / "engineer/slate.png"), 256 << 10)
+      << "which is the most for other requests";
   const std::string next =
-      first + fmt::format("fallback = \"slate.png\"\n[[venue]]\nname = \"v2\"\ncameras = 1\naddress = \"{}:7600\"\n", ip);
-  EXPECT_THAT(apply(next, {"--dry-run"}).output, AllOf(HasSubstr("adds venue v2"), Not(HasSubstr("Applied"))));
+      first +
+      fmt::format("fallback = \"slate.png\"\n[[venue]]\nname = \"v2\"\ncameras = 1\naddress = \"{}:7600\"\n",
+                  ip);
+  EXPECT_THAT(apply(next, {"--dry-run"}).output,
+              AllOf(HasSubstr("adds venue v2"), Not(HasSubstr("Applied"))));
   EXPECT_THAT(apply(next).output,
-              AllOf(HasSubstr("From version 1"), HasSubstr("adds still still/slate.png"), HasSubstr("Applied as version 2"),
-                    HasSubstr("world takes it at frame"), HasSubstr("5 of 7 nodes have it"),
-                    HasSubstr("next reach a router: h/receiver"), HasSubstr("join or be started: v2")));
+              AllOf(HasSubstr("From version 1"), HasSubstr("adds still still/slate.png"),
+                    HasSubstr("Applied as version 2"), HasSubstr("world takes it at frame"),
+                    HasSubstr("5 of 7 nodes have it"), HasSubstr("next reach a router: h/receiver"),
+                    HasSubstr("join or be started: v2")));
   join("venue", "v2");
   start("receiver", "h/receiver");
   EXPECT_TRUE(can_take("world/out2", "v2/cam1")) << logs();
-  EXPECT_TRUE(eventually([&] { return logs().find("[h/receiver] [info] the new show file") != std::string::npos; }));
-  EXPECT_THAT(status(), AllOf(HasSubstr("Version 2 of the show"), Not(HasSubstr("show_")), Not(HasSubstr("still_"))));
+  EXPECT_TRUE(
+      eventually([&] { return logs().find("[h/receiver] [info] the new show file") != std::string::npos; }));
+  EXPECT_THAT(status(),
+              AllOf(HasSubstr("Version 2 of the show"), Not(HasSubstr("show_")), Not(HasSubstr("still_"))));
   EXPECT_THAT(succeed({"show", "-s", file}), HasSubstr(next));
   EXPECT_THAT(apply(next).output, HasSubstr("Version 2 has this file already"));
 }
@@ -141,7 +152,8 @@ TEST_F(LiveApply, RefusesByNameWhatIsInUseUnlessItIsForced) {
 TEST_F(LiveApply, RestartsTheNodesForANewRateOnlyIfToldToAndKeepsCutsAndLocks) {
   succeed({"lock", "-s", file, "world/out1"});
   const std::string slower = replaced(first, "video.mbps = 0.2", "video = { mbps = 0.2, fps = 25 }");
-  EXPECT_THAT(apply(slower).output, AllOf(HasSubstr("video.fps cannot change on air"), HasSubstr("--restart")));
+  EXPECT_THAT(apply(slower).output,
+              AllOf(HasSubstr("video.fps cannot change on air"), HasSubstr("--restart")));
   EXPECT_THAT(apply(slower, {"--restart"}).output, HasSubstr("restarts v1, h/r1"));
   EXPECT_TRUE(status_says("Version 2 of the show")) << logs();
   EXPECT_TRUE(can_take("world/out2", "v1/cam3")) << logs();
@@ -174,8 +186,10 @@ TEST_F(LiveApply, WaitsForAnOrderWhenEveryRouterHasLostItsSchedules) {
 }
 
 TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {
-  EXPECT_THAT(run_command({"sh", "-c", fmt::format("echo no | '{}' apply --new '{}'", FRAMELOCK_PROGRAM, file)}).output,
-              HasSubstr("nothing has changed"));
+  EXPECT_THAT(
+      run_command({"sh", "-c", fmt::format("echo no | '{}' apply --new '{}'", FRAMELOCK_PROGRAM, file)})
+          .output,
+      HasSubstr("nothing has changed"));
   succeed({"apply", "--new", "--yes", file});
   nodes.clear();
   for (const auto& [role, node] : std::multimap<std::string, std::string>{
@@ -185,7 +199,8 @@ TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {
   }
   EXPECT_TRUE(status_says("other_show")) << status();
   for (const std::string& router : kRouters) {
-    EXPECT_THAT(succeed({"reset", folder_of(router) / "show.toml"}), HasSubstr(router + " had the store of show"));
+    EXPECT_THAT(succeed({"reset", folder_of(router) / "show.toml"}),
+                HasSubstr(router + " had the store of show"));
     nodes.at(router).signal(SIGHUP);
   }
   EXPECT_THAT(succeed({"apply", "--new", file}), HasSubstr("Applied as version 1")) << logs();

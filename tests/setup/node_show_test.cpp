@@ -1,4 +1,5 @@
-// What a node starts on, and what it makes of edits, reloads and new versions. The catalogue here takes any file.
+// What a node starts on, and what it makes of edits, reloads and new versions. The catalogue here takes any
+// file.
 #include "setup/node_show.h"
 
 #include <spdlog/spdlog.h>
@@ -195,7 +196,8 @@ TEST_F(NewFolder, WaitsWithAnAlarmUntilTheNoteOfItsFoundingCanBeWritten) {
 TEST_F(NewFolder, IsNotFoundedOnAFileThatTakesFromWhatAnEarlierReleaseRan) {
   const std::string key = file.string() + "\nlondon/r2";
   fs::create_directories(scratch / "stores/.last-good");
-  scratch.write(fmt::format("stores/.last-good/{:016x}.toml", XXH3_64bits(key.data(), key.size())), replaced(first, "outputs = 3", "outputs = 4"));
+  scratch.write(fmt::format("stores/.last-good/{:016x}.toml", XXH3_64bits(key.data(), key.size())),
+                replaced(first, "outputs = 3", "outputs = 4"));
   start("london/r1");
   EXPECT_FALSE(request);
   EXPECT_THAT(alarms(), HasSubstr("takes away or moves what the routers last ran"));
@@ -394,7 +396,9 @@ TEST_F(Folder, KeepsItsHostsWhileTheNameServerIsDownOrUnsureAndFollowsOneThatHas
 TEST_F(Folder, MeetsAtTheAddressesOfAnEditedFileUntilTheRoutersSayOtherwise) {
   lose_key();
   edit(replaced(first, "10.2.1.1:7000", "10.2.9.1:7000"));
-  const auto address = [&] { return node->show()->nodes.at(id_of("london/r1")).paths.at(1).address.ip_string(); };
+  const auto address = [&] {
+    return node->show()->nodes.at(id_of("london/r1")).paths.at(1).address.ip_string();
+  };
   node->reread();
   EXPECT_EQ(address(), "10.2.1.1");
   for (int restart = 0; restart < 2; ++restart) {

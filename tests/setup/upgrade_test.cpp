@@ -2,8 +2,8 @@
 // comes up on three such stores by the changelog's steps.
 #include <nlohmann/json.hpp>
 
-#include "show/private_file.h"
 #include "setup/token_in.h"
+#include "show/private_file.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -71,12 +71,14 @@ desk = {{ address = "{0}:7500", listen = "{0}:8080" }}
   Scratch scratch;
   std::string show = scratch / "show.toml";
   std::string ip = fmt::format("127.{}.{}.{}", 100 + (getpid() >> 16), (getpid() >> 8) & 255, getpid() & 255);
-  fs::path fixture = fs::path(SOURCE_DIR "/tests/store/fixtures") / (std::string("rich-show-") + GetParam().name);
+  fs::path fixture =
+      fs::path(SOURCE_DIR "/tests/store/fixtures") / (std::string("rich-show-") + GetParam().name);
   json told = json::parse(std::ifstream(fixture / "as-told.json"));
 };
 
 TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
-  EXPECT_THAT(run_framelock({"router", show, "h/r1"}).output, testing::HasSubstr("run `framelock secrets SHOW`"));
+  EXPECT_THAT(run_framelock({"router", show, "h/r1"}).output,
+              testing::HasSubstr("run `framelock secrets SHOW`"));
   ASSERT_EQ(run_framelock({"secrets", show}).status, 0);
   EXPECT_THAT(read_text_file(scratch / "secrets/h/r1.bundle"), testing::HasSubstr(std::string(64, 'a')));
   scratch.write("secrets/engineer.token", token_in(run({"token", "add", "anna", "--production", "*"})));
@@ -86,7 +88,8 @@ TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
   ASSERT_TRUE(eventually([&] {
     status = json::parse(run({"status", "--json"}), nullptr, false);
     return status.is_object() && status["outputs"][0]["live"] == true && status["frame"].is_number();
-  })) << status["alarms"] << read_text_file(scratch / "log");
+  })) << status["alarms"]
+      << read_text_file(scratch / "log");
   for (std::size_t index = 0; index < told["outputs"].size(); ++index) {
     const json& was = told["outputs"][index];
     const json& now = status["outputs"][index];
@@ -107,14 +110,16 @@ TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
   std::string log;
   EXPECT_TRUE(eventually([&] {
     log = run({"as-run", "--since", "2027-01-01T00:00:00Z"});
-    return std::ranges::all_of(told.value("cuts", json::array()),
-                               [&](const json& row) { return log.find(row["frame"].dump()) != std::string::npos; });
+    return std::ranges::all_of(told.value("cuts", json::array()), [&](const json& row) {
+      return log.find(row["frame"].dump()) != std::string::npos;
+    });
   })) << log;
 }
 
 INSTANTIATE_TEST_SUITE_P(Live, LiveUpgrade,
                          testing::Values(Release{"1.0.0", 50, "name = \"world\"\noutputs = 3\nlayers = 2"},
-                                         Release{"5b4627a", 50, kWithSound}, Release{"d6471da", 25, kWithSound},
+                                         Release{"5b4627a", 50, kWithSound},
+                                         Release{"d6471da", 25, kWithSound},
                                          Release{"d0140889", 50, kRenamed}),
                          [](const auto& release) { return "Number" + std::to_string(release.index + 1); });
 

@@ -33,21 +33,25 @@ class Versions : public testing::Test {
 
 TEST_F(Versions, KeepAProductionAndTheCatalogueOnTheirRoutersAsTheShowGrows) {
   const std::string six = replaced(small_show(), hub_text("london", 1), hub_text("london", 1, 6));
-  const std::string second = replaced(six, "[[production]]", "[[production]]\nname = \"news\"\noutputs = 1\n[[production]]");
+  const std::string second =
+      replaced(six, "[[production]]", "[[production]]\nname = \"news\"\noutputs = 1\n[[production]]");
   const std::string wide = second + hub_text("madrid", 2) + hub_text("oslo", 3);
   for (const std::string& text : {second, wide}) {
     EXPECT_THAT(routers(text), ElementsAre("london/r1", "london/r2", "london/r3"));
     EXPECT_NE(parse_show(text)->productions.at(id_of("world")).routers, file.pins.routers.at(id_of("world")));
   }
   EXPECT_THAT(names(*next(wide), next(wide)->catalogue), ElementsAre("london/r1", "london/r2", "london/r3"));
-  EXPECT_THAT(names(*parse_show(wide), parse_show(wide)->catalogue), ElementsAre("london/r1", "madrid/r1", "oslo/r1"));
+  EXPECT_THAT(names(*parse_show(wide), parse_show(wide)->catalogue),
+              ElementsAre("london/r1", "madrid/r1", "oslo/r1"));
 }
 
 TEST_F(Versions, MoveOnlyTheSeatsThatTheFileMoves) {
   const std::string hubs = hub_text("madrid", 2) + hub_text("oslo", 3);
-  const std::string renamed = replaced(small_show(), "address = \"10.2.1.2:7000\"", "name = \"new\"\naddress = \"10.2.1.2:7000\"");
+  const std::string renamed =
+      replaced(small_show(), "address = \"10.2.1.2:7000\"", "name = \"new\"\naddress = \"10.2.1.2:7000\"");
   EXPECT_THAT(routers(renamed), ElementsAre("london/r1", "london/new", "london/r3"));
-  EXPECT_THAT(routers(renamed + "survive = \"hub\"\n" + hubs), ElementsAre("london/r1", "madrid/r1", "oslo/r1"));
+  EXPECT_THAT(routers(renamed + "survive = \"hub\"\n" + hubs),
+              ElementsAre("london/r1", "madrid/r1", "oslo/r1"));
   EXPECT_THAT(routers(renamed + "hub = \"oslo\"\n" + hubs), ElementsAre("oslo/r1", "madrid/r1", "london/r1"));
   EXPECT_THAT(routers(renamed + "hub = \"madrid\"\nsurvive = \"router\"\n" + hubs),
               ElementsAre("madrid/r2", "madrid/r1", "madrid/r3"));
@@ -57,12 +61,14 @@ TEST_F(Versions, KeepWorkersUntilTheFileGivesThem) {
   const std::string busy = small_show() + "[video]\nmbps = 3000\n";
   ASSERT_GT(parse_show(busy)->nodes.at(id_of("v1")).workers, 1);
   EXPECT_EQ(next(busy)->nodes.at(id_of("v1")).workers, 1);
-  EXPECT_EQ(next(replaced(busy, "cameras = 4", "cameras = 4\nworkers = 3"))->nodes.at(id_of("v1")).workers, 3);
+  EXPECT_EQ(next(replaced(busy, "cameras = 4", "cameras = 4\nworkers = 3"))->nodes.at(id_of("v1")).workers,
+            3);
 }
 
 TEST_F(Versions, HaveTheOtherRoutersOfTheSeatsHubsForSparesUnlessTheFileListsThem) {
   const auto spares = [&](const std::string& keys) {
-    const ShowPtr show = next(replaced(small_show(), hub_text("london", 1), hub_text("london", 1, 5)) + keys + hub_text("oslo", 3));
+    const ShowPtr show = next(replaced(small_show(), hub_text("london", 1), hub_text("london", 1, 5)) + keys +
+                              hub_text("oslo", 3));
     return names(*show, show->productions.at(id_of("world")).spares);
   };
   EXPECT_THAT(spares(""), ElementsAre("london/r4", "london/r5"));
@@ -73,8 +79,10 @@ TEST_F(Versions, HaveTheOtherRoutersOfTheSeatsHubsForSparesUnlessTheFileListsThe
 TEST_F(Versions, AreReadWithNoDiskOrNameService) {
   std::optional<Scratch> scratch(std::in_place);
   scratch->write("slate.png", "picture");
-  const auto path = scratch->write("show.toml", replaced(small_show(), "10.1.1.1", "wembley.example") + "fallback = \"slate.png\"\n");
-  file = pack_show(path, nullptr, [](const std::string& /*name*/) { return std::vector{*Address::parse_ip("10.9.9.9")}; });
+  const auto path = scratch->write(
+      "show.toml", replaced(small_show(), "10.1.1.1", "wembley.example") + "fallback = \"slate.png\"\n");
+  file = pack_show(path, nullptr,
+                   [](const std::string& /*name*/) { return std::vector{*Address::parse_ip("10.9.9.9")}; });
   scratch.reset();
   const ShowPtr show = read_show({.file = file});
   EXPECT_EQ(show->stills.at(id_of("still/slate.png")).bytes.size(), 7);
@@ -108,17 +116,22 @@ TEST_F(Versions, AreApprovedOnlyAsTheyWereSigned) {
 
 TEST_F(Versions, DifferInWordsThatNameThingsAndKeys) {
   EXPECT_THAT(difference("# A comment.\n" + small_show()), IsEmpty());
-  const std::string grown = replaced(small_show(), "outputs = 3", "outputs = 2\ndelay_ms = 300") + venue_text(3, 10);
-  EXPECT_THAT(difference(grown),
-              ElementsAre("adds venue v3", "adds gateway v3",
-                          "adds cameras v3/cam1, v3/cam10, v3/cam2, v3/cam3, v3/cam4, v3/cam5, v3/cam6, v3/cam7 and 2 more",
-                          "removes output world/out3", "sets production world: delay_ms = 300",
-                          "changes production world: outputs from 3 to 2"));
-  const std::string moved = replaced(replaced(grown, "delay_ms = 300", R"(routers = ["london/r1", "london/r2", "oslo/r1"])"),
-                                     "10.2.1.2:7000", "10.2.1.9:7000") + hub_text("oslo", 3, 1);
+  const std::string grown =
+      replaced(small_show(), "outputs = 3", "outputs = 2\ndelay_ms = 300") + venue_text(3, 10);
+  EXPECT_THAT(
+      difference(grown),
+      ElementsAre(
+          "adds venue v3", "adds gateway v3",
+          "adds cameras v3/cam1, v3/cam10, v3/cam2, v3/cam3, v3/cam4, v3/cam5, v3/cam6, v3/cam7 and 2 more",
+          "removes output world/out3", "sets production world: delay_ms = 300",
+          "changes production world: outputs from 3 to 2"));
+  const std::string moved =
+      replaced(replaced(grown, "delay_ms = 300", R"(routers = ["london/r1", "london/r2", "oslo/r1"])"),
+               "10.2.1.2:7000", "10.2.1.9:7000") +
+      hub_text("oslo", 3, 1);
   EXPECT_THAT(difference(moved),
-              ElementsAre("adds hub oslo", "adds router oslo/r1", "adds receiver oslo/receiver", "adds desk oslo/desk",
-                          "moves world from london/r3 to oslo/r1",
+              ElementsAre("adds hub oslo", "adds router oslo/r1", "adds receiver oslo/receiver",
+                          "adds desk oslo/desk", "moves world from london/r3 to oslo/r1",
                           R"(changes hub london: router 2: address from "10.2.1.2:7000" to "10.2.1.9:7000")",
                           R"(sets production world: routers = ["london/r1", "london/r2", "oslo/r1"])",
                           "takes out production world: delay_ms = 300"));

@@ -70,8 +70,9 @@ void cut_down(Status& status, const TokenScope& scope) {
 
 std::string report_version(const Show& show) {
   if (show.version == 0) return R"("version":null)";
-  return fmt::format(R"("version":{{"number":{},"show":"{}","applied_by":{},"applied_at":"{}"}})", show.version,
-                     to_string(show.id), json_string(show.applied_by), utc_text(show.applied_at));
+  return fmt::format(R"("version":{{"number":{},"show":"{}","applied_by":{},"applied_at":"{}"}})",
+                     show.version, to_string(show.id), json_string(show.applied_by),
+                     utc_text(show.applied_at));
 }
 
 std::string report_path(std::string_view node, Labels labels, const PathFigures& path) {
@@ -85,7 +86,8 @@ std::string report_path(std::string_view node, Labels labels, const PathFigures&
 std::string report_status(const Snapshot& snapshot, const Statuses& statuses, const StatusQuery& query) {
   const Show& show = *snapshot.show;
   const TokenScope scope(show, query.productions);
-  std::string text = '{' + outputs_fields(snapshot, scope.productions()) + ',' + report_version(show) + R"(,"nodes":[)";
+  std::string text =
+      '{' + outputs_fields(snapshot, scope.productions()) + ',' + report_version(show) + R"(,"nodes":[)";
   // Room that is not written to costs nothing, and a text that outgrew its room would be held twice.
   std::size_t encoded_bytes = 0;
   for (const auto& [id, bytes] : statuses) encoded_bytes += bytes.size();
@@ -106,8 +108,9 @@ std::string report_status(const Snapshot& snapshot, const Statuses& statuses, co
     add_item(
         text,
         fmt::format(
-            R"({{"name":{},"role":"{}","up":{},"version":{},"clock":{{"locked":{},"error_ms":{}}},"metrics":[{}]}})", name,
-            role_name(node.role), up, figures.version, figures.clock_locked, figures.clock_error_ms, figures.others));
+            R"({{"name":{},"role":"{}","up":{},"version":{},"clock":{{"locked":{},"error_ms":{}}},"metrics":[{}]}})",
+            name, role_name(node.role), up, figures.version, figures.clock_locked, figures.clock_error_ms,
+            figures.others));
     for (const auto& [labels, path] : figures.paths) add_item(paths, report_path(name, labels, path));
     for (const Alarm& alarm : status->alarms) {
       add_item(alarms,

@@ -4,7 +4,8 @@
 
 namespace framelock {
 
-/// `GET /v1/version` and `POST /v1/versions`. The desk only carries a file, and the routers check its signature.
+/// `GET /v1/version` and `POST /v1/versions`. The desk only carries a file, and the routers check its
+/// signature.
 class VersionsApi {
  public:
   VersionsApi(ApiContext& context, Node& desk, EngineerApi::Render render)
