@@ -77,7 +77,7 @@ On one busy machine, with 7 nodes on loopback, `apply` of one more camera took 0
 After a power cut with an edit on disk and a spare down, pictures were back in 1.9 s in one run, where [the scout](last-good-file.md#left-a-slow-start) had taken 4.3 to 4.5 s.
 
 Two guesses were wrong. `framelock start` first looked once for the catalogue's `start_needs_order`, but that alarm comes 4 s after the production's, so the order was lost.
-It now waits until the catalogue either votes or asks. And `check --from` was first left to `apply`, which broke scripts that go by its exit status, so it keeps its forecast.
+It now waits until the catalogue either votes or asks. And `check --from` was first left to `apply`, which would have broken scripts that go by its exit status, so it keeps its forecast.
 
 ## What it gives up
 
