@@ -41,9 +41,10 @@ void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, b
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
   Studio studio;
   cut(studio, 3);
-  kill(studio, "a/r3");
+  for (const std::string& router : kRouters) kill(studio, router);
   disk_of(studio, "a/r1").holds_up_schedules = true;  // So the two cannot start.
-  restart(studio, std::span(kRouters).first(2), studio.show);
+  for (const std::string& router : std::span(kRouters).first(2)) start(studio, router, studio.show);
+  studio.world.run_for(5s);
   expect_doubted(studio);
   EXPECT_THAT(fetch(studio, {}, true).cuts, SizeIs(3));
   disk_of(studio, "a/r1").holds_up_schedules = false;
@@ -52,10 +53,10 @@ TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchFo
   expect_whole(studio, 3, {{.operators = {"anna"}}});
 }
 
-/// Three cuts have been made, and all three routers have said that their logs are whole.
-class SealedLog : public testing::Test {
+/// Three cuts have been made, and only the routers' logs have them.
+class KeptLog : public testing::Test {
  protected:
-  SealedLog() {
+  KeptLog() {
     studio.world.run_for(5s);
     cut(studio, 3);
     let_schedule_forget(studio);
@@ -79,7 +80,7 @@ class SealedLog : public testing::Test {
   const AsRunQuery annas{{.operators = {"anna"}}};
 };
 
-TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
+TEST_F(KeptLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
   for (int night = 0; night < 2; ++night) {
     stop_in_order(studio, kRouters);
     start_two();
@@ -92,7 +93,7 @@ TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
   }
 }
 
-TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
+TEST_F(KeptLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
   stop_in_order(studio, kRouters);
   start_all();
   cut(studio, 1);
@@ -104,14 +105,14 @@ TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAPowerCut) {
+TEST_F(KeptLog, TwoRoutersVouchForAllOfItAfterAPowerCut) {
   for (const std::string& router : kRouters) kill(studio, router);
   start_two();
   ASSERT_THAT(fetch(studio, annas, true).cuts, SizeIs(3));
   EXPECT_EQ(fetch(studio, annas).failure, "");
 }
 
-TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
+TEST_F(KeptLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
   stop_in_order(studio, two.first(1));
   cut(studio, 1);
   stop_in_order(studio, std::span(kRouters).last(2));
@@ -119,7 +120,7 @@ TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
+TEST_F(KeptLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
   stop_in_order(studio, two.last(1));
   const auto copy = disk_of(studio, "a/r2").contents;
   start(studio, "a/r2", studio.show);
@@ -132,7 +133,7 @@ TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) log_of(studio, router) = {};
   start_two();
@@ -143,10 +144,10 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
   const auto copy = log_of(studio, "a/r1");
   cut(studio, 1);
-  studio.world.run_for(7s);
+  let_schedule_forget(studio);
   ASSERT_EQ(hour_of(copy.rows().rbegin()->second.time), hour_of(studio.world.now()));
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) log_of(studio, router) = copy;
@@ -154,7 +155,7 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
+TEST_F(KeptLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   // One finds the day on its disk, and the other copies it.
   stop_in_order(studio, kRouters);
   const AsRun earlier =
@@ -181,10 +182,10 @@ TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   expect_whole(studio, 4, annas);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWaits) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWaits) {
   const auto copy = log_of(studio, "a/r1");
   cut(studio, 1);
-  studio.world.run_for(7s);
+  let_schedule_forget(studio);
   for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
   cut(studio, 2);
   studio.world.run_for(15s);
@@ -194,7 +195,7 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWa
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, TwoNewDisksDoNotVouch) {
+TEST_F(KeptLog, TwoNewDisksDoNotVouch) {
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) disk_of(studio, router).contents = {};
   for (int starts = 0; starts < 2; ++starts) {
@@ -204,7 +205,7 @@ TEST_F(SealedLog, TwoNewDisksDoNotVouch) {
   }
 }
 
-TEST_F(SealedLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
+TEST_F(KeptLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
   for (const std::string& router : kRouters) kill(studio, router);
   disk_of(studio, "a/r3").holds_up_reads = true;
   start_all();
@@ -216,7 +217,7 @@ TEST_F(SealedLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
   for (const std::string& router : two) EXPECT_EQ(metric(studio, router, "as_run_copying"), 0) << router;
 }
 
-TEST_F(SealedLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
+TEST_F(KeptLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
   kill(studio, "a/r3");
   const Studio larger("", R"(, { name = "late", outputs = 1 })");
   for (const auto& [id, config] : studio.show->nodes) {
@@ -226,7 +227,7 @@ TEST_F(SealedLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
   expect_whole(studio, 3, annas);
 }
 
-TEST_F(SealedLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
+TEST_F(KeptLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
   kill(studio, "a/r3");
   Machine& desk = studio.cluster.machine(id_of("b/desk"));
   desk.kill();
