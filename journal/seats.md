@@ -32,7 +32,7 @@ A survivor now leaves only for a start that can be made: its partner holds a tic
 | Any report of a starting life can be claimed for | A request quotes a tick from after the seat last changed | A late report of a dead life would unseat a sound router. That is safe, but costs its frames. |
 | The next number | At least the time in microseconds | The model's "outranked" loss needs a start that takes too low a number. Rosters already had this floor. No promise rests on it, and half the storms run without it. |
 | Any offer may supply the state, or stand for the third | Only one whose router promises too | A replayed offer of a dead third would switch vouching off. |
-| Ages within 10 s of the note | Also, not behind what the partner saw it save | With ages alone, `SealedLog.ADiskThatIsPutBack*` lost an acknowledged cut: a copy from 10 s *before* the partner stopped passed. A disk never goes back, so this refuses no sound pair. |
+| Ages within 10 s of the note | Also, not behind what the partner saw it save | With ages alone, `KeptLog.ADiskThatIsPutBack*` lost an acknowledged cut: a copy from 10 s *before* the partner stopped passed. A disk never goes back, so this refuses no sound pair. |
 | Two clocks: the later | The later, if within 2 s | One clock a day fast would have begun the generation a day ahead. |
 | Wait 1 s for the third | 2 s, or 6 s if it is heard | Argued only: a start on three needs no vouching, so it is worth a little more. |
 | Tickets of a first start count at once | Only once it has run, and nobody votes until all have saved it | Two first starts that were cut short could otherwise each leave two holders. |
