@@ -35,7 +35,8 @@ Only the choices marked as measured were. The others were settled by a case that
 
 ## Wrong guesses
 
-- **That it would be much shorter.** It is not: LINES. Seals, covers, the inventory, hour hashes, gaps, first sights and the rows ahead are
+- **That it would be much shorter.** It is not. The logic went from 3,176 lines to 3,057, and with SQLite, the API and the migration the whole went from 4,290 to 4,635.
+  Seals, covers, the inventory, hour hashes, gaps, first sights and the rows ahead are
   gone, and with them their cases. But numbering, wording, moving rows and the migration are new, and searching, SQLite and the CSV were always a third of it.
 - **That numbers would end the need for line-ups.** A chain of volumes proves a log whole back to where its schedule began from nothing. Until a move carries
   the schedule with it, a moved production does begin from nothing. So three stand-ins stay: `could_hide_a_log`, the desk's `LogWitness`, and `StrangeDisk`. The
@@ -51,6 +52,7 @@ Only the choices marked as measured were. The others were settled by a case that
 
 - A cut that airs while every disk hangs is lost with the power. The restart's notice gives the span. A booking in that span is marked as off air, though it may have aired.
 - A cut whose row had reached no disk is logged by the next generation. If the production is removed before it starts again, there is none.
+- A booking that falls due while a generation is stalled, and then resumes, is not marked. The machine cannot tell that its ticks came late.
 - A replica takes up a file when it is reloaded, and the schedule hears a tick or two later. A `show_file` notice is that much late, until a version takes effect at a frame.
 - A router that restarts on a file with other cameras cannot compare it with the old one, so its outputs whose sound follows get a notice that says nothing new.
 - Older releases' rows that all three routers had dropped are not doubted after the upgrade, and a rehearsal's store that first appears with the upgrade is not held back.
