@@ -19,7 +19,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A link that is put back holds up a start | `LinkedFolder.KnownBugNeedsNoOrder*` |
 | Files follow a link that is pointed elsewhere | `files_follow_a_repointed_link` |
 | An earlier file wakes its own schedule, or begins afresh | `EarlierFile.KnownBugWaitsForAnOrder*` |
-| A show's own backup is held back | `own_backup_is_held_back` |
 | An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | `up` starts no added node on a hung disk | `up_starts_no_added_node_on_a_hung_disk` |

@@ -41,6 +41,9 @@ class Testimony {
       answering.insert(router);
       seen_it_come += index.unstarted.contains(production.name) ? 1 : 0;
     }
+    // What another production's routers have heard of it is always a little old.
+    if (std::ranges::none_of(production.routers, [&](Id router) { return answering.contains(router); }))
+      return false;
     bool is_followed = seen_it_come >= 2;
     for (const auto& [id, volume] : volumes_) {
       if (volume.production != production.name) continue;

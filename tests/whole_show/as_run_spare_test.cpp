@@ -95,6 +95,19 @@ TEST_F(SpareDisk, ACopyFromBeforeTheScheduleBeganAfreshIsOneOfTheShowsOwn) {
   EXPECT_THAT(fetch(studio, {}, true).cuts, testing::SizeIs(rows_of(studio, "a/r1").size()));
 }
 
+TEST_F(SpareDisk, SoIsOneFromBeforeTheFirstCut) {
+  const Disk::Contents copy = disk_of(studio, "a/r3").contents;
+  for (const std::string& router : kRouters) {
+    kill(studio, router);
+    disk_of(studio, router).contents.schedules.clear();
+  }
+  restart(studio, kRouters, studio.show);
+  cut("carla", 3);
+  restart_third_on(copy);
+  EXPECT_FALSE(is_alarmed("a/r3"));
+  EXPECT_THAT(operators(), ElementsAre("carla"));
+}
+
 TEST_F(SpareDisk, ALogThatIsHeldBackIsKeptAndJoinsTheOthersOnceItsSchedulesAreDeleted) {
   restart_third_on(rehearse()[2]);
   ASSERT_THAT(operators(), ElementsAre("bob"));
