@@ -59,4 +59,29 @@ Only the choices marked as measured were. The others were settled by a case that
 
 ## Checks
 
-CHECKS
+`as_run_sim` plays the nodes' own code through eight faults for each seed, and a checker with none of the log's code judges every answer. Before seats, 40 seeds
+had 6,595 takes, 4,791 answers that were given as whole and 1,140 in doubt, with no fault. With seats, 10 seeds had none. It found no fault in the design, only a crash
+in a status that was asked for before the first show.
+
+It catches ten mutants: nine on the first seed, and rows that wait only in memory on the 13th. Two more were not caught in the minutes that they had, and are left to
+scripted tests. One prefers the row that says off air, which the checker must excuse, since it lies in a restart's unsure span. The other takes no rows from an earlier
+generation's state, which matters only if a tick is saved and its row is not.
+
+On real processes, release `d0140889` made 11 cuts: three with a router down, and five on disks with 14 MiB free. After a power cut and the upgrade the export was the same, and
+again after each disk was replaced in turn. One router's store from such a run is the fixture `parked-cuts-d0140889`.
+
+A test of the API found a real weakening. Routers pass on how far a volume has come, so another production's routers vouched for one whose own three had stopped under 2 s before.
+One of its own must now answer.
+
+The rows that stay in the state make snapshots larger: a burst of 4,000 takes writes 526 bytes for each, where a test allows under 500. Each row repeats its volume, rate, file and
+tick, which a group of rows could share. That is not done.
+
+Tests whose promise changed:
+
+| test | why |
+| --- | --- |
+| Those that delete or put back a log | The schedule still had the rows, so the answer was rightly whole. They now let it forget first. |
+| Those that give routers an earlier log | An output with no row in its schedule now gets a notice whether or not the earlier log's last row differs. They compare cuts. |
+| A moved production that ends | One of its last routers is enough, since it knows that it has every number. |
+| The cure for a lost log's doubt | It is to empty the desk's store, and no longer to put old routers back. |
+| A booking that fell due while its production had left the show | It is logged as off air, where it was left out. |
