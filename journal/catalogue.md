@@ -42,3 +42,21 @@ A file in the catalogue's own state was also ruled out. A batch must reach a pee
 The applier, and not the catalogue, works out which productions to ask, and signs that. A router would have to parse the file on the thread that votes.
 
 ## Wrong guesses
+
+- **"A catalogue with no record of a production knows that it has never run."** After an order for the catalogue on three other routers, and with the production moved to them too,
+  it began afresh with no order. A test of a hub that is ordered away showed it. The catalogue now counts as new only what was added since its memory began.
+- **"A router can tell from its own two versions whether a command should wait."** The router that lacked the new version judged a take of a new camera first, and refused it
+  for all three. A command now names its desk's version, which also stops a desk on an old version from breaking away the wrong sound level.
+- **"All that is on air can object."** In random show 11 a file was refused over a camera that a forced file had just removed, and that was waiting for its cut.
+- **"A link that is up tells of its peer's version."** A link that nobody keeps stays up for some seconds with no probe, and raised a false `show_differs` in shows 6 and 23.
+- **"Only routers need a version before it is adopted."** Show 20, which had no fault, repeated a frame of an output just after a camera was added. The guess is a take of that camera
+  before its gateway had the version. Adoption now waits for gateways too.
+- The checker's first wrong frame, in show 11, was the instrument's: a receiver records a camera by name, and had none for the one that had just been removed.
+
+## What it costs
+
+- A show whose two routers have lost their disks needs the show's key to get on air again, since a production's order needs the catalogue, and that needs its own order. Before, a token was enough.
+  The other way is to let a production's routers draw an era by themselves, but then a hub that is ordered away and its successors could draw the same one.
+- A level's new sound begins a cold cut's time after the version has reached the replicas, and not at once.
+- The catalogue's three routers exchange 20 reports a second, on links that are probed twice a second. It has not been measured on real processes.
+- A router's control thread copies, hashes and checks the signature of a whole file, stills included, at each apply. That has not been measured either, and must be with stills of 16 MiB.

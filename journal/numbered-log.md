@@ -35,7 +35,8 @@ Only the choices marked as measured were. The others were settled by a case that
 
 ## Wrong guesses
 
-- **That it would be much shorter.** It is not: LINES. Seals, covers, the inventory, hour hashes, gaps, first sights and the rows ahead are
+- **That it would be much shorter.** It is not. The logic went from 3,176 lines to 3,057, and with SQLite, the API and the migration the whole went from 4,290 to 4,635.
+  Seals, covers, the inventory, hour hashes, gaps, first sights and the rows ahead are
   gone, and with them their cases. But numbering, wording, moving rows and the migration are new, and searching, SQLite and the CSV were always a third of it.
 - **That numbers would end the need for line-ups.** A chain of volumes proves a log whole back to where its schedule began from nothing. Until a move carries
   the schedule with it, a moved production does begin from nothing. So three stand-ins stay: `could_hide_a_log`, the desk's `LogWitness`, and `StrangeDisk`. The
@@ -51,10 +52,36 @@ Only the choices marked as measured were. The others were settled by a case that
 
 - A cut that airs while every disk hangs is lost with the power. The restart's notice gives the span. A booking in that span is marked as off air, though it may have aired.
 - A cut whose row had reached no disk is logged by the next generation. If the production is removed before it starts again, there is none.
+- A booking that falls due while a generation is stalled, and then resumes, is not marked. The machine cannot tell that its ticks came late.
 - A replica takes up a file when it is reloaded, and the schedule hears a tick or two later. A `show_file` notice is that much late, until a version takes effect at a frame.
 - A router that restarts on a file with other cameras cannot compare it with the old one, so its outputs whose sound follows get a notice that says nothing new.
 - Older releases' rows that all three routers had dropped are not doubted after the upgrade, and a rehearsal's store that first appears with the upgrade is not held back.
 
 ## Checks
 
-CHECKS
+`as_run_sim` plays the nodes' own code through eight faults for each seed, and a checker with none of the log's code judges every answer. Before seats, 40 seeds
+had 6,595 takes, 4,791 answers that were given as whole and 1,140 in doubt, with no fault. With seats, 10 seeds had none. It found no fault in the design, only a crash
+in a status that was asked for before the first show.
+
+It catches ten mutants: nine on the first seed, and rows that wait only in memory on the 13th. Two more were not caught in the minutes that they had, and are left to
+scripted tests. One prefers the row that says off air, which the checker must excuse, since it lies in a restart's unsure span. The other takes no rows from an earlier
+generation's state, which matters only if a tick is saved and its row is not.
+
+On real processes, release `d0140889` made 11 cuts: three with a router down, and five on disks with 14 MiB free. After a power cut and the upgrade the export was the same, and
+again after each disk was replaced in turn. One router's store from such a run is the fixture `parked-cuts-d0140889`.
+
+A test of the API found a real weakening. Routers pass on how far a volume has come, so another production's routers vouched for one whose own three had stopped under 2 s before.
+One of its own must now answer.
+
+The rows that stay in the state make snapshots larger: a burst of 4,000 takes writes 526 bytes for each, where a test allows under 500. Each row repeats its volume, rate, file and
+tick, which a group of rows could share. That is not done.
+
+Tests whose promise changed:
+
+| test | why |
+| --- | --- |
+| Those that delete or put back a log | The schedule still had the rows, so the answer was rightly whole. They now let it forget first. |
+| Those that give routers an earlier log | An output with no row in its schedule now gets a notice whether or not the earlier log's last row differs. They compare cuts. |
+| A moved production that ends | One of its last routers is enough, since it knows that it has every number. |
+| The cure for a lost log's doubt | It is to empty the desk's store, and no longer to put old routers back. |
+| A booking that fell due while its production had left the show | It is logged as off air, where it was left out. |

@@ -11,7 +11,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
 | An earlier file wakes its own schedule, or begins afresh | None |
-| A show's own backup is held back | `own_backup_is_held_back` |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
 | An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
