@@ -21,12 +21,12 @@ struct Era {
   bool operator==(const Era&) const = default;
 };
 
-/// A production that is added again has later eras than it ever had before, so a router can tell from the show
-/// alone that its disk is of an earlier one. `added` is as in Production.
+/// A production that is added again has later eras than it ever had before, so a router can tell from the
+/// show alone that its disk is of an earlier one. `added` is as in Production.
 constexpr std::uint64_t first_era(std::uint64_t added) { return added << 20; }
 
-/// An order for the catalogue goes on to the next million, so its versions outrank any that routers which were
-/// cut off have made meanwhile.
+/// An order for the catalogue goes on to the next million, so its versions outrank any that routers which
+/// were cut off have made meanwhile.
 inline constexpr std::uint64_t kVersionsInEra = 1'000'000;
 
 constexpr std::uint64_t catalogue_era_of(std::uint64_t version) { return version / kVersionsInEra + 1; }

@@ -37,7 +37,8 @@ PartName Shelf::put(Buffer bytes, Parts& held) {
 
 FileListing Shelf::put(ShowFile file, Parts& held) {
   FileListing listing;
-  for (auto& [still, bytes] : std::exchange(file.stills, {})) listing.stills[still] = put(std::move(bytes), held);
+  for (auto& [still, bytes] : std::exchange(file.stills, {}))
+    listing.stills[still] = put(std::move(bytes), held);
   listing.rest = put(encode(file), held);
   return listing;
 }

@@ -31,8 +31,8 @@ struct Stamp {
 struct Hello {
   ShowId show{};
 };
-/// Answers a packet that is not fresh, by echoing that packet's stamp. Only this brings a node its first stamp
-/// of a peer's, so one that ignores another show's never has a link to it.
+/// Answers a packet that is not fresh, by echoing that packet's stamp. Only this brings a node its first
+/// stamp of a peer's, so one that ignores another show's never has a link to it.
 struct Challenge {
   ShowId show{};
 };

@@ -8,11 +8,12 @@ namespace {
 CommandId present(const format4::CommandId& id) { return {.sender = id.sender, .sequence = id.sequence}; }
 
 OutputState present(const format4::OutputState& old) {
-  OutputState output{.locked_by = old.locked_by,
-                     .warm_from = old.warm_from,
-                     .first_frame = old.first_frame,
-                     .sound_levels = old.sound_levels,
-};
+  OutputState output{
+      .locked_by = old.locked_by,
+      .warm_from = old.warm_from,
+      .first_frame = old.first_frame,
+      .sound_levels = old.sound_levels,
+  };
   for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = to_present(cut);
   for (const format4::Previewed& preview : old.previews) {
     output.previews.push_back({.level = preview.level,

@@ -48,7 +48,9 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
                         {{config.essence == Essence::kSound ? Bytes(silence) : Bytes(kEmptyData)}});
     }
     if (!settings.stills.contains(source)) return shared.frames.get(source, frame, 1U << kit.index);
-    return shared.stills.get()->of(settings.digest).frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
+    return shared.stills.get()
+        ->of(settings.digest)
+        .frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
   };
   const Recipe recipe = recipe_of(show, flow, cut, before);
   // Each router reads stills from its own disk, and may or may not have the sound to fade from. One that has

@@ -53,14 +53,15 @@ void Productions::on_show(MonoTime now) {
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
     return production == nullptr || place_of(*production, self) != member.second->place() ||
- production->added != member.second->added();
+           production->added != member.second->added();
   });
   cut_lists_.clear();
   for (const auto& [id, production] : node_.show().productions) {
     const int place = place_of(production, self);
     if (place == schedule::kMembers) continue;
     auto& member = members_[id];
-    if (!member) member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
+    if (!member)
+      member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
     member->on_show(now);
     cut_lists_[id] = member->cut_list();
   }
@@ -68,7 +69,8 @@ void Productions::on_show(MonoTime now) {
 }
 
 void Productions::keep_catalogue(MonoTime now) {
-  if (std::ranges::count(node_.show().catalogue, node_.self().id) == 0 || node_.versions().newest().number == 0)
+  if (std::ranges::count(node_.show().catalogue, node_.self().id) == 0 ||
+      node_.versions().newest().number == 0)
     return keeper_.reset();
   if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
   keeper_->member().on_show();
@@ -86,7 +88,8 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
         if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
       });
     case Topic::kAdoptionRequest:
-      return take<AdoptionRequest>(message, [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });
+      return take<AdoptionRequest>(message,
+                                   [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });
     case Topic::kAdoption:
       return take<AdoptionReply>(message, [&](const AdoptionReply& reply) {
         if (keeper_) keeper_->on_adoptions(from, reply);

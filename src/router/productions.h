@@ -24,7 +24,8 @@ class Productions {
   // The router passes these on.
 
   void on_show(MonoTime now);
-  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun, and those of the catalogue.
+  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun, and those of the
+  /// catalogue.
   void on_message(MonoTime now, const Message& message);
   /// Call it several times a second, even with none.
   void on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes);

@@ -57,9 +57,10 @@ Router::Router(NodeSetup setup, schedule::Store& store)
 
 void Router::set_stills(Stills stills) {
   const auto last = shared_.stills.get();
-  stills.earlier = last->file == stills.file
-                       ? last->earlier
-                       : std::make_shared<const Stills>(Stills{.pictures = last->pictures, .file = last->file});
+  stills.earlier =
+      last->file == stills.file
+          ? last->earlier
+          : std::make_shared<const Stills>(Stills{.pictures = last->pictures, .file = last->file});
   shared_.stills.publish(std::move(stills));
 }
 

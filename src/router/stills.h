@@ -18,7 +18,9 @@ struct Stills {
   /// Those of the file before, which stay on air until the frame at which this one takes over.
   std::shared_ptr<const Stills> earlier;
 
-  const Stills& of(std::uint64_t wanted) const { return earlier && earlier->file == wanted ? *earlier : *this; }
+  const Stills& of(std::uint64_t wanted) const {
+    return earlier && earlier->file == wanted ? *earlier : *this;
+  }
 
   bool has(const Output& output, Id still) const {
     return are_to_come || !output.format || pictures.contains({output.id, still});

@@ -14,12 +14,14 @@ class Sweep {
   /// Gives what must replace a source on a level, or kNotNamed if it may stay.
   using Replacement = std::function<Id(Level level, Id source)>;
 
-  Sweep(OutputState& output, Replacement replacement) : output_(output), replacement_(std::move(replacement)) {}
+  Sweep(OutputState& output, Replacement replacement)
+      : output_(output), replacement_(std::move(replacement)) {}
 
   /// Cuts from `open` on may be undone, and the replacements arrive from `cold` on.
   void run(std::uint64_t version, FrameNumber open, FrameNumber cold) {
-    std::erase_if(output_.previews,
-                  [&](const Previewed& preview) { return replacement_(preview.level, preview.source) != kNotNamed; });
+    std::erase_if(output_.previews, [&](const Previewed& preview) {
+      return replacement_(preview.level, preview.source) != kNotNamed;
+    });
     cancel_cuts(open);
     cut_away(version, std::max(open, cold));
   }
@@ -29,7 +31,8 @@ class Sweep {
   Sources replacements_in(const Sources& sources) const {
     Sources replacements(sources.size(), kNotNamed);
     for (std::size_t level = 0; level < sources.size(); ++level) {
-      if (is_named(sources, level)) replacements[level] = replacement_(static_cast<Level>(level), sources[level]);
+      if (is_named(sources, level))
+        replacements[level] = replacement_(static_cast<Level>(level), sources[level]);
     }
     return replacements;
   }
@@ -57,7 +60,8 @@ class Sweep {
     const Sources replacements = replacements_in(cut_in_force(output_.cuts, frame)->second.cameras);
     if (!names_any(replacements)) return;
     const std::string name(kShowFileOperator);
-    Switch& cut = output_.cuts[frame] = {.cameras = replacements, .id = {name, version}, .operator_name = name};
+    Switch& cut =
+        output_.cuts[frame] = {.cameras = replacements, .id = {name, version}, .operator_name = name};
     for (std::size_t level = 0; level < replacements.size(); ++level) {
       if (!is_named(replacements, level)) cut.kept.push_back(static_cast<Level>(level));
     }
@@ -90,7 +94,8 @@ void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, 
       output.marks.size() == output.sound_levels ? std::move(output.marks) : shape.sound;
   output.marks = shape.sound;
   const auto places = std::views::iota(std::size_t{0}, before.size());
-  if (!std::ranges::all_of(places, [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
+  if (!std::ranges::all_of(places,
+                           [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
     output.levels_since = adopt.version;
     const std::size_t layers = output.layers();
     Sweep(output, [&](Level level, Id source) {
@@ -173,9 +178,8 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
 }
 
 bool names_sound(const Sources& sources, std::size_t layers) {
-  return sources.size() > layers && std::ranges::any_of(std::span(sources).subspan(layers), [](Id source) {
-           return source != kNotNamed;
-         });
+  return sources.size() > layers && std::ranges::any_of(std::span(sources).subspan(layers),
+                                                        [](Id source) { return source != kNotNamed; });
 }
 
 bool is_leaving(const ScheduleState& state, const JudgedCommand& judged) {

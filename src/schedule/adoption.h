@@ -1,5 +1,5 @@
-// How a production's schedule follows the versions of the show (docs/catalogue.md). The state machine reads no
-// show file, so a router that has the version tells it what that means, in two entries.
+// How a production's schedule follows the versions of the show (docs/catalogue.md). The state machine reads
+// no show file, so a router that has the version tells it what that means, in two entries.
 #pragma once
 
 #include <string>
@@ -30,7 +30,7 @@ struct Adopt {
   FrameNumber cold = 0;  ///< From this frame on, any of the production's sources arrives.
   std::map<Id, OutputShape> outputs;
   std::vector<std::string> objections;  ///< To the file that the version proposes, as far as they are known.
-  std::map<Id, SoundRules> sounds;  ///< By output.
+  std::map<Id, SoundRules> sounds;      ///< By output.
 };
 
 /// A source that an output's level has, and may no longer have.
@@ -55,7 +55,8 @@ struct Review {
 /// The part of a production's state that says which version it follows.
 struct Adoption {
   std::uint64_t version = 0;
-  /// The Show::digest by whose settings the outputs are made, from each frame on. Empty before the first Adopt.
+  /// The Show::digest by whose settings the outputs are made, from each frame on. Empty before the first
+  /// Adopt.
   std::map<FrameNumber, std::uint64_t> files;
   std::optional<FrameNumber> reviewed;  ///< The tick of this version's Review.
   std::vector<std::string> objections;  ///< Once there is one, they stay until the next version.

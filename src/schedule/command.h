@@ -166,7 +166,8 @@ struct CommandBatch {
   bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
 
   bool empty() const {
-    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() && catalogue.empty() && !follows_another_log;
+    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() &&
+           catalogue.empty() && !follows_another_log;
   }
 };
 

@@ -170,7 +170,8 @@ std::optional<Founding::Plan> Founding::plan_for(const Scene& scene, std::vector
   const Plan waiting{gather_routers(offers, scene.conditions.wanted), Plan::Right::kWanted};
   if (!scene.setup.has_eras) return waiting;
   // An era's own tickets found it only until it has run.
-  if (!era_ || era_->number != scene.mine.era || (best.generation.era == era_->number && best.do_tickets_count()))
+  if (!era_ || era_->number != scene.mine.era ||
+      (best.generation.era == era_->number && best.do_tickets_count()))
     return waiting;
   Gathering gathering = gather_routers(offers, era_->routers);
   for (int place = 0; place < kMembers; ++place) {
@@ -258,7 +259,9 @@ void Founding::propose(const Scene& scene) {
   const bool is_first_start = std::ranges::all_of(offers, [](const Offer& offer) {
     return !offer.ledger->has_history() && offer.terms.custody == Custody::kKept;
   });
-  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start && !scene.setup.has_eras)) return rest();
+  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start &&
+                 !scene.setup.has_eras))
+    return rest();
 
   const PerMember<Life> lives = lives_in(plan->gathering);
   const bool is_ordered =

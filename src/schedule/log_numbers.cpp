@@ -46,14 +46,15 @@ NumberedRow row_of(const ScheduleState& state, const Due& due, RowNumber number)
   const Switch& cut = cut_in_force(output.cuts, due.frame)->second;
   const LoggedOutput* logged = lookup(state.log.outputs, due.output);
   const VolumeHead& volume = state.log.volumes.back();
-  NumberedRow row{.volume = volume.id,
-                  .number = number,
-                  .frame = due.frame,
-                  .rate = state.rate,
-                  .output = due.output,
-                  .sources = cut.cameras,
-                  .sound_levels = output.sound_levels,
-                  .file = state.adoption.file_at(std::max(due.frame, logged != nullptr ? logged->added_from : 0))};
+  NumberedRow row{
+      .volume = volume.id,
+      .number = number,
+      .frame = due.frame,
+      .rate = state.rate,
+      .output = due.output,
+      .sources = cut.cameras,
+      .sound_levels = output.sound_levels,
+      .file = state.adoption.file_at(std::max(due.frame, logged != nullptr ? logged->added_from : 0))};
   if (due.is_notice) {
     row.cause = logged->notice->cause;
     row.id.sequence = static_cast<std::uint64_t>(logged->notice->unsure_from);

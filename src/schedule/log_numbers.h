@@ -79,9 +79,9 @@ struct DueNotice {
 };
 
 struct LoggedOutput {
-  std::uint64_t file = 0;       ///< The last that was adopted.
-  std::uint64_t sound = 0;      ///< Its SoundRules::digest.
-  FrameNumber added_from = 0;   ///< The frame of the file that added the output, which words earlier rows too.
+  std::uint64_t file = 0;      ///< The last that was adopted.
+  std::uint64_t sound = 0;     ///< Its SoundRules::digest.
+  FrameNumber added_from = 0;  ///< The frame of the file that added the output, which words earlier rows too.
   FrameNumber first_frame = 0;  ///< As in OutputState. It changes if the output begins afresh.
   bool has_row = false;
   std::optional<DueNotice> notice;

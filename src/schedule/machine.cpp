@@ -142,7 +142,8 @@ bool is_well_formed(const ScheduleState& state) {
                              [](const auto& answer) { return is_frame(answer.second.pressed); });
 }
 
-std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*owner*/, const CommandBatch& batch) {
+std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*owner*/,
+                               const CommandBatch& batch) {
   if (batch.empty()) return {};
   number_rows(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);

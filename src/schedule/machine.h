@@ -75,11 +75,11 @@ struct OutputState {
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
   std::map<std::uint64_t, LastCommand> last_commands;  ///< By `hash_of_sender` and by Order::connection.
-  FrameNumber warm_from = 0;                     ///< When its initial cameras began to arrive.
+  FrameNumber warm_from = 0;                           ///< When its initial cameras began to arrive.
   FrameNumber first_frame =
-      0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
+      0;  ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;
-  std::vector<LevelMark> marks;  ///< Of its sound levels.
+  std::vector<LevelMark> marks;    ///< Of its sound levels.
   std::uint64_t levels_since = 0;  ///< The last version that made one of those another level.
   /// The frame of the last cut that a new version made. No take lands before it, to be undone by it.
   FrameNumber swept = 0;

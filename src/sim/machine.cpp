@@ -36,8 +36,12 @@ Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
 
 NodeSetup Machine::setup(ShowPtr show) {
   if (records == nullptr && config_.role == Role::kRouter) show = numbered(*show, reloads_ + 1);
-  return {std::move(show), config_.id, *Bundle{}.derive(config_.key()), *this,
-          records != nullptr ? *records : no_disk_, show_key};
+  return {std::move(show),
+          config_.id,
+          *Bundle{}.derive(config_.key()),
+          *this,
+          records != nullptr ? *records : no_disk_,
+          show_key};
 }
 
 void Machine::reload(const Show& show) { node_->reload(numbered(show, ++reloads_ + 1)); }

@@ -29,7 +29,8 @@ class TwoReceivers : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const Role role = each.config().role;
       if (role == Role::kVenue) each.start<Venue>(show);
-      if (role == Role::kRouter) each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
+      if (role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (role == Role::kReceiver) each.start<Receiver>(show);
     }
     world.run_for(4s);

@@ -59,7 +59,8 @@ void fuzz(Draws draws) {
   for (sim::Machine& each : rig.world.machines()) {
     const Role role = each.config().role;
     if (role == Role::kVenue) each.start<Venue>(rig.show).connect(listener);
-    if (role == Role::kRouter) each.start<Router>(rig.show, found_eras(disks.emplace_back(rig.world, 1), *rig.show, each.config().id));
+    if (role == Role::kRouter)
+      each.start<Router>(rig.show, found_eras(disks.emplace_back(rig.world, 1), *rig.show, each.config().id));
     if (role == Role::kReceiver) each.start<Receiver>(rig.show);
   }
   rig.world.run_for(1500ms);

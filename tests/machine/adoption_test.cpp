@@ -21,7 +21,8 @@ class Adopting : public testing::Test, protected Machine {
  protected:
   void enter(CommandBatch batch) { apply_slot(state, tick, 0, batch); }
   void review(std::set<Misfit> misfits, std::vector<std::string> objections = {}) {
-    enter({.review = Review{state.adoption.version, tick + kColdFrames, std::move(misfits), std::move(objections)}});
+    enter({.review = Review{state.adoption.version, tick + kColdFrames, std::move(misfits),
+                            std::move(objections)}});
   }
   const Sources& sources_at(Id output, FrameNumber frame) const {
     return cut_in_force(state.outputs.at(output).cuts, frame)->second.cameras;

@@ -3,8 +3,8 @@
 
 #include "as_run/follower.h"
 #include "as_run/holdings.h"
-#include "wire/codec.h"
 #include "support/adopt.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -29,7 +29,9 @@ class LogNumbersTest : public testing::Test {
   }
   void book(FrameNumber tick, FrameNumber frame, const Changes& changes) {
     const Command take{{"anna", ++sequence}, "anna", tick, Take{changes, frame, frame, true}};
-    ASSERT_EQ(apply_slot(state, tick, 0, {.commands = {{take}}, .version = state.adoption.version}).at(0).result, Result::kAck);
+    ASSERT_EQ(
+        apply_slot(state, tick, 0, {.commands = {{take}}, .version = state.adoption.version}).at(0).result,
+        Result::kAck);
   }
   void change(FrameNumber tick) { apply_slot(state, tick, 0, {.lead = 30ms}); }
 

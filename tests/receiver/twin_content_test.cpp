@@ -71,7 +71,8 @@ struct Pair : Rig {
     if (!earlier.empty()) show = parse_show(earlier);
     for (Machine& each : world.machines()) {
       if (each.config().role == Role::kVenue) each.start<Venue>(show);
-      if (each.config().role == Role::kRouter) each.start<Router>(show, found_eras(disks.emplace_back(world, 1), *show, each.config().id));
+      if (each.config().role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks.emplace_back(world, 1), *show, each.config().id));
     }
     for (const int side : {0, 1}) start_twin(side);
     world.run_for(4s);

@@ -78,7 +78,6 @@ TEST(ColdStart, AnotherShowsDiskLosesToTwoThatAgree) {
   }
 }
 
-
 TEST(ColdStart, TwoDisksOfAnEarlierShowNeedAnOrder) {
   const Ledger rehearsal = show_of(8, 99, kNow - 2 * kHour, 4);
   EXPECT_EQ(open({{{kShow}, {rehearsal}, {rehearsal}}}).doubt, Doubt::kLaterShow);

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "schedule/member.h"
-#include "wire/codec.h"
 #include "support/adopt.h"
+#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {

@@ -74,7 +74,9 @@ std::string level(const std::string& format, int port = 0) {
   return fmt::format(R"({{ format = "{}"{} }},)", format, rtp);
 }
 
-std::string with_levels(const std::string& levels) { return with_output(kSent + ", sound = [" + levels + "]"); }
+std::string with_levels(const std::string& levels) {
+  return with_output(kSent + ", sound = [" + levels + "]");
+}
 
 const std::string kMono = "L24/48000/1";
 const std::string kStereo = "L24/48000/2";

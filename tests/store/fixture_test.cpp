@@ -6,10 +6,10 @@
 
 #include "io/store.h"
 #include "schedule/ledger.h"
+#include "support/adopt.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
-#include "support/adopt.h"
 
 namespace framelock::schedule {
 namespace {

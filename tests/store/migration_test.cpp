@@ -12,9 +12,9 @@
 #include "schedule/ledger.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "support/adopt.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
-#include "support/adopt.h"
 
 namespace framelock {
 namespace {

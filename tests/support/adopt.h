@@ -8,7 +8,8 @@ namespace framelock {
 inline Adopt adopt_of(const Changes& outputs, FrameNumber cold = 0, std::uint64_t version = 0) {
   Adopt adopt{.version = version, .file = version, .cold = cold};
   for (const auto& [id, initial] : outputs)
-    adopt.outputs[id] = {{initial.begin(), std::ranges::find(initial, kFollow)}, std::vector<LevelMark>(std::ranges::count(initial, kFollow))};
+    adopt.outputs[id] = {{initial.begin(), std::ranges::find(initial, kFollow)},
+                         std::vector<LevelMark>(std::ranges::count(initial, kFollow))};
   return adopt;
 }
 

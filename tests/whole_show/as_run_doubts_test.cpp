@@ -35,7 +35,10 @@ void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, b
   Disk& store = disk_of(studio, hub + "/desk");
   store.crash();
   store.contents.records.put("as-run/seen", encode(seen));
-  studio.cluster.machine(id_of(hub + "/desk")).start<Desk>(studio.as_version(show)).log_witness().keep_in(store);
+  studio.cluster.machine(id_of(hub + "/desk"))
+      .start<Desk>(studio.as_version(show))
+      .log_witness()
+      .keep_in(store);
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
@@ -490,7 +493,8 @@ TEST_F(PastProduction, ThatIsAddedAgainIsNotMissedWhileTheOtherRoutersAreOff) {
   for (const Id router : studio.show->productions.at(kHome).routers)
     kill(studio, studio.show->name_of(router));
   for (const ShowPtr& show : {without, studio.show}) {
-    for (const Id router : early.routers) studio.cluster.machine(router).node()->reload(studio.as_version(show));
+    for (const Id router : early.routers)
+      studio.cluster.machine(router).node()->reload(studio.as_version(show));
     studio.world.run_for(5s);
   }
   const AsRunResult log = fetch(studio, {{.productions = {"early"}}}, true);

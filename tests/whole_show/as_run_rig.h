@@ -89,7 +89,8 @@ inline void restart(Studio& studio, std::span<const std::string> routers, const 
 }
 
 inline void reload(Studio& studio, const ShowPtr& show) {
-  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(studio.as_version(show));
+  for (const auto& [id, node] : show->nodes)
+    studio.cluster.machine(id).node()->reload(studio.as_version(show));
   studio.world.run_for(3s);
 }
 

@@ -270,7 +270,8 @@ NameOfTheDay heard_at(const Studio& studio, FrameNumber frame) {
   const drill::Stream& stream = studio.record.streams.at({flow, id_of("a/receiver")});
   const auto row = std::ranges::find(stream.rows, frame, &drill::Row::frame);
   const bool has_sound = row != stream.rows.end() && row->picture;
-  return name_of_the_day(has_sound ? studio.handed->name_of(stream.layers_of(*row).front().camera) : "nothing");
+  return name_of_the_day(has_sound ? studio.handed->name_of(stream.layers_of(*row).front().camera)
+                                   : "nothing");
 }
 
 TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {

@@ -91,7 +91,8 @@ class BackToTheVenue : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
       if (config.role == Role::kVenue) each.start<Venue>(show).connect(panel);
-      if (config.role == Role::kRouter) each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
+      if (config.role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (config.role == Role::kDesk) each.start<Desk>(show);
       if (config.role == Role::kReceiver) each.start<Receiver>(show).connect(monitors[config.name]);
     }

@@ -26,7 +26,8 @@ ApplyAnswer apply_signed(Studio& studio, const ShowFile& file, const std::string
 }
 
 ShowFile approved(Studio& studio, const std::string& text) {
-  return studio.cluster.engineer().approve(*machine_of(studio, "a/desk").node()->version(), text, Insistence::kAsk);
+  return studio.cluster.engineer().approve(*machine_of(studio, "a/desk").node()->version(), text,
+                                           Insistence::kAsk);
 }
 
 TEST(Catalogue, AFileThatOnlyAddsIsOneVersionAtEveryNodeAndCostsNoFrame) {
@@ -70,7 +71,8 @@ TEST(Catalogue, OfTwoFilesOnOneVersionOneIsAppliedAndTheOtherOvertaken) {
     const std::array results{apply_signed(studio, second).result, await(studio, first).result};
     ASSERT_THAT(results, testing::UnorderedElementsAre(ApplyResult::kApplied, ApplyResult::kOvertaken));
     studio.world.run_for(1s);
-    results[0] == ApplyResult::kApplied ? expect_all_on(studio, 2, texts[1]) : expect_all_on(studio, 3, texts[0]);
+    results[0] == ApplyResult::kApplied ? expect_all_on(studio, 2, texts[1])
+                                        : expect_all_on(studio, 3, texts[0]);
   }
 }
 
@@ -80,7 +82,9 @@ TEST(Catalogue, EveryNodeThatBringsOneFileGetsTheOneVerdictHoweverLate) {
     const ShowFile file = approved(studio, without_camera(text_at(studio), camera));
     std::vector<ApplyResult> results;
     for (const std::string& node : kNodes)
-      machine_of(studio, node).node()->apply(file, [&](const ApplyAnswer& answer) { results.push_back(answer.result); });
+      machine_of(studio, node).node()->apply(file, [&](const ApplyAnswer& answer) {
+        results.push_back(answer.result);
+      });
     studio.world.run_for(5s);
     results.push_back(apply_signed(studio, file).result);
     EXPECT_EQ(results, std::vector(kNodes.size() + 1, result));
@@ -96,7 +100,8 @@ TEST(Catalogue, RefusesAFileThatTheShowsKeyHasNotSigned) {
   of_another_key.show_key = SigningKey{}.public_key();
   sign(of_another_key, studio.cluster.engineer().first_version().show, SigningKey{});
   for (const ShowFile& file : {altered, of_another_key})
-    EXPECT_THAT(apply_signed(studio, file).objections, ElementsAre(HasSubstr("not signed with this show's key")));
+    EXPECT_THAT(apply_signed(studio, file).objections,
+                ElementsAre(HasSubstr("not signed with this show's key")));
   EXPECT_EQ(version_at(studio, "a/r1"), 1);
 }
 
@@ -168,7 +173,8 @@ TEST(Catalogue, ANodeThatStaysBehindIsNamed) {
   apply_text(studio, with_camera(text_at(studio), 5));
   EXPECT_THAT(alarms(studio, "a/r1", "show_differs"), IsEmpty());
   studio.world.run_for(5s);
-  EXPECT_EQ(alarms(studio, "a/r1", "show_differs"), "v1 runs version 1 of the show, and this node version 2.");
+  EXPECT_EQ(alarms(studio, "a/r1", "show_differs"),
+            "v1 runs version 1 of the show, and this node version 2.");
 }
 
 TEST(Catalogue, ThatIsDownChangesNothingAndCostsNoFrame) {

@@ -25,7 +25,7 @@ inline std::string text_at(const Studio& studio, const std::string& node = "a/de
 inline std::string without_camera(const std::string& text, int camera) {
   const std::string name = fmt::format("\"cam{}\"", camera);
   std::string edited = text.find("," + name) < text.find(name) ? replaced(text, "," + name, "")
-                                                                 : replaced(text, name + ",", "");
+                                                               : replaced(text, name + ",", "");
   return camera == 1 ? replaced(edited, "[\"v1/cam1\"]", "[\"v1/cam4\"]") : edited;
 }
 
@@ -39,7 +39,8 @@ inline std::shared_ptr<std::optional<ApplyAnswer>> begin_apply(Studio& studio, c
                                                                Insistence insistence = Insistence::kAsk,
                                                                const std::string& through = "a/desk") {
   auto answer = std::make_shared<std::optional<ApplyAnswer>>();
-  studio.cluster.apply(id_of(through), text, insistence, [answer](const ApplyAnswer& given) { *answer = given; });
+  studio.cluster.apply(id_of(through), text, insistence,
+                       [answer](const ApplyAnswer& given) { *answer = given; });
   return answer;
 }
 
@@ -49,8 +50,9 @@ inline ApplyAnswer await(Studio& studio, const std::shared_ptr<std::optional<App
 }
 
 /// Also lets the version reach the nodes that are in touch.
-inline ApplyAnswer apply_text(Studio& studio, const std::string& text, Insistence insistence = Insistence::kAsk,
-                         const std::string& through = "a/desk") {
+inline ApplyAnswer apply_text(Studio& studio, const std::string& text,
+                              Insistence insistence = Insistence::kAsk,
+                              const std::string& through = "a/desk") {
   ApplyAnswer answer = await(studio, begin_apply(studio, text, insistence, through));
   studio.world.run_for(600ms);
   return answer;
@@ -81,7 +83,8 @@ inline void isolate(Studio& studio, const Names& nodes, Duration lasts) {
 inline std::string alarms(const Studio& studio, const std::string& node, std::string_view kind) {
   Machine& machine = machine_of(studio, node);
   std::string texts;
-  for (const Alarm& alarm : machine.node()->status(machine.now()).alarms) texts += alarm.kind == kind ? alarm.text : "";
+  for (const Alarm& alarm : machine.node()->status(machine.now()).alarms)
+    texts += alarm.kind == kind ? alarm.text : "";
   return texts;
 }
 

@@ -32,7 +32,9 @@ class Founding : public testing::Test {
     machine_of(studio, through).node()->apply(file, [answer](const ApplyAnswer& given) { *answer = given; });
     return answer;
   }
-  ApplyResult found(const std::string& through = "b/desk") { return await(studio, begin(through, first)).result; }
+  ApplyResult found(const std::string& through = "b/desk") {
+    return await(studio, begin(through, first)).result;
+  }
 
   Studio studio{"", "", 0.1, 0, "", "", 3, false};
   ShowFile first = studio.cluster.engineer().first_version().file;
@@ -109,7 +111,10 @@ TEST(FoundingThatAPowerCutInterrupts, IsFinishedByTheNextTry) {
 /// The production is on camera 2, and has a lock and a booking.
 class Eras : public testing::Test {
  protected:
-  explicit Eras(int routers = 3, const std::string& events = "") : studio(events, "", 0.1, 0, "", "", routers) { give_work(); }
+  explicit Eras(int routers = 3, const std::string& events = "")
+      : studio(events, "", 0.1, 0, "", "", routers) {
+    give_work();
+  }
 
   void give_work() {
     studio.press(Take{to(2)});
@@ -142,7 +147,8 @@ class Eras : public testing::Test {
   /// Only that production's part of each.
   void lose_schedules(const Names& routers) {
     stop(studio, kRouters);
-    for (const std::string& router : routers) studio.cluster.disk(id_of(router)).contents.schedules.erase(kHome);
+    for (const std::string& router : routers)
+      studio.cluster.disk(id_of(router)).contents.schedules.erase(kHome);
     start(studio, kRouters);
     studio.world.run_for(8s);
   }
@@ -177,8 +183,9 @@ TEST_F(Eras, NorDoesItAfterACrashThatLeftALockOnOneDiskOnly) {
 }
 
 TEST_F(Eras, ANewRateNeedsNoOrderAndKeepsTheTimesOfBookings) {
-  ASSERT_EQ(apply_text(studio, replaced(opening, R"(fps = "50")", R"(fps = "25")"), Insistence::kOffAir).result,
-            ApplyResult::kApplied);
+  ASSERT_EQ(
+      apply_text(studio, replaced(opening, R"(fps = "50")", R"(fps = "25")"), Insistence::kOffAir).result,
+      ApplyResult::kApplied);
   studio.world.run_for(8s);
   studio.show = studio.desk().shared_show();
   booking = (booking + 1) / 2;
@@ -268,7 +275,8 @@ TEST_F(Eras, TwoLostDisksTakeAnOrderForTheCatalogueAndThenOneForTheProduction) {
 }
 
 TEST_F(Eras, AnOrderForTheCatalogueCannotBeUsedTwice) {
-  const ShowFile file = studio.cluster.engineer().approve(*studio.desk().version(), opening, Insistence::kOrderCatalogue);
+  const ShowFile file =
+      studio.cluster.engineer().approve(*studio.desk().version(), opening, Insistence::kOrderCatalogue);
   const auto use = [&] {
     auto answer = std::make_shared<std::optional<ApplyAnswer>>();
     studio.desk().apply(file, [answer](const ApplyAnswer& given) { *answer = given; });
@@ -360,18 +368,21 @@ class ErasWithSpares : public Eras {
 };
 
 TEST_F(ErasWithSpares, RoutersThatWereOrderedAwayFollowTheNewShowThoughTheyMadeVersionsMeanwhile) {
-  ASSERT_EQ(machine_of(studio, "a/desk").node()->show().catalogue, studio.show->productions.at(kHome).routers);
+  ASSERT_EQ(machine_of(studio, "a/desk").node()->show().catalogue,
+            studio.show->productions.at(kHome).routers);
   const std::set<Id> old{id_of("a/r1"), id_of("a/r2"), id_of("a/r3")};
   std::vector<Address> old_addresses;
   for (const Id router : old) {
-    for (const Endpoint& path : studio.cluster.machine(router).config().paths) old_addresses.push_back(path.address);
+    for (const Endpoint& path : studio.cluster.machine(router).config().paths)
+      old_addresses.push_back(path.address);
   }
   studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
     return old.contains(sender.config().id) == (std::ranges::count(old_addresses, batch.peer) > 0);
   };
   for (const int camera : {5, 6})
-    ASSERT_EQ(apply_text(studio, with_camera(text_at(studio, "a/r1"), camera), Insistence::kAsk, "a/r1").result,
-              ApplyResult::kApplied);
+    ASSERT_EQ(
+        apply_text(studio, with_camera(text_at(studio, "a/r1"), camera), Insistence::kAsk, "a/r1").result,
+        ApplyResult::kApplied);
   ASSERT_EQ(order_away().result, ApplyResult::kApplied);
   studio.world.run_for(8s);
   EXPECT_THAT(alarms(studio, "a/r4", "start_needs_order"), HasSubstr("new to the production"));

@@ -12,8 +12,8 @@ TEST(OddRouter, ThatMissesAChangeOfDelayCostsNoTakeAndNoFrame) {
       const FrameNumber first = studio.leaving_in(1s);
       machine_of(studio, odd).node()->set_on_version([](const VersionPtr& /*version*/) {});
       begin_apply(studio, replaced(text_at(studio), "output = [",
-                                   fmt::format("delay_change = {{ frame = {}, delay_ms = {} }}\noutput = [", first,
-                                               to_ms(delay))));
+                                   fmt::format("delay_change = {{ frame = {}, delay_ms = {} }}\noutput = [",
+                                               first, to_ms(delay))));
       studio.world.run_until([&] { return version_at(studio, "a/desk") == 2; }, 1s);
       studio.show = studio.desk().shared_show();
       for (int take = 1; take <= 30; ++take) {

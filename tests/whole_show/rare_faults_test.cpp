@@ -213,9 +213,7 @@ TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
     std::memcpy(&header, batch.bytes.data(), sizeof header);
     if (header.kind != PacketKind::kOutput || header.flow != output) return true;
     leaving = header.frame();
-    world.after(0s, [&] {
-      world.machine(replica).node()->reload(read_show(next));
-    });
+    world.after(0s, [&] { world.machine(replica).node()->reload(read_show(next)); });
     return true;
   };
   world.run_for(1s);

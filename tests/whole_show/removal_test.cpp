@@ -19,9 +19,11 @@ ApplyAnswer remove_camera(Studio& studio, int camera, Insistence insistence = In
 
 /// Of enough tries for any router to have judged one. They go through the second desk.
 int previews_accepted(Studio& studio, int camera) {
-  const Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(camera)}};
+  const Press press{
+      .operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(camera)}};
   int accepted = 0;
-  for (int tries = 0; tries < 20; ++tries) accepted += studio.submit(press, "b").result == Result::kAck ? 1 : 0;
+  for (int tries = 0; tries < 20; ++tries)
+    accepted += studio.submit(press, "b").result == Result::kAck ? 1 : 0;
   return accepted;
 }
 
@@ -30,14 +32,16 @@ TEST(CameraRemoval, IsRefusedByNameUntilNothingUsesIt) {
   const FrameNumber first = studio.leaving_in(0s);
   const FrameNumber later = book(studio, to(2));
   studio.press(Preview{to(3)});
-  EXPECT_THAT(remove_camera(studio, 1).objections,
-              ElementsAre(R"(v1/cam1 is on air on home/out1, so it cannot be removed yet; to rename it instead, )"
-                          R"(give it id = "cam1")"));
+  EXPECT_THAT(
+      remove_camera(studio, 1).objections,
+      ElementsAre(R"(v1/cam1 is on air on home/out1, so it cannot be removed yet; to rename it instead, )"
+                  R"(give it id = "cam1")"));
   const ApplyAnswer refused = apply_text(studio, without_camera(without_camera(text_at(studio), 2), 3));
   EXPECT_EQ(refused.result, ApplyResult::kRefused);
-  EXPECT_THAT(refused.objections,
-              UnorderedElementsAre(StartsWith(fmt::format("v1/cam2 is booked by anna for frame {} on", later)),
-                                   StartsWith("v1/cam3 is on preview on home/out1")));
+  EXPECT_THAT(
+      refused.objections,
+      UnorderedElementsAre(StartsWith(fmt::format("v1/cam2 is booked by anna for frame {} on", later)),
+                           StartsWith("v1/cam3 is on preview on home/out1")));
 
   studio.press(CancelAt{later});
   studio.shown(studio.press(Take{to(3)}).frame);
@@ -69,11 +73,13 @@ TEST(CameraRemoval, AndATakeAtAboutTheSameTimeNeverBothGoThrough) {
 
 TEST(CameraRemoval, HoldsAtARouterThatMissesItByAnyFault) {
   const std::map<std::string, std::function<void(Studio&, const std::string&)>> faults{
-      {"kill", [](Studio& studio, const std::string& router) {
+      {"kill",
+       [](Studio& studio, const std::string& router) {
          stop(studio, {router});
          studio.world.after(8s, [&studio, router] { start(studio, {router}); });
        }},
-      {"pause", [](Studio& studio, const std::string& router) {
+      {"pause",
+       [](Studio& studio, const std::string& router) {
          machine_of(studio, router).pause();
          studio.world.after(8s, [&studio, router] { machine_of(studio, router).resume(); });
        }},
@@ -86,7 +92,8 @@ TEST(CameraRemoval, HoldsAtARouterThatMissesItByAnyFault) {
       SCOPED_TRACE(name + " " + late);
       Studio studio;
       const FrameNumber first = studio.leaving_in(0s);
-      studio.desk("b").set_on_version([](const VersionPtr& /*version*/) {});  // Or it would refuse them itself.
+      studio.desk("b").set_on_version(
+          [](const VersionPtr& /*version*/) {});  // Or it would refuse them itself.
       fault(studio, late);
       ASSERT_EQ(remove_camera(studio, 4).result, ApplyResult::kApplied);
       const ShowTime end = studio.world.now() + 11s;
@@ -108,13 +115,15 @@ TEST(CameraRemoval, SilenceIsNoConsentAndTheCameraComesBack) {
     if (std::ranges::count(show.catalogue, router) == 0) studio.cluster.stop(router);
   }
   const auto preview = [&] {
-    return studio.submit({.operator_name = "anna", .sender = "anna", .production = heard, .action = Preview{camera_4}});
+    return studio.submit(
+        {.operator_name = "anna", .sender = "anna", .production = heard, .action = Preview{camera_4}});
   };
 
   const auto answer = begin_apply(studio, without_camera(text_at(studio), 4));
   studio.world.run_for(3s);
   EXPECT_EQ(preview().reason, Reason::kLeaving);
-  EXPECT_THAT(await(studio, answer).objections, ElementsAre(HasSubstr("the routers of " + name + " do not say")));
+  EXPECT_THAT(await(studio, answer).objections,
+              ElementsAre(HasSubstr("the routers of " + name + " do not say")));
   studio.world.run_for(500ms);
   EXPECT_EQ(preview().reason, Reason::kNone);
 }
@@ -154,7 +163,8 @@ TEST(CameraRemoval, OffAirIsRefusedOnlyOverABooking) {
   studio.press(Take{to(2)});
   studio.press(Preview{to(2)});
   book(studio, to(3));
-  EXPECT_THAT(remove_camera(studio, 3, Insistence::kOffAir).objections, ElementsAre(StartsWith("v1/cam3 is booked")));
+  EXPECT_THAT(remove_camera(studio, 3, Insistence::kOffAir).objections,
+              ElementsAre(StartsWith("v1/cam3 is booked")));
   EXPECT_EQ(remove_camera(studio, 2, Insistence::kOffAir).result, ApplyResult::kApplied);
   EXPECT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");
 }
@@ -164,15 +174,17 @@ TEST(CameraRemoval, DoesNotStopAFallbackWhileItIsBeingAskedAbout) {
                 R"(, { name = "safe", outputs = 1, fallback = ["v1/cam4", "bars"] })", 0.1, 0, "", "", 6);
   const Id output = id_of("safe/out1");
   const Take take{{{output, {id_of("v1/cam2")}}}};
-  ASSERT_EQ(studio.submit({.operator_name = "anna", .sender = "anna", .production = id_of("safe"), .action = take})
-                .result,
-            Result::kAck);
+  ASSERT_EQ(
+      studio.submit({.operator_name = "anna", .sender = "anna", .production = id_of("safe"), .action = take})
+          .result,
+      Result::kAck);
   // The catalogue is lost in the middle of it, so the asking never ends.
   const std::array<Id, 3> catalogue = machine_of(studio, "a/desk").node()->show().catalogue;
   const std::array<Id, 3> routers = studio.show->productions.at(id_of("safe")).routers;
   ASSERT_EQ(std::ranges::find_first_of(catalogue, routers), catalogue.end());
   begin_apply(studio, replaced(without_camera(text_at(studio), 4), R"("v1/cam4",)", ""));
-  studio.world.run_until([&] { return studio.cluster.machine(routers[0]).node()->version()->number == 2; }, 5s);
+  studio.world.run_until([&] { return studio.cluster.machine(routers[0]).node()->version()->number == 2; },
+                         5s);
   for (const Id router : catalogue) studio.cluster.stop(router);
   studio.world.run_for(8s);
   ASSERT_EQ(studio.cluster.machine(routers[0]).node()->show().version, 2);
@@ -192,12 +204,12 @@ TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
                    .action = Take{{{id_of(output), {id_of(source)}}}}});
     studio.world.run_for(1s);
   };
-  const std::string next =
-      replaced(replaced(text_at(studio), "cascade = [\"home/out1\"]\n", ""), "initial = [\"home/out1\"]",
-               "initial = [\"v1/cam1\"]");
+  const std::string next = replaced(replaced(text_at(studio), "cascade = [\"home/out1\"]\n", ""),
+                                    "initial = [\"home/out1\"]", "initial = [\"v1/cam1\"]");
   take("third", "third/out1", "home/out1");
   take("away", "away/out1", "home/out1");
-  EXPECT_THAT(apply_text(studio, next).objections, ElementsAre(StartsWith("home/out1 is on air on away/out1")));
+  EXPECT_THAT(apply_text(studio, next).objections,
+              ElementsAre(StartsWith("home/out1 is on air on away/out1")));
   take("away", "away/out1", "v1/cam2");
   EXPECT_EQ(apply_text(studio, next).result, ApplyResult::kApplied);
 }
@@ -229,7 +241,8 @@ TEST_F(OutputRemoval, SoIsThatOfItsProductionOrANewNumberOfLayers) {
   const std::string two_layers =
       replaced(replaced(text, "layers = 1", "layers = 2"), R"(["v1/cam1"])", R"(["v1/cam1", "v1/cam4"])");
   for (const std::string& file : {replaced(text, R"(name = "home")", R"(name = "final")"), two_layers})
-    EXPECT_THAT(apply_text(studio, file, Insistence::kOffAir).objections, Contains(HasSubstr("locked by anna")));
+    EXPECT_THAT(apply_text(studio, file, Insistence::kOffAir).objections,
+                Contains(HasSubstr("locked by anna")));
   const OutputView output = studio.view().view->outputs.at(kOutput);
   EXPECT_EQ(output.locked_by, "anna");
   EXPECT_TRUE(output.cuts.contains(booking));
@@ -243,8 +256,10 @@ TEST_F(OutputRemoval, ThatIsForcedHasItsLockAndBookingsInEachRoutersLog) {
   const ApplyAnswer answer = apply_text(studio, next, Insistence::kForce);
   spdlog::set_default_logger(usual);
   EXPECT_EQ(answer.result, ApplyResult::kApplied);
-  for (const std::string& loss : {std::string("locked by anna"), fmt::format("booked by anna for frame {}", booking)})
-    EXPECT_THAT(text.str(), testing::ContainsRegex(fmt::format("(was forced, though home/out1 is {}.*){{3}}", loss)));
+  for (const std::string& loss :
+       {std::string("locked by anna"), fmt::format("booked by anna for frame {}", booking)})
+    EXPECT_THAT(text.str(),
+                testing::ContainsRegex(fmt::format("(was forced, though home/out1 is {}.*){{3}}", loss)));
 }
 
 TEST(OutputRemovalAndALock, AtAboutTheSameTimeNeverBothGoThrough) {

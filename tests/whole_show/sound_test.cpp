@@ -77,7 +77,8 @@ class SoundLevels : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
       if (config.role == Role::kVenue) each.start<Venue>(show);
-      if (config.role == Role::kRouter) each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
+      if (config.role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (config.role == Role::kDesk) each.start<Desk>(show);
       if (config.role == Role::kReceiver) start_receiver(config.name);
     }
@@ -271,7 +272,8 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
     next.sounds.erase(id_of(sound));
     Show proposing = *show;
     proposing.proposed = std::make_shared<const Show>(std::move(next));
-    for (const Id router : show->productions.at(id_of("world")).routers) world.machine(router).reload(proposing);
+    for (const Id router : show->productions.at(id_of("world")).routers)
+      world.machine(router).reload(proposing);
     world.run_for(500ms);
     const auto ledger = schedule::Ledger::restore(disks_.front().load(id_of("world")));
     return fmt::to_string(fmt::join(ledger.value().state.adoption.objections, "\n"));

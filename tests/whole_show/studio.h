@@ -37,14 +37,16 @@ struct Studio {
             std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")), is_founded(founded) {
+            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")),
+        is_founded(founded) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();
   }
 
   /// For a test that hands nodes a file itself, with no catalogue: the file as a version, which is a new one
-  /// unless it is the last that was handed out. A production that no disk has begins afresh, as if by an order.
+  /// unless it is the last that was handed out. A production that no disk has begins afresh, as if by an
+  /// order.
   const ShowPtr& as_version(const ShowPtr& file) {
     if (std::exchange(handed_file, file->digest) == file->digest) return handed;
     Show next = *file;

@@ -11,7 +11,9 @@ constexpr Duration kAskedFor = 1s;
 /// By then any word that this router gave for the file is in the catalogue's state, or never will be.
 constexpr Duration kKeptFor = 30s;
 
-std::string record_of(FileKey key) { return fmt::format("{}{:016x}", kRecords, static_cast<std::uint64_t>(key)); }
+std::string record_of(FileKey key) {
+  return fmt::format("{}{:016x}", kRecords, static_cast<std::uint64_t>(key));
+}
 
 }  // namespace
 
@@ -22,8 +24,11 @@ Candidates::Candidates(Node& node, Records& records, MonoTime now) : node_(node)
     Parts held;
     const FileListing listing = node.versions().parts().shelf().put(*file, held);
     // The earlier process may have vouched for it in a tick that is still to be committed.
-    candidates_[listing.key()] = {
-        .listing = listing, .follows = file->approval.follows, .asked_at = now - kAskedFor, .asked = file->approval.asked, .held = held};
+    candidates_[listing.key()] = {.listing = listing,
+                                  .follows = file->approval.follows,
+                                  .asked_at = now - kAskedFor,
+                                  .asked = file->approval.asked,
+                                  .held = held};
   }
 }
 

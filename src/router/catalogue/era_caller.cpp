@@ -13,8 +13,8 @@ Era era_of(const catalogue::State& state, Id production) {
 
 }  // namespace
 
-std::optional<EraReply> EraCaller::hear(MonoTime now, const Show& show, const catalogue::State& state, Id router,
-                                        const EraRequest& request) {
+std::optional<EraReply> EraCaller::hear(MonoTime now, const Show& show, const catalogue::State& state,
+                                        Id router, const EraRequest& request) {
   const Production* production = lookup(show.productions, request.production);
   if (production == nullptr || production->added != request.added ||
       std::ranges::count(production->routers, router) == 0)
@@ -41,7 +41,8 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
     return each.second.request.is_ordered && each.second.request.era == latest;
   });
   // One that is older than the catalogue's own memory may have run on other routers or disks.
-  const bool is_first_start = latest < first_era(production.added) && production.added > state.resumed_additions;
+  const bool is_first_start =
+      latest < first_era(production.added) && production.added > state.resumed_additions;
   // One that came with the founding may have an older release's schedule, on any two of the three.
   const std::size_t needed = is_ordered || production.added > 1 ? 2 : 3;
   const bool is_due = (is_ordered || is_first_start) && gathering.routers.size() >= needed;
@@ -50,7 +51,8 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   return is_due ? std::max({latest + 1, first_era(production.added), drawn_for}) : 0;
 }
 
-std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show, const catalogue::State& state) {
+std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,
+                                                 const catalogue::State& state) {
   std::vector<catalogue::Entry> entries;
   for (const auto& [id, era] : state.eras) {
     if (!show.productions.contains(id)) entries.emplace_back(catalogue::RecordEra{id, era.number});
@@ -64,7 +66,8 @@ std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,
     std::size_t tickets = 0;
     for (std::size_t place = 0; era.number != 0 && place < era.routers.size(); ++place) {
       const Heard* heard = lookup(gathering.routers, era.routers.at(place));
-      if (heard == nullptr || heard->request.drawn_for != era.number || heard->request.ticket == kNoTicket) continue;
+      if (heard == nullptr || heard->request.drawn_for != era.number || heard->request.ticket == kNoTicket)
+        continue;
       era.tickets.at(place) = heard->request.ticket;
       ++tickets;
     }

@@ -2,7 +2,8 @@
 
 namespace framelock {
 
-void CatalogueFounder::on_request(MonoTime now, Id from, const FoundingRequest& request, CatalogueKeeper* keeper) {
+void CatalogueFounder::on_request(MonoTime now, Id from, const FoundingRequest& request,
+                                  CatalogueKeeper* keeper) {
   Versions& versions = node_.versions();
   if (versions.published_number() != versions.newest().number) return;
   const bool has_it = versions.published_number() == version_after_order(request.file.follows) &&
@@ -13,7 +14,8 @@ void CatalogueFounder::on_request(MonoTime now, Id from, const FoundingRequest& 
   }
 }
 
-std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from, const FoundingRequest& request) {
+std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
+                                                        const FoundingRequest& request) {
   Versions& versions = node_.versions();
   const std::uint64_t newest = versions.newest().number;
   if (newest > request.file.follows) return FoundingReply{.answer = {{ApplyResult::kOvertaken, newest}}};
@@ -30,7 +32,8 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from, c
     is_approved_ = file && file->approval.follows == request.file.follows && begins_catalogue(*file) &&
                    is_approved(*file, node_.show().id, in_force ? in_force->file.show_key : node_.show_key());
   }
-  if (!is_approved_) return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
+  if (!is_approved_)
+    return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
   if (request.is_agreed) {
     versions.take(now, {.show = node_.show().id,
                         .number = version_after_order(request.file.follows),

@@ -16,7 +16,8 @@ class CatalogueFounder {
  private:
   /// These two are empty while there is nothing to say yet.
   std::optional<FoundingReply> consider(MonoTime now, Id from, const FoundingRequest& request);
-  std::optional<FoundingReply> begin_era(MonoTime now, const FoundingRequest& request, CatalogueKeeper* keeper);
+  std::optional<FoundingReply> begin_era(MonoTime now, const FoundingRequest& request,
+                                         CatalogueKeeper* keeper);
 
   Node& node_;
   FileKey fetching_{};

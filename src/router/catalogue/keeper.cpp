@@ -103,7 +103,8 @@ std::vector<catalogue::Entry> CatalogueKeeper::entries() {
   if (const VersionListing& newest = node_.versions().newest(); newest.number > state.version) {
     const VersionPtr version = node_.versions().published();
     if (version->number != newest.number) return {};
-    catalogue::Resume resume{.version = newest.number, .file = newest.file.key(), .additions = version->file.pins.additions};
+    catalogue::Resume resume{
+        .version = newest.number, .file = newest.file.key(), .additions = version->file.pins.additions};
     if (newest.proposed) resume.proposal = {newest.proposed->key(), version->proposed->approval.asked};
     return {resume};
   }

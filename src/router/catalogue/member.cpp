@@ -17,7 +17,8 @@ CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime no
     : node_(node),
       records_(store),
       entries_(std::move(entries)),
-      member_(setup_of_member(node, catalogue::kId, catalogue::kRate, [this](FrameNumber tick) { return batch_for(tick); }),
+      member_(setup_of_member(node, catalogue::kId, catalogue::kRate,
+                              [this](FrameNumber tick) { return batch_for(tick); }),
               store.load(catalogue::kId)),
       saver_(store, node.host().port(kControlThread)),
       ran_at_(now) {
@@ -56,7 +57,8 @@ MonoTime CatalogueMember::poll(MonoTime now) {
   conditions.links = links_;
   conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
-  for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report, Haste::kPrompt);
+  for (const auto& report : effects.reports)
+    node_.send(now, report.to, Topic::kSchedule, report, Haste::kPrompt);
   if (effects.save) saver_.start(catalogue::kId, std::move(*effects.save));
   // Nothing in its state has a date, so clocks that were ahead leave nothing in doubt.
   if (member_.doubt() == schedule::Doubt::kAhead) member_.give_order();
@@ -91,15 +93,17 @@ void CatalogueMember::add_status(MonoTime now, Status& status) const {
   status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
   if (now <= ran_at_ + kAlarmAfter) return;
   if (member_.needs_order()) {
-    status.alarm("start_needs_order", std::string(catalogue::kName),
-                 "The catalogue's routers that are here have disks that do not vouch for each other, so the show "
-                 "cannot be changed, nor a production be ordered to start. Start the third router, restore a "
-                 "disk, or order a start with the show's key.");
+    status.alarm(
+        "start_needs_order", std::string(catalogue::kName),
+        "The catalogue's routers that are here have disks that do not vouch for each other, so the show "
+        "cannot be changed, nor a production be ordered to start. Start the third router, restore a "
+        "disk, or order a start with the show's key.");
   } else {
-    status.alarm("catalogue_down", node_.self().name,
-                 "This router is not in touch with a running catalogue, so the show may not be open to change. "
-                 "Nothing on air depends on that.",
-                 "", now - ran_at_);
+    status.alarm(
+        "catalogue_down", node_.self().name,
+        "This router is not in touch with a running catalogue, so the show may not be open to change. "
+        "Nothing on air depends on that.",
+        "", now - ran_at_);
   }
 }
 

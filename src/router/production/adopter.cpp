@@ -32,14 +32,16 @@ bool waits_for_version(const Show& show, const Command& command) {
 void Adopter::on_show(MonoTime now) {
   const ShowPtr& show = node_.shared_show();
   if (shows_.empty() || !adoption().is_before(shows_.back()->version)) behind_since_ = now;
-  if (!shows_.empty() && member_.joined() && node_.timebase().locked && shows_.back()->digest != show->digest) {
+  if (!shows_.empty() && member_.joined() && node_.timebase().locked &&
+      shows_.back()->digest != show->digest) {
     for (const std::string& loss : find_losses(*shows_.back(), *show, member_.state(), member_.committed()))
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
   if (shows_.size() >= kMostShows) {
     const auto& files = adoption().files;
     const auto is_needed = [&](const ShowPtr& each) {
-      return each->version == adoption().version || (!files.empty() && each->digest == files.rbegin()->second);
+      return each->version == adoption().version ||
+             (!files.empty() && each->digest == files.rbegin()->second);
     };
     const auto unneeded = std::ranges::find_if_not(shows_, is_needed);
     shows_.erase(unneeded != shows_.end() ? unneeded : shows_.begin());
@@ -55,8 +57,8 @@ void Adopter::follow() {
     shows_.erase(shows_.begin());
 }
 
-/// With one router alone on a version, its death would leave the other two unable to take commands. And a take
-/// of a new camera must not be promised a frame before its gateway knows of it.
+/// With one router alone on a version, its death would leave the other two unable to take commands. And a
+/// take of a new camera must not be promised a frame before its gateway knows of it.
 bool Adopter::are_peers_ready(MonoTime now) const {
   const Show& show = node_.show();
   const Production& production = show.productions.at(id_);
@@ -68,7 +70,8 @@ bool Adopter::are_peers_ready(MonoTime now) const {
   const bool changes_file = !adoption().files.empty() && adoption().files.rbegin()->second != show.digest;
   const bool awaits_any = std::ranges::any_of(production.routers, is_awaited) ||
                           (changes_file && std::ranges::any_of(production.venues, has_awaited_gateway));
-  return std::ranges::any_of(production.routers, is_ready) && (!awaits_any || now >= behind_since_ + kWaitForThird);
+  return std::ranges::any_of(production.routers, is_ready) &&
+         (!awaits_any || now >= behind_since_ + kWaitForThird);
 }
 
 void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch) {
@@ -130,7 +133,8 @@ void Adopter::judge(CommandBatch& batch) const {
 
 std::optional<Adopted> Adopter::adopted() const {
   if (!adoption().reviewed || *adoption().reviewed > member_.durable()) return std::nullopt;
-  return Adopted{adoption().version, std::max(adoption().files.rbegin()->first, member_.ledger().first), adoption().objections};
+  return Adopted{adoption().version, std::max(adoption().files.rbegin()->first, member_.ledger().first),
+                 adoption().objections};
 }
 
 std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber first) const {

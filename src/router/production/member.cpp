@@ -28,7 +28,8 @@ std::string explain(schedule::Doubt doubt) {
            "switches, bookings and locks may be only on the third. Start that router, or order a start from "
            "what these two hold.";
   }
-  return "Two routers have empty, damaged, copied or old disks, or are new to the production, so acknowledged "
+  return "Two routers have empty, damaged, copied or old disks, or are new to the production, so "
+         "acknowledged "
          "switches may be missing. Restore a disk, or order a start from what is left.";
 }
 
@@ -42,7 +43,8 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       place_(place),
       began_(now),
       added_(node.show().productions.at(production).added),
-      member_(setup_of_member(node, production, node.show().rate, [this](FrameNumber tick) { return batch_for(tick); }),
+      member_(setup_of_member(node, production, node.show().rate,
+                              [this](FrameNumber tick) { return batch_for(tick); }),
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
       saver_(store, node.host().port(kControlThread)),
@@ -270,9 +272,10 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   } else if (member_.doubt() == schedule::Doubt::kAhead) {
     status.alarm("schedule_ahead", name, explain(member_.doubt()));
   } else if (era_asker_.needs_order(now)) {
-    status.alarm("start_needs_order", name,
-                 explain(member_.doubt()) +
-                     (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
+    status.alarm(
+        "start_needs_order", name,
+        explain(member_.doubt()) +
+            (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {

@@ -85,11 +85,10 @@ class ProductionMember {
   schedule::Hops usual_hops_{};
 
   schedule::PerMember<schedule::Hop> links_;
-  MonoTime now_;                ///< Of the poll that is under way.
-  std::size_t slot_bytes_ = 0;  ///< Likewise.
-  FrameNumber settings_offered_ =
-      schedule::kNoTick;  ///< The last tick in which it put a lead or holders.
-  Duration lead_peak_{};  ///< The longest lead wanted since the last review.
+  MonoTime now_;                                      ///< Of the poll that is under way.
+  std::size_t slot_bytes_ = 0;                        ///< Likewise.
+  FrameNumber settings_offered_ = schedule::kNoTick;  ///< The last tick in which it put a lead or holders.
+  Duration lead_peak_{};                              ///< The longest lead wanted since the last review.
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();

@@ -83,7 +83,8 @@ std::vector<std::string> work_on(const std::string& output, const OutputState& h
   std::vector<std::string> work;
   if (!held.locked_by.empty()) work.push_back(fmt::format("{} is locked by {}", output, held.locked_by));
   for (auto cut = held.cuts.lower_bound(from); cut != held.cuts.end(); ++cut) {
-    if (cut->second.is_booking()) work.push_back(fmt::format("{} is {}", output, booking_of(cut->first, cut->second)));
+    if (cut->second.is_booking())
+      work.push_back(fmt::format("{} is {}", output, booking_of(cut->first, cut->second)));
   }
   return work;
 }
@@ -156,7 +157,8 @@ std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, Fram
     }
     for (const Previewed& preview : held.previews) in_use.emplace(preview.level, preview.source);
     for (const auto& [level, source] : in_use) {
-      if (!fits(show, *output, level, source)) misfits.insert({id, level, source, initial_sources(*output).at(level)});
+      if (!fits(show, *output, level, source))
+        misfits.insert({id, level, source, initial_sources(*output).at(level)});
     }
   }
   return misfits;
@@ -176,7 +178,8 @@ std::vector<std::string> find_objections(const Show& running, const ScheduleStat
 bool would_object(const Show& running, const ScheduleState& state, const Command& command) {
   const auto change_of = [&](Id id) {
     const Output* output = lookup(running.outputs, id);
-    return output != nullptr ? std::optional(OutputChange(running, *running.proposed, *output)) : std::nullopt;
+    return output != nullptr ? std::optional(OutputChange(running, *running.proposed, *output))
+                             : std::nullopt;
   };
   if (const auto* lock = std::get_if<Lock>(&command.action)) {
     const auto change = change_of(lock->output);

@@ -10,8 +10,8 @@ namespace framelock {
 /// What the state holds from frame `from` on that `show` does not allow.
 std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, FrameNumber from);
 
-/// Whether `show` allows every source that the command names. What it says of outputs and levels that the show
-/// lacks is left to the state machine.
+/// Whether `show` allows every source that the command names. What it says of outputs and levels that the
+/// show lacks is left to the state machine.
 bool fits(const Show& show, const Command& command);
 
 /// A sentence for each use that keeps the file that `running` proposes out of force. There must be one.

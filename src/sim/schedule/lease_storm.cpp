@@ -121,7 +121,8 @@ class LeaseStorm {
     std::set<Id> reachable(kReceivers.begin(), kReceivers.end());
     if (chance_.happens(0.02)) reachable.erase(pick(kReceivers));  // It may be wrong.
     batch.holders = lessor.take_changes(state_.leases, reachable);
-    if (has_all_outputs_ != (state_.outputs.size() == kOutputs.size())) batch.adopt = adoption(has_all_outputs_);
+    if (has_all_outputs_ != (state_.outputs.size() == kOutputs.size()))
+      batch.adopt = adoption(has_all_outputs_);
     batch.version = batch.adopt ? batch.adopt->version : state_.adoption.version;
     if (chance_.happens(0.2)) return batch;
     for (Command& command : std::exchange(pending_.at(member), {})) {

@@ -13,7 +13,8 @@ Id camera_of(const Take& take) { return take.changes.begin()->second.front(); }
 bool may_undo(const auto& removal, const ChangeChecker::Pressed& press) {
   const auto* take = std::get_if<Take>(&press.action);
   const bool is_live = take != nullptr && !take->exact;
-  const bool has_aired = take != nullptr && take->exact && press.answer && Rate{}.capture(press.answer->frame) < removal.at;
+  const bool has_aired =
+      take != nullptr && take->exact && press.answer && Rate{}.capture(press.answer->frame) < removal.at;
   if (removal.version <= press.version) return false;
   if (removal.what == press.output) return removal.is_forced || is_live || has_aired;
   return removal.is_forced && take != nullptr && removal.what == camera_of(*take);
@@ -26,7 +27,8 @@ bool may_be_undone(const auto& removals, const ChangeChecker::Pressed& press) {
 }  // namespace
 
 void ChangeChecker::see(const Version& version, const ShowPtr& show) {
-  const auto [seen, is_new] = versions_.try_emplace(version.number, Seen{show, version.file.approval, version.applied_at});
+  const auto [seen, is_new] =
+      versions_.try_emplace(version.number, Seen{show, version.file.approval, version.applied_at});
   if (is_new) outputs_.insert(show->outputs.begin(), show->outputs.end());
   if (seen->second.show->digest != show->digest && forks_.empty())
     forks_.push_back(fmt::format("two files: version {} has two", version.number));
@@ -89,10 +91,15 @@ void ChangeChecker::judge_frames(const drill::Record& record, const std::vector<
       std::erase_if(so_far, [&](const Removal& removal) { return removal.at > row.at; });
       const drill::Layer& layer = stream.layers_of(row).front();
       // A receiver records a camera by its name, and has none for one that its version lacks.
-      const auto is_it = [&](Id camera) { return layer.camera == camera || layer.camera == id_of(Show{}.name_of(camera)); };
-      if (layer.number == row.frame && std::ranges::any_of(cameras_allowed(*output, row.frame, so_far), is_it)) continue;
-      complaints.push_back(fmt::format("wrong frame: {} shows frame {} of {} as frame {}", output->name, layer.number,
-                                       versions_.begin()->second.show->name_of(layer.camera), row.frame));
+      const auto is_it = [&](Id camera) {
+        return layer.camera == camera || layer.camera == id_of(Show{}.name_of(camera));
+      };
+      if (layer.number == row.frame &&
+          std::ranges::any_of(cameras_allowed(*output, row.frame, so_far), is_it))
+        continue;
+      complaints.push_back(fmt::format("wrong frame: {} shows frame {} of {} as frame {}", output->name,
+                                       layer.number, versions_.begin()->second.show->name_of(layer.camera),
+                                       row.frame));
       break;
     }
   }
@@ -124,12 +131,14 @@ void ChangeChecker::judge_removal(const Removal& removal, const std::vector<Remo
   };
   const Show& before = *std::prev(versions_.find(removal.version))->second.show;
   const auto complain = [&](std::string_view what, Id output) {
-    complaints.push_back(fmt::format("lost command: version {} removed {} in spite of {} on {}", removal.version,
-                                     before.name_of(removal.what), what, before.name_of(output)));
+    complaints.push_back(fmt::format("lost command: version {} removed {} in spite of {} on {}",
+                                     removal.version, before.name_of(removal.what), what,
+                                     before.name_of(output)));
   };
   const FrameNumber frame = before.rate.frame_at(removal.at);
   for (const auto& [id, output] : before.outputs) {
-    if (!goes_too(id) && cameras_allowed(output, frame, earlier) == std::set{removal.what}) complain("a cut", id);
+    if (!goes_too(id) && cameras_allowed(output, frame, earlier) == std::set{removal.what})
+      complain("a cut", id);
   }
   for (const Pressed& press : presses) {
     const auto* take = std::get_if<Take>(&press.action);
@@ -149,8 +158,10 @@ void ChangeChecker::judge_applies(Complaints& complaints) const {
     const Seen* said = lookup(versions_, applied.answer->version);
     const bool was_in_force = std::ranges::any_of(
         versions_, [&](const auto& version) { return version.second.approval == applied.file.approval; });
-    if (applied.answer->result == ApplyResult::kApplied ? said == nullptr || said->show->digest != digest : was_in_force)
-      complaints.push_back(fmt::format("wrong answer: to the file that followed version {}", applied.file.approval.follows));
+    if (applied.answer->result == ApplyResult::kApplied ? said == nullptr || said->show->digest != digest
+                                                        : was_in_force)
+      complaints.push_back(
+          fmt::format("wrong answer: to the file that followed version {}", applied.file.approval.follows));
   }
 }
 

@@ -63,8 +63,10 @@ class ChangeChecker {
 
   std::vector<Removal> removals() const;
   /// Those that the output may show as that frame, after these removals.
-  std::set<Id> cameras_allowed(const Output& output, FrameNumber frame, const std::vector<Removal>& removals) const;
-  void judge_frames(const drill::Record& record, const std::vector<Removal>& removals, Complaints& complaints) const;
+  std::set<Id> cameras_allowed(const Output& output, FrameNumber frame,
+                               const std::vector<Removal>& removals) const;
+  void judge_frames(const drill::Record& record, const std::vector<Removal>& removals,
+                    Complaints& complaints) const;
   void judge_removal(const Removal& removal, const std::vector<Removal>& all, Complaints& complaints) const;
   bool is_surely_locked(const Removal& removal, const std::vector<Removal>& others) const;
   void judge_applies(Complaints& complaints) const;

@@ -19,7 +19,8 @@ constexpr Duration kDiskMendsWithin = 12s;
 /// The five outputs start on the first five cameras, which stay.
 const std::vector<std::string> kComeAndGo{"v1/cam6", "v1/cam7", "v1/cam8", "home/out2", "wide/out2", "extra"};
 
-constexpr std::array kLastingAlarms{"schedule_", "start_needs_order", "catalogue_down", "show_", "camera_removed"};
+constexpr std::array kLastingAlarms{"schedule_", "start_needs_order", "catalogue_down", "show_",
+                                    "camera_removed"};
 
 std::string drill_text(std::uint64_t seed) {
   Chance chance(seed);
@@ -32,8 +33,9 @@ std::string drill_text(std::uint64_t seed) {
     production = [{{ name = "home", hub = "a", outputs = 2, survive = "router", delay_ms = 400 }},
                   {{ name = "wide", hub = "{}", outputs = 2, survive = "{}", delay_ms = 400 }},
                   {{ name = "extra", hub = "{}", outputs = 1, survive = "router", delay_ms = 400 }}])",
-                     seed, has_one_hub ? 4 : 3, has_one_hub ? 0 : 3, has_one_hub ? 0 : 1, 5 + chance.below(40),
-                     has_one_hub ? "a" : "b", has_one_hub ? "router" : "hub", has_one_hub ? "a" : "b");
+                     seed, has_one_hub ? 4 : 3, has_one_hub ? 0 : 3, has_one_hub ? 0 : 1,
+                     5 + chance.below(40), has_one_hub ? "a" : "b", has_one_hub ? "router" : "hub",
+                     has_one_hub ? "a" : "b");
 }
 
 class ChangeStorm {
@@ -64,7 +66,9 @@ class ChangeStorm {
   static constexpr ShowTime kForEver = ShowTime::max();
 
   Duration between(Duration least, Duration most) { return least + scaled(most - least, chance_.share()); }
-  auto pick(const auto& items) { return *std::next(items.begin(), static_cast<int>(chance_.below(items.size()))); }
+  auto pick(const auto& items) {
+    return *std::next(items.begin(), static_cast<int>(chance_.below(items.size())));
+  }
   void note(const std::string& event) {
     outcome_.story.push_back(fmt::format("{:6.2f} s, frame {}: {}", to_seconds(world_.now() - World::kStart),
                                          drill_.rate.frame_at(world_.now()), event));
@@ -111,9 +115,9 @@ class ChangeStorm {
 
   bool found() {
     bool is_founded = false;
-    cluster_.desk(pick(desks_))->apply(cluster_.engineer().first_version().file, [&](const ApplyAnswer& answer) {
-      is_founded = answer.result == ApplyResult::kApplied;
-    });
+    cluster_.desk(pick(desks_))
+        ->apply(cluster_.engineer().first_version().file,
+                [&](const ApplyAnswer& answer) { is_founded = answer.result == ApplyResult::kApplied; });
     world_.run_until([&] { return is_founded; }, 20s);
     world_.run_for(4s);
     return is_founded;
@@ -131,8 +135,10 @@ class ChangeStorm {
     const Action action = kind < 0.7    ? Action(Take{changes})
                           : kind < 0.85 ? Action(Take{changes, booked, booked, true})
                                         : Action(Lock{output.id, kind < 0.9});
-    auto& pressed = checker_.presses.emplace_back(ChangeChecker::Pressed{output.id, action, world_.now(), kForever});
-    for (const Id router : production.routers) pressed.version = std::min(pressed.version, version_lately(router));
+    auto& pressed =
+        checker_.presses.emplace_back(ChangeChecker::Pressed{output.id, action, world_.now(), kForever});
+    for (const Id router : production.routers)
+      pressed.version = std::min(pressed.version, version_lately(router));
     const Press press{.operator_name = "anna",
                       .sender = std::to_string(checker_.presses.size()),
                       .production = production.id,
@@ -150,7 +156,8 @@ class ChangeStorm {
   std::string text_toggling(const Show& show, const std::string& toggled) const {
     const auto is_out = [&](const std::string& name) {
       const Id id = id_of(name);
-      const bool has_it = show.cameras.contains(id) || show.outputs.contains(id) || show.productions.contains(id);
+      const bool has_it =
+          show.cameras.contains(id) || show.outputs.contains(id) || show.productions.contains(id);
       return std::ranges::count(kComeAndGo, name) > 0 && has_it == (name == toggled);
     };
     drill::Lineup lineup = staging_.opening();
@@ -165,10 +172,13 @@ class ChangeStorm {
   void apply(Node& through, const std::string& toggled, bool is_forced) {
     const VersionPtr version = through.version();
     const std::string text = text_toggling(*cluster_.engineer().read(*version), toggled);
-    ShowFile file = cluster_.engineer().approve(*version, text, is_forced ? Insistence::kForce : Insistence::kAsk);
-    file.approval.by = is_forced ? std::string(ChangeChecker::kForcedBy) : std::to_string(checker_.applies.size());
+    ShowFile file =
+        cluster_.engineer().approve(*version, text, is_forced ? Insistence::kForce : Insistence::kAsk);
+    file.approval.by =
+        is_forced ? std::string(ChangeChecker::kForcedBy) : std::to_string(checker_.applies.size());
     cluster_.engineer().sign(file);
-    const std::string what = fmt::format("{}{} after version {}", is_forced ? "forced " : "", toggled, version->number);
+    const std::string what =
+        fmt::format("{}{} after version {}", is_forced ? "forced " : "", toggled, version->number);
     note(fmt::format("{} applies {}", through.self().name, what));
     auto& applied = checker_.applies.emplace_back(ChangeChecker::Applied{file});
     through.apply(file, [this, what, &applied](const ApplyAnswer& answer) {
@@ -176,8 +186,8 @@ class ChangeStorm {
       outcome_.applied += answer.result == ApplyResult::kApplied ? 1 : 0;
       outcome_.refused += answer.result == ApplyResult::kRefused ? 1 : 0;
       constexpr std::array kResults{"unknown", "applied", "refused", "overtaken"};
-      note(fmt::format("{}: {} at version {} {}", what, kResults.at(static_cast<int>(answer.result)), answer.version,
-                       fmt::join(answer.objections, "; ")));
+      note(fmt::format("{}: {} at version {} {}", what, kResults.at(static_cast<int>(answer.result)),
+                       answer.version, fmt::join(answer.objections, "; ")));
     });
   }
 
@@ -198,7 +208,8 @@ class ChangeStorm {
   void spoil_disk(Id router, Duration lasts) {
     Disk& disk = cluster_.disk(router);
     const auto kind = chance_.below(3);
-    note(fmt::format("its disk is {}", std::array{"emptied", "put back", "another show's, and then emptied"}.at(kind)));
+    note(fmt::format("its disk is {}",
+                     std::array{"emptied", "put back", "another show's, and then emptied"}.at(kind)));
     stop_for(router, kind == 2 ? 0s : lasts, [=, this, &disk] {
       disk.contents = kind == 1 ? old_disks_[router] : Disk::Contents();
       if (kind != 2) return;
@@ -247,12 +258,15 @@ class ChangeStorm {
   }
 
   void check_recovery() {
-    const auto complain = [&](const std::string& text) { outcome_.complaints.push_back("no recovery: " + text); };
+    const auto complain = [&](const std::string& text) {
+      outcome_.complaints.push_back("no recovery: " + text);
+    };
     const Show& show = checker_.newest();
     if (show.proposed) complain("a proposal is still open");
     for (const auto& [id, config] : show.nodes) {
       Node* node = node_at(id);
-      if (node == nullptr || node->show().version != show.version) complain(config.name + " lacks the newest version");
+      if (node == nullptr || node->show().version != show.version)
+        complain(config.name + " lacks the newest version");
       if (node == nullptr) continue;
       for (const Alarm& alarm : node->status(cluster_.machine(id).now()).alarms) {
         const auto is_of_kind = [&](std::string_view kind) { return alarm.kind.starts_with(kind); };
@@ -261,7 +275,8 @@ class ChangeStorm {
       }
     }
     for (const auto& [id, output] : show.outputs) {
-      const drill::Stream* stream = lookup(record_.streams, drill::StreamKey{id, output.deliveries.front().receiver});
+      const drill::Stream* stream =
+          lookup(record_.streams, drill::StreamKey{id, output.deliveries.front().receiver});
       if (stream == nullptr || !stream->rows.back().picture) complain(output.name + " has no picture");
     }
   }

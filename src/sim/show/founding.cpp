@@ -14,7 +14,8 @@ Disk& found_eras(Disk& disk, const Show& show, Id router) {
     disk.contents.records.put(era_record(id), encode(era));
   };
   found(catalogue::kId, catalogue_era_of(1), show.catalogue);
-  for (const auto& [id, production] : show.productions) found(id, first_era(production.added), production.routers);
+  for (const auto& [id, production] : show.productions)
+    found(id, first_era(production.added), production.routers);
   return disk;
 }
 

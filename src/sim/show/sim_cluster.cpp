@@ -116,10 +116,12 @@ void SimCluster::start(SimNode& sim_node) {
       break;
   }
   machine.node()->set_on_version([this, &sim_node](const VersionPtr& /*version*/) {
-    world_.after(from_ms(kReloadWithinMs * chance_.share()), [this, &sim_node, run = sim_node.machine.runs()] {
-      const Node* node = sim_node.machine.node();
-      if (node != nullptr && sim_node.machine.runs() == run) use_version(sim_node, *node->version());
-    });
+    world_.after(from_ms(kReloadWithinMs * chance_.share()),
+                 [this, &sim_node, run = sim_node.machine.runs()] {
+                   const Node* node = sim_node.machine.node();
+                   if (node != nullptr && sim_node.machine.runs() == run)
+                     use_version(sim_node, *node->version());
+                 });
   });
   if (sim_node.pauses > 0) machine.pause();
 }
@@ -194,7 +196,8 @@ void SimCluster::apply_lineup() {
   if (desk == by_node_.end()) return;
   const VersionPtr version = desk->second->machine.node()->version();
   if (version->file.text == text) applied_text_ = text;
-  if (version->file.text == text || (version->number == applying_over_ && world_.now() < applying_until_)) return;
+  if (version->file.text == text || (version->number == applying_over_ && world_.now() < applying_until_))
+    return;
   applying_over_ = version->number;
   applying_until_ = world_.now() + 20s;
   apply(desk->first, text, text == refused_text_ ? Insistence::kForce : Insistence::kAsk,

@@ -15,7 +15,8 @@ class SimCluster {
  public:
   /// Starts every node, each at a moment of its own. Its arguments must outlive it. Unless `is_founded`,
   /// every disk is empty.
-  SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world, drill::Record& record, bool is_founded = true);
+  SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world, drill::Record& record,
+             bool is_founded = true);
   ~SimCluster();
 
   /// Makes this moment the zero of the drill's events.
@@ -34,7 +35,8 @@ class SimCluster {
   /// On its saved version, or else on the opening file.
   void start(Id id) { start(*by_node_.at(id)); }
   /// Applies the file through that node, on top of its version. A node that the file adds is then started.
-  void apply(Id through, std::string text, Insistence insistence, std::function<void(const ApplyAnswer&)> done);
+  void apply(Id through, std::string text, Insistence insistence,
+             std::function<void(const ApplyAnswer&)> done);
 
   /// Of all the free cameras, so far.
   std::vector<drill::Incident> slips() const;
@@ -54,7 +56,8 @@ class SimCluster {
     Disk::Contents old_disk;
     int kills = 0;
     int pauses = 0;
-    std::pair<std::uint64_t, std::uint64_t> version_used;  ///< The last to be reloaded, with the run that did.
+    std::pair<std::uint64_t, std::uint64_t>
+        version_used;  ///< The last to be reloaded, with the run that did.
   };
 
   SimNode& add_node(const Show& show, Id node);
