@@ -59,4 +59,5 @@ Two rules have a unit test in `seats_test.cpp` and no mutant. 300 runs of `moves
 ## A wrong guess
 
 `SlowRouter.IsTrustedAgain*` began to fail, and the horizon was suspected: a router that is 400 ms behind has little room to vote. But its drill, with `slack_ms = 0` and the death at 3.1 s,
-fails 22 of seeds 1 to 100 on `d0140889`, and 24 with seats. The test had passed by its seed, and new random draws moved that.
+fails 22 of seeds 1 to 100 on `d0140889`, and 24 with seats. The test had passed by its seed, and it is likely that new random draws moved that. Seed 266 of `SlowRouter.CostsNoFrameWhenTheLead*` also fails, with the same seven repeats
+when the horizon is 5 s, so that is not its cause either. It is not traced. Seeds 1 to 81 of that drill pass.

@@ -22,7 +22,14 @@ GROUPS = {
     for group, folder in (("schedule", "schedule_sim"), ("shows", "whole_show"))
 }
 MUTANTS: dict[str, Any] = GROUPS["schedule"] | GROUPS["shows"]
-SEARCHES = (("story", 0, 120), ("storm", 0, 300), ("match", 0, 60), ("odd", 0, 20), ("moves", 0, 300), ("storm", 300, 20_000))
+SEARCHES = (
+    ("story", 0, 120),
+    ("storm", 0, 300),
+    ("match", 0, 150),
+    ("odd", 0, 20),
+    ("moves", 0, 300),
+    ("storm", 300, 20_000),
+)
 LEASE_SEARCHES = (("leases", 0, 20_000),)
 SHOW_SEEDS = range(1, 61)
 
