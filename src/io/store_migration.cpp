@@ -7,6 +7,7 @@
 #include "schedule/format1.h"
 #include "schedule/format3/convert.h"
 #include "schedule/retime.h"
+#include "show/private_file.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -102,7 +103,7 @@ Conversions from_format1(Database& database, const std::map<Id, schedule::Stored
     }
     inherit(days, std::move(log));
   }
-  sync_directory(folder.parent_path());
+  sync_folder(folder.parent_path());
   return converted;
 }
 
