@@ -275,6 +275,10 @@ bool Episode::is_a_blackout() const {
   return std::ranges::count(facts, std::string(kNodeWasDown), &Fact::kind) > 0;
 }
 
+const Kind& Episode::leading_kind() const {
+  return kind_of(std::ranges::min(facts, {}, [](const FactPtr& fact) { return &kind_of(fact->kind); })->kind);
+}
+
 Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   const Facts outages = shared_outages(reported);
   const Facts facts = with_those_still_down(settle_twins(settle_restarts(reported)), outages);

@@ -692,6 +692,16 @@ TEST_F(TwoFaults, KnownBugASecondFaultThatComesSoonAfterIsAnIncidentOfItsOwn) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 2), "told");
 }
 
+TEST_F(TwoFaults, IdleInputsAreNotSaidToHaveTheWrongRateOfAnother) {
+  raise("v1", 20, 100, {"rtp_rate", "v1/cam1", "It sends 25 frames a second."});
+  for (const char* idle : {"v1/cam2", "v1/cam3"}) {
+    raise("v1", 20, 100, {"no_signal", idle, "Nothing comes."});
+    raise("v1", 21, 100, {"rtp_no_signal", idle, "No packet has come."});
+  }
+  EXPECT_THAT(titles(60), testing::UnorderedElementsAre("Wrong rate from v1/cam1",
+                                                        "No signal from v1/cam2 and v1/cam3"));
+}
+
 TEST_F(OneFault, APowerCutTakesInAReceiverThatIsBackBeforeRoutersReportIt) {
   crash(all_but({"london/receiver"}), 20, 25);
   crash({"london/receiver"}, 20, 32);
