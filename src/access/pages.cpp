@@ -11,8 +11,6 @@
 namespace framelock {
 namespace {
 
-using Save = PageBook::Save;
-
 /// "Goals (2)". A long name loses whole letters from its end, to make room.
 std::string numbered(const std::string& name, int number) {
   const std::string suffix = fmt::format(" ({})", number);
@@ -33,8 +31,8 @@ void merge_entries(PageBook& book, const PageBook& other) {
 }
 
 /// Every page that stands, under its own name. The newest is first.
-std::vector<Save> standing(const PageBook& book) {
-  std::vector<Save> all = book.saves;
+std::vector<PageSave> standing(const PageBook& book) {
+  std::vector<PageSave> all = book.saves;
   for (const auto& [name, page] : book.entries) {
     if (!page.cameras.empty()) all.push_back({page.version, name, page.cameras});
   }
@@ -43,17 +41,17 @@ std::vector<Save> standing(const PageBook& book) {
 
 }  // namespace
 
-std::uint64_t PageBook::Save::id() const {
+std::uint64_t PageSave::id() const {
   std::string text = fmt::format("{} {}\n", version, name);
   for (const Id camera : cameras) text += fmt::format(" {}", static_cast<std::uint32_t>(camera));
   return XXH3_64bits(text.data(), text.size());
 }
 
 Pages PageBook::pages() const {
-  const std::vector<Save> all = standing(*this);
+  const std::vector<PageSave> all = standing(*this);
   Pages pages;
-  for (const Save& save : all) pages.emplace(save.name, save.cameras);
-  for (const Save& save : all) {
+  for (const PageSave& save : all) pages.emplace(save.name, save.cameras);
+  for (const PageSave& save : all) {
     // Saves that say the same are one page.
     std::string name = save.name;
     for (int number = 2; pages.emplace(name, save.cameras).first->second != save.cameras; ++number)
@@ -70,20 +68,21 @@ std::uint64_t PageBook::digest() const {
 void PageBook::merge(const PageBook& other) {
   merge_entries(*this, other);
   for (const auto& [id, version] : other.replaced) replaced[id] = std::max(replaced[id], version);
-  std::set<Save> both(saves.begin(), saves.end());
+  std::set<PageSave> both(saves.begin(), saves.end());
   both.insert(other.saves.begin(), other.saves.end());
-  std::erase_if(both, [&](const Save& save) { return replaced.contains(save.id()); });
+  std::erase_if(both, [&](const PageSave& save) { return replaced.contains(save.id()); });
   saves.assign(both.rbegin(), both.rend());
 
   std::set<std::pair<std::uint64_t, std::uint64_t>> by_age;
   for (const auto& [id, version] : replaced) by_age.emplace(version, id);
-  for (; by_age.size() > kMaxReplacedSaves; by_age.erase(by_age.begin())) replaced.erase(by_age.begin()->second);
+  for (; by_age.size() > kMaxReplacedSaves; by_age.erase(by_age.begin()))
+    replaced.erase(by_age.begin()->second);
 }
 
 void PageBook::edit(const Pages& edits, std::uint64_t time) {
   if (edits.empty()) return;
   std::uint64_t version = std::max<std::uint64_t>(time, 1);
-  for (const Save& save : saves) version = std::max(version, save.version + 1);
+  for (const PageSave& save : saves) version = std::max(version, save.version + 1);
   for (const auto& [id, replaced_at] : replaced) version = std::max(version, replaced_at + 1);
 
   // "Goals (2)" is saved under that name, so that it does not turn into "Goals" when that one is deleted.
@@ -92,13 +91,13 @@ void PageBook::edit(const Pages& edits, std::uint64_t time) {
   wanted.insert(before.begin(), before.end());
   PageBook change;
   std::set<std::string> untouched;
-  for (const Save& save : standing(*this)) {
+  for (const PageSave& save : standing(*this)) {
     if (!edits.contains(save.name) && before.at(save.name) == save.cameras) untouched.insert(save.name);
   }
   const auto stays = [&](const std::string& name, const std::vector<Id>& cameras) {
     return untouched.contains(name) && before.at(name) == cameras;
   };
-  for (const Save& save : saves) {
+  for (const PageSave& save : saves) {
     if (!stays(save.name, save.cameras)) change.replaced[save.id()] = version;
   }
   for (const auto& [name, page] : entries) {

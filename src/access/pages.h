@@ -21,32 +21,33 @@ inline constexpr std::size_t kMaxReplacedSaves = 500;
 /// By name. A camera keeps its id through a rename.
 using Pages = std::map<std::string, std::vector<Id>>;
 
+/// A page as releases before 4.0.0 kept it, where the highest version of each name stands.
+struct OlderPage {
+  std::uint64_t version = 0;  ///< It is 0 for a page that came from format 1.
+  std::vector<Id> cameras;    ///< None, once it is deleted or replaced.
+
+  auto operator<=>(const OlderPage&) const = default;
+};
+
+struct PageSave {
+  std::uint64_t version = 0;  ///< Higher than all that its edit had seen.
+  std::string name;
+  std::vector<Id> cameras;
+
+  auto operator<=>(const PageSave&) const = default;
+  /// The same on every router and in every release.
+  std::uint64_t id() const;
+};
+
 /// All of one operator's pages. It is also the format of a router's file.
 ///
 /// A save stands until an edit that has seen it replaces it. So two saves of one page that were made apart,
 /// as on the two sides of a broken network, both stand, and the earlier is shown as "Goals (2)".
 struct PageBook {
-  /// A page as releases before 4.0.0 kept it, where the highest version of each name stands.
-  struct Page {
-    std::uint64_t version = 0;  ///< It is 0 for a page that came from format 1.
-    std::vector<Id> cameras;    ///< None, once it is deleted or replaced.
-
-    auto operator<=>(const Page&) const = default;
-  };
-  struct Save {
-    std::uint64_t version = 0;  ///< Higher than all that its edit had seen.
-    std::string name;
-    std::vector<Id> cameras;
-
-    auto operator<=>(const Save&) const = default;
-    /// The same on every router and in every release.
-    std::uint64_t id() const;
-  };
-
-  std::map<std::string, Page> entries;  ///< Those of earlier releases. None is ever added.
+  std::map<std::string, OlderPage> entries;  ///< Those of earlier releases. None is ever added.
   /// Format 1 had one version for all pages, and no record of deletions. So only the newest such book counts.
   std::uint64_t format1_version = 0;
-  std::vector<Save> saves;  ///< Those that stand, the newest first.
+  std::vector<PageSave> saves;  ///< Those that stand, the newest first.
   /// By a save's id, the version of the edit that replaced it.
   std::map<std::uint64_t, std::uint64_t> replaced;
 

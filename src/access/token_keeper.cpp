@@ -72,7 +72,8 @@ void TokenKeeper::save_if_changed() {
   saved_under_ = bundle.secret;
   const auto everywhere = sync_.withdrawn_everywhere().get();
   if (std::exchange(noted_, everywhere) != everywhere)
-    saver_.save("The withdrawals that have spread", [this, everywhere] { note_withdrawn_everywhere(config_, *everywhere); });
+    saver_.save("The withdrawals that have spread",
+                [this, everywhere] { note_withdrawn_everywhere(config_, *everywhere); });
 }
 
 }  // namespace framelock

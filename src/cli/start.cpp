@@ -42,7 +42,8 @@ void start(const DeskClient& desk, const CLI::Option* production, const std::str
 
   const std::string name = answer.at("production");
   answer["live"] = has_started;
-  if (!has_started) answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
+  if (!has_started)
+    answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
   if (as_json) {
     fmt::print("{}\n", answer.dump());
   } else if (has_started) {

@@ -108,7 +108,8 @@ void DeskPages::take_verdict(MonoTime now, Queue& queue, const PageBook& judges)
   PageBook with_edit = judges;
   with_edit.merge(queue.round.offered);
   if (with_edit == judges) return begin_round(now, queue, {Step::kWrite, judges, queue.round.may_be_old});
-  if (++queue.jobs.front().times_overtaken > kMostTimesOvertaken) return finish(now, queue, Failure::kBusy, {});
+  if (++queue.jobs.front().times_overtaken > kMostTimesOvertaken)
+    return finish(now, queue, Failure::kBusy, {});
   begin_round(now, queue, {});
 }
 

@@ -256,7 +256,8 @@ PatchBay PatchBay::trial() const {
 
 /// One leg is enough, if the other can then stay. One that is as the file has it was not connected, so it
 /// goes first.
-void PatchBay::give_way(const Stream& stream, const std::string& cause, std::span<const SentStream> elsewhere) {
+void PatchBay::give_way(const Stream& stream, const std::string& cause,
+                        std::span<const SentStream> elsewhere) {
   if (!is_scheduled(stream.key)) staged_.erase(stream.key);
   Connection& connection = active_.at(stream.key);
   connection.gave_way = cause;

@@ -33,8 +33,8 @@ class PatchBay {
   std::vector<SentStream> sent() const;
   /// Whether a control system has made or scheduled any connection.
   bool has_connections() const { return !active_.empty() || due(); }
-  /// Takes what other receivers have `sent`. A connection gives way if a later request has given its address to
-  /// one of them, and a scheduled activation is not made at an address that is in use.
+  /// Takes what other receivers have `sent`. A connection gives way if a later request has given its address
+  /// to one of them, and a scheduled activation is not made at an address that is in use.
   void hear(std::span<const SentStream> elsewhere);
   /// A copy that saves nothing, on which requests can be tried.
   PatchBay trial() const;
@@ -119,7 +119,7 @@ class PatchBay {
   /// What each stream had before its last activation, in case that was scheduled and is called off.
   Connections replaced_;
   std::vector<SentStream> in_use_elsewhere_;  ///< As last heard.
-  CalledOffs called_off_;  ///< It has every stream.
+  CalledOffs called_off_;                     ///< It has every stream.
   ShowPtr connected_;
   std::string saved_;
   std::string save_error_;

@@ -71,13 +71,15 @@ class Server::Parts final : private http::Handler {
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
+    for (ServiceThread* thread :
+         {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
       thread->start();
   }
 
   void stop() {
     is_stopping_ = true;
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
+    for (ServiceThread* thread :
+         {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
       thread->stop();
   }
 

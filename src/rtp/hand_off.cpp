@@ -214,7 +214,8 @@ HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, co
   if (!flags.empty()) add({"-flags", flags});
   // While it waits for the far end, ffmpeg goes on reading, and throws away what is old.
   add({"-f", "fifo", "-fifo_format", fits_mpeg_ts ? "mpegts" : "matroska", "-drop_pkts_on_overflow", "1"});
-  add({"-queue_size", std::to_string(kQueuedPackets * (leg.tracks.size() + std::max<std::size_t>(leg.layers.size(), 1)))});
+  add({"-queue_size",
+       std::to_string(kQueuedPackets * (leg.tracks.size() + std::max<std::size_t>(leg.layers.size(), 1)))});
 
   std::string open_url = url;
   std::vector<std::string> options;

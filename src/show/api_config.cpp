@@ -66,8 +66,10 @@ std::vector<std::string> read_ips(const Setting& list) {
 }
 
 PanelConfig read_panels(const Show& show, const Setting& table) {
-  PanelConfig panels{.listen = table["listen"].address(), .accept = read_ips(table["accept"]),
-                     .one_panel = read_ips(table["one_panel"]), .productions = read_scope(show, table)};
+  PanelConfig panels{.listen = table["listen"].address(),
+                     .accept = read_ips(table["accept"]),
+                     .one_panel = read_ips(table["one_panel"]),
+                     .productions = read_scope(show, table)};
   if (panels.accept.empty())
     table["accept"].fail("SW-P-08 has no login, so list the addresses of the panels");
   for (const Setting& salvo : table["salvos"].list()) read_panel_salvo(show, salvo, panels);

@@ -12,7 +12,8 @@ namespace framelock {
 std::string read_private_file(const std::filesystem::path& file);
 
 /// A rename or removal is on the disk only once its folder is. Throws an InputError if the disk fails. It
-/// passes over a folder that is not there, that this user may not read, or whose file system has no such sync.
+/// passes over a folder that is not there, that this user may not read, or whose file system has no such
+/// sync.
 void sync_folder(const std::filesystem::path& folder);
 
 /// A new file outlasts a power cut only if the name of each folder above it does, whoever made that folder.

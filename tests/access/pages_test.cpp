@@ -274,6 +274,23 @@ TEST_F(PagesOfAnOperator, OpenAsD6471daWroteThemAndARouterThatWasBehindBringsNon
   EXPECT_EQ(edit({kGoals}, "boss"), std::pair(kNone, pages));
 }
 
+TEST_F(PagesOfAnOperator, OpenAsD0140889WroteThemAndARouterThatWasBehindBringsNoneBack) {
+  const std::string file = PageFolder::file_of("boss");
+  const auto put_back = [&](const std::string& router, const char* copy) {
+    write_private_file(folder(router) / file,
+                       read_text_file(fs::path(SOURCE_DIR "/tests/access/fixtures/pages-d0140889") / copy / file));
+    restart(router);
+  };
+  for (const std::string& router : kLondon) put_back(router, router == "london/r2" ? "current" : "behind");
+  Pages pages{{"Goals", {id_of("v1/cam2"), id_of("v1/cam1")}}, {"Bänke & <more>", {id_of("v1/cam3")}}};
+  EXPECT_EQ(edit({{}}, "boss"), std::pair(kNone, pages));
+  pages["Goals"] = kGoals.at("Goals");
+  EXPECT_EQ(edit({kGoals}, "boss"), std::pair(kNone, pages));
+  put_back("london/r1", "behind");
+  put_back("london/r2", "current");
+  EXPECT_EQ(edit({{}}, "boss"), std::pair(kNone, pages));
+}
+
 TEST_F(PagesOfAnOperator, AreNotBroughtBackByARouterThatMissedTheirDeletion) {
   edit({kBoth});
   up_ = {"london/r1", "london/r2"};

@@ -698,8 +698,8 @@ TEST_F(TwoFaults, IdleInputsAreNotSaidToHaveTheWrongRateOfAnother) {
     raise("v1", 20, 100, {"no_signal", idle, "Nothing comes."});
     raise("v1", 21, 100, {"rtp_no_signal", idle, "No packet has come."});
   }
-  EXPECT_THAT(titles(60), testing::UnorderedElementsAre("Wrong rate from v1/cam1",
-                                                        "No signal from v1/cam2 and v1/cam3"));
+  EXPECT_THAT(titles(60),
+              testing::UnorderedElementsAre("Wrong rate from v1/cam1", "No signal from v1/cam2 and v1/cam3"));
 }
 
 TEST_F(OneFault, APowerCutTakesInAReceiverThatIsBackBeforeRoutersReportIt) {

@@ -371,7 +371,9 @@ TEST_F(NmosSender, OfTwoReceiversAtOneAddressTheEarlierGivesWayAndItsTwinFollows
   EXPECT_THAT(alarms_of(blue), ElementsAre(HasSubstr("h/receiver already sends world/out1")));
 }
 
-std::vector<SentStream> sent_by(PlantNode& node) { return read_sent(node.ask({"GET", kSentPath}).body, node.bay.node().id); }
+std::vector<SentStream> sent_by(PlantNode& node) {
+  return read_sent(node.ask({"GET", kSentPath}).body, node.bay.node().id);
+}
 
 TEST_F(NmosSender, GivesNoWayToATwinWithOldNews) {
   PlantNode red("h/red");
@@ -381,7 +383,9 @@ TEST_F(NmosSender, GivesNoWayToATwinWithOldNews) {
   red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
   blue.bay.follow(red.bay.record());
   blue.connect("safe/out1", with_legs({sending_to("239.1.1.3"), sending_to("239.1.1.2")}));
-  const auto hear = [&](const NeighboursAnswers& answers) { node_.bay.hear(pooled(*node_.bay.show(), answers)); };
+  const auto hear = [&](const NeighboursAnswers& answers) {
+    node_.bay.hear(pooled(*node_.bay.show(), answers));
+  };
   hear({{id_of("h/red"), sent_by(red)}, {id_of("h/blue"), sent_by(blue)}});
   EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
   hear({{id_of("h/red"), sent_by(red)}});

@@ -262,7 +262,8 @@ TEST_F(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
 TEST_F(LiveNmosNeighbours, TwoThatAreAskedAtOnceDoNotBothAgree) {
   start(0);
   start(1);
-  for (const int receiver : {0, 1}) ASSERT_TRUE(eventually([&] { return move(receiver, patch_.port()).status == 200; }));
+  for (const int receiver : {0, 1})
+    ASSERT_TRUE(eventually([&] { return move(receiver, patch_.port()).status == 200; }));
   for (int round = 0; round < 30; ++round) {
     const Address device = patch_.port();
     const auto began = std::chrono::steady_clock::now();

@@ -97,7 +97,8 @@ TEST(PowerCut, ASaveWhoseFolderCannotBeSyncedFailsAndIsNotFoundLater) {
   VolatileDisk disk;
   write_private_file(disk.path() / "old", "before");
   disk.error_of_folders = EIO;
-  for (const char* name : {"old", "new"}) EXPECT_THROW(write_private_file(disk.path() / name, "after"), InputError);
+  for (const char* name : {"old", "new"})
+    EXPECT_THROW(write_private_file(disk.path() / name, "after"), InputError);
   EXPECT_EQ(read_text_file(disk.path() / "old"), "before");
   EXPECT_FALSE(fs::exists(disk.path() / "new"));
   disk.error_of_folders = EINVAL;  // The file system has no such sync.

@@ -110,12 +110,12 @@ void Api::serve_pages(const Call& call) {
   context_.desk_handle.edit_pages(
       call.grant.name, std::move(edits),
       [this, grant = call.grant, reply = call.reply](DeskPages::Failure failure,
-                                                                   const DeskPages::Reading& reading) {
+                                                     const DeskPages::Reading& reading) {
         const Show& show = *context_.desk_handle.show();
         switch (failure) {
           case DeskPages::Failure::kNone:
-            return reply(
-                http::json_response(200, report_pages(show, TokenScope(show, grant), reading.book, reading.may_be_old)));
+            return reply(http::json_response(
+                200, report_pages(show, TokenScope(show, grant), reading.book, reading.may_be_old)));
           case DeskPages::Failure::kTooManyPages:
             return reply(http::error_response(400, fmt::format("pages: an operator may have {}", kMaxPages)));
           case DeskPages::Failure::kChanged:

@@ -70,7 +70,8 @@ bool Panels::accept(ByteStream& stream) {
     context_.count_refusal(accepts(stream) ? "too_many_panels" : "panel_address");
     return false;
   }
-  if (std::ranges::any_of(panels_, [&](const Panel& other) { return other.stream->peer_ip == stream.peer_ip; }))
+  if (std::ranges::any_of(panels_,
+                          [&](const Panel& other) { return other.stream->peer_ip == stream.peer_ip; }))
     shared_addresses_.insert(stream.peer_ip);
   const auto panel = panels_.insert(panels_.end(), {++panels_ever_, &stream});
   stream.on_close = [this, panel] { panels_.erase(panel); };
@@ -194,7 +195,8 @@ void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
                  const std::function<void(const Panel&, Outcome)>& done) {
   bool is_refused = in_flight_ + takes.size() > kMaxPanelCommandsInFlight;
   for (const auto& [production, take] : takes) {
-    for (const auto& [output, sources] : take.changes) is_refused |= is_kept_off(panel, show_->outputs.at(output));
+    for (const auto& [output, sources] : take.changes)
+      is_refused |= is_kept_off(panel, show_->outputs.at(output));
   }
   if (is_refused) {
     context_.count_refusal("panel_connect");
@@ -214,7 +216,9 @@ void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
              results->push_back(answer.result);
              if (asker == nullptr || std::ssize(*results) < all) return;
              const auto are_all = [&](Result result) { return std::ranges::count(*results, result) == all; };
-             done(*asker, are_all(Result::kAck) ? Outcome::kAll : are_all(Result::kRefused) ? Outcome::kNone : Outcome::kSome);
+             done(*asker, are_all(Result::kAck)       ? Outcome::kAll
+                          : are_all(Result::kRefused) ? Outcome::kNone
+                                                      : Outcome::kSome);
            });
   }
 }

@@ -1,5 +1,5 @@
-// A protect is the lock on an output. The lock belongs to the panel's address, so the desk keeps the panels at
-// one address apart: their protects by the device that each names, and their connects, which name none, by
+// A protect is the lock on an output. The lock belongs to the panel's address, so the desk keeps the panels
+// at one address apart: their protects by the device that each names, and their connects, which name none, by
 // the connection.
 #include "desk/api/panels/panels.h"
 
@@ -22,7 +22,9 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
     return send_protect(panel, reply, request);
   }
   if (!stands || !protector.device) protector.panels.clear();
-  std::erase_if(protector.panels, [&](std::uint64_t number) { return std::ranges::count(panels_, number, &Panel::number) == 0; });
+  std::erase_if(protector.panels, [&](std::uint64_t number) {
+    return std::ranges::count(panels_, number, &Panel::number) == 0;
+  });
   if (locks) {
     protector.device = request.device;
     protector.panels.insert(panel.number);

@@ -44,7 +44,9 @@ void Panels::go(Panel& panel, const swp08::Request& request, ArrivedAt arrived) 
       for (const swp08::Crosspoint& point : points) send_tally(asker, point, asker.extended);
     }
     // SW-P-08 has no word for a go that was made in part. What was not cut has been cleared.
-    const GoResult result = outcome == Outcome::kAll ? GoResult::kSet : outcome == Outcome::kNone ? GoResult::kNothing : GoResult::kCleared;
+    const GoResult result = outcome == Outcome::kAll    ? GoResult::kSet
+                            : outcome == Outcome::kNone ? GoResult::kNothing
+                                                        : GoResult::kCleared;
     asker.stream->send(swp08::gone(request.group, result));
   };
   // Productions share no schedule, so one's refusal could not call off another's cut.
