@@ -134,7 +134,11 @@ export class CutList {
     const verdict = cut.fallback
       ? styled("warning", "fallback: the source was dead")
       : styled("note", `${cut.exact ? "booked " : ""}by ${cut.operator}`);
-    this.#add({ order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut) }, describeCut(output, cut, before), verdict);
+    this.#add(
+      { order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut) },
+      describeCut(output, cut, before),
+      verdict,
+    );
     return true;
   }
 

@@ -277,8 +277,9 @@ TEST_F(PagesOfAnOperator, OpenAsD6471daWroteThemAndARouterThatWasBehindBringsNon
 TEST_F(PagesOfAnOperator, OpenAsD0140889WroteThemAndARouterThatWasBehindBringsNoneBack) {
   const std::string file = PageFolder::file_of("boss");
   const auto put_back = [&](const std::string& router, const char* copy) {
-    write_private_file(folder(router) / file,
-                       read_text_file(fs::path(SOURCE_DIR "/tests/access/fixtures/pages-d0140889") / copy / file));
+    write_private_file(
+        folder(router) / file,
+        read_text_file(fs::path(SOURCE_DIR "/tests/access/fixtures/pages-d0140889") / copy / file));
     restart(router);
   };
   for (const std::string& router : kLondon) put_back(router, router == "london/r2" ? "current" : "behind");
