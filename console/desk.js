@@ -48,7 +48,10 @@ export class Desk {
     this.token = token;
     // Only as the page ends, since a copy of the tab gets a copy of its storage.
     addEventListener("pagehide", () => {
-      sessionStorage.setItem("senders", JSON.stringify([...this.#formerSenders, this.sender].slice(-SENDERS_KEPT)));
+      sessionStorage.setItem(
+        "senders",
+        JSON.stringify([...this.#formerSenders, this.sender].slice(-SENDERS_KEPT)),
+      );
     });
     this.#socket = new Socket("/v1/events", token, {
       open: () => (this.#isNewSocket = true),

@@ -167,7 +167,10 @@ describe("panels and lamps are told the truth", () => {
     const { events } = await show.open("/v1/events");
     reload({ names: ["b", "a"] });
     await eventually(() => events.findLast(({ type }) => type === "show")?.cameras[0].name === "v1/b");
-    assert.match((await show.take("world/spare", ["v1/a"])).error, /a reload has just given one of its names/);
+    assert.match(
+      (await show.take("world/spare", ["v1/a"])).error,
+      /a reload has just given one of its names/,
+    );
     assert.equal((await show.take("world/spare", ["v1/a"], { pressed_frame })).result, "ack");
     await airs("world/spare", "v1/b");
     await show.take("world/spare", ["v1/a"], { pressed_frame: await frameNow() });
