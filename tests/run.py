@@ -69,7 +69,8 @@ def tests_of(suite: str, reports: Path) -> Iterator[Test]:
             log = "log_path=" + str(reports / re.sub(r"\W+", "_", name)[:120])
             properties.setdefault("ENVIRONMENT", []).extend(
                 [f"ASAN_OPTIONS={log}", f"TSAN_OPTIONS={log}", f"UBSAN_OPTIONS={log}:print_stacktrace=1"])
-            properties["COST"] = 3 * properties.get("COST", 0)
+            # The longest start first, so that the optimised build's quick tests fill the end.
+            properties["COST"] = 20 + 8 * properties.get("COST", 0)
         # CTest gives no command for a program that was not built, and that must fail.
         yield Test(name, entry.get("command", ["false"]), properties, is_live)
 
