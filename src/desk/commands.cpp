@@ -139,7 +139,8 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
                                       ? 0
                                       : XXH64(&press.connection, sizeof press.connection, first_turn_),
                     .expires = time + kAnswerTimeout - kExpiryMargin},
-          .patience = times.patience};
+          .patience = times.patience,
+          .may_be_misread = press.may_be_misread};
 }
 
 std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {

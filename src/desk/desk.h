@@ -38,6 +38,7 @@ struct Press {
   std::uint64_t connection = 0;          ///< Commands with one number keep their order. Zero for none.
   std::string salvo;                     ///< The name by which the client asked for its changes, if any.
   std::optional<ShowTime> pressed_time;  ///< Within `pressed_frame`, if the client says when.
+  bool may_be_misread = false;           ///< As in Command.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

@@ -91,6 +91,9 @@ struct Command {
   Order order;
   /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
   Duration patience = kUsualPatience;
+  /// Its desk never had the show file of its press. Another command under its number may be its own first
+  /// try.
+  bool may_be_misread = false;
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {

@@ -137,13 +137,11 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
                            [&](std::uint64_t turn) { return state.turns.contains(turn); }))
     return {key, Result::kUnknown, Reason::kNoAnswer};
 
-  const auto namesake = [&]() -> const Remembered* {
-    const auto found = state.answers.lower_bound({key.id});
-    return found != state.answers.end() && found->first.id == key.id ? &found->second : nullptr;
-  };
+  const auto namesake = [&] { return answer_under(state, key.id); };
   const FrameNumber too_old = command.pressed - state.rate.frames_in(kAnswerLife);
   if (namesake() != nullptr && namesake()->pressed < too_old) forget_before(state, too_old);
   const bool reused = namesake() != nullptr;
+  if (reused && command.may_be_misread) return {key, Result::kUnknown, Reason::kForgotten};
   if (command.order.turn != 0) state.turns[command.order.turn] = command.pressed;
   ++state.commands;
   const Remembered first = reused
@@ -194,6 +192,11 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
   }
   // Nothing tidies the state of a quiet show.
   return found->second.pressed + state.rate.frames_in(kAnswerLife) < pressed ? nullptr : &found->second;
+}
+
+const Remembered* answer_under(const ScheduleState& state, const CommandId& id) {
+  const auto found = state.answers.lower_bound({id});
+  return found != state.answers.end() && found->first.id == id ? &found->second : nullptr;
 }
 
 bool is_well_formed(const ScheduleState& state) {

@@ -121,6 +121,9 @@ bool is_well_formed(const ScheduleState& state);
 /// The answer to the command of which this one is a copy or a retry, or null.
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed);
 
+/// The answer to some command of that name, or null.
+const Remembered* answer_under(const ScheduleState& state, const CommandId& id);
+
 /// Applies one slot of a committed tick, and gives an answer for each of its commands, repeated ones
 /// included. One that comes before its turn leaves no trace, and is to be offered again. Ticks must come in
 /// order, and each tick's slots in the order of their owners' places.

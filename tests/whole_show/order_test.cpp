@@ -186,6 +186,19 @@ TEST(Names, AnotherRangeOrDateUnderAUsedNumberIsRefused) {
   EXPECT_EQ(again([&](Press& other) { other.pressed_frame = now + 5; }).reason, Reason::kIdReused);
 }
 
+TEST(Names, ADeskThatHasStartedSinceThePressRepeatsARefusalAndMakesNone) {
+  Studio studio;
+  Press press{"anna", "anna", 1, {}, 5s, kHome, Take{to(2)}};
+  ASSERT_EQ(studio.submit(press).result, Result::kAck);
+  press.action = Take{to(3)};
+  Press at_a_new_desk = press;
+  at_a_new_desk.may_be_misread = true;
+  EXPECT_EQ(studio.submit(at_a_new_desk, "b").result, Result::kUnknown);
+  const Answer refusal = studio.submit(press);
+  EXPECT_EQ(refusal.reason, Reason::kIdReused);
+  EXPECT_EQ(studio.submit(at_a_new_desk, "b"), refusal);
+}
+
 TEST(Names, ASalvoIsKnownByItsNameAndNotByItsCuts) {
   Studio studio;
   Press press{"anna", "anna", 1, {}, 1s, kHome, Take{to(2)}};

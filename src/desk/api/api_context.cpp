@@ -103,13 +103,9 @@ void ApiContext::command(const std::string& token_hash, const Grant& grant, std:
   require_one_meaning(desk_handle, grant, type, body, press);
   press.connection = way_in.connection;
   press.token_hash = token_hash;
-  const bool may_be_misread = may_predate(desk_handle, press);
+  press.may_be_misread = may_predate(desk_handle, press);
   desk_handle.submit(std::move(press), way_in.arrived,
-                     [this, may_be_misread, is_take = type == "take", done = std::move(done)](Answer answer) {
-                       // If its names have been swapped since, the other command under its number is its own
-                       // first try.
-                       if (may_be_misread && answer.reason == Reason::kIdReused)
-                         answer = {answer.key, Result::kUnknown, Reason::kForgotten};
+                     [this, is_take = type == "take", done = std::move(done)](const Answer& answer) {
                        done(report_answer(*desk_handle.show(), is_take, answer));
                      });
 }

@@ -57,7 +57,8 @@ std::optional<Remembered> outcome_of(const ScheduleProgress& schedule, const Pen
   const FrameNumber pressed = pending.command.pressed;
   if (const Remembered* first = first_answer(state, pending.key, pressed)) return *first;
   // `unknown` promises nothing, so it waits for no disk.
-  if (pressed < state.remembers)
+  if (pressed < state.remembers ||
+      (pending.command.may_be_misread && answer_under(state, pending.key.id) != nullptr))
     return Remembered{pressed, schedule::kNoTick, Result::kUnknown, Reason::kForgotten};
   // Such a command leaves no trace in the state.
   if (pending.offered != schedule::kNoTick && pending.offered <= schedule.committed &&
