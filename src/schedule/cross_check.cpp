@@ -1,6 +1,6 @@
 #include "schedule/cross_check.h"
 
-#include "wire/codec.h"
+#include "schedule/checksum.h"
 
 namespace framelock::schedule {
 namespace {
@@ -8,29 +8,18 @@ namespace {
 /// A second of ticks that all change the state, at the highest rate.
 constexpr std::size_t kMostHeld = 240;
 
-bool has_booking_in(const ScheduleState& state, TickRange ticks) {
-  return !ticks.empty() && std::ranges::any_of(state.outputs, [&](const auto& output) {
-    const Cuts& cuts = output.second.cuts;
-    return std::any_of(cuts.lower_bound(ticks.first), cuts.upper_bound(ticks.last),
-                       [](const auto& cut) { return cut.second.is_booking(); });
-  });
-}
-
 }  // namespace
 
 void CrossCheck::follow(const Ledger& ledger) {
   const TickRange ticks{ledger.state.changed, ledger.next - 1};
   if (history_.empty()) began_ = ticks.last;
-  const auto checksum_now = [&] {
-    const Buffer bytes = encode(ledger.state);
-    return XXH32(bytes.data(), bytes.size(), 0);
-  };
   if (std::exchange(changed_, ticks.first) != ticks.first || history_.empty()) {
-    history_.push_back({ticks, checksum_now()});
+    history_.push_back({ticks, checksum_of(ledger.state)});
   } else if (const TickRange fresh{history_.back().ticks.last + 1, ticks.last};
-             has_booking_in(ledger.state, fresh)) {
+             has_booking_in(ledger.state, fresh.first, fresh.last + 1)) {
     // It may have lain in memory for hours since the state last changed.
-    if (const std::uint32_t sum = checksum_now(); sum != checksum()) history_.push_back({fresh, sum});
+    if (const std::uint32_t sum = checksum_of(ledger.state); sum != checksum())
+      history_.push_back({fresh, sum});
   }
   if (history_.size() > kMostHeld) history_.pop_front();
   history_.back().ticks.last = ticks.last;

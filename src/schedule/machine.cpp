@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "schedule/actions.h"
+#include "schedule/checksum.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -148,6 +149,7 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
                                ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
                                : carry_out(state, tick, judged);
   state.answers[key] = first;
+  fold_answer(state, key, first);
   return first.answer(key);
 }
 
@@ -209,6 +211,7 @@ bool is_well_formed(const ScheduleState& state) {
 
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
   if (batch.empty()) return {};
+  if (tick != state.changed) sweep_past(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
@@ -224,6 +227,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
+  state.past = {};  // Disks that were replayed by different releases may have hashed one past differently.
   doubt_holders(state.leases, first_tick);
 }
 

@@ -100,6 +100,15 @@ struct Remembered {
   Answer answer(const CommandKey& key) const { return {key, result, reason, frame, warnings}; }
 };
 
+/// See schedule/checksum.h.
+struct PastHash {
+  std::uint64_t hash = 0;
+  // Where the next tick's sweep goes on.
+  CommandKey next_answer;
+  std::uint64_t next_turn = 0;
+  Id next_output{};
+};
+
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
@@ -113,6 +122,7 @@ struct ScheduleState {
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
   /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
   std::set<std::pair<std::uint8_t, Id>> outlived;
+  PastHash past;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -1,0 +1,80 @@
+#include "schedule/checksum.h"
+
+#include <boost/pfr/core.hpp>
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+template <class T>
+void fold(std::uint64_t& hash, const T& value) {
+  const Buffer bytes = encode(value);
+  hash = XXH64(bytes.data(), bytes.size(), hash);
+}
+
+template <class Iterator>
+std::size_t fold_range(std::uint64_t& hash, Iterator first, Iterator end) {
+  std::size_t count = 0;
+  for (; first != end; ++first, ++count) fold(hash, *first);
+  return count;
+}
+
+/// Reads on from `next`, and leaves there the key with which the next tick goes on. `read` gives the work
+/// that an entry took.
+template <class Map, class Read>
+void sweep(const Map& map, typename Map::key_type& next, const Read& read) {
+  auto at = map.lower_bound(next);
+  for (std::size_t left = map.size(), work = 0; left > 0 && work < kSweptInATick; --left) {
+    if (at == map.end()) at = map.begin();
+    work += read(*at++);
+  }
+  next = at != map.end() ? at->first : typename Map::key_type{};
+}
+
+/// Folds every member of `whole`, but only the sizes of those that are `read_apart`.
+template <class Whole, class... Members>
+void fold_members(std::uint64_t& hash, const Whole& whole, const Members&... read_apart) {
+  fold(hash, std::array{read_apart.size()...});
+  boost::pfr::for_each_field(whole, [&](const auto& member) {
+    if (((static_cast<const void*>(&member) != &read_apart) && ...)) fold(hash, member);
+  });
+}
+
+}  // namespace
+
+std::uint32_t checksum_of(const ScheduleState& state) {
+  std::uint64_t hash = 0;
+  fold_members(hash, state, state.outputs, state.answers, state.turns);
+  for (const auto& [id, output] : state.outputs) {
+    fold(hash, id);
+    fold_members(hash, output, output.cuts, output.last_commands);
+    fold_range(hash, cut_in_force(output.cuts, state.changed), output.cuts.end());
+  }
+  return static_cast<std::uint32_t>(hash);
+}
+
+void sweep_past(ScheduleState& state, FrameNumber tick) {
+  PastHash& past = state.past;
+  for (const auto& [id, output] : state.outputs) {
+    if (state.changed < tick)
+      fold_range(past.hash, cut_in_force(output.cuts, state.changed), cut_in_force(output.cuts, tick));
+  }
+  const auto read_entry = [&](const auto& entry) {
+    fold(past.hash, entry);
+    return 1;
+  };
+  sweep(state.answers, past.next_answer, read_entry);
+  sweep(state.turns, past.next_turn, read_entry);
+  sweep(state.outputs, past.next_output, [&](const auto& entry) {
+    const OutputState& output = entry.second;
+    return fold_range(past.hash, output.cuts.begin(), cut_in_force(output.cuts, tick)) +
+           fold_range(past.hash, output.last_commands.begin(), output.last_commands.end());
+  });
+}
+
+void fold_answer(ScheduleState& state, const CommandKey& key, const Remembered& answer) {
+  fold(state.past.hash, std::pair(key, answer));
+}
+
+}  // namespace framelock
