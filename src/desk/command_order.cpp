@@ -35,7 +35,7 @@ void CommandOrder::add(const Production& production, const Command& command) {
 }
 
 void CommandOrder::remove(std::uint64_t turn) {
-  for (const auto& [name, place] : places_.at(turn)) {
+  for (const auto& [name, place] : places_[turn]) {
     const auto line = lines_.find(name);
     if (line != lines_.end() && line->second.erase(place) > 0 && line->second.empty()) lines_.erase(line);
   }

@@ -14,6 +14,7 @@ class CommandOrder {
  public:
   /// Turns must rise.
   void add(const Production& production, const Command& command);
+  /// It need not have been added.
   void remove(std::uint64_t turn);
   /// The nearest only, in rising order. They wait for the rest.
   std::vector<std::uint64_t> waited_for_by(std::uint64_t turn) const;

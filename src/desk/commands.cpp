@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kFirstRetry = 100ms;
 constexpr Duration kLongestRetry = 500ms;
+/// Routers send an answer unasked, so this is only for one that was lost.
+constexpr Duration kRetryOfDecided = 1s;
+/// Retries that fall due this close together share packets.
+constexpr Duration kBetweenRetries = 10ms;
 constexpr Duration kMostJitter = 10ms;
 /// Routers stop offering a command this long before the desk gives it up, and lets later ones go ahead.
 constexpr Duration kExpiryMargin = 250ms;
@@ -83,7 +87,8 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
                                     time - (now - press.arrived.value_or(now)), time);
   // Routers may have to call these `unknown`. But of one that it has just numbered, the desk knows that it
   // has not aired.
-  if (!may_be_retry && time > times.expires) return answer_here(Result::kRefused, Reason::kHeldUp);
+  const bool has_expired = time > times.expires;
+  if (!may_be_retry && has_expired) return answer_here(Result::kRefused, Reason::kHeldUp);
   if (!may_be_retry && times.pressed > time + kMaxPressAhead)
     return answer_here(Result::kRefused, Reason::kPressedInFuture);
   if (in_flight_.size() >= kMaxCommandsInFlight) return answer_here(Result::kUnknown, Reason::kDeskBusy);
@@ -92,17 +97,21 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   Command command = make_command(now, std::move(press), key, times);
   if (!may_be_retry && key.dated != 0) command.order.pressed = times.pressed;
   if (!is_well_formed(command)) return answer_here(Result::kRefused, Reason::kMalformed);
-  if (std::holds_alternative<Take>(command.action) &&
-      std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
-    last_takes_.push_back({key, now});
   const std::uint64_t turn = command.order.turn;
   turns_.emplace(key, turn);
-  order_.add(node_.show().productions.at(production), command);
-  command.order.after = order_.waited_for_by(turn);
-  InFlight& flight = in_flight_[turn] = {production,  std::move(command), now + kAnswerTimeout, now,
-                                         kFirstRetry, std::move(done),    std::move(token_hash)};
-  send(now, flight);
-  next_due_ = std::min(next_due_, flight.next_try);
+  if (has_expired) {
+    // Only the routers know if an earlier try was obeyed. This one can change nothing, so it needs no order.
+    command.patience = kNoPatience;
+  } else {
+    if (std::holds_alternative<Take>(command.action) &&
+        std::ranges::count(last_takes_, key, &SeenTake::key) == 0)
+      last_takes_.push_back({key, now});
+    order_.add(node_.show().productions.at(production), command);
+    command.order.after = order_.waited_for_by(turn);
+  }
+  windows_[production].add(command);
+  in_flight_[turn] = {production, std::move(command), now + kAnswerTimeout, std::move(done),
+                      std::move(token_hash)};
 }
 
 void DeskCommands::number(MonoTime now, Press& press) {
@@ -143,31 +152,47 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
           .may_be_misread = press.may_be_misread};
 }
 
-std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {
-  std::vector<InFlight*> train;
-  std::set<std::uint64_t> wanted{flight.command.order.turn};
-  for (std::size_t weight = 0; !wanted.empty() && weight < kMostInTrain;) {
-    InFlight& each = in_flight_.at(wanted.extract(std::prev(wanted.end())).value());
-    Order& order = each.command.order;
+void DeskCommands::add_those_waited_for(std::set<std::uint64_t>& turns) {
+  std::size_t weight = weight_of(in_flight_.at(*turns.rbegin()).command);
+  // Each waits only for earlier turns, so this comes to those that it adds.
+  for (auto at = turns.end(); at != turns.begin();) {
+    Order& order = in_flight_.at(*--at).command.order;
     if (!std::ranges::all_of(order.after, [&](std::uint64_t turn) { return in_flight_.contains(turn); }))
       order.after = order_.waited_for_by(order.turn);
-    wanted.insert(order.after.begin(), order.after.end());
-    weight += weight_of(each.command);
-    train.insert(train.begin(), &each);
+    for (const std::uint64_t turn : order.after) {
+      const InFlight& earlier = in_flight_.at(turn);
+      if (weight < kMostInTrain && !earlier.is_decided && turns.insert(turn).second)
+        weight += weight_of(earlier.command);
+    }
   }
-  return train;
 }
 
-void DeskCommands::send(MonoTime now, InFlight& flight) {
-  const Haste haste = flight.interval == kFirstRetry ? Haste::kUrgent : Haste::kRoutine;
-  flight.next_try = std::min(now + flight.interval, flight.expires);
-  flight.interval = std::min(2 * flight.interval, kLongestRetry);
-  const Production* production = lookup(node_.show().productions, flight.production);
-  if (production == nullptr) return;
-  const auto train = train_of(flight);
+void DeskCommands::send(MonoTime now, Id production, std::set<std::uint64_t> turns, Haste haste) {
+  std::erase_if(turns, [&](std::uint64_t turn) { return !in_flight_.contains(turn); });
+  for (const std::uint64_t turn : turns) {
+    InFlight& flight = in_flight_.at(turn);
+    flight.interval =
+        flight.is_decided ? kRetryOfDecided : std::clamp(2 * flight.interval, kFirstRetry, kLongestRetry);
+    next_tries_.emplace(now + flight.interval, turn);
+  }
+  const Production* in_show = lookup(node_.show().productions, production);
+  if (in_show == nullptr || turns.empty()) return;
+  add_those_waited_for(turns);
+  std::vector<const InFlight*> train;
+  std::size_t weight = 0;
+  for (const std::uint64_t turn : turns) {
+    weight += weight_of(train.emplace_back(&in_flight_.at(turn))->command);
+    if (weight < kMostInTrain && turn != *turns.rbegin()) continue;
+    send_train(now, *in_show, std::exchange(train, {}), haste);
+    weight = 0;
+  }
+}
+
+void DeskCommands::send_train(MonoTime now, const Production& production,
+                              std::span<const InFlight* const> train, Haste haste) {
   const bool is_in_burst = last_takes_.full() && now - last_takes_.front().at < kBurstSpan;
-  for (const Id router : production->routers) {
-    Submission submission{production->id, {}, spread(node_, now, *production, router), is_in_burst};
+  for (const Id router : production.routers) {
+    Submission submission{production.id, {}, spread(node_, now, production, router), is_in_burst};
     for (const InFlight* each : train) {
       if (each->token_hash.empty() || tokens_.may_command(now, each->token_hash, router))
         submission.commands.push_back(each->command);
@@ -176,38 +201,60 @@ void DeskCommands::send(MonoTime now, InFlight& flight) {
   }
 }
 
+void DeskCommands::leave_window(const InFlight& flight) {
+  if (CommandWindow* window = lookup(windows_, flight.production)) window->remove(flight.command.order.turn);
+}
+
 DeskCommands::Done DeskCommands::land(std::uint64_t turn) {
   InFlight flight = std::move(in_flight_.extract(turn).mapped());
   turns_.erase({key_of(flight.command), turn});
   order_.remove(turn);
+  leave_window(flight);
   return std::move(flight.done);
 }
 
-void DeskCommands::on_answer(const Answer& answer) {
-  std::vector<Done> waiting;
-  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
-    waiting.push_back(land((at++)->second));
-  for (const Done& done : waiting) finish(answer, done);
+void DeskCommands::on_replies(const Replies& replies) {
+  for (const std::uint64_t turn : replies.decided) {
+    InFlight* flight = lookup(in_flight_, turn);
+    if (flight == nullptr) continue;
+    flight->is_decided = true;
+    leave_window(*flight);
+  }
+  for (const Answer& answer : replies.answers) {
+    std::vector<Done> waiting;
+    for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
+      waiting.push_back(land((at++)->second));
+    for (const Done& done : waiting) finish(answer, done);
+  }
+}
+
+void DeskCommands::retry(MonoTime now) {
+  std::map<Id, std::set<std::uint64_t>> due;
+  for (auto at = next_tries_.begin(); at != next_tries_.end(); at = next_tries_.erase(at)) {
+    const InFlight* flight = lookup(in_flight_, at->second);
+    if (flight == nullptr) continue;
+    if (now < std::max(at->first, next_retries_)) break;
+    due[flight->production].insert(at->second);
+  }
+  if (!due.empty()) next_retries_ = now + kBetweenRetries;
+  for (auto& [production, turns] : due) send(now, production, std::move(turns), Haste::kRoutine);
 }
 
 MonoTime DeskCommands::poll(MonoTime now) {
-  if (now >= next_due_) {
-    next_due_ = kNever;
-    for (auto at = in_flight_.begin(); at != in_flight_.end();) {
-      auto& [turn, flight] = *at++;
-      if (now >= flight.expires) {
-        const Answer none{key_of(flight.command), Result::kUnknown, Reason::kNoAnswer};
-        answered_here_.emplace_back(none, land(turn));
-        continue;
-      }
-      if (now >= flight.next_try) send(now, flight);
-      next_due_ = std::min(next_due_, flight.next_try);
-    }
-    // One pass serves all that fall due close together, or a burst would be read once for each command.
-    next_due_ = std::max(next_due_, now + 10ms);
+  while (!in_flight_.empty() && now >= in_flight_.begin()->second.expires) {
+    const Answer none{key_of(in_flight_.begin()->second.command), Result::kUnknown, Reason::kNoAnswer};
+    answered_here_.emplace_back(none, land(in_flight_.begin()->first));
   }
   for (const auto& [answer, done] : std::exchange(answered_here_, {})) finish(answer, done);
-  return answered_here_.empty() ? next_due_ : now;
+  for (auto& [production, window] : windows_) {
+    const std::vector<std::uint64_t> admitted = window.take_admitted();
+    send(now, production, {admitted.begin(), admitted.end()}, Haste::kUrgent);
+  }
+  std::erase_if(windows_, [](const auto& window) { return window.second.empty(); });
+  retry(now);
+  if (!answered_here_.empty()) return now;
+  return std::min(in_flight_.empty() ? kNever : in_flight_.begin()->second.expires,
+                  next_tries_.empty() ? kNever : std::max(next_tries_.begin()->first, next_retries_));
 }
 
 void DeskCommands::finish(const Answer& answer, const Done& done) {

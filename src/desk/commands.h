@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "desk/command_order.h"
+#include "desk/command_window.h"
 #include "desk/desk.h"
 #include "desk/press_times.h"
 
@@ -16,7 +17,7 @@ class DeskCommands {
   DeskCommands(Node& node, const TokenSync& tokens) : node_(node), tokens_(tokens) {}
 
   void submit(MonoTime now, Press press, Done done);
-  void on_answer(const Answer& answer);
+  void on_replies(const Replies& replies);
   MonoTime poll(MonoTime now);
   void add_status(Status& status) const;
 
@@ -30,10 +31,10 @@ class DeskCommands {
     Id production{};
     Command command;
     MonoTime expires;
-    MonoTime next_try;
-    Duration interval{};
     Done done;
     std::string token_hash;
+    Duration interval{};      ///< Between tries. Zero until the first.
+    bool is_decided = false;  ///< Only its answer is still to come.
   };
   struct SeenTake {
     CommandKey key;
@@ -45,9 +46,14 @@ class DeskCommands {
   void number(MonoTime now, Press& press);
   /// With the next turn.
   Command make_command(MonoTime now, Press press, const CommandKey& key, const PressTimes& times);
-  /// It, and a few that it waits for, in case their own packets were lost.
-  std::vector<InFlight*> train_of(InFlight& flight);
-  void send(MonoTime now, InFlight& flight);
+  /// Sends these to their production's routers, and sets their next tries.
+  void send(MonoTime now, Id production, std::set<std::uint64_t> turns, Haste haste);
+  /// Adds a few that they wait for, in case those ones' own packets were lost.
+  void add_those_waited_for(std::set<std::uint64_t>& turns);
+  void send_train(MonoTime now, const Production& production, std::span<const InFlight* const> train,
+                  Haste haste);
+  void retry(MonoTime now);
+  void leave_window(const InFlight& flight);
   /// Takes it out of flight.
   Done land(std::uint64_t turn);
   void finish(const Answer& answer, const Done& done);
@@ -58,9 +64,12 @@ class DeskCommands {
   std::set<std::pair<CommandKey, std::uint64_t>>
       turns_;  ///< A client's retry may find its first try still here.
   CommandOrder order_;
+  std::map<Id, CommandWindow> windows_;  ///< By production.
+  /// With their turns, some of which have landed since.
+  std::multimap<MonoTime, std::uint64_t> next_tries_;
   std::vector<std::pair<Answer, Done>> answered_here_;
   boost::circular_buffer<SeenTake> last_takes_{kBurstTakes};  ///< Retries apart.
-  MonoTime next_due_ = kNever;
+  MonoTime next_retries_;
   std::uint64_t last_sequence_ = 0;
   /// By the host's clock or a guess at show time, which may be far out. A client may retry under such a
   /// number, so it has a sender of its own, and overtakes no later command.

@@ -28,9 +28,9 @@ struct Desk::Parts {
   /// False if it makes no sense.
   bool take(MonoTime now, const Message& message) {
     if (message.topic == Topic::kAnswer) {
-      const auto answers = decode<std::vector<Answer>>(message.body);
-      if (!answers) return false;
-      for (const Answer& answer : *answers) commands.on_answer(answer);
+      const auto replies = decode<Replies>(message.body);
+      if (!replies) return false;
+      commands.on_replies(*replies);
     } else if (message.topic == Topic::kView) {
       auto bulletin = decode<ViewMessage>(message.body);
       if (!bulletin) return false;

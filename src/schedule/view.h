@@ -5,12 +5,18 @@
 
 namespace framelock {
 
-/// Topic::kCommand. Topic::kAnswer carries a list of Answers back.
+/// Topic::kCommand.
 struct Submission {
   Id production{};
-  std::vector<Command> commands;  ///< One, with a few of the unanswered ones that it waits for.
+  std::vector<Command> commands;  ///< About a packet's worth, by their turns.
   Duration spread{};              ///< How much later than this router the last replica may get it.
   bool is_in_burst = false;       ///< The desk, which sees all productions, has just had many takes.
+};
+
+/// Topic::kAnswer.
+struct Replies {
+  std::vector<Answer> answers;
+  std::vector<std::uint64_t> decided;  ///< Turns whose answers are still waiting for disks.
 };
 
 struct OutputView {

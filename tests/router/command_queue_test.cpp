@@ -37,7 +37,7 @@ class Queue : public testing::Test {
     ++machine.tick;
   }
   std::vector<Answer> answers(FrameNumber durable) {
-    return queue.take_answers(now, progress(), durable)[kDesk];
+    return queue.take_replies(now, progress(), durable)[kDesk].answers;
   }
 
   Machine machine;
@@ -94,6 +94,16 @@ TEST_F(Queue, ThoseThatWaitForADiskAreNotReadAgain) {
   }
   EXPECT_EQ(answers(kStart + 99).size(), 100);
   EXPECT_EQ(answers(machine.tick).size(), 900);
+}
+
+TEST_F(Queue, ADeskIsToldOnceOfACommandThatOnlyWaitsForSlowDisks) {
+  const Command taken = command(1);
+  add(taken);
+  commit({taken});
+  std::vector<Turns> told;
+  for (int ticks = 0; ticks < 7; ++ticks, commit({}))
+    told.push_back(queue.take_replies(now, progress(), kStart - 1)[kDesk].decided);
+  EXPECT_EQ(told, (std::vector<Turns>{{}, {}, {}, {}, {}, {1}, {}}));
 }
 
 TEST_F(Queue, AnOutcomeCountsOnlyInTheStateThatGaveIt) {

@@ -433,6 +433,39 @@ TEST_F(InFlight, AFloodOfWideSalvosIsSentAboutOnce) {
   EXPECT_THAT(answers, Each(Field(&Answer::result, testing::Ne(Result::kUnknown))));
 }
 
+TEST_F(InFlight, TheBacklogOfAStalledDeskReachesRoutersByTheHandfulAndHoldsUpNoFreshTake) {
+  studio.world.run_for(5s);
+  Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(2)}};
+  press.connection = 1;
+  press.pressed_frame = studio.show->rate.frame_at(studio.world.now() - 3s);
+  for (press.sequence = 1; press.sequence <= 4000U; ++*press.sequence) send(press);
+  press.pressed_frame.reset();
+  press.action = Take{to(1)};
+  send(press);
+  studio.world.run_for(200ms);
+  EXPECT_EQ(answers.back().result, Result::kAck);
+  const Status status = decode<Status>(studio.statuses().at(id_of("a/r1"))).value();
+  double pending = 0;
+  for (const Metric& metric : status.metrics) pending += metric.name == "commands_pending" ? metric.value : 0;
+  EXPECT_LT(pending, 250);
+  studio.world.run_for(7s);
+  answers.pop_back();
+  EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kHeldUp)));
+}
+
+TEST(FullDisks, NeverFillADesksWindow) {
+  Studio studio(R"({ at_s = 0, for_s = 30, do = "full_disk", node = ["a/r1", "a/r2"] })");
+  studio.world.run_for(1s);
+  const auto send = [&](const Action& action) {
+    const Press press{.operator_name = "ben", .sender = "ben", .production = kHome, .action = action};
+    studio.desk().post([&, press](MonoTime now) { studio.desk().submit(now, press, [](const Answer&) {}); });
+    studio.world.run_for(2500us);
+  };
+  for (int count = 0; count < 2000; ++count) send(Preview{to(3)});
+  send(Take{to(3)});
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam3");
+}
+
 TEST_F(InFlight, AFloodHoldsUpNoOtherOperator) {
   for (int count = 0; count < 4000; ++count) send(CancelAt{count});
   studio.world.run_for(300ms);

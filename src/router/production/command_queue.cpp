@@ -166,13 +166,14 @@ std::vector<PendingCommand*> CommandQueue::line_up(const ScheduleProgress& sched
   return line;
 }
 
-std::map<Id, std::vector<Answer>> CommandQueue::take_answers(MonoTime now, const ScheduleProgress& schedule,
-                                                             FrameNumber durable) {
+std::map<Id, Replies> CommandQueue::take_replies(MonoTime now, const ScheduleProgress& schedule,
+                                                 FrameNumber durable) {
   follow(schedule);
-  std::map<Id, std::vector<Answer>> answers;
+  std::map<Id, Replies> replies;
   const auto is_over = [&](const PendingCommand& pending) {
     if (pending.outcome && pending.outcome->tick <= durable) {
-      for (const Id desk : pending.desks) answers[desk].push_back(pending.outcome->answer(pending.key));
+      for (const Id desk : pending.desks)
+        replies[desk].answers.push_back(pending.outcome->answer(pending.key));
       return true;
     }
     if (now < pending.arrived + kHoldFor) return false;
@@ -186,7 +187,13 @@ std::map<Id, std::vector<Answer>> CommandQueue::take_answers(MonoTime now, const
     decided_by_tick_.erase(decided_by_tick_.begin());
   }
   std::erase_if(open_, [&](const auto& entry) { return is_over(entry.second); });
-  return answers;
+  const FrameNumber slow = schedule.committed - schedule.state.rate.frames_in(kSlowDisks);
+  for (auto at = decided_by_tick_.upper_bound(std::exchange(told_decided_, slow));
+       at != decided_by_tick_.end() && at->first <= slow; ++at) {
+    const auto& [place, pending] = *at->second;
+    for (const Id desk : pending.desks) replies[desk].decided.push_back(place.first);
+  }
+  return replies;
 }
 
 std::vector<const PendingCommand*> CommandQueue::waited_for_by(const Command& command,

@@ -5,8 +5,8 @@
 #include <functional>
 #include <set>
 
-#include "schedule/machine.h"
 #include "schedule/report.h"
+#include "schedule/view.h"
 
 namespace framelock {
 
@@ -44,21 +44,22 @@ class CommandQueue {
  public:
   /// Longer than a desk goes on trying.
   static constexpr Duration kHoldFor = 10s;
+  static constexpr Duration kSlowDisks = 100ms;
 
   /// `on_leaving_play` is told of each command that has been decided, or dropped undecided.
   explicit CommandQueue(std::function<void(const PendingCommand&)> on_leaving_play)
       : on_leaving_play_(std::move(on_leaving_play)) {}
 
-  /// Null if there is no room. It stays valid until the next `take_answers`.
+  /// Null if there is no room. It stays valid until the next `take_replies`.
   PendingCommand* find_or_add(MonoTime now, const ScheduleProgress& schedule, const Command& command);
   /// Ends the wait for each try that no router offers in a tick which leaves at `time`. If they waited for
   /// the desk's word, each would hold up the next until that had been given up too.
   void pass_over_given_up(ShowTime time);
   /// The head of the queue, but for those on offer. Each comes after all that it waits for.
   std::vector<PendingCommand*> line_up(const ScheduleProgress& schedule, ShowTime time);
-  /// Removes the commands whose ticks are on two disks, and gives their answers, by desk.
-  std::map<Id, std::vector<Answer>> take_answers(MonoTime now, const ScheduleProgress& schedule,
-                                                 FrameNumber durable);
+  /// Removes the commands whose ticks are on two disks, and gives their answers, by desk. Once for each, it
+  /// also names those that have waited kSlowDisks for that.
+  std::map<Id, Replies> take_replies(MonoTime now, const ScheduleProgress& schedule, FrameNumber durable);
 
   /// The nearest few undecided commands that this one waits for, earliest first.
   std::vector<const PendingCommand*> waited_for_by(const Command& command, std::size_t most) const;
@@ -89,6 +90,7 @@ class CommandQueue {
   std::multimap<FrameNumber, Commands::iterator> decided_by_tick_;
   FrameNumber followed_ = schedule::kNoTick;
   std::optional<std::uint64_t> edition_;
+  FrameNumber told_decided_ = schedule::kNoTick;  ///< Desks know of all up to this tick.
   std::uint64_t turned_away_ = 0;
 };
 

@@ -97,7 +97,7 @@ void PendingCommands::add(MonoTime now, const Production& production, Id desk, c
       pending->arrived = now;
       pending->spread = std::clamp(submission.spread, 0ns, kLongestSpread);
       // A retry, whose answer is known or has been forgotten, asks nothing of any venue.
-      if (std::holds_alternative<Take>(command.action) && !pending->outcome)
+      if (std::holds_alternative<Take>(command.action) && !pending->outcome && !has_lapsed(command, member_))
         cold_takes_.note_take(now, submission.is_in_burst);
     }
     pending->desks.insert(desk);
@@ -326,9 +326,9 @@ bool PendingCommands::settle(MonoTime now) {
   next_look_ = now + 100ms;
   arrivals_ = false;
 
-  std::map<Id, std::vector<Answer>> answers = queue_.take_answers(now, progress(), member_.durable());
-  answers.erase(node_.self().id);  // Its own fallbacks.
-  for (const auto& [desk, list] : answers) node_.send(now, desk, Topic::kAnswer, list);
+  std::map<Id, Replies> replies = queue_.take_replies(now, progress(), member_.durable());
+  replies.erase(node_.self().id);  // Its own fallbacks.
+  for (const auto& [desk, reply] : replies) node_.send(now, desk, Topic::kAnswer, reply);
   return std::exchange(standby_changed_, false);
 }
 
