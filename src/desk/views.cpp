@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kFollowFor = 1min;
 constexpr Duration kWatchEvery = 200ms;
+/// Another router's change may yet bring a copy up to date.
+constexpr Duration kWatchWhenBehind = 20ms;
 /// Counted from when the desk asked, so it covers a round trip as well as a lost watch or two.
 constexpr Duration kLiveFor = 1s;
 
@@ -38,33 +40,17 @@ void DeskViews::watch_all(MonoTime now, std::function<void(const Views&)> done) 
 
 void DeskViews::on_pulse(MonoTime now, Id production, Heartbeat heartbeat) {
   Following* following = lookup(following_, production);
-  if (following == nullptr || heartbeat.watch_sent > now ||
-      (heartbeat.view && !is_frame(heartbeat.view->changed)) || now >= heartbeat.watch_sent + kLiveFor)
-    return;
-  Watched& watched = views_.at(production);
-  // A view that no router confirms any more gives way even to one with a lower number.
-  const auto is_newer_than = [&](FrameNumber changed) {
-    return heartbeat.changed > changed || !watched.live;
-  };
-  const bool has_new_rundown =
-      heartbeat.view && heartbeat.rundown && is_newer_than(following->rundown_changed);
-  if (has_new_rundown) {
-    following->rundown = *std::move(heartbeat.rundown);
-    following->digests.rundown = heartbeat.digests.rundown;
-    following->rundown_changed = heartbeat.changed;
-  }
-  const bool has_new_view = heartbeat.view && is_newer_than(watched.view->changed);
-  if (has_new_view) following->digests.view = heartbeat.digests.view;
-  if (has_new_view || has_new_rundown) {
-    View view = has_new_view ? *std::move(heartbeat.view) : *watched.view;
-    std::erase_if(view.outputs, [](const auto& output) { return output.second.cuts.empty(); });
-    extract_rundown(view, node_.show().rate);
-    merge_rundown(view, following->rundown, node_.show().rate);
-    watched.view = std::make_shared<const View>(std::move(view));
-    changed_ = true;
-  }
-  if (heartbeat.digests == following->digests)
-    following->live_until = std::max(following->live_until, heartbeat.watch_sent + kLiveFor);
+  if (following == nullptr || heartbeat.watch_sent > now || now >= heartbeat.watch_sent + kLiveFor) return;
+  const MonoTime live_until = heartbeat.watch_sent + kLiveFor;
+  ViewCopy& copy = following->copy;
+  const std::uint64_t digest = heartbeat.digest;
+  const bool was_behind = copy.is_behind();
+  const bool has_taken_it = copy.hear(std::move(heartbeat), views_.at(production).live);
+  following->has_news |= has_taken_it;
+  if (has_taken_it || digest == copy.digest())
+    following->live_until = std::max(following->live_until, live_until);
+  if (copy.is_behind() && !was_behind)
+    following->next_watch = std::min(following->next_watch, now + kWatchWhenBehind);
 }
 
 MonoTime DeskViews::poll(MonoTime now) {
@@ -75,14 +61,22 @@ MonoTime DeskViews::poll(MonoTime now) {
   bool settled = true;
   for (auto& [id, following] : following_) {
     Watched& watched = views_.at(id);
-    if (now >= following.next_watch) {
-      following.next_watch = now + kWatchEvery;
-      for (const Id router : node_.show().productions.at(id).routers) {
-        node_.send(now, router, Topic::kWatch, ViewRequest{id, Watch{following.digests, now}},
-                   watched.live ? Haste::kRoutine : Haste::kUrgent);
-      }
+    if (std::exchange(following.has_news, false)) {
+      View view = following.copy.view();
+      std::erase_if(view.outputs, [](const auto& output) { return output.second.cuts.empty(); });
+      watched.view = std::make_shared<const View>(std::move(view));
+      changed_ = true;
     }
     const bool live = now < following.live_until;
+    if (now >= following.next_watch) {
+      following.next_watch = now + kWatchEvery;
+      Watch watch{.sent = now};
+      if (!live || following.copy.is_behind()) watch.stuck_at = following.copy.digest();
+      for (const Id router : node_.show().productions.at(id).routers) {
+        node_.send(now, router, Topic::kWatch, ViewRequest{id, watch},
+                   watch.stuck_at ? Haste::kUrgent : Haste::kRoutine);
+      }
+    }
     changed_ |= std::exchange(watched.live, live) != live;
     changed_ |= std::exchange(watched.live_until, following.live_until) != following.live_until;
     settled = settled && (live || now >= following.since + kLiveFor);

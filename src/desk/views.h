@@ -1,6 +1,7 @@
 #pragma once
 
 #include "desk/desk.h"
+#include "desk/view_copy.h"
 
 namespace framelock {
 
@@ -24,9 +25,8 @@ class DeskViews {
     MonoTime until;
     MonoTime next_watch;
     MonoTime live_until;
-    Rundown rundown;
-    ViewDigests digests;
-    FrameNumber rundown_changed = 0;  ///< View::changed of the view with which it came.
+    ViewCopy copy;
+    bool has_news = false;  ///< For other threads.
   };
 
   Node& node_;

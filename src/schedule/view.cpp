@@ -1,12 +1,45 @@
 #include "schedule/view.h"
 
+#include <boost/pfr/ops.hpp>
+
 #include "show/show.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
 
-/// A desk's rundown may lag, so it holds nothing that airs this soon.
-constexpr Duration kRundownBegins = 5s;
+OutputView without_cuts(const OutputState& output) {
+  OutputView shown{.preview = output.preview(), .locked_by = output.locked_by};
+  for (const Previewed& preview : output.previews) {
+    if (preview.until == kForever) shown.preview_senders.insert(preview.id.sender);
+  }
+  return shown;
+}
+
+template <class Part>
+std::uint64_t hash_of(Id output, const Part& part) {
+  const Buffer bytes = encode(part);
+  return XXH64(bytes.data(), bytes.size(), static_cast<std::uint64_t>(output));
+}
+
+std::uint64_t hash_without_cuts(Id id, const OutputView& output) {
+  return hash_of(id, OutputView{{}, output.preview, output.locked_by, output.preview_senders});
+}
+
+/// Walks both lists of cuts once.
+void compare_cuts(const Cuts& had, Cuts::const_iterator first, Cuts::const_iterator end, Cuts& put,
+                  std::vector<FrameNumber>& dropped) {
+  for (const auto& [frame, cut] : had) {
+    for (; first != end && first->first < frame; ++first) put.insert(put.end(), *first);
+    if (first == end || first->first > frame) {
+      dropped.push_back(frame);
+      continue;
+    }
+    if (!boost::pfr::eq_fields(first->second, cut)) put.insert(put.end(), *first);
+    ++first;
+  }
+  put.insert(first, end);
+}
 
 }  // namespace
 
@@ -14,38 +47,79 @@ const std::pair<const FrameNumber, Switch>& OutputView::cut_at(FrameNumber frame
   return *cut_in_force(cuts, frame);
 }
 
-View view_of(const ScheduleState& state, FrameNumber committed) {
+View view_between(const ScheduleState& state, FrameNumber first, FrameNumber last) {
   View view{state.changed, state.lead};
   for (const auto& [id, output] : state.outputs) {
-    OutputView& shown = view.outputs[id];
-    shown.cuts.insert(cut_in_force(output.cuts, committed - state.rate.frames_in(kHistory)),
-                      output.cuts.end());
-    shown.preview = output.preview();
-    for (const Previewed& preview : output.previews) {
-      if (preview.until == kForever) shown.preview_senders.insert(preview.id.sender);
-    }
-    shown.locked_by = output.locked_by;
+    OutputView& shown = view.outputs[id] = without_cuts(output);
+    shown.cuts.insert(cut_in_force(output.cuts, first), std::next(cut_in_force(output.cuts, last)));
   }
   return view;
 }
 
-Rundown extract_rundown(View& view, Rate rate) {
-  Rundown rundown;
-  for (auto& [id, output] : view.outputs) {
-    for (auto cut = output.cuts.upper_bound(view.changed + rate.frames_in(kRundownBegins));
-         cut != output.cuts.end();) {
-      const auto here = cut++;
-      if (here->second.is_booking() && here != output.cuts.begin())
-        rundown[id].insert(output.cuts.extract(here));
-    }
-  }
-  return rundown;
+View view_of(const ScheduleState& state, FrameNumber committed) {
+  return view_between(state, committed - state.rate.frames_in(kHistory), kForever);
 }
 
-void merge_rundown(View& view, const Rundown& rundown, Rate rate) {
-  for (const auto& [id, cuts] : rundown) {
-    if (OutputView* output = lookup(view.outputs, id))
-      output->cuts.insert(cuts.upper_bound(view.changed + rate.frames_in(kRundownBegins)), cuts.end());
+ViewChange KeptView::change_to(const ScheduleState& state) const {
+  static const OutputView kNew;
+  ViewChange change{.put = {state.changed, state.lead}};
+  for (const auto& [id, output] : view_.outputs) {
+    if (!state.outputs.contains(id)) change.dropped_outputs.push_back(id);
+  }
+  for (const auto& [id, output] : state.outputs) {
+    const OutputView& had = view_.outputs.contains(id) ? view_.outputs.at(id) : kNew;
+    OutputView put = without_cuts(output);
+    std::vector<FrameNumber> dropped;
+    compare_cuts(had.cuts, cut_in_force(output.cuts, state.changed - state.rate.frames_in(kHistory)),
+                 output.cuts.end(), put.cuts, dropped);
+    if (!dropped.empty()) change.dropped_cuts[id] = std::move(dropped);
+    if (!put.cuts.empty() || hash_without_cuts(id, put) != hash_without_cuts(id, had))
+      change.put.outputs[id] = std::move(put);
+  }
+  return change;
+}
+
+std::uint64_t KeptView::digest_after(const ViewChange& change) const {
+  std::uint64_t digest = digest_ + change.put.lead.count() - view_.lead.count();
+  const auto drop_cut = [&](Id id, FrameNumber frame) {
+    const OutputView* had = lookup(view_.outputs, id);
+    if (had != nullptr && had->cuts.contains(frame)) digest -= hash_of(id, *had->cuts.find(frame));
+  };
+  for (const Id id : change.dropped_outputs) {
+    const OutputView* had = lookup(view_.outputs, id);
+    if (had == nullptr) continue;
+    digest -= hash_without_cuts(id, *had);
+    for (const auto& cut : had->cuts) digest -= hash_of(id, cut);
+  }
+  for (const auto& [id, frames] : change.dropped_cuts) {
+    for (const FrameNumber frame : frames) drop_cut(id, frame);
+  }
+  for (const auto& [id, put] : change.put.outputs) {
+    if (const OutputView* had = lookup(view_.outputs, id)) digest -= hash_without_cuts(id, *had);
+    digest += hash_without_cuts(id, put);
+    for (const auto& cut : put.cuts) {
+      drop_cut(id, cut.first);
+      digest += hash_of(id, cut);
+    }
+  }
+  return digest;
+}
+
+void KeptView::apply(const ViewChange& change) {
+  digest_ = digest_after(change);
+  view_.changed = change.put.changed;
+  view_.lead = change.put.lead;
+  for (const Id id : change.dropped_outputs) view_.outputs.erase(id);
+  for (const auto& [id, frames] : change.dropped_cuts) {
+    OutputView* output = lookup(view_.outputs, id);
+    if (output == nullptr) continue;
+    for (const FrameNumber frame : frames) output->cuts.erase(frame);
+  }
+  for (const auto& [id, put] : change.put.outputs) {
+    OutputView& output = view_.outputs[id];
+    Cuts cuts = std::move(output.cuts);
+    for (const auto& [frame, cut] : put.cuts) cuts[frame] = cut;
+    output = {std::move(cuts), put.preview, put.locked_by, put.preview_senders};
   }
 }
 

@@ -37,27 +37,40 @@ struct View {
   std::map<Id, OutputView> outputs;
 };
 
+/// With the cuts that are in force from `first` to `last`.
+View view_between(const ScheduleState& state, FrameNumber first, FrameNumber last);
+/// With the whole history.
 View view_of(const ScheduleState& state, FrameNumber committed);
 
-/// By output. A rundown is long and seldom changes, so it travels apart from the rest of a view.
-using Rundown = std::map<Id, Cuts>;
-/// Takes out the bookings that are well after the view's last change.
-Rundown extract_rundown(View& view, Rate rate);
-/// Puts them back. They may be from an older view.
-void merge_rundown(View& view, const Rundown& rundown, Rate rate);
+/// What turns one view into another.
+struct ViewChange {
+  View put;  ///< Only the outputs that differ, each with only the cuts that do.
+  std::map<Id, std::vector<FrameNumber>> dropped_cuts;
+  std::vector<Id> dropped_outputs;
+};
 
-/// A router whose state has gone wrong has another view under the same number, so these tell views apart.
-struct ViewDigests {
-  std::uint64_t view = 0;
-  std::uint64_t rundown = 0;  ///< Zero if it is empty.
+/// A view that is kept up by changes, with a digest that follows them. A router whose state has gone wrong
+/// has another view under the same number, so only digests tell that two are the same.
+class KeptView {
+ public:
+  const View& view() const { return view_; }
+  std::uint64_t digest() const { return digest_; }
 
-  bool operator==(const ViewDigests&) const = default;
+  /// It gives the same view at every router that has that state.
+  ViewChange change_to(const ScheduleState& state) const;
+  std::uint64_t digest_after(const ViewChange& change) const;
+  void apply(const ViewChange& change);
+
+ private:
+  View view_;
+  std::uint64_t digest_ = 0;  ///< The sum of its parts' hashes.
 };
 
 /// Asks for a Heartbeat now, and for each change during the next kWatchLife.
 struct Watch {
-  ViewDigests has;  ///< Of what the desk holds.
-  MonoTime sent;    ///< By the desk's clock.
+  /// The digest of what the desk holds, if changes alone will not bring that up to date.
+  std::optional<std::uint64_t> stuck_at;
+  MonoTime sent;  ///< By the desk's clock.
 };
 inline constexpr Duration kWatchLife = 1s;
 
@@ -66,9 +79,9 @@ struct Heartbeat {
   FrameNumber changed = 0;
   MonoTime
       watch_sent;  ///< Echoed, so that a heartbeat that was held up on the way does not pass for a fresh one.
-  ViewDigests digests;
-  std::optional<View> view;        ///< Without its rundown, and unless the desk has it.
-  std::optional<Rundown> rundown;  ///< Only with a view, and unless the desk has it.
+  std::uint64_t digest = 0;
+  std::optional<ViewChange> change;  ///< Since this router's last.
+  bool is_whole = false;             ///< The change is from an empty view.
 };
 
 /// An engineer's order to start from the one disk that holds a schedule, though the other two are empty.

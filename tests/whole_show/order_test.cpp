@@ -580,6 +580,34 @@ TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {
   EXPECT_EQ(output().cut_at(studio.leaving_in(0s)).second.cameras, to(1).at(kOutput));
 }
 
+TEST_F(InFlight, ABurstHoldsUpNoViewOfATake) {
+  const std::vector<Id>& outputs = studio.show->productions.at(id_of("wide")).outputs;
+  Press press{.operator_name = "anna", .sender = "anna", .production = id_of("wide")};
+  for (std::size_t count = 1; count <= 2400; ++count) {
+    press.action = Take{{{outputs[1 + count % 20], to(1).at(kOutput)}}};
+    send(press);
+    studio.world.run_for(2500us);
+    if (count % 200 != 0) continue;
+    press.action = Take{{{outputs[0], to(1).at(kOutput)}}};
+    const FrameNumber frame = studio.submit(press).frame;
+    studio.world.run_for(10ms);
+    const Watched watched = studio.desk().shared_views().get()->at(id_of("wide"));
+    EXPECT_TRUE(watched.live && watched.view->outputs.at(outputs[0]).cuts.contains(frame)) << count;
+  }
+}
+
+TEST_F(InFlight, AViewThatHasMissedAChangeSoonCatchesUp) {
+  ASSERT_TRUE(studio.view("b").live);
+  cut_off_for(200ms);
+  const FrameNumber missed = studio.press(Take{to(1)}).frame;
+  studio.world.run_for(200ms);
+  studio.press(Lock{kOutput});
+  studio.world.run_for(200ms);
+  const OutputView seen = studio.desk("b").shared_views().get()->at(kHome).view->outputs.at(kOutput);
+  EXPECT_TRUE(seen.cuts.contains(missed));
+  EXPECT_EQ(seen.locked_by, "anna");
+}
+
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {
   const FrameNumber first = studio.leaving_in(1h);
   for (FrameNumber frame = first; frame < first + 1000; ++frame) send(Take{to(2), frame, frame, true});

@@ -184,7 +184,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_c
   log_.follow(now, *production_, member_.ledger(), member_.joined(), member_.confirmed());
   if (on_time(now)) {
     node_.confirm_time();
-    watchers_.tell(now, member_.state(), member_.committed());
+    watchers_.tell(now, member_.state());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
   return std::min(effects.wake, now + 100ms);

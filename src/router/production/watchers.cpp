@@ -3,11 +3,11 @@
 namespace framelock {
 namespace {
 
-/// 2 Mbit/s to each desk. A burst makes views both long and frequent, and they must not crowd out its
-/// answers.
+/// 2 Mbit/s to each desk. A flood of wide salvos makes changes both long and frequent, and they must not
+/// crowd out its answers.
 constexpr Duration kPausePerByte = 4us;
 /// A router that rejoins may have another state with the same last change.
-constexpr Duration kPartsLast = 500ms;
+constexpr Duration kLookEvery = 500ms;
 
 }  // namespace
 
@@ -18,43 +18,32 @@ void Watchers::on_watch(MonoTime now, Id desk, const Watch& watch) {
   watcher.asked = true;
 }
 
-Watchers::Parts Watchers::parts_of(MonoTime now, const ScheduleState& state) {
-  Parts parts{.view = view_of(state, state.changed), .made = now};  // The same at every router.
-  parts.rundown = extract_rundown(parts.view, state.rate);
-  const Buffer view = encode(parts.view);
-  const Buffer rundown = encode(parts.rundown);
-  parts.digests = {XXH64(view.data(), view.size(), 0),
-                   parts.rundown.empty() ? 0 : XXH64(rundown.data(), rundown.size(), 0)};
-  parts.view_pause = kPausePerByte * std::ssize(view);
-  parts.rundown_pause = kPausePerByte * std::ssize(rundown);
-  return parts;
-}
-
-void Watchers::tell(MonoTime now, const ScheduleState& state, FrameNumber /*committed*/) {
+void Watchers::tell(MonoTime now, const ScheduleState& state) {
   std::erase_if(watchers_, [&](const auto& watcher) { return now >= watcher.second.until; });
+  if (watchers_.empty()) return;
+  std::optional<ViewChange> change;
+  if (const bool has_moved = told_.view().changed != state.changed; has_moved || now >= next_look_) {
+    // No heartbeat may vouch for a view that is out of date.
+    if (now < next_change_) return;
+    next_look_ = now + kLookEvery;
+    const std::uint64_t before = told_.digest();
+    told_.apply(change.emplace(told_.change_to(state)));
+    if (!has_moved && told_.digest() == before) change.reset();
+  }
   for (auto& [desk, watcher] : watchers_) {
-    const bool may_send = now >= watcher.next_view;
-    if (!watcher.asked && !may_send) continue;
-    if (!parts_ || parts_->view.changed != state.changed || now >= parts_->made + kPartsLast)
-      parts_ = parts_of(now, state);
-    ViewDigests& has = watcher.watch.has;
-    const bool send_rundown =
-        may_send && has.rundown != parts_->digests.rundown && now >= watcher.next_rundown;
-    const bool send_view = send_rundown || (may_send && has.view != parts_->digests.view);
-    if (!std::exchange(watcher.asked, false) && !send_view) continue;
-    Heartbeat heartbeat{state.changed, watcher.watch.sent, parts_->digests};
-    if (send_view) {
-      heartbeat.view = parts_->view;
-      has.view = parts_->digests.view;
-      watcher.next_view = now + parts_->view_pause;
+    Heartbeat heartbeat{state.changed, watcher.watch.sent, told_.digest(), change};
+    heartbeat.is_whole =
+        watcher.watch.stuck_at.value_or(told_.digest()) != told_.digest() && now >= watcher.next_whole;
+    if (heartbeat.is_whole) {
+      heartbeat.change = {told_.view()};
+      watcher.next_whole = now + kPausePerByte * std::ssize(encode(told_.view()));
     }
-    if (send_rundown) {
-      heartbeat.rundown = parts_->rundown;
-      has.rundown = parts_->digests.rundown;
-      watcher.next_rundown = now + parts_->rundown_pause;
-    }
-    node_.send(now, desk, Topic::kView, ViewMessage{production_, std::move(heartbeat)},
-               send_view ? Haste::kUrgent : Haste::kRoutine);
+    if (heartbeat.is_whole || watcher.watch.stuck_at == told_.digest()) watcher.watch.stuck_at.reset();
+    if (!std::exchange(watcher.asked, false) && !heartbeat.change) continue;
+    if (change && !heartbeat.is_whole)
+      next_change_ = std::max(next_change_, now + kPausePerByte * std::ssize(encode(*change)));
+    const Haste haste = heartbeat.change ? Haste::kUrgent : Haste::kRoutine;
+    node_.send(now, desk, Topic::kView, ViewMessage{production_, std::move(heartbeat)}, haste);
   }
 }
 

@@ -5,7 +5,8 @@
 
 namespace framelock {
 
-/// The desks that follow one production at this router.
+/// The desks that follow one production at this router. Each is sent what changes in the view, and the whole
+/// only if it asks.
 class Watchers {
  public:
   Watchers(Node& node, Id production) : node_(node), production_(production) {}
@@ -13,31 +14,22 @@ class Watchers {
   void on_watch(MonoTime now, Id desk, const Watch& watch);
   /// Call it only while ticks are being committed on time, since silence is how a desk learns that they are
   /// not.
-  void tell(MonoTime now, const ScheduleState& state, FrameNumber committed);
+  void tell(MonoTime now, const ScheduleState& state);
 
  private:
   struct Watcher {
     Watch watch;
     MonoTime until;
     bool asked = false;
-    MonoTime next_view;
-    MonoTime next_rundown;
+    MonoTime next_whole;
   };
-  struct Parts {
-    View view;
-    Rundown rundown;
-    ViewDigests digests;
-    Duration view_pause{};
-    Duration rundown_pause{};
-    MonoTime made;
-  };
-
-  static Parts parts_of(MonoTime now, const ScheduleState& state);
 
   Node& node_;
   Id production_;
   std::map<Id, Watcher> watchers_;
-  std::optional<Parts> parts_;  ///< As last made.
+  KeptView told_;
+  MonoTime next_change_;
+  MonoTime next_look_;
 };
 
 }  // namespace framelock
