@@ -1,6 +1,25 @@
 #include "router/production/tally_watchers.h"
 
 namespace framelock {
+namespace {
+
+/// For a gateway whose clock is a little behind.
+constexpr Duration kClockError = 200ms;
+/// A share has the cuts that are captured within this time. It is made again long before that has passed.
+constexpr Duration kLookAhead = 10s;
+
+/// Lamps show what any production has between its capture and its air, which may be by way of this one.
+Routing routing_for_lamps(const Show& show, Id production, const ScheduleState& state, ShowTime time) {
+  Duration longest{};
+  for (const auto& [id, each] : show.productions) longest = std::max(longest, each.longest_delay());
+  const View view = view_between(state, show.rate.frame_at(time - longest - kClockError) - 1,
+                                 show.rate.frame_from(time + kLookAhead));
+  Routing routing;
+  add_routing(show, show.productions.at(production), view, routing);
+  return routing;
+}
+
+}  // namespace
 
 void TallyWatchers::on_show() {
   const Show& show = node_.show();
@@ -39,9 +58,10 @@ void TallyWatchers::tell(MonoTime now, const ScheduleState& state, FrameNumber c
   for (auto& [gateway, watcher] : watchers_) {
     if (now >= watcher.until) continue;
     bool is_news = false;
-    if (std::exchange(watcher.changed, state.changed) != state.changed) {
-      if (!routing)
-        add_routing(show, show.productions.at(production_), view_of(state, committed), routing.emplace());
+    if (std::exchange(watcher.changed, state.changed) != state.changed ||
+        now >= watcher.made + kLookAhead / 2) {
+      if (!routing) routing = routing_for_lamps(show, production_, state, node_.timebase().show(now));
+      watcher.made = now;
       Routing share = share_of(show, watcher.venue, watcher.showing, *routing);
       is_news = share != watcher.share;
       watcher.share = std::move(share);

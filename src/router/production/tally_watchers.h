@@ -23,6 +23,7 @@ class TallyWatchers {
     MonoTime until;
     bool awaits_answer = false;
     std::optional<FrameNumber> changed;  ///< Of the state that `share` was made from.
+    MonoTime made;
     Routing share;
   };
 
