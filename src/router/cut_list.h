@@ -26,7 +26,7 @@ struct Standby {
 };
 
 struct OutputCuts {
-  /// In order. The first is in force at CutList::first, and the last ones may be bookings.
+  /// In order. The first is in force at CutList::first, and the last ones may be the next seconds' bookings.
   std::vector<Cut> cuts;
   std::vector<Standby> standby;
   FrameNumber first_frame = 0;  ///< None before it may be aired.

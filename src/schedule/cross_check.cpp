@@ -1,5 +1,7 @@
 #include "schedule/cross_check.h"
 
+#include <utility>
+
 #include "schedule/checksum.h"
 
 namespace framelock::schedule {

@@ -46,7 +46,7 @@ void fuzz(Draws draws) {
         form<ReachRequest>(Topic::kReachRequest),  form<Reach>(Topic::kReach),
         form<SoundRequest>(Topic::kSoundRequest),  form<SoundReport>(Topic::kSound),
         form<PageMessage>(Topic::kPages),          form<Submission>(Topic::kCommand),
-        form<std::vector<Answer>>(Topic::kAnswer), form<ViewRequest>(Topic::kWatch),
+        form<Replies>(Topic::kAnswer), form<ViewRequest>(Topic::kWatch),
         form<ViewMessage>(Topic::kView),
     });
     const Buffer body = invent(inventor);

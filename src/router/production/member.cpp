@@ -6,6 +6,7 @@
 
 #include "router/production/cold_frames.h"
 #include "router/removed_schedule.h"
+#include "router/router_plan.h"
 #include "schedule/sound_levels.h"
 
 namespace framelock {
@@ -15,6 +16,10 @@ namespace {
 constexpr Duration kLeadSettles = 3s;
 /// A schedule that is further behind the air than this counts as stopped.
 constexpr Duration kStalledAfter = 200ms;
+/// A cut list is made at each change, so it has only the cuts that media can need: those of frames that are
+/// still watched for, and those whose cameras must be asked for within the longest delay and a little more.
+constexpr Duration kCutsBehind = kLateWatch + 100ms;
+constexpr Duration kCutsAhead = kMaxDelay + 2s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
 constexpr Duration kMendedAlarmLasts = 10min;
 
@@ -256,7 +261,11 @@ std::optional<Duration> ProductionMember::better_lead() {
 
 void ProductionMember::update_cut_list(bool standby_changed) {
   const schedule::TickRange airable = member_.airable();
-  cut_list_.first = std::max(airable.first, airable.last - member_.state().rate.frames_in(kHistory));
+  const Rate rate = member_.state().rate;
+  const FrameNumber present = to_come(member_.state());
+  if (airable.last != cut_list_.committed)
+    cut_list_.first =
+        std::max(airable.first, std::min(airable.last, present) - rate.frames_in(kCutsBehind) - 1);
   cut_list_.committed = airable.last;
   cut_list_.holders = airable.empty() ? Holders{} : member_.state().leases.holders;
   cut_list_.leased = airable.last + (cut_list_.holders.empty() ? 0 : lease_frames(member_.state().rate));
@@ -265,9 +274,11 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     return;
   }
   const ScheduleState& state = member_.state();
-  if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_) return;
+  if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_ &&
+      present + rate.frames_in(kCutsAhead) < cut_list_ends_)
+    return;
   cut_list_changed_ = state.changed;
-  cut_list_expires_ = kForever;
+  cut_list_expires_ = cut_list_ends_ = kForever;
 
   std::map<Id, OutputCuts> outputs;
   for (const auto& [id, output] : state.outputs) {
@@ -277,6 +288,10 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     OutputCuts& cut_list = outputs[id];
     cut_list.first_frame = output.first_frame;
     for (auto cut = cut_in_force(output.cuts, cut_list_.first); cut != output.cuts.end(); ++cut) {
+      if (!cut_list.cuts.empty() && cut->first > present + rate.frames_in(kCutsAhead)) {
+        cut_list_ends_ = std::min(cut_list_ends_, cut->first);
+        break;
+      }
       cut_list.cuts.push_back({cut->first, cut->second.cameras});
     }
     for (const Previewed& preview : output.previews) {

@@ -103,6 +103,7 @@ class ProductionMember {
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;
   FrameNumber cut_list_expires_ = 0;
+  FrameNumber cut_list_ends_ = 0;  ///< The first cut that it leaves out.
 };
 
 }  // namespace framelock
