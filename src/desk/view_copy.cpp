@@ -5,11 +5,12 @@ namespace framelock {
 bool ViewCopy::hear(Heartbeat heartbeat, bool is_live) {
   if (!is_frame(heartbeat.changed)) return false;
   if (heartbeat.changed <= view().changed) {
-    if (is_live || !heartbeat.is_whole) return false;
+    if (is_live || !take(heartbeat)) return false;
     early_.clear();
-    newest_heard_ = 0;
+    last_ahead_ = 0;
+    return true;
   }
-  newest_heard_ = std::max(newest_heard_, heartbeat.changed);
+  last_ahead_ = heartbeat.changed;
   if (!take(heartbeat)) {
     if (heartbeat.change) early_.emplace(heartbeat.changed, std::move(heartbeat));
     if (early_.size() > kMostEarly) early_.erase(early_.begin());

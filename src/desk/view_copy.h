@@ -8,14 +8,13 @@ namespace framelock {
 /// may be lost or late. So it takes whichever change gives the digest that comes with it.
 class ViewCopy {
  public:
-  /// Returns whether the view has changed. Unless it `is_live`, it gives way even to a whole one that is
-  /// older.
+  /// Returns whether the view has changed. Unless it `is_live`, it gives way even to one that is older.
   bool hear(Heartbeat heartbeat, bool is_live);
 
   const View& view() const { return kept_.view(); }
   std::uint64_t digest() const { return kept_.digest(); }
   /// It has heard of a later view, which no change has led to.
-  bool is_behind() const { return newest_heard_ > view().changed; }
+  bool is_behind() const { return last_ahead_ > view().changed; }
 
  private:
   /// A second's.
@@ -24,7 +23,7 @@ class ViewCopy {
   bool take(const Heartbeat& heartbeat);
 
   KeptView kept_;
-  FrameNumber newest_heard_ = 0;
+  FrameNumber last_ahead_ = 0;  ///< Heartbeat::changed, of the last that was later than the view.
   /// Those that did not fit, by Heartbeat::changed. What they follow may be on its way.
   std::multimap<FrameNumber, Heartbeat> early_;
 };

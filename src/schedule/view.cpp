@@ -26,19 +26,31 @@ std::uint64_t hash_without_cuts(Id id, const OutputView& output) {
   return hash_of(id, OutputView{{}, output.preview, output.locked_by, output.preview_senders});
 }
 
-/// Walks both lists of cuts once.
-void compare_cuts(const Cuts& had, Cuts::const_iterator first, Cuts::const_iterator end, Cuts& put,
+/// What makes `had` into the cuts that are in force from frame `first` on. Those before the one that was in
+/// force at `settled` are not compared, if that one is the same.
+void compare_cuts(const Cuts& had, const Cuts& cuts, FrameNumber first, FrameNumber settled, Cuts& put,
                   std::vector<FrameNumber>& dropped) {
-  for (const auto& [frame, cut] : had) {
-    for (; first != end && first->first < frame; ++first) put.insert(put.end(), *first);
-    if (first == end || first->first > frame) {
-      dropped.push_back(frame);
+  auto cut = cut_in_force(cuts, first);
+  auto old = had.begin();
+  for (; old != had.end() && old->first < cut->first; ++old) dropped.push_back(old->first);
+  const auto is_same = [](const auto& one, const auto& other) {
+    return one.first == other.first && boost::pfr::eq_fields(one.second, other.second);
+  };
+  if (old != had.end() && is_same(*old, *cut) && settled > cut->first &&
+      is_same(*cut_in_force(had, settled), *cut_in_force(cuts, settled))) {
+    old = cut_in_force(had, settled);
+    cut = cut_in_force(cuts, settled);
+  }
+  for (; old != had.end(); ++old) {
+    for (; cut != cuts.end() && cut->first < old->first; ++cut) put.insert(put.end(), *cut);
+    if (cut == cuts.end() || cut->first > old->first) {
+      dropped.push_back(old->first);
       continue;
     }
-    if (!boost::pfr::eq_fields(first->second, cut)) put.insert(put.end(), *first);
-    ++first;
+    if (!is_same(*old, *cut)) put.insert(put.end(), *cut);
+    ++cut;
   }
-  put.insert(first, end);
+  put.insert(cut, cuts.end());
 }
 
 }  // namespace
@@ -60,7 +72,7 @@ View view_of(const ScheduleState& state, FrameNumber committed) {
   return view_between(state, committed - state.rate.frames_in(kHistory), kForever);
 }
 
-ViewChange KeptView::change_to(const ScheduleState& state) const {
+ViewChange KeptView::change_to(const ScheduleState& state, bool is_thorough) const {
   static const OutputView kNew;
   ViewChange change{.put = {state.changed, state.lead}};
   for (const auto& [id, output] : view_.outputs) {
@@ -70,8 +82,8 @@ ViewChange KeptView::change_to(const ScheduleState& state) const {
     const OutputView& had = view_.outputs.contains(id) ? view_.outputs.at(id) : kNew;
     OutputView put = without_cuts(output);
     std::vector<FrameNumber> dropped;
-    compare_cuts(had.cuts, cut_in_force(output.cuts, state.changed - state.rate.frames_in(kHistory)),
-                 output.cuts.end(), put.cuts, dropped);
+    compare_cuts(had.cuts, output.cuts, state.changed - state.rate.frames_in(kHistory),
+                 is_thorough ? 0 : view_.changed, put.cuts, dropped);
     if (!dropped.empty()) change.dropped_cuts[id] = std::move(dropped);
     if (!put.cuts.empty() || hash_without_cuts(id, put) != hash_without_cuts(id, had))
       change.put.outputs[id] = std::move(put);

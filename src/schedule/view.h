@@ -56,8 +56,9 @@ class KeptView {
   const View& view() const { return view_; }
   std::uint64_t digest() const { return digest_; }
 
-  /// It gives the same view at every router that has that state.
-  ViewChange change_to(const ScheduleState& state) const;
+  /// It gives the same view at every router that has that state. Unless it `is_thorough`, it takes the cuts
+  /// that had ended by the last change to be as they were.
+  ViewChange change_to(const ScheduleState& state, bool is_thorough = false) const;
   std::uint64_t digest_after(const ViewChange& change) const;
   void apply(const ViewChange& change);
 

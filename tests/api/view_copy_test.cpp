@@ -70,6 +70,28 @@ TEST(ViewCopy, GivesWayToAnOlderViewOnlyOnceNoRouterConfirmsIt) {
   EXPECT_FALSE(copy.is_behind());
 }
 
+TEST(ViewCopy, FollowsAScheduleThatIsWoundBackWithNothingElseChanged) {
+  Machine machine;
+  Teller router;
+  ViewCopy copy;
+  copy.hear(router.change(machine.state), false);
+  machine.tick = machine.state.changed = kStart - 50;
+  copy.hear({.changed = machine.tick, .digest = router.told.digest()}, false);
+  ++machine.tick;
+  machine.press("anna", Lock{kOut1});
+  EXPECT_TRUE(copy.hear(router.change(machine.state), true));
+}
+
+TEST(ViewCopy, AThoroughChangeFindsAnotherPast) {
+  Machine machine;
+  for (int count = 0; count < 5; ++count, ++machine.tick) machine.press("anna", take(kOut1, 2));
+  Teller router;
+  router.change(machine.state);
+  machine.state.outputs.at(kOut1).cuts.at(kStart + 1).cameras = {camera(9)};
+  router.told.apply(router.told.change_to(machine.state, true));
+  EXPECT_EQ(encode(router.told.view()), true_view(machine));
+}
+
 void do_anything(Machine& machine) {
   const Id output = *rc::gen::element(kOut1, kOut2, kOut3);
   const FrameNumber frame = kStart + 90'000 + *rc::gen::element(0, 1, 2);

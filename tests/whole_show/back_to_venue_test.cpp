@@ -195,6 +195,14 @@ TEST_F(BackOverCleanPaths, ACopyOfAKeepaliveFromElsewhereDrawsNothingAway) {
   EXPECT_THAT(at_venue().repeats, IsEmpty());
 }
 
+TEST_F(BackOverCleanPaths, TallyFollowsABookingFarAheadThoughNothingElseHappens) {
+  world.run_for(8s);  // The lead has settled.
+  const FrameNumber frame = show->rate.frame_at(world.now() + 25s);
+  press(Take{to("v1/cam2"), frame, frame, true});
+  EXPECT_EQ(lamps_at(show->rate.capture(frame) - 50ms), "R---");
+  EXPECT_EQ(lamps_at(show->rate.capture(frame) + 50ms), "RR--");
+}
+
 TEST_F(BackToTheVenue, TallyCountsOnlyWhatIsOnAirAndFollowsPreviewsAndTakes) {
   EXPECT_EQ(panel.lamps, "R---");
   press(Preview{to("v1/cam2")});

@@ -596,6 +596,15 @@ TEST_F(InFlight, ABurstHoldsUpNoViewOfATake) {
   }
 }
 
+TEST(Bookings, OfAColdCameraFarAheadAirThoughNothingElseHappens) {
+  Studio studio;
+  studio.world.run_for(8s);  // The lead has settled.
+  const FrameNumber frame = studio.leaving_in(20s);
+  ASSERT_EQ(studio.press(Take{to(3), frame, frame, true}).result, Result::kAck);
+  EXPECT_EQ(studio.shown(frame - 1), "v1/cam1");
+  EXPECT_EQ(studio.shown(frame), "v1/cam3");
+}
+
 TEST_F(InFlight, AViewThatHasMissedAChangeSoonCatchesUp) {
   ASSERT_TRUE(studio.view("b").live);
   cut_off_for(200ms);

@@ -206,7 +206,8 @@ void PendingCommands::want_holds(MonoTime now, const Production& production, Fra
   if (member_.state().leases.holders.empty() || holds_wanted_ == ticks) return;
   for (const Pending* pending : line_up(now, production)) {
     const Changes& changes = changes_of(pending->command);
-    if (!lessor_.wants_hold(tick, changes) && !does_without_hold(now, tick, pending->command) &&
+    if (!is_last_chance(pending->command, tick) && !lessor_.wants_hold(tick, changes) &&
+        !does_without_hold(now, tick, pending->command) &&
         needs_hold(member_.state(), tick, judge(now, production, tick, *pending)) &&
         !waits_for_frames(now, production, tick, *pending))
       lessor_.want_hold(tick, changes);

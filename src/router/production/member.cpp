@@ -263,9 +263,10 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   const schedule::TickRange airable = member_.airable();
   const Rate rate = member_.state().rate;
   const FrameNumber present = to_come(member_.state());
-  if (airable.last != cut_list_.committed)
-    cut_list_.first =
-        std::max(airable.first, std::min(airable.last, present) - rate.frames_in(kCutsBehind) - 1);
+  if (airable.last != cut_list_.committed) {
+    cut_list_.first = std::max({airable.first, airable.last - rate.frames_in(kHistory),
+                                std::min(airable.last, present) - rate.frames_in(kCutsBehind) - 1});
+  }
   cut_list_.committed = airable.last;
   cut_list_.holders = airable.empty() ? Holders{} : member_.state().leases.holders;
   cut_list_.leased = airable.last + (cut_list_.holders.empty() ? 0 : lease_frames(member_.state().rate));

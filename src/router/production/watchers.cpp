@@ -6,7 +6,7 @@ namespace {
 /// 2 Mbit/s to each desk. A flood of wide salvos makes changes both long and frequent, and they must not
 /// crowd out its answers.
 constexpr Duration kPausePerByte = 4us;
-/// A router that rejoins may have another state with the same last change.
+/// A router that rejoins may have another state, with another past or the same last change.
 constexpr Duration kLookEvery = 500ms;
 
 }  // namespace
@@ -25,9 +25,10 @@ void Watchers::tell(MonoTime now, const ScheduleState& state) {
   if (const bool has_moved = told_.view().changed != state.changed; has_moved || now >= next_look_) {
     // No heartbeat may vouch for a view that is out of date.
     if (now < next_change_) return;
-    next_look_ = now + kLookEvery;
+    const bool is_thorough = now >= next_look_;
+    if (is_thorough) next_look_ = now + kLookEvery;
     const std::uint64_t before = told_.digest();
-    told_.apply(change.emplace(told_.change_to(state)));
+    told_.apply(change.emplace(told_.change_to(state, is_thorough)));
     if (!has_moved && told_.digest() == before) change.reset();
   }
   for (auto& [desk, watcher] : watchers_) {
