@@ -60,6 +60,7 @@ receiver = {{ address = "{HOST}:{BASE + 30}" }}
 desk = {{ address = "{HOST}:{BASE + 40}", listen = "{HOST}:{API}" }}
 [[production]]
 name = "busy"
+on_air = true
 outputs = {len(OUTPUTS)}
 [[production]]
 name = "quiet"
