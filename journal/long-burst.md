@@ -72,6 +72,9 @@ A shorter history was set aside. A cascade's tally needs up to the longest delay
 
 The gain is in time, not work. With whole views, 7 of 12 takes in `InFlight.ABurstHoldsUpNoViewOfATake` were missing from the view just after their answers. With changes none is, and on real processes ten takes of ten had their lamp and `program` on time.
 
+Tally for venues read the same five seconds, once for each gateway. It now reads only the cuts that can light a lamp. With eight venues following it, the control thread
+was 27% full while routers stopped, and 40% without this.
+
 ## The cut list
 
 Nobody had named this one. Once the checksum was gone, the profile's top was the copy of five seconds of cuts that is made for the workers at each arrival of a take. It now has half a second behind and four ahead.
