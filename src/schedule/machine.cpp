@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "schedule/actions.h"
+#include "schedule/checksum.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -137,19 +138,18 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
                            [&](std::uint64_t turn) { return state.turns.contains(turn); }))
     return {key, Result::kUnknown, Reason::kNoAnswer};
 
-  const auto namesake = [&]() -> const Remembered* {
-    const auto found = state.answers.lower_bound({key.id});
-    return found != state.answers.end() && found->first.id == key.id ? &found->second : nullptr;
-  };
+  const auto namesake = [&] { return answer_under(state, key.id); };
   const FrameNumber too_old = command.pressed - state.rate.frames_in(kAnswerLife);
   if (namesake() != nullptr && namesake()->pressed < too_old) forget_before(state, too_old);
   const bool reused = namesake() != nullptr;
+  if (reused && command.may_be_misread) return {key, Result::kUnknown, Reason::kForgotten};
   if (command.order.turn != 0) state.turns[command.order.turn] = command.pressed;
   ++state.commands;
   const Remembered first = reused
                                ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
                                : carry_out(state, tick, judged);
   state.answers[key] = first;
+  fold_answer(state, key, first);
   return first.answer(key);
 }
 
@@ -196,6 +196,11 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
   return found->second.pressed + state.rate.frames_in(kAnswerLife) < pressed ? nullptr : &found->second;
 }
 
+const Remembered* answer_under(const ScheduleState& state, const CommandId& id) {
+  const auto found = state.answers.lower_bound({id});
+  return found != state.answers.end() && found->first.id == id ? &found->second : nullptr;
+}
+
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
          is_frame(state.leases.unlisted_at.value_or(0)) &&
@@ -206,6 +211,7 @@ bool is_well_formed(const ScheduleState& state) {
 
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
   if (batch.empty()) return {};
+  if (tick != state.changed) sweep_past(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
@@ -221,6 +227,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
+  state.past = {};  // Disks that were replayed by different releases may have hashed one past differently.
   doubt_holders(state.leases, first_tick);
 }
 
