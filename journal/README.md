@@ -61,6 +61,7 @@ The last column names what a later entry has replaced.
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
 | [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
 | [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
+| [long-burst](long-burst.md) | A tick that costs what is new in it, a window at each desk, and views as changes. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
 
 | operators | | replaced |
