@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "media/cadence.h"
 #include "media/course.h"
+#include "media/table_report.h"
 
 namespace framelock {
 
@@ -41,9 +41,10 @@ struct TwinReport {
   LeadTerm term;  ///< The latest that it knows of, whoever's it is.
   bool leads = false;
   std::optional<ClockTie> tie;
-  std::optional<Cadence> cadence;
   Course course;
   Receipts receipts;
+  TableReport table;
+  bool has_ended = false;  ///< Then it has only the table, which outlasts the stream.
 
   bool operator==(const TwinReport&) const = default;
 };

@@ -1,19 +1,36 @@
 #include "rtp/feed.h"
 
+#include <utility>
+
 namespace framelock::rtp {
 
-void Feed::offer(const Frame& frame, Bytes bytes) {
+std::optional<Sighting> Feed::sight(const Frame& frame) {
   const Timebase& timebase = owner_.timebase();
-  if (!timebase.locked) return drop("timing");
+  Numbering numbering;
+  if (timebase.locked) {
+    numbering = numberer.number(frame.timestamp, frame.ntp, timebase.show(frame.arrival));
+    if (numbering.mismatch) note(Findings::Cause::kTiming, *numbering.mismatch);
+    const bool fits = numbering.frame || !numbering.mismatch;
+    if (fits && !owner_.claim(sender_)) return std::nullopt;
+  }
+  if (!numbering.frame) {
+    drop("timing");
+    return std::nullopt;
+  }
+  Sighting sighting = sighting_of(frame.timestamp, numbering);
+  sighting.came = timebase.show(frame.arrival) - numberer.offset();
+  sighting.sender = sender_.address;
+  sighting.offset = numberer.offset();
+  sighting.may_follow_loss = sighted_until_ != frame.packets.first;
+  sighting.room = owner_.room();
+  const auto expected = std::exchange(sighted_until_, frame.packets.end).value_or(frame.packets.first);
+  sighting.is_out_of_order = static_cast<std::int16_t>(frame.packets.first - expected) < 0;
+  return sighting;
+}
 
-  const Numbering numbering = numberer.number(frame.timestamp, frame.ntp, timebase.show(frame.arrival));
-  if (numbering.mismatch) note(Findings::Cause::kTiming, *numbering.mismatch);
-  const bool fits = numbering.frame || !numbering.mismatch;
-  if (fits && !owner_.claim(sender_)) return;
-  if (!numbering.frame) return drop("timing");
-  const auto agreed = owner_.agree(sighting_of(frame.timestamp, numbering));
-  if (!agreed) return drop("timing");
-  owner_.air({*agreed, bytes, frame.packets, frame.timestamp}, numbering.slipped);
+void Feed::drop_unplaced(Placement::Fate fate) {
+  using Fate = Placement::Fate;
+  drop(fate == Fate::kSpare ? "number_used" : fate == Fate::kTwins ? "left_to_twin" : "timing");
 }
 
 Sighting Feed::sighting_of(std::uint32_t timestamp, const Numbering& numbering) const {

@@ -32,10 +32,13 @@ class Feed {
     virtual bool is_held_by(const Sender& sender) const = 0;
     /// The sender has made a whole frame that fits. True if it holds the input.
     virtual bool claim(const Sender& sender) = 0;
-    /// As Pairing::number, unless the pictures number this flow.
-    virtual std::optional<FrameNumber> agree(const Sighting& sighting) = 0;
+    /// How long after its capture a frame may leave the gateway, and still air.
+    virtual Duration room() const = 0;
+    /// How much later than its time a second leg may bring a missing packet.
+    virtual Duration wait_for_leg() const = 0;
     virtual Pairing& pairing() = 0;
-    virtual void air(const Picture& picture, bool slipped) = 0;
+    virtual void air(const Picture& picture) = 0;
+    virtual void count_slip() = 0;
     /// As Intake::begin_slices, for a frame whose first packet is in hand.
     virtual SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) = 0;
     virtual void drop(const Sender& sender, std::string_view cause, int frames) = 0;
@@ -60,8 +63,6 @@ class Feed {
   virtual bool add(const Packet& packet) = 0;
   /// When it will have waited long enough for a packet, and `give_up` is to be called.
   virtual MonoTime due() const { return kNever; }
-  /// Whether what it holds is known to lack a packet, which a late leg may bring.
-  virtual bool lacks_packets() const { return false; }
   virtual void give_up() {}
 
   Numberer numberer;
@@ -70,8 +71,10 @@ class Feed {
   MonoTime whole_at = MonoTime::min();
 
  protected:
-  /// Numbers a whole frame that has one timestamp, and airs it if the sender holds the input.
-  void offer(const Frame& frame, Bytes bytes);
+  /// Times the packets of one timestamp. Empty, and counted if it matters, unless they can be placed.
+  std::optional<Sighting> sight(const Frame& frame);
+  /// Counts a frame that has no place.
+  void drop_unplaced(Placement::Fate fate);
   Sighting sighting_of(std::uint32_t timestamp, const Numbering& numbering) const;
   void note(Findings::Cause cause, std::string text) { findings.note(owner_.now(), cause, std::move(text)); }
   void drop(std::string_view cause, int frames = 1) { owner_.drop(sender_, cause, frames); }
@@ -79,6 +82,9 @@ class Feed {
   Owner& owner_;
   const Sender sender_;
   const Rate rate_;
+
+ private:
+  std::optional<std::uint16_t> sighted_until_;
 };
 
 }  // namespace framelock::rtp

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "media/essence.h"
+#include "plan/budget.h"
 #include "rtp/data_feed.h"
 #include "rtp/holders.h"
 #include "rtp/sockets.h"
@@ -42,7 +43,6 @@ class Reader final : public ServiceLoop {
     std::optional<Input> input;
     std::array<Leg, 2> legs;
     MonoTime overflow_until;
-    PictureClock pictures;  ///< For data.
   };
 
   std::map<Key, RtpInput> wanted_streams() const {
@@ -83,7 +83,18 @@ class Reader final : public ServiceLoop {
     return delay;
   }
 
+  Duration least_room() const {
+    const Id venue = show().nodes.at(self()).venue();
+    Duration room = kMaxDelay;
+    for (const auto& [id, production] : show().productions) {
+      if (std::ranges::count(production.venues, venue) > 0)
+        room = std::min(room, latency_allowed(show(), production, venue));
+    }
+    return room;
+  }
+
   void on_show() override {
+    const Duration room = least_room();
     const std::map<Key, RtpInput> wanted = wanted_streams();
     std::erase_if(streams_, [&](const auto& entry) { return !wanted.contains(entry.first); });
     for (const auto& [key, setting] : wanted) {
@@ -93,8 +104,7 @@ class Reader final : public ServiceLoop {
         stream.pairing = intake_.pairing(flow_of(key), show().flows.at(flow_of(key)).essence);
         stream.input.emplace(
             camera, key.second, setting, show().rate,
-            [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing,
-            [this, key = key](const Sighting& picture) { return agree(key, picture); });
+            [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
         // Data may come too seldom to wait for.
         if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key), setting));
         if (key.second == Use::kPicture)
@@ -107,6 +117,8 @@ class Reader final : public ServiceLoop {
       }
       stream.input->change(camera, setting);
       if (key.second != Use::kProxy) stream.input->set_delay(shortest_delay());
+      stream.input->set_room(room);
+      if (key.second == Use::kData) stream.pairing->goes_with(key.first, picture_lead(key.first));
     }
     // Only now, since cameras may have swapped their ports.
     for (auto& [key, stream] : streams_) {
@@ -166,25 +178,11 @@ class Reader final : public ServiceLoop {
     };
   }
 
-  std::optional<FrameNumber> agree(Key key, const Sighting& picture) {
-    Stream* const data = lookup(streams_, Key(key.first, Use::kData));
-    if (data == nullptr) return streams_.at(key).pairing->number(picture);
-    const Stream* const pictures = lookup(streams_, Key(key.first, Use::kPicture));
-    const std::uint32_t lead =
-        pictures != nullptr ? picture_stamp_lead(pictures->input->setting(), data->input->setting()) : 0;
-    std::optional<FrameNumber> frame;
-    if (key.second == Use::kData) {
-      Sighting as_picture = picture;
-      as_picture.timestamp += lead;
-      frame = data->pictures.number(show().rate, as_picture,
-                                    pictures != nullptr ? pictures->pairing->twins_cadence() : std::nullopt);
-    }
-    if (!frame) frame = streams_.at(key).pairing->number(picture);
-    if (frame && key.second == Use::kPicture) {
-      data->pictures.note(picture.timestamp, *frame);
-      data->input->note_picture(picture.timestamp - lead);
-    }
-    return frame;
+  /// As picture_stamp_lead, for a camera whose data this thread reads.
+  std::uint32_t picture_lead(Id camera) const {
+    const Stream* const pictures = lookup(streams_, Key(camera, Use::kPicture));
+    if (pictures == nullptr) return 0;
+    return picture_stamp_lead(pictures->input->setting(), streams_.at({camera, Use::kData}).input->setting());
   }
 
   void deliver(Key key, const Picture& picture) {
@@ -192,6 +190,8 @@ class Reader final : public ServiceLoop {
     if (use == Use::kSound)
       return intake_.deliver(id, picture.frame,
                              write_sound({id, show().sounds.at(id).format, picture.bytes}));
+    if (Stream* const data = lookup(streams_, Key(id, Use::kData)); data != nullptr && use == Use::kPicture)
+      data->input->note_picture(picture.timestamp - picture_lead(id));
     if (use != Use::kProxy) intake_.deliver(flow_of(key), picture.frame, picture.bytes);
     const Camera& camera = show().cameras.at(id);
     if (use == Use::kProxy || (use == Use::kPicture && !std::get<RtpSource>(camera.source).proxy))

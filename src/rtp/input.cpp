@@ -5,27 +5,27 @@
 #include <cmath>
 #include <utility>
 
-#include "media/essence.h"
-#include "rtp/ancillary.h"
 #include "rtp/data_feed.h"
 #include "rtp/media_clock.h"
 #include "rtp/sound_feed.h"
 #include "rtp/video_feed.h"
+#include "venue/twin_stream.h"
 
 namespace framelock::rtp {
 
 using Standing = SenderLock::Standing;
 
 Input::Input(std::string camera, Use use, RtpInput setting, Rate rate, Sink sink,
-             std::shared_ptr<Pairing> pairing, Agree agree)
+             std::shared_ptr<Pairing> pairing)
     : camera_(std::move(camera)),
       use_(use),
       setting_(std::move(setting)),
       rate_(rate),
       sink_(std::move(sink)),
       pairing_(std::move(pairing)),
-      agree_(std::move(agree)),
       lock_(rate.period()) {
+  constexpr std::array kEssences{Essence::kPicture, Essence::kProxy, Essence::kSound, Essence::kData};
+  if (!pairing_) pairing_ = std::make_shared<TwinStream>(rate_, kEssences.at(static_cast<std::size_t>(use_)));
   lock_.name(setting_.sender);
   if (setting_.second_leg) merger_.emplace(setting_.sender, setting_.second_leg->sender, is_video());
 }
@@ -59,7 +59,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
     feeds_.clear();  // All that they have learnt is dated in the old time.
     last_frame_ = used_until_ = 0;
     used_.clear();
-    carried_.clear();
+    if (timebase_.locked) pairing_->forget_time();
   }
   timebase_ = timebase;
   if (!is_named(leg == 0 ? setting_.sender : setting_.second_leg.value().sender, from)) {
@@ -86,13 +86,11 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
 }
 
 MonoTime Input::due(const Sender& sender, const Feed& feed) const {
-  if (feed.due() == kNever || !lock_.remembers(sender)) return kNever;
-  return feed.due() + (merger_ && feed.lacks_packets() ? LegAligner::kPatience : 0s);
+  return lock_.remembers(sender) ? feed.due() : kNever;
 }
 
 MonoTime Input::due() const {
   MonoTime next = aligner_ ? aligner_->due() : kNever;
-  if (!carried_.empty()) next = std::min(next, carried_until_);
   for (const auto& [sender, feed] : feeds_) next = std::min(next, due(sender, *feed));
   return next;
 }
@@ -103,9 +101,10 @@ MonoTime Input::poll(MonoTime now) {
   for (auto& [sender, feed] : feeds_) {
     if (due(sender, *feed) <= now) feed->give_up();
   }
-  if (carried_until_ <= now) air_carried();
   return due();
 }
+
+Duration Input::wait_for_leg() const { return merger_ ? LegAligner::kPatience : 0s; }
 
 std::uint32_t Input::frame_timestamp() const {
   return picture_timestamp_.value_or(timestamp_of(rate_, rate_.frame_at(timebase_.show(now_))));
@@ -226,45 +225,11 @@ void Input::drop(const Sender& sender, std::string_view cause, int frames) {
     counters_.dropped_frames[cause] += frames;
 }
 
-void Input::air(const Picture& picture, bool slipped) {
-  if (slipped) ++counters_.slips;
+void Input::air(const Picture& picture) {
   if (!pairing_->admit(timebase_.show(now_), lock_.holder().value().ssrc, picture.frame, picture.bytes)) {
     ++counters_.dropped_frames["left_to_twin"];
     return;
   }
-  use_ == Use::kData ? air_data(picture) : hand_on(picture);
-}
-
-/// Two timestamps fall on one frame when a fast camera slips, or a cue is stamped between frames. A picture
-/// can be spared then, but a cue cannot.
-void Input::air_data(const Picture& data) {
-  if (data.frame > last_frame_ + 1) air_carried();
-  if (data.frame < last_frame_) return hand_on(data);
-  Buffer both = carried_;
-  append(both, data.bytes);
-  both = ancillary::join(ancillary::split(both));
-  if (ancillary::split(both).size() > ancillary::kMaxPayloads) {
-    ++counters_.dropped_frames["number_used"];
-    both.assign(data.bytes.begin(), data.bytes.end());
-  }
-  if (data.frame > last_frame_) {
-    carried_.clear();
-    hand_on({data.frame, both, data.packets, data.timestamp});
-  } else if (both.size() > kEmptyData.size()) {
-    if (carried_.empty()) carried_until_ = now_ + rate_.period() * 3 / 2;
-    carried_ = std::move(both);
-  }
-}
-
-void Input::air_carried() {
-  const Buffer carried = std::exchange(carried_, {});
-  const std::optional<Sender>& holder = lock_.holder();
-  if (!carried.empty() && holder &&
-      pairing_->admit(timebase_.show(now_), holder->ssrc, last_frame_ + 1, carried))
-    hand_on({last_frame_ + 1, carried, {}, last_timestamp_});
-}
-
-void Input::hand_on(const Picture& picture) {
   // A decoder needs every frame of H.264, and puts them in order itself.
   if (is_used(picture.frame) && !is_h264()) {
     ++counters_.dropped_frames["number_used"];

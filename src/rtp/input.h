@@ -16,14 +16,13 @@ class Input final : Feed::Owner {
  public:
   enum class Use : std::uint8_t { kPicture, kProxy, kSound, kData };
   using Sink = std::function<void(const Picture&)>;
-  /// Stands in for Pairing::number.
-  using Agree = std::function<std::optional<FrameNumber>(const Sighting&)>;
   /// Stands in for Intake::begin_slices.
   using Slicer = std::function<SliceSink(FrameNumber frame, Duration latency, std::size_t bytes)>;
 
   /// `camera` is the name in its alarms and metrics, which for sound and data is their own.
+  /// Without a `pairing`, it is the only input of a gateway with no twin.
   Input(std::string camera, Use use, RtpInput setting, Rate rate, Sink sink,
-        std::shared_ptr<Pairing> pairing = std::make_shared<Pairing>(), Agree agree = {});
+        std::shared_ptr<Pairing> pairing = nullptr);
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
@@ -46,6 +45,8 @@ class Input final : Feed::Owner {
   const RtpInput& setting() const { return setting_; }
   /// The shortest delay of the productions that may use it. Frames that are older when they come cannot air.
   void set_delay(Duration delay) { delay_ = delay; }
+  /// How long after its capture a frame may leave the gateway, and still air in all those productions.
+  void set_room(Duration room) { room_ = room; }
   Labels labels() const;
   void report(MonoTime now, Status& status) const;
 
@@ -69,17 +70,14 @@ class Input final : Feed::Owner {
   std::uint32_t frame_timestamp() const override;
   bool is_held_by(const Sender& sender) const override { return sender == lock_.holder(); }
   bool claim(const Sender& sender) override;
-  std::optional<FrameNumber> agree(const Sighting& sighting) override {
-    return agree_ ? agree_(sighting) : pairing_->number(sighting);
-  }
+  Duration wait_for_leg() const override;
+  Duration room() const override { return room_; }
   Pairing& pairing() override { return *pairing_; }
-  void air(const Picture& picture, bool slipped) override;
+  void air(const Picture& picture) override;
+  void count_slip() override { ++counters_.slips; }
   SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) override;
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
-  void hand_on(const Picture& picture);
-  void air_data(const Picture& data);
-  void air_carried();
   void merge(std::size_t leg, const Address& from, const Packet& packet);
   Duration wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
@@ -101,7 +99,6 @@ class Input final : Feed::Owner {
   Rate rate_;
   Sink sink_;
   std::shared_ptr<Pairing> pairing_;
-  Agree agree_;
   Slicer slicer_;
   SenderLock lock_;
   std::set<Address> expected_;
@@ -125,13 +122,12 @@ class Input final : Feed::Owner {
   FrameNumber used_until_ = 0;
   std::set<FrameNumber> used_;  ///< Above that.
   std::uint32_t last_timestamp_ = 0;
-  Buffer carried_;  ///< Data for `last_frame_` that came after that had left. It goes with the next frame.
-  MonoTime carried_until_ = kNever;  ///< Then it goes alone.
   std::optional<std::uint32_t> picture_timestamp_;
   std::size_t last_bytes_ = 0;
   Duration latency_{};
   Counters counters_;
   Duration delay_ = Duration::max();
+  Duration room_{};
   std::optional<MonoTime> too_old_since_;  ///< No frame since then has come within the delay.
 };
 

@@ -7,6 +7,7 @@
 
 #include "rtp/media_clock.h"
 #include "show/show.h"
+#include "venue/table_fit.h"
 
 namespace framelock::rtp {
 namespace {
@@ -43,11 +44,7 @@ Numbering Numberer::number(std::uint32_t timestamp, std::optional<std::uint64_t>
   }
   const ShowTime captured = *stamp - offset_;
   if (auto mismatch = check_age(arrival - captured)) return {.mismatch = std::move(mismatch)};
-  return snap(captured, source_time);
-}
-
-void Numberer::set_offset(Duration offset) {
-  if (std::exchange(offset_, offset) != offset) last_.reset();
+  return {.frame = nearest(captured), .captured = captured};
 }
 
 std::optional<ShowTime> Numberer::stamp_by_ntp(std::optional<std::uint64_t> ntp, ShowTime arrival,
@@ -69,18 +66,14 @@ Numbering Numberer::number_by_arrival(ShowTime arrival, Duration source_time) {
   const ArrivalClock::Reading reading = arrivals_.read(arrival, source_time);
   const ShowTime captured = reading.time - offset_;
   if (reading.stamp == Stamp::kGood || (pauses_ && reading.stamp != Stamp::kUseless))
-    return snap(captured, source_time);
-  if (reading.stamp == Stamp::kSettling || !last_) return {};
+    return {.frame = last_frame_ = nearest(captured), .captured = captured};
+  if (reading.stamp == Stamp::kSettling) return {};
+  if (reading.stamp == Stamp::kOdd) return {.frame = nearest(captured)};
 
   // With no stamp to go by, a frame that comes when the next is due is the next.
-  const Numbered next{last_->frame + 1, last_->source_time + rate_.period()};
-  const bool is_next = std::abs(periods_in(captured - rate_.capture(next.frame))) <= kSlipPeriods;
-  if (reading.stamp == Stamp::kOdd && !is_next) return {};
-  last_ = {is_next ? next.frame : rate_.frame_at(captured + rate_.period() / 2), next.source_time};
-  if (reading.stamp == Stamp::kOdd) return {.frame = last_->frame};
-  return {last_->frame,
-          "has timestamps that do not keep pace with its frames, so each is timed by its arrival alone",
-          !is_next};
+  const bool is_next = std::abs(periods_in(captured - rate_.capture(last_frame_ + 1))) <= TableFit::kSlipPeriods;
+  last_frame_ = is_next ? last_frame_ + 1 : nearest(captured);
+  return {last_frame_, "has timestamps that do not keep pace with its frames, so each is timed by its arrival alone"};
 }
 
 Mismatch Numberer::check_age(Duration age) const {
@@ -97,17 +90,6 @@ Mismatch Numberer::check_age(Duration age) const {
            R"(or set timing = "arrival" if it runs free)";
   }
   return found + R"(: lock its clock to the show's, or set timing = "arrival" if it runs free)";
-}
-
-Numbering Numberer::snap(ShowTime captured, Duration source_time) {
-  Numbering numbering{.frame = rate_.frame_at(captured + rate_.period() / 2), .captured = captured};
-  if (last_) {
-    const FrameNumber in_step = last_->frame + std::llround(periods_in(source_time - last_->source_time));
-    numbering.slipped = std::abs(periods_in(captured - rate_.capture(in_step))) > kSlipPeriods;
-    if (!numbering.slipped) numbering.frame = in_step;
-  }
-  last_ = {*numbering.frame, source_time};
-  return numbering;
 }
 
 }  // namespace framelock::rtp

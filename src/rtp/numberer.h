@@ -1,4 +1,4 @@
-// Gives each frame of an RTP source the number of the instant at which it was captured.
+// Finds when each frame of an RTP source was captured. The gateway's table has the last word on its number.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -11,12 +11,10 @@
 namespace framelock::rtp {
 
 struct Numbering {
-  /// Empty if the source's timing is wrong, or is still being learned.
+  /// The nearest. Empty if the source's timing is wrong, or is still being learned.
   std::optional<FrameNumber> frame;
   /// With a frame, it is a fault that has been worked round.
   Mismatch mismatch;
-  /// The source has drifted so far from the show's frames that a number was skipped or used twice.
-  bool slipped = false;
   /// The instant from which the frame was found, if the timestamp gave one.
   std::optional<ShowTime> captured;
 };
@@ -25,9 +23,6 @@ class Numberer {
  public:
   /// How long one ntp-64 stamp serves for frames that have none.
   static constexpr Duration kStampLife = 5s;
-  /// A source keeps its step with the show's frames until it is this many periods from them. The part above
-  /// one half is what keeps a source that lies between two frames from flapping.
-  static constexpr double kSlipPeriods = 0.7;
 
   /// A source that `reorders` sends frames before their turn, as H.264 does for B-frames. One that
   /// `pauses`, as data does between cues, cannot be watched first, so each frame takes the best time there
@@ -44,7 +39,7 @@ class Numberer {
   Numbering number(std::uint32_t timestamp, std::optional<std::uint64_t> ntp, ShowTime arrival);
   Timing timing() const { return timing_; }
   Duration offset() const { return offset_; }
-  void set_offset(Duration offset);
+  void set_offset(Duration offset) { offset_ = offset; }
 
  private:
   /// A frame's arrival, and where its ntp-64 stamp puts the zero of the source's own clock.
@@ -52,17 +47,13 @@ class Numberer {
     ShowTime arrival;
     ShowTime zero;
   };
-  struct Numbered {
-    FrameNumber frame = 0;
-    Duration source_time{};
-  };
 
   std::optional<ShowTime> stamp_by_ntp(std::optional<std::uint64_t> ntp, ShowTime arrival,
                                        Duration source_time);
   Numbering number_by_arrival(ShowTime arrival, Duration source_time);
   double periods_in(Duration span) const { return to_seconds(span) * rate_.per_second(); }
   Mismatch check_age(Duration age) const;
-  Numbering snap(ShowTime captured, Duration source_time);
+  FrameNumber nearest(ShowTime captured) const { return rate_.frame_at(captured + rate_.period() / 2); }
 
   Rate rate_;
   Timing timing_;
@@ -73,7 +64,7 @@ class Numberer {
   std::int64_t ticks_ = 0;                          ///< The source's clock, unwrapped, from its first frame.
   boost::circular_buffer<Sighting> ntp_stamps_{2};  ///< The newest first.
   ArrivalClock arrivals_;
-  std::optional<Numbered> last_;
+  FrameNumber last_frame_ = 0;
 };
 
 }  // namespace framelock::rtp

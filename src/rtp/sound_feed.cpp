@@ -146,11 +146,10 @@ void SoundFeed::read_clock(ShowTime now, const Block& block) {
   Sighting sighting = sighting_of(block.timestamp, reading);
   sighting.drift = meter_.drift();
   // A sender that does not hold the input has a course all the same, to make the frame that claims it.
-  Pairing alone;
   is_guided_ = owner_.is_held_by(sender_);
-  Pairing& pairing = is_guided_ ? owner_.pairing() : alone;
-  has_slipped_ = steering_.steer(now, pairing.guide(sighting)) || has_slipped_;
-  pairing.steer_by(steering_.shared_course());
+  const Guidance guidance = is_guided_ ? owner_.pairing().guide(sighting) : Guidance::alone(sighting);
+  has_slipped_ = steering_.steer(now, guidance) || has_slipped_;
+  if (is_guided_) owner_.pairing().steer_by(steering_.shared_course());
 }
 
 std::optional<SamplePosition> SoundFeed::lead_at(std::int64_t sample) const {
@@ -205,7 +204,7 @@ bool SoundFeed::make_frame(FrameNumber frame) {
   is_running_ = true;
   if (!owner_.claim(sender_)) return true;
   if (is_locked_) {
-    owner_.air({frame, window_}, false);
+    owner_.air({frame, window_});
     return true;
   }
   // Outputs fade round a missing frame. Two that did not join would click.
@@ -213,9 +212,9 @@ bool SoundFeed::make_frame(FrameNumber frame) {
   const bool jumps = last.first + 1 == frame && std::abs(samples_between(last.second, start)) > 1;
   if (is_guided_ && !jumps) {
     coded_.silence(window_start, window_);
+    if (std::exchange(has_slipped_, false)) owner_.count_slip();
     owner_.air({frame, resampler_->resample(window_, samples_between(0, start % kOneSample), 1 + gain / count,
-                                            count)},
-               std::exchange(has_slipped_, false));
+                                            count)});
   } else {
     drop("timing");
   }

@@ -102,7 +102,14 @@ void VideoFeed::offer_picture(const Frame& frame) {
   if (picture_.size() > kMaxFrameBytes)
     return refuse(fmt::format("sends frames of over {} bytes", kMaxFrameBytes));
   whole_at = owner_.now();
-  offer(frame, picture_);
+  auto sighting = sight(frame);
+  if (!sighting) return;
+  sighting->reorders = format_.encoding == Encoding::kH264;
+  sighting->is_out_of_order |= sighting->reorders;
+  const Placement placement = owner_.pairing().place(*sighting);
+  if (placement.slipped) owner_.count_slip();
+  if (!placement.placed()) return drop_unplaced(placement.fate);
+  owner_.air({placement.frame, picture_, frame.packets, frame.timestamp});
 }
 
 void VideoFeed::refuse(std::string mismatch) {

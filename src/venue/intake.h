@@ -26,9 +26,7 @@ class Intake {
     return {};
   }
   /// For the one input that makes this flow from RTP.
-  virtual std::shared_ptr<Pairing> pairing(Id /*flow*/, Essence /*essence*/) {
-    return std::make_shared<Pairing>();
-  }
+  virtual std::shared_ptr<Pairing> pairing(Id flow, Essence essence) = 0;
   /// Whether anyone is asking for the flow. Cameras are delivered regardless, to show that they have
   /// signal.
   virtual bool is_wanted(Id flow) const = 0;

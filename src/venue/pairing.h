@@ -1,7 +1,8 @@
-// What an RTP input must settle with the gateway's twin.
+// What an RTP input must settle with the gateway's other inputs, and with its twin.
 #pragma once
 
 #include "media/twin_report.h"
+#include "wire/address.h"
 #include "wire/bytes.h"
 
 namespace framelock {
@@ -11,11 +12,41 @@ struct Sighting {
   ShowTime arrival;
   std::uint32_t ssrc = 0;
   std::uint32_t timestamp = 0;
-  FrameNumber frame = 0;
+  FrameNumber frame = 0;             ///< The nearest to its capture.
   std::optional<ShowTime> captured;  ///< Empty if this timestamp was not believed.
   bool has_stamps = true;            ///< False if none of the source's are.
   bool is_free = true;               ///< It is timed by its arrival, which differs from twin to twin.
   double drift = 0;                  ///< As in ClockTie.
+  ShowTime came;                     ///< When it was captured, if nothing has held it up.
+  Address sender;
+  Duration offset{};  ///< As in RtpInput.
+  bool reorders = false;         ///< The source sends frames before their turn, and each is needed.
+  bool is_out_of_order = false;  ///< A later one may have come before it.
+  bool may_follow_loss = false;  ///< The one before it may not have been seen here.
+  Duration room{};               ///< How long after its capture a frame may leave, and still air.
+  /// When it first came, if it has been offered before.
+  std::optional<ShowTime> waits_since;
+};
+
+/// What is to become of one timestamp's picture or data.
+struct Placement {
+  enum class Fate : std::uint8_t {
+    kPlaced,
+    kSpare,    ///< Its frame has another picture.
+    kUntimed,  ///< It has no frame.
+    kWaits,    ///< It has no frame yet.
+    kTwins,    ///< Likewise, and only the twin can change that.
+  };
+
+  Fate fate = Fate::kUntimed;
+  FrameNumber frame = 0;
+  FrameNumber periods_early = 0;  ///< As in FrameTable::Entry.
+  bool slipped = false;           ///< A number has been skipped or used twice since the last.
+  bool is_by_arrival = false;     ///< So only one twin may send it.
+
+  std::optional<FrameNumber> placed() const {
+    return fate == Fate::kPlaced ? std::optional(frame) : std::nullopt;
+  }
 };
 
 /// How a sound is to be resampled.
@@ -23,30 +54,34 @@ struct Guidance {
   std::optional<ClockTie> tie;  ///< The better of the twins' measurements, at the sighting's timestamp.
   bool leads = true;
   Course course;  ///< The twin's, if that leads.
+
+  /// For a gateway with no twin.
+  static Guidance alone(const Sighting& sighting) {
+    if (!sighting.captured) return {};
+    return {ClockTie{sighting.timestamp, *sighting.captured, sighting.drift}};
+  }
 };
 
-/// As it stands, it is that of a gateway with no twin. Any thread may call it.
+/// Any thread may call it.
 class Pairing {
  public:
   virtual ~Pairing() = default;
 
-  /// The number of a frame that has one timestamp. Empty if it must be left to the twin.
-  virtual std::optional<FrameNumber> number(const Sighting& sighting) { return sighting.frame; }
+  /// For pictures and data. What waits may be offered again.
+  virtual Placement place(const Sighting& sighting) = 0;
+  /// This is data that stays with that flow's pictures, if it is on their clock. Their timestamps are `lead`
+  /// ticks after its own for the same instant.
+  virtual void goes_with(Id picture, std::uint32_t lead) = 0;
+  /// Show time has stepped.
+  virtual void forget_time() = 0;
 
-  /// How the twin numbers the stream, if it has it.
-  virtual std::optional<Cadence> twins_cadence() const { return std::nullopt; }
-
-  virtual Guidance guide(const Sighting& sighting) {
-    if (!sighting.captured) return {};
-    return {ClockTie{sighting.timestamp, *sighting.captured, sighting.drift}};
-  }
+  /// For sound.
+  virtual Guidance guide(const Sighting& sighting) = 0;
   /// The course that came of that guidance. Null unless it is the lead's.
-  virtual void steer_by(const Course* /*course*/) {}
+  virtual void steer_by(const Course* course) = 0;
 
   /// Whether this gateway may send a frame that it has whole.
-  virtual bool admit(ShowTime /*now*/, std::uint32_t /*ssrc*/, FrameNumber /*frame*/, Bytes /*bytes*/) {
-    return true;
-  }
+  virtual bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) = 0;
 };
 
 }  // namespace framelock

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFewest = 4;
 /// To round in another gap gives some pictures other numbers, so that gap must be this much wider.
 constexpr double kWiderGap = 1.5;
+/// The grid stays while it rounds within this share of a gap from the gap's middle.
+constexpr double kOffCentre = 0.125;
 
 /// In periods from where the grid now rounds.
 struct Gap {
@@ -39,7 +41,17 @@ std::int32_t StampSpread::ticks_to_middle(std::uint32_t point) const {
     if (phases[i] >= 1 && gap.width > present.width) present = gap;
   }
   const Gap& chosen = widest.width > kWiderGap * present.width ? widest : present;
-  return static_cast<std::int32_t>(std::lround(std::remainder(chosen.middle, 1) * period_));
+  const double periods = std::remainder(chosen.middle, 1);
+  return std::abs(periods) > kOffCentre * chosen.width ? static_cast<std::int32_t>(std::lround(periods * period_)) : 0;
+}
+
+std::int32_t StampSpread::short_step() const {
+  if (recent_.size() < kFewest) return static_cast<std::int32_t>(period_);
+  std::vector<std::int32_t> steps;
+  for (std::size_t i = 1; i < recent_.size(); ++i)
+    steps.push_back(static_cast<std::int32_t>(recent_[i] - recent_[i - 1]));
+  std::ranges::nth_element(steps, steps.begin() + 1);
+  return steps[1];
 }
 
 }  // namespace framelock

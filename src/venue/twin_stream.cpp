@@ -17,28 +17,24 @@ constexpr Duration kTimeToAgree = 2s;
 /// No figure of an honest twin is this far out, and none must overflow.
 bool is_wild(const TwinReport& report) {
   const auto is_far = [](FrameNumber frames) { return frames < -kForever / 4 || frames > kForever / 4; };
-  const Cadence cadence = report.cadence.value_or(Cadence{});
-  return std::ranges::any_of(std::array{cadence.count, cadence.slip, cadence.slip_from, report.term.claimed,
-                                        report.receipts.newest},
-                             is_far) ||
+  return is_far(report.term.claimed) || is_far(report.receipts.newest) ||
          (report.tie && (report.tie->captured < ShowTime{} || report.tie->captured > ShowTime::max() - 24h));
 }
 
 }  // namespace
 
+TwinStream::TwinStream(Rate rate, Essence essence, Id flow, std::shared_ptr<GatewayTables> tables)
+    : rate_(rate), essence_(essence), flow_(flow), tables_(std::move(tables)) {
+  tables_->open(flow_, essence_);
+}
+
+TwinStream::~TwinStream() { tables_->close(flow_); }
+
 void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   const std::scoped_lock lock(mutex_);
   standing_ = standing;
   twins_.reset();
-  twin_leads_next_cue_ = false;
-  if (twins == nullptr || standing.is_gone || is_wild(*twins)) return;
-  if (essence_ == Essence::kData) {
-    // Only a lead that has yet to begin has no term.
-    twin_leads_next_cue_ = twins->leads && twins->term == LeadTerm{};
-    const bool is_between_cues = twin_leads_next_cue_ || (twins->cadence && twins->receipts == Receipts{});
-    if (twins->cadence && (twins->leads || is_between_cues)) hear_cue_cadence(*twins->cadence);
-    if (is_between_cues) return;
-  }
+  if (twins == nullptr || twins->has_ended || standing.is_gone || is_wild(*twins)) return;
   twins_ = *twins;
   twins_ssrc_ = twins->ssrc;
   unreported_since_.reset();
@@ -47,39 +43,9 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   tally_.compare(standing.routers_said, twins->receipts);
 }
 
-/// The later cue's stands. Of two for one cue, the first gateway's does.
-void TwinStream::hear_cue_cadence(const Cadence& twins) {
-  if (!has_cue_cadence(standing_.routers_said) ||
-      std::pair(twins.count, !standing_.is_first) > std::pair(cue_cadence_->count, false))
-    cue_cadence_ = twins;
-}
-
-/// It is kept for longer than it serves, so that the twins' clocks have no say in whether it does.
-bool TwinStream::has_cue_cadence(ShowTime now) const {
-  return cue_cadence_ && std::abs(rate_.frame_at(now) - cue_cadence_->count) <=
-                             rate_.frames_in(kCueCadenceLife + 2 * kMaxDelay);
-}
-
-std::optional<Cadence> TwinStream::cue_cadence_for(const Sighting& sighting) const {
-  if (!has_cue_cadence(sighting.arrival) || !sighting.captured) return std::nullopt;
-  const double ticks = static_cast<std::int32_t>(sighting.timestamp - cue_cadence_->timestamp);
-  return std::abs(ticks) <= to_seconds(kCueCadenceLife) * kVideoTicksPerSecond ? cue_cadence_ : std::nullopt;
-}
-
-/// The second gateway takes the lead of a cue if the first has missed the last. The first must leave it that,
-/// unless they will still have a cadence by which to agree.
-bool TwinStream::leads_next_cue(ShowTime now) const {
-  return essence_ == Essence::kData && !standing_.is_first &&
-         now - unreported_since_.value_or(now) >= kFirstsTurn && !has_cue_cadence(now + 4 * kMaxDelay);
-}
-
-bool TwinStream::has_news(ShowTime now) const {
-  return standing_.is_alone || std::chrono::abs(now - standing_.routers_said) <= kNewsLife;
-}
-
 /// Null unless the twin leads, and has said so lately enough for its timing to hold.
 const TwinReport* TwinStream::leads_report(ShowTime now) const {
-  return !run_.leads && twins_ && twins_->leads && now - standing_.twin_said <= kTimingLife ? &*twins_
+  return !run_.leads && twins_ && twins_->leads && now - standing_.twin_said <= TwinStanding::kWordLife ? &*twins_
                                                                                             : nullptr;
 }
 
@@ -92,7 +58,7 @@ bool TwinStream::has_same_packets() const {
 
 void TwinStream::see(ShowTime now, std::uint32_t ssrc, bool is_free) {
   if (std::chrono::abs(now - std::exchange(seen_at_, now)) > kStreamLife) {
-    run_ = {now, now, TwinNumberer(rate_, essence_)};
+    run_ = {now, now};
     ++revision_;
   }
   if (twins_ssrc_ == ssrc_) shared_ssrc_ = ssrc_;
@@ -100,7 +66,7 @@ void TwinStream::see(ShowTime now, std::uint32_t ssrc, bool is_free) {
   unreported_since_ = unreported_since_.value_or(now);
   if (standing_.is_alone) {
     if (!run_.leads) claim(now, 0s);
-  } else if (has_news(now)) {
+  } else if (standing_.has_news(now)) {
     settle_lead(now, is_free);
   }
 }
@@ -117,21 +83,18 @@ void TwinStream::settle_lead(ShowTime now, bool is_free) {
       ++revision_;
     }
     // A twin that has the same packets makes up for a sick lead without taking its place.
-    const bool is_backed_up =
-        has_same_packets() && twins_->cadence.has_value() == run_.numberer.cadence().has_value();
+    const bool is_backed_up = has_same_packets() && !run_.is_by_arrival;
     if (!is_backed_up && (standing_.is_ailing || tally_.twin_loses_more())) claim(now, kTimeToHear);
     return;
   }
   if (standing_.is_gone) run_.term.from = 0;  // There is no other lead to wait for.
-  const bool is_twin_known = standing_.is_gone || now - standing_.twin_said <= kTimingLife;
-  if (run_.leads || !is_twin_known) return;
+  if (run_.leads || !standing_.knows_twin(now)) return;
 
   const bool has_followed = run_.term.claimed != 0;
   const bool has_twin_followed = twins_ && twins_->term.claimed != 0;
   // A free stream's timing rests on both twins' arrivals. A cue can wait neither for that nor for the twin.
   const bool is_measured = twins_ || !is_free || now - run_.began >= kTimeToHear;
-  const bool is_ready =
-      essence_ == Essence::kData ? !twin_leads_next_cue_ : is_measured && !has_twin_followed;
+  const bool is_ready = essence_ == Essence::kData || (is_measured && !has_twin_followed);
   const ShowTime began = essence_ == Essence::kData ? std::min(run_.began, *unreported_since_) : run_.began;
   if (standing_.is_gone || has_followed || now - began >= kFirstsTurn || (standing_.is_first && is_ready))
     claim(now, 0s);
@@ -162,7 +125,9 @@ std::optional<ClockTie> TwinStream::quicker_tie(const Sighting& sighting) {
     if (has_moved && sighting.is_free) ++revision_;
   }
   run_.twin_is_late = false;
-  if (!twins_tie_ || sighting.arrival - twins_tie_said_ > kTimingLife) return run_.tie;
+  // An earlier cue says nothing of whether the timestamps have jumped since.
+  const bool is_of_earlier_cue = essence_ == Essence::kData && !twins_;
+  if (!twins_tie_ || is_of_earlier_cue || sighting.arrival - twins_tie_said_ > TwinStanding::kWordLife) return run_.tie;
 
   ClockTie twins{sighting.timestamp, captured_by(*twins_tie_, sighting.timestamp), twins_tie_->drift};
   const Duration twin_later_by = twins.captured - sighting.captured.value_or(sighting.arrival);
@@ -173,39 +138,30 @@ std::optional<ClockTie> TwinStream::quicker_tie(const Sighting& sighting) {
                   std::abs(twins.drift) < std::abs(sighting.drift) ? twins.drift : sighting.drift};
 }
 
-std::optional<FrameNumber> TwinStream::number(const Sighting& sighting) {
-  const std::scoped_lock lock(mutex_);
-  see(sighting.arrival, sighting.ssrc, sighting.is_free);
-  const auto tie = quicker_tie(sighting);
-  if (standing_.is_alone) {
-    run_.numberer.lead_alone(sighting);
-    run_.is_in_step = true;
-    return sighting.frame;
-  }
-  const TwinReport* const leads = leads_report(sighting.arrival);
-  if (run_.leads) {
-    run_.numberer.resume(cue_cadence_for(sighting));
-    const auto [frame, has_decided] =
-        run_.numberer.lead(sighting, tie ? std::optional(tie->captured) : std::nullopt);
-    if (has_decided) ++revision_;
-    if (essence_ == Essence::kData) cue_cadence_ = run_.numberer.cadence();
-    run_.is_in_step = true;
-    return frame;
-  }
-  std::optional<Cadence> cadence = leads != nullptr ? leads->cadence : std::nullopt;
-  if (leads == nullptr && sighting.arrival - standing_.twin_said <= kTimingLife)
-    cadence = cue_cadence_for(sighting);
-  const auto frame = run_.numberer.follow(sighting, cadence).frame;
-  // Twins make the same of a cue that tells its own time, unless that lies between two frames.
-  const bool is_plain = essence_ == Essence::kData && !sighting.is_free && sighting.captured && frame &&
-                        std::chrono::abs(*sighting.captured - rate_.capture(*frame)) < rate_.period() / 4;
-  run_.is_in_step = is_plain || (cadence && run_.numberer.cadence());
-  return frame;
+/// A cue may reach only the twin that does not lead.
+TableRights TwinStream::rights() const {
+  const bool has_own_packets = twins_ssrc_ && twins_ssrc_ != ssrc_;
+  return {.may_ask = run_.leads || (essence_ == Essence::kData && has_same_packets()),
+          .may_start = standing_.is_first || (standing_.is_gone && has_own_packets),
+          .first = run_.leads && !has_same_packets() ? run_.term.from : 0,
+          .leads_from = run_.leads ? run_.term.from : 0,
+          .leads_until = run_.leads ? kForever : run_.led_until};
 }
 
-std::optional<Cadence> TwinStream::twins_cadence() const {
+Placement TwinStream::place(const Sighting& sighting) {
+  using Fate = Placement::Fate;
   const std::scoped_lock lock(mutex_);
-  return twins_ ? twins_->cadence : std::nullopt;
+  see(sighting.arrival, sighting.ssrc, sighting.is_free);
+  if (!sighting.waits_since || !run_.latest) run_.latest = sighting;
+  run_.latest->arrival = sighting.arrival;
+  const TableRights own_rights = rights();
+  Placement placement = tables_->place(flow_, sighting, quicker_tie(*run_.latest), own_rights);
+  if (placement.placed() || placement.is_by_arrival) run_.is_by_arrival = placement.is_by_arrival;
+  if (placement.fate == Fate::kWaits && !own_rights.may_ask)
+    placement.fate = Fate::kTwins;
+  // It has had the frame whole, which counts towards taking the lead.
+  if (placement.fate == Fate::kTwins && !sighting.waits_since) tally_.count(sighting.frame);
+  return placement;
 }
 
 Guidance TwinStream::guide(const Sighting& sighting) {
@@ -231,38 +187,29 @@ bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Byte
   const std::scoped_lock lock(mutex_);
   see(now, ssrc, run_.tie.has_value());
   if (standing_.is_alone) return true;
-  // Data that takes its numbers from the pictures has no timing of its own.
-  const bool is_in_step = std::exchange(run_.is_in_step, run_.is_in_step || essence_ == Essence::kData);
-  if (!has_news(now)) return false;
+  if (!standing_.has_news(now)) return false;
   tally_.count(frame);
-  if (is_in_step && essence_ != Essence::kData) tally_.sample(frame, bytes);
+  if (run_.is_in_step && essence_ != Essence::kData) tally_.sample(frame, bytes);
 
-  const bool sends = frame < run_.led_until ||
-                     (is_in_step && ((run_.leads && frame >= run_.term.from) || has_same_packets()));
+  const bool sends = frame < run_.led_until || (run_.is_in_step && ((run_.leads && frame >= run_.term.from) || has_same_packets()));
   if (sends) run_.sent_at = now;
   return sends;
 }
 
 std::optional<TwinReport> TwinStream::report(ShowTime now) const {
   const std::scoped_lock lock(mutex_);
-  if (std::chrono::abs(now - seen_at_) > kStreamLife) {
-    const auto cadence = has_cue_cadence(now) ? cue_cadence_ : std::nullopt;
-    if (!cadence && !leads_next_cue(now)) return std::nullopt;
-    return TwinReport{.revision = revision_, .leads = leads_next_cue(now), .cadence = cadence};
-  }
-  return TwinReport{
-      revision_,        ssrc_, run_.term, run_.leads, run_.tie, run_.numberer.cadence(), run_.course,
-      tally_.receipts()};
+  if (std::chrono::abs(now - seen_at_) > kStreamLife) return std::nullopt;
+  return TwinReport{revision_, ssrc_, run_.term, run_.leads, run_.tie, run_.course, tally_.receipts()};
 }
 
 bool TwinStream::twin_falls_short() const {
   const std::scoped_lock lock(mutex_);
-  return !twins_ || !has_same_packets() || run_.twin_is_late || tally_.twin_loses_more();
+  return !twins_ || !has_same_packets() || run_.is_by_arrival || run_.twin_is_late || tally_.twin_loses_more();
 }
 
 bool TwinStream::stands_by(ShowTime now) const {
   const std::scoped_lock lock(mutex_);
-  return leads_report(now) != nullptr && has_news(now) && now - seen_at_ <= kStreamLife &&
+  return leads_report(now) != nullptr && standing_.has_news(now) && now - seen_at_ <= kStreamLife &&
          now - run_.sent_at > kTimeToAgree;
 }
 

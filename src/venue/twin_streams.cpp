@@ -13,7 +13,7 @@ void TwinStreams::for_each(Visit visit) {
 
 std::shared_ptr<TwinStream> TwinStreams::open(Id flow, Essence essence) {
   const std::scoped_lock lock(mutex_);
-  auto stream = std::make_shared<TwinStream>(rate_, essence);
+  auto stream = std::make_shared<TwinStream>(rate_, essence, flow, tables_);
   // Until the next news it knows nothing of the twin, not even that it lacks this stream.
   stream->hear({standing_ && standing_->is_alone}, nullptr);
   streams_[flow] = stream;
@@ -24,6 +24,7 @@ void TwinStreams::set_place(bool has_twin, bool is_first) {
   const std::scoped_lock lock(mutex_);
   if (!standing_ || !has_twin) standing_ = {.is_alone = !has_twin};
   standing_->is_first = is_first;
+  tables_->hear(*standing_, {});
   if (!has_twin) for_each([&](Id /*flow*/, TwinStream& stream) { stream.hear(*standing_, nullptr); });
 }
 
@@ -32,6 +33,7 @@ void TwinStreams::hear(TwinStanding standing, const std::map<Id, TwinReport>& tw
   standing.is_alone = false;
   standing.is_first = standing_.value().is_first;
   standing_ = standing;
+  tables_->hear(standing, twins);
   for_each([&](Id flow, TwinStream& stream) { stream.hear(standing, lookup(twins, flow)); });
 }
 
@@ -41,6 +43,7 @@ std::map<Id, TwinReport> TwinStreams::reports(ShowTime now) {
   for_each([&](Id flow, const TwinStream& stream) {
     if (auto report = stream.report(now)) reports[flow] = std::move(*report);
   });
+  tables_->add_to(reports);
   return reports;
 }
 

@@ -28,6 +28,7 @@ class TwinStreams {
   void for_each(Visit visit);
 
   const Rate rate_;
+  const std::shared_ptr<GatewayTables> tables_ = std::make_shared<GatewayTables>(rate_);
   std::mutex mutex_;
   std::optional<TwinStanding> standing_;
   std::map<Id, std::weak_ptr<TwinStream>> streams_;

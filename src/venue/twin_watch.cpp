@@ -34,7 +34,7 @@ bool TwinWatch::shares(MonoTime now, Id hub, const Flow& flow) const {
 }
 
 TwinStanding TwinWatch::standing(MonoTime now, ShowTime time) const {
-  TwinStanding standing{.twin_said = latest_.said};
+  TwinStanding standing{.twin_said = latest_.said, .heard = time};
   int routers = 0;
   int deaf = 0;
   int doubtful = 0;

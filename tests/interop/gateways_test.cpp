@@ -32,6 +32,7 @@ class FakeVenue : public Intake {
     const std::scoped_lock lock(mutex_);
     frames_[stream][frame].assign(bytes.begin(), bytes.end());
   }
+  std::shared_ptr<Pairing> pairing(Id /*stream*/, Essence /*essence*/) override { return nullptr; }
   bool is_wanted(Id /*stream*/) const override { return watched; }
 
   Frames frames(const std::string& stream) {

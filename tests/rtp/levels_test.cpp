@@ -303,14 +303,23 @@ TEST_F(DataIn, TheFirstCueRightBehindAMarkerAirsWithItsFrame) {
   EXPECT_EQ(grains[first + 5], unnumbered(data_of(3, 73, 5)));
 }
 
-TEST_F(DataIn, KnownBugTheFirstCueLongAfterAMarkerAirs) {
+TEST_F(DataIn, TheFirstCueLongAfterAMarkerAirsIfTheDelayHasRoom) {
+  input.set_room(2 * kNtsc.period());
   send(first, packets(first, {data_of(1, 73, 5)}));
   for (const int count : {1, 2}) send(first + 1, packets(first + 1, {data_of(count, 73, 5)}));
   input.poll(now + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
+  EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5)));
 }
 
-TEST_F(DataIn, ASecondTimestampInAFrameGoesWithTheNextFrameOrElseAlone) {
+TEST_F(DataIn, ASecondTimestampInAFrameAirsWithThatFrame) {
+  input.set_room(2 * kNtsc.period());
+  for (const FrameNumber frame : {first, first + 1}) send(frame, packets(frame, {data_of(1, 73, 5)}));
+  send(first + 1, packer.frame({data_of(2, 73, 5)}, timestamp_of(kNtsc, first + 1) + 450));
+  input.poll(now + 1s);
+  EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5)));
+}
+
+TEST_F(DataIn, WithNoRoomTheFirstCueLongAfterAMarkerIsCountedAndLaterOnesAir) {
   const Buffer caption = unnumbered(data_of(1, 73, 5));
   const Buffer cue = unnumbered(data_of(1, 20, 6));
   for (FrameNumber frame = first; frame < first + 6; ++frame) {
@@ -319,34 +328,28 @@ TEST_F(DataIn, ASecondTimestampInAFrameGoesWithTheNextFrameOrElseAlone) {
       send(frame, packer.frame({cue}, timestamp_of(kNtsc, frame) + 450));
   }
   EXPECT_EQ(input.poll(now + 2 * kNtsc.period()), kNever);
-  const std::map<FrameNumber, Buffer> expected{
-      {first, caption},     {first + 1, caption},
-      {first + 2, caption}, {first + 3, ancillary::join(std::vector<Bytes>{cue, caption})},
-      {first + 4, caption}, {first + 5, caption},
-      {first + 6, cue}};
+  std::map<FrameNumber, Buffer> expected{{first + 5, ancillary::join(std::vector<Bytes>{caption, cue})}};
+  for (FrameNumber frame = first; frame < first + 5; ++frame) expected[frame] = caption;
   EXPECT_EQ(grains, expected);
-}
-
-TEST_F(DataIn, KnownBugASecondTimestampInAFrameAirsWithThatFrame) {
-  for (const FrameNumber frame : {first, first + 1}) send(frame, packets(frame, {data_of(1, 73, 5)}));
-  send(first + 1, packer.frame({data_of(2, 73, 5)}, timestamp_of(kNtsc, first + 1) + 450));
-  input.poll(now + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 1], unnumbered(data_of(3, 73, 5))), "grains");
+  Status status;
+  input.report(now, status);
+  const auto dropped = std::ranges::find_if(
+      status.metrics, [](Metric& metric) { return metric.labels["cause"] == "number_used"; });
+  EXPECT_EQ(dropped->value, 1);
 }
 
 /// Twin gateways must make the same of the same packets, however late each hears them.
-TEST_F(DataIn, KnownBugASecondTimestampLeavesALateNextFrameItsData) {
+TEST_F(DataIn, ASecondTimestampLeavesALateNextFrameItsData) {
+  input.set_room(2 * kNtsc.period());
   const Buffer caption = unnumbered(data_of(1, 73, 5));
   const Buffer cue = unnumbered(data_of(1, 20, 6));
   for (const FrameNumber frame : {first, first + 1}) send(frame, packets(frame, {caption}));
   send(first + 1, packer.frame({cue}, timestamp_of(kNtsc, first + 1) + 450));
   input.poll(now += 2 * kNtsc.period());
   input.receive(now, {.locked = true}, kEncoder, packets(first + 2, {caption})[0]);
-  input.poll(now + 2ms);
   input.poll(now + 1s);
-  ASSERT_TRUE(grains.contains(first + 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grains[first + 2], ancillary::join(std::vector<Bytes>{cue, caption})),
-                          "grains");
+  EXPECT_EQ(grains[first + 1], ancillary::join(std::vector<Bytes>{caption, cue}));
+  EXPECT_EQ(grains[first + 2], caption);
 }
 
 TEST_F(DataIn, AFastInsertersSlipLosesNothingAndKeepsTheOrder) {
@@ -479,64 +482,6 @@ TEST_F(DataIn, WhatIsNotDataOrIsTooMuchIsRefusedByName) {
     frame += 100;
   }
   EXPECT_THAT(grains, IsEmpty());
-}
-
-TEST(PictureClock, DataTakesItsPicturesNumberIfTheyShareAClock) {
-  PictureClock clock;
-  EXPECT_EQ(clock.number({}, {.timestamp = 500, .frame = 70}), std::nullopt);
-  clock.note(0xffff'ff00, 68);
-  EXPECT_EQ(clock.number({}, {.timestamp = 1800 - 256, .frame = 70}), 69);
-  EXPECT_EQ(clock.number({}, {.timestamp = 123'456'789, .frame = 70}), std::nullopt);
-}
-
-TEST(PictureClock, DataBetweenTwoPicturesHasOneNumberWhicheverCameLast) {
-  PictureClock clock;
-  for (std::uint32_t picture = 992; picture <= 1008; ++picture) {
-    clock.note(1800 * picture, picture);
-    EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 1000 - 900, .frame = 1000}), 1000) << picture;
-  }
-}
-
-/// A PC's clock ticks 64 times a second.
-TEST(PictureClock, KnownBugDataWithCoarseTimestampsHasItsPicturesNumberThoughItComesFirst) {
-  const auto stamp = [](FrameNumber frame) {
-    return static_cast<std::uint32_t>(frame * 64 / 50 * 90'000 / 64);
-  };
-  PictureClock clock;
-  int misplaced = 0;
-  for (FrameNumber frame = 1; frame < 100; ++frame) {
-    clock.note(stamp(frame - 1), frame - 1);
-    if (clock.number({}, {.timestamp = stamp(frame), .frame = frame}) != frame) ++misplaced;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
-}
-
-TEST(PictureClock, WithoutPicturesDataFollowsTheTwinsSlip) {
-  PictureClock clock;
-  clock.note(0, 1000);
-  const Cadence twins{.timestamp = 1800 * 490, .count = 1490, .slip_from = 1495, .slip = 1};
-  EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 494, .frame = 1495}, twins), 1494);
-  EXPECT_EQ(clock.number({}, {.timestamp = 1800 * 500, .frame = 1500}, twins), 1501);
-}
-
-TEST(PictureClock, KnownBugDataSlipsWithItsPictureWhicheverPictureCameLast) {
-  for (const FrameNumber slip : {-1, 1, 3}) {
-    const auto cadence_at = [&](FrameNumber count) {
-      return Cadence{static_cast<std::uint32_t>(1800 * count), count, 1000, slip};
-    };
-    int misplaced = 0;
-    for (FrameNumber picture = 996; picture < 1004; ++picture) {
-      PictureClock clock;
-      clock.note(cadence_at(picture).timestamp, cadence_at(picture).frame());
-      for (const FrameNumber data : {999, 1000}) {
-        const auto frame = clock.number({}, {.timestamp = cadence_at(data).timestamp, .frame = data});
-        if (frame == cadence_at(data).frame()) continue;
-        EXPECT_NE(picture < 1000, data < 1000) << "only across the slip";
-        ++misplaced;
-      }
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
-  }
 }
 
 TEST(DataOut, EachFrameHasItsPicturesTimestampAMarkerAndUnbrokenNumbers) {

@@ -6,6 +6,7 @@
 
 #include "rtp/media_clock.h"
 #include "rtp/streams.h"
+#include "venue/twin_stream.h"
 
 namespace framelock::rtp {
 namespace {
@@ -15,6 +16,37 @@ using testing::Optional;
 
 const Rate kRate;
 
+/// A Numberer, and the table that has the last word.
+class LoneGateway {
+ public:
+  LoneGateway(Rate rate, Timing timing, Duration offset, bool reorders = false)
+      : numberer_(rate, timing, offset, reorders), stream_(rate, Essence::kPicture), reorders_(reorders) {}
+
+  Numbering number(std::uint32_t timestamp, std::optional<std::uint64_t> ntp, ShowTime arrival) {
+    Numbering own = numberer_.number(timestamp, ntp, arrival);
+    if (!own.frame) return own;
+    const Placement placement = stream_
+                    .place({.arrival = arrival,
+                            .timestamp = timestamp,
+                            .frame = *own.frame,
+                            .captured = own.captured,
+                            .has_stamps = !own.mismatch,
+                            .is_free = numberer_.timing() == Timing::kArrival,
+                            .came = arrival - numberer_.offset(),
+                            .reorders = reorders_,
+                            .is_out_of_order = reorders_});
+    // A spare picture has the number of the one before.
+    const bool is_spare = placement.fate == Placement::Fate::kSpare;
+    own.frame = is_spare ? placement.frame - placement.periods_early : placement.placed();
+    return own;
+  }
+
+ private:
+  Numberer numberer_;
+  TwinStream stream_;
+  bool reorders_;
+};
+
 std::uint64_t ntp_of(ShowTime time) {
   const __int128_t ns = (time.time_since_epoch() - 37s + 2'208'988'800s).count();
   return static_cast<std::uint64_t>((ns << 32) / std::nano::den);
@@ -23,7 +55,7 @@ std::uint64_t ntp_of(ShowTime time) {
 RC_GTEST_PROP(Numberer, ReadsSt2110StampsOffTheGridAndAcrossTheirWrap, ()) {
   const Rate rate = *rc::gen::element(Rate{50}, Rate{60'000, 1001}, Rate{24'000, 1001}, Rate{25}, Rate{120});
   const ShowTime wrap(span_of(std::int64_t{*rc::gen::inRange(37'000, 40'000)} << 32));
-  Numberer numberer(rate, Timing::kSt2110, 0s);
+  LoneGateway numberer(rate, Timing::kSt2110, 0s);
   for (FrameNumber frame = rate.frame_at(wrap) - 20; frame < rate.frame_at(wrap) + 20; ++frame) {
     const std::uint32_t timestamp = timestamp_of(rate, frame) + *rc::gen::inRange(-150, 150);
     const Duration latency = *rc::gen::inRange(0, 1000) * 1ms;
@@ -46,7 +78,7 @@ TEST(Numberer, NamesAWrongClockAndGivesNoNumber) {
 
 TEST(Numberer, FollowsNtpStampsThatComeOnlyNowAndThenAndAcross2036) {
   const FrameNumber era_end = kRate.frame_at(ShowTime(4'294'967'296s - 2'208'988'800s + 37s));
-  Numberer numberer(kRate, Timing::kNtp64, 0s);
+  LoneGateway numberer(kRate, Timing::kNtp64, 0s);
   std::uint32_t timestamp = 0xffff'0000;
   EXPECT_THAT(numberer.number(timestamp, {}, kRate.capture(era_end - 101)).mismatch,
               Optional(HasSubstr("ntp-64")));
@@ -64,7 +96,7 @@ struct FreeRun {
 
 /// A source whose frames reach the venue 40 ms after capture, and then queue for up to 15 ms more.
 FreeRun run_free(Duration phase, double drift, int frames) {
-  Numberer numberer(kRate, Timing::kArrival, 40ms);
+  LoneGateway numberer(kRate, Timing::kArrival, 40ms);
   std::mt19937 random(7);
   FreeRun run;
   std::optional<FrameNumber> last;
@@ -98,7 +130,7 @@ TEST(Numberer, ADriftingSourceSlipsOnceForEachPeriodThatItDrifts) {
 }
 
 TEST(Numberer, AFreeRunningSourceThatPausesIsNeverGivenAnOldInstant) {
-  Numberer numberer(kRate, Timing::kArrival, 0s);
+  LoneGateway numberer(kRate, Timing::kArrival, 0s);
   int numbered = 0;
   for (int count = 0; count < 200; ++count) {
     const FrameNumber truth = kToday + count + (count < 100 ? 0 : 20);
@@ -110,8 +142,8 @@ TEST(Numberer, AFreeRunningSourceThatPausesIsNeverGivenAnOldInstant) {
 }
 
 TEST(Numberer, AShortPauseMisplacesThreeFramesAndAQueueOfTheSameLengthNone) {
-  Numberer paused(kRate, Timing::kArrival, 0s);
-  Numberer queued(kRate, Timing::kArrival, 0s);
+  LoneGateway paused(kRate, Timing::kArrival, 0s);
+  LoneGateway queued(kRate, Timing::kArrival, 0s);
   int misplaced = 0;
   for (int count = 0; count < 200; ++count) {
     const FrameNumber truth = kToday + count + (count < 100 ? 0 : 8);
@@ -125,7 +157,7 @@ TEST(Numberer, AShortPauseMisplacesThreeFramesAndAQueueOfTheSameLengthNone) {
 
 TEST(Numberer, KnownBugAShortPauseMisplacesNoFrame) {
   const auto misplaced_by = [](int pause) {
-    Numberer numberer(kRate, Timing::kArrival, 0s);
+    LoneGateway numberer(kRate, Timing::kArrival, 0s);
     int misplaced = 0;
     for (int count = 0; count < 200; ++count) {
       const FrameNumber truth = kToday + count + (count < 100 ? 0 : pause);
@@ -150,9 +182,9 @@ TEST(Numberer, KnownBugAStampThatIsASecondOutAirsAtNoOtherInstant) {
 }
 
 /// A PC's clock ticks 64 times a second.
-TEST(Numberer, KnownBugEvenPicturesWithCoarseTimestampsKeepStep) {
+TEST(Numberer, EvenPicturesWithCoarseTimestampsKeepStep) {
   const auto breaks_at = [](Duration phase) {
-    Numberer numberer(kRate, Timing::kArrival, 0s);
+    LoneGateway numberer(kRate, Timing::kArrival, 0s);
     int breaks = 0;
     FrameNumber last = 0;
     for (int count = 0; count < 500; ++count) {
@@ -162,12 +194,11 @@ TEST(Numberer, KnownBugEvenPicturesWithCoarseTimestampsKeepStep) {
     }
     return breaks;
   };
-  ASSERT_EQ(breaks_at(5ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(breaks_at(16ms), 0), "breaks_at");
+  for (Duration phase = 0ms; phase < 20ms; phase += 1ms) EXPECT_EQ(breaks_at(phase), 0) << to_ms(phase);
 }
 
 TEST(Numberer, ASenderThatIsStarvedOfCpuKeepsItsInstants) {
-  Numberer numberer(kRate, Timing::kArrival, 0s);
+  LoneGateway numberer(kRate, Timing::kArrival, 0s);
   std::mt19937 random(7);
   ShowTime arrival;
   int wrong = 0;
@@ -182,7 +213,7 @@ TEST(Numberer, ASenderThatIsStarvedOfCpuKeepsItsInstants) {
 }
 
 TEST(Numberer, BFramesKeepTheirOwnInstants) {
-  Numberer numberer(kRate, Timing::kArrival, 0s, true);
+  LoneGateway numberer(kRate, Timing::kArrival, 0s, true);
   for (int count = 0; count < 200; ++count) {
     const int shown = count + std::array{5, -1, -1, -1, -1, -1}[count % 6];
     const auto frame = numberer.number(1800 * shown, {}, kRate.capture(kToday + count + 5)).frame;
@@ -191,7 +222,7 @@ TEST(Numberer, BFramesKeepTheirOwnInstants) {
 }
 
 TEST(Numberer, AWildNtpStampCostsNoFrame) {
-  Numberer numberer(kRate, Timing::kNtp64, 0s);
+  LoneGateway numberer(kRate, Timing::kNtp64, 0s);
   for (int count = 0; count < 200; ++count) {
     const ShowTime captured = kRate.capture(kToday + count);
     const auto ntp =

@@ -63,7 +63,7 @@ struct Microphone {
 class SoundGateway {
  public:
   SoundGateway(const SoundFormat& format, Timing timing, Rate show_rate = {}, Duration offset = {},
-               std::shared_ptr<Pairing> pairing = std::make_shared<Pairing>())
+               std::shared_ptr<Pairing> pairing = nullptr)
       : rate(show_rate),
         input(
             "v1/mix", Input::Use::kSound, {.format = format, .timing = timing, .offset = offset}, rate,

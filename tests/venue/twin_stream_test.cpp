@@ -1,6 +1,4 @@
 // Two gateways' rules for one stream, each behind a real Numberer.
-#include "venue/twin_stream.h"
-
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -11,11 +9,13 @@
 #include <set>
 
 #include "rtp/numberer.h"
+#include "venue/twin_streams.h"
 
 namespace framelock {
 namespace {
 
 constexpr FrameNumber kStart = 90'000'000'000;
+constexpr Id kFlow{1};
 constexpr std::array kRates{Rate{50, 1}, Rate{60'000, 1001}, Rate{24'000, 1001}};
 
 class Twins {
@@ -27,6 +27,7 @@ class Twins {
 
   void start(int twin) {
     gateways_.at(twin) = std::make_unique<Gateway>(rate_, essence_, timing_, reorders_);
+    gateways_.at(twin)->streams.set_place(true, twin == 0);
     tell(now_);
   }
   void kill(int twin) {
@@ -40,17 +41,34 @@ class Twins {
     while (now_ + 200ms < captured) tell(now_ += 200ms);
     const std::uint32_t timestamp = rtp::timestamp_at(instant(periods + stamp_error));
     std::set<FrameNumber> sent;
+    std::map<int, Sighting> waiting;
+    const auto offer = [&](int twin, Sighting sighting) {
+      TwinStream& stream = *gateways_.at(twin)->stream;
+      const Placement placement = stream.place(sighting);
+      if (placement.placed() && stream.admit(sighting.arrival, 7, placement.frame, {}))
+        sent.insert(placement.frame - kStart);
+      sighting.waits_since = sighting.arrival;
+      if (!placement.placed() && essence_ == Essence::kData) waiting[twin] = sighting;
+    };
     for (const int twin : {0, 1}) {
       Gateway* const gateway = gateways_.at(twin).get();
       if (gateway == nullptr || misses == twin) continue;
       const ShowTime arrival = captured + (twin == 0 ? 1ms : 2ms);
       const rtp::Numbering own = gateway->numberer.number(timestamp, {}, arrival);
       if (!own.frame) continue;
-      const auto frame = gateway->stream.number(
-          {arrival, 7, timestamp, *own.frame, own.captured, !own.mismatch, timing_ == Timing::kArrival});
-      if (frame && gateway->stream.admit(arrival, 7, *frame, {})) sent.insert(*frame - kStart);
+      offer(twin, {.arrival = arrival,
+                   .ssrc = 7,
+                   .timestamp = timestamp,
+                   .frame = *own.frame,
+                   .captured = own.captured,
+                   .has_stamps = !own.mismatch,
+                   .is_free = timing_ == Timing::kArrival,
+                   .came = arrival,
+                   .reorders = reorders_,
+                   .is_out_of_order = reorders_});
     }
-    if (revisions(captured) != told_) tell(now_ = captured + 3ms);
+    while (revisions(captured + 3ms) != told_) tell(now_ = captured + 3ms);
+    for (const auto& [twin, sighting] : std::exchange(waiting, {})) offer(twin, sighting);
     return sent;
   }
 
@@ -58,28 +76,33 @@ class Twins {
   struct Gateway {
     Gateway(Rate rate, Essence essence, Timing timing, bool reorders)
         : numberer(rate, timing, 0s, reorders, rtp::kTicksPerSecond, essence == Essence::kData),
-          stream(rate, essence) {}
+          streams(rate),
+          stream(streams.open(kFlow, essence)) {}
     rtp::Numberer numberer;
-    TwinStream stream;
+    TwinStreams streams;
+    std::shared_ptr<TwinStream> stream;
   };
 
   ShowTime instant(double periods) const {
     return rate_.capture(kStart) + from_seconds(periods / rate_.per_second());
   }
-  std::optional<TwinReport> report(int twin, ShowTime now) const {
-    return gateways_.at(twin) ? gateways_.at(twin)->stream.report(now) : std::nullopt;
+  std::map<Id, TwinReport> reports(int twin, ShowTime now) const {
+    return gateways_.at(twin) ? gateways_.at(twin)->streams.reports(now) : std::map<Id, TwinReport>{};
   }
   std::array<std::uint32_t, 2> revisions(ShowTime now) const {
-    return {report(0, now).value_or(TwinReport{}).revision, report(1, now).value_or(TwinReport{}).revision};
+    return {reports(0, now)[kFlow].revision, reports(1, now)[kFlow].revision};
   }
   void tell(ShowTime now) {
     told_ = revisions(now);
-    const std::array reports{report(0, now), report(1, now)};
+    const std::array said{reports(0, now), reports(1, now)};
+    for (const int twin : {0, 1}) {
+      if (gateways_.at(twin)) said_at_.at(twin) = now;
+    }
     for (const int twin : {0, 1}) {
       if (!gateways_.at(twin)) continue;
-      const auto& others = reports.at(1 - twin);
-      gateways_.at(twin)->stream.hear({false, twin == 0, now, now, !gateways_.at(1 - twin)},
-                                      others ? &*others : nullptr);
+      gateways_.at(twin)->streams.hear(
+          {.routers_said = now, .twin_said = said_at_.at(1 - twin), .is_gone = !gateways_.at(1 - twin)},
+          said.at(1 - twin));
     }
   }
 
@@ -90,6 +113,7 @@ class Twins {
   ShowTime now_ = instant(0);
   std::array<std::unique_ptr<Gateway>, 2> gateways_;
   std::array<std::uint32_t, 2> told_{};
+  std::array<ShowTime, 2> said_at_;
 };
 
 /// Cues come at random, on the grid for even seeds. Either twin misses some, or leaves and returns. A free
@@ -134,11 +158,11 @@ TEST(TwinStream, NoCueIsLostWhenItsTimestampsJumpAhead) {
   }
 }
 
-TEST(TwinStream, KnownBugTheFirstCueAfterAJumpIsSentAtItsInstant) {
+TEST(TwinStream, TheFirstCueAfterAJumpIsSentAtItsInstant) {
   for (const int jump : {-13, 5}) {
     Twins twins({}, Essence::kData, Timing::kArrival);
     ASSERT_EQ(twins.send(60), std::set<FrameNumber>{60});
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(twins.send(120, jump), std::set<FrameNumber>{120}), "");
+    EXPECT_EQ(twins.send(120, jump), std::set<FrameNumber>{120}) << jump;
   }
 }
 
@@ -153,7 +177,7 @@ TEST(TwinStream, ACueIsSentOnceAMinuteAfterTheLastThatTheFirstHeard) {
 }
 
 /// The cues are 40 s apart, and the second gateway misses the last.
-TEST(TwinStream, KnownBugACueIsSentThoughEachTwinInTurnMissesOne) {
+TEST(TwinStream, ACueIsSentThoughEachTwinInTurnMissesOne) {
   const auto copies_of_the_last = [](std::optional<int> misses_the_one_before) {
     Twins twins({}, Essence::kData, Timing::kArrival);
     EXPECT_EQ(twins.send(50).size(), 1U);
@@ -161,9 +185,7 @@ TEST(TwinStream, KnownBugACueIsSentThoughEachTwinInTurnMissesOne) {
     return twins.send(4050.5, 0, 1).size();
   };
   ASSERT_EQ(copies_of_the_last({}), 1U);
-  const std::size_t copies = copies_of_the_last(0);
-  EXPECT_LE(copies, 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 1U), "copies");
+  EXPECT_EQ(copies_of_the_last(0), 1U);
 }
 
 TEST(TwinStream, EachRareCueIsSentOnceWhileEitherIsDownAndAfterItReturns) {
@@ -242,14 +264,11 @@ TEST(TwinStream, PicturesAreBackAtTheirInstantsWithinFourFramesOfALargeJump) {
   });
 }
 
-TEST(TwinStream, KnownBugPicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump) {
-  int early = 0;
-  for_each_jump(false, [&](Rate rate, const AfterAJump& pictures) {
-    early += pictures.early;
-    EXPECT_LE(pictures.frames_out, rate.frames_in(3s) + 4);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(pictures.frames_out, 4), "frames_out");
+TEST(TwinStream, PicturesAreBackAtTheirInstantsWithinFourFramesOfASmallJump) {
+  for_each_jump(false, [](Rate /*rate*/, const AfterAJump& pictures) {
+    EXPECT_LE(pictures.frames_out, 4);
+    EXPECT_EQ(pictures.early, 0);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early, 0), "early");
 }
 
 TEST(TwinStream, AnEncodersRestartIsFollowedByNoSlip) {
@@ -306,6 +325,61 @@ TEST(TwinStream, PicturesThatComeOutOfTurnEachHaveANumberOfTheirOwn) {
     for (const auto& [picture, shift] : shifts) slips += std::abs(shift - std::exchange(last, shift));
     EXPECT_NEAR(static_cast<double>(slips), std::abs(drift) * 6000, drift == 0 ? 0 : 1) << drift;
   }
+}
+
+// The rest of a period is needed for what a gateway cannot know of the camera's way.
+TEST(TwinStream, ACameraThatDriftsFastIsNoFurtherFromItsFramesForTheNoticeOfItsSlips) {
+  for (const double drift : {-1000e-6, 1000e-6}) {
+    Twins twins({60, 1}, Essence::kPicture, Timing::kSt2110);
+    double furthest = 0;
+    std::set<FrameNumber> shifts;
+    for (int picture = 1; picture < 62 * 60; ++picture) {
+      for (const FrameNumber frame : twins.send(picture * (1 + drift))) {
+        furthest = std::max(furthest, std::abs(static_cast<double>(frame) - picture * (1 + drift)));
+        shifts.insert(frame - picture);
+      }
+    }
+    EXPECT_LT(furthest, 0.76) << drift;
+    EXPECT_EQ(shifts.size(), 5U) << drift;
+  }
+}
+
+/// The frames by which each picture is numbered late, if it arrives so many periods late at both twins.
+std::map<int, FrameNumber> shifts_under(const std::function<double(int)>& lateness, double jump = 0) {
+  Twins twins({}, Essence::kPicture, Timing::kArrival);
+  std::map<int, FrameNumber> shifts;
+  double arrival = 0;
+  for (int picture = 1; picture < 1000; ++picture) {
+    arrival = std::max(arrival, picture + (picture < 100 ? 0 : lateness(picture)));
+    for (const FrameNumber frame : twins.send(arrival, picture - arrival + (picture < 200 ? 0 : jump)))
+      shifts[picture] = frame - picture;
+  }
+  return shifts;
+}
+
+TEST(TwinStream, ADelayThatPassesMovesAndCostsNoPicture) {
+  for (const double periods : {0.8, 1.5, 6.5}) {
+    for (const int pictures : {1, 6, 40}) {
+      const auto shifts = shifts_under([&](int picture) { return picture < 100 + pictures ? periods : 0; });
+      for (int picture = 50; picture < 1000; ++picture)
+        ASSERT_TRUE(shifts.contains(picture) && shifts.at(picture) == 0) << periods << ", " << pictures << ": " << picture;
+    }
+  }
+}
+
+TEST(TwinStream, AJumpIsFollowedThoughTheDelayKeepsWandering) {
+  for (const int jump : {-8, 8}) {
+    const auto shifts = shifts_under([](int picture) { return 2 - std::abs(picture % 60 - 30) / 15.0; }, jump);
+    for (int picture = 600; picture < 1000; ++picture)
+      ASSERT_TRUE(shifts.contains(picture) && std::abs(shifts.at(picture)) <= 2) << jump << ": " << picture;
+  }
+}
+
+/// Pictures are 150 ms late for four fifths of each second.
+TEST(TwinStream, KnownBugADelayThatKeepsComingBackIsFollowed) {
+  const auto shifts = shifts_under([](int picture) { return picture % 50 < 40 ? 7.5 : 0; });
+  const auto slipped = std::ranges::count_if(shifts, [](const auto& each) { return each.second != 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(slipped, 0), "slipped");
 }
 
 }  // namespace

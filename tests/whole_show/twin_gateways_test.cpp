@@ -290,10 +290,11 @@ TEST(TwinGateways, ABriefDelayAtBothCostsNothingOnceItHasPassed) {
   }
 }
 
-TEST(TwinGateways, KnownBugALongerDelayAtBothCostsNothingOnceItHasPassed) {
+TEST(TwinGateways, ALongerDelayAtBothCostsNothingOnceItHasPassed) {
   for (const Duration lasting : {2s, 4s}) {
     const FreeCameraShow::Seen seen = seen_after_a_delay(lasting);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(seen.furthest, 20ms), "furthest");
+    EXPECT_LT(seen.furthest, 20ms);
+    EXPECT_EQ(seen.repeats, 0);
   }
 }
 
@@ -438,12 +439,14 @@ TEST(FreeCameras, APictureThatComesAheadOfItsTurnShutsNoOtherOut) {
 
 TEST(TwinGateways, TheFirstSendsALoneCueThoughItsTwinStillReportsTheLast) {
   const Rate rate;
-  TwinStream stream(rate, Essence::kData);
+  TwinStreams streams(rate);
+  streams.set_place(true, true);
+  const auto stream = streams.open(kCamera, Essence::kData);
   const ShowTime now = rate.capture(rtp::kToday);
-  const TwinReport follower{.ssrc = 7, .term = {rtp::kToday - 25}};
-  stream.hear({.is_alone = false, .routers_said = now, .twin_said = now - 200ms}, &follower);
-  EXPECT_EQ(stream.number({now, 7, 1800, rtp::kToday, now}), rtp::kToday);
-  EXPECT_TRUE(stream.admit(now, 7, rtp::kToday, {}));
+  streams.hear({.routers_said = now, .twin_said = now - 200ms},
+               {{kCamera, {.ssrc = 7, .term = {rtp::kToday - 25}}}});
+  EXPECT_EQ(stream->place({now, 7, 1800, rtp::kToday, now}).placed(), rtp::kToday);
+  EXPECT_TRUE(stream->admit(now, 7, rtp::kToday, {}));
 }
 
 /// Which of five cues a second gateway sends, after the first reported one with SSRC 7 and then lost its
@@ -477,36 +480,51 @@ TEST(TwinGateways, TheSecondTakesOverRareCuesFromAnInserterOfItsOwn) {
 struct RareCues {
   /// The numbers under which the next is sent, by the twins that hear it.
   std::set<FrameNumber> send(Duration pause, std::array<bool, 2> hears) {
-    for (const FrameNumber next = frame + rate.frames_in(pause); frame < next; frame += 10) {
-      const ShowTime now = rate.capture(frame) + 100ms;
-      const std::array reports{twins[0]->report(now), twins[1]->report(now)};
-      for (const int twin : {0, 1}) {
-        const auto& others = reports.at(1 - twin);
-        twins.at(twin)->hear(
-            {.is_alone = false, .is_first = twin == 0, .routers_said = now, .twin_said = now},
-            others ? &*others : nullptr);
-      }
-    }
-    std::set<FrameNumber> sent;
+    for (const FrameNumber next = frame + rate.frames_in(pause); frame < next; frame += 10)
+      tell(rate.capture(frame) + 100ms);
+    std::map<int, Sighting> waiting;
     for (const int twin : {0, 1}) {
-      if (!hears.at(twin)) continue;
       const ShowTime now = rate.capture(frame) + (twin == 0 ? 8ms : 12ms);
-      const auto number = twins.at(twin)->number({.arrival = now,
-                                                  .ssrc = 7,
-                                                  .timestamp = static_cast<std::uint32_t>(frame * 1800),
-                                                  .frame = frame + (is_free ? twin : 0),
-                                                  .captured = is_free ? now : rate.capture(frame),
-                                                  .is_free = is_free});
-      if (number && twins.at(twin)->admit(now, 7, *number, {})) sent.insert(*number);
+      if (!hears.at(twin)) continue;
+      waiting[twin] = {.arrival = now,
+                       .ssrc = 7,
+                       .timestamp = static_cast<std::uint32_t>(frame * 1800),
+                       .frame = frame + (is_free ? twin : 0),
+                       .captured = is_free ? now : rate.capture(frame),
+                       .is_free = is_free,
+                       .came = now};
+    }
+    // A cue that has no table waits for a question to one twin, and for its answer.
+    std::set<FrameNumber> sent;
+    for (const Duration after : {20ms, 40ms, 60ms}) {
+      for (auto& [twin, sighting] : std::exchange(waiting, {})) {
+        TwinStream& stream = *twins.at(twin)->stream;
+        const auto number = stream.place(sighting).placed();
+        if (number && stream.admit(sighting.arrival, 7, *number, {})) sent.insert(*number);
+        sighting.waits_since = sighting.arrival;
+        if (!number) waiting[twin] = sighting;
+      }
+      if (!waiting.empty()) tell(rate.capture(frame) + after);
     }
     return sent;
   }
-  std::unique_ptr<TwinStream> start() const { return std::make_unique<TwinStream>(rate, Essence::kData); }
+  void tell(ShowTime now) {
+    const std::array reports{twins[0]->streams.reports(now), twins[1]->streams.reports(now)};
+    for (const int twin : {0, 1})
+      twins.at(twin)->streams.hear({.routers_said = now, .twin_said = now}, reports.at(1 - twin));
+  }
+
+  struct Gateway {
+    explicit Gateway(bool is_first) { streams.set_place(true, is_first); }
+    TwinStreams streams{Rate{}};
+    std::shared_ptr<TwinStream> stream = streams.open(kCamera, Essence::kData);
+  };
+  static std::unique_ptr<Gateway> start(int twin) { return std::make_unique<Gateway>(twin == 0); }
 
   bool is_free = true;
   Rate rate;
   FrameNumber frame = rtp::kToday;
-  std::array<std::unique_ptr<TwinStream>, 2> twins{start(), start()};
+  std::array<std::unique_ptr<Gateway>, 2> twins{start(0), start(1)};
 };
 
 TEST(TwinGateways, EachRareCueAirsOnceWhicheverMissesItOrRestarts) {
@@ -514,7 +532,7 @@ TEST(TwinGateways, EachRareCueAirsOnceWhicheverMissesItOrRestarts) {
     RareCues cues;
     int count = 0;
     for (const char step : std::string_view("bbb2bbb22222bbb1bbRb222Rb22rbbb")) {
-      if (step == 'R' || step == 'r') cues.twins.at(step == 'R' ? 0 : 1) = cues.start();
+      if (step == 'R' || step == 'r') cues.twins.at(step == 'R' ? 0 : 1) = RareCues::start(step == 'R' ? 0 : 1);
       EXPECT_EQ(cues.send(pause, {step != '2', step != '1'}).size(), 1U) << "cue " << count++;
     }
   }
@@ -528,10 +546,10 @@ TEST(TwinGateways, ACueThatTellsItsOwnTimeAirsFromEitherHoweverRare) {
   }
 }
 
-TEST(TwinGateways, KnownBugAFreeCueAfterMinutesOfSilenceAirsThoughTheFirstMissesIt) {
+TEST(TwinGateways, AFreeCueAfterMinutesOfSilenceAirsThoughTheFirstMissesIt) {
   RareCues cues;
   ASSERT_EQ(cues.send(1s, {true, true}).size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cues.send(100s, {false, true}).size(), 1U), "");
+  EXPECT_EQ(cues.send(100s, {false, true}).size(), 1U);
 }
 
 TEST(TwinGateways, OneThatGainsItsTwinOnAirLosesNoPicture) {
@@ -544,7 +562,7 @@ TEST(TwinGateways, OneThatGainsItsTwinOnAirLosesNoPicture) {
     const ShowTime now = rate.capture(frame);
     if (count == 50) streams.set_place(true, true);
     if (count >= 150) streams.hear({.routers_said = now, .is_gone = count < 200}, {});
-    ASSERT_EQ(stream->number({now, 7, 1800U * count, frame, now}), frame) << count;
+    ASSERT_EQ(stream->place({now, 7, 1800U * count, frame, now}).placed(), frame) << count;
     ASSERT_TRUE(stream->admit(now, 7, frame, {})) << count;
   }
 }

@@ -1,0 +1,60 @@
+// How a gateway turns one source's timestamps into frames, in a form that its twin can share
+// (docs/twin-gateways.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "time/rate.h"
+#include "wire/id.h"
+
+namespace framelock {
+
+/// A run of frames that each take one period of a source's timestamps.
+struct TableSegment {
+  /// The timestamp at which a frame begins, less that frame's own instant in ticks.
+  std::uint32_t lead = 0;
+  FrameNumber first = 0;
+  /// It holds what is stamped from here on, in ticks since the epoch once `lead` is taken off.
+  std::int64_t from = 0;
+  /// The timestamps are of no use, so the lead gateway numbers frames as they come, and alone.
+  bool is_by_arrival = false;
+
+  bool operator==(const TableSegment&) const = default;
+};
+
+/// A segment that one twin asks for. It has stopped using the old table where this would begin.
+struct TableChange {
+  ShowTime edition;  ///< Of the table that it changes.
+  Id asker{};        ///< The flow whose packet showed the need. Changes with one asker are made together.
+  TableSegment segment;
+  ShowTime asked;
+  /// The frame of the packet that waits for the change. Empty if the change is ahead of any packet.
+  std::optional<FrameNumber> waiting_frame;
+  ShowTime in_time_until;  ///< After this, that frame can no longer air.
+  /// The timestamps have gone back, and the asker has seen the last of those from before.
+  bool reuses_timestamps = false;
+
+  bool operator==(const TableChange&) const = default;
+};
+
+/// The furthest that a gateway has used a table.
+struct TableReach {
+  FrameNumber frame = 0;  ///< Zero if it has not.
+  std::optional<std::uint32_t> timestamp;
+
+  bool operator==(const TableReach&) const = default;
+};
+
+struct TableReport {
+  ShowTime edition;  ///< When it was last changed. The later one stands.
+  std::vector<TableSegment> segments;
+  std::optional<TableChange> change;
+  TableReach reach;
+  Id follows{};  ///< The picture on whose clock it has been found to be, if any.
+
+  bool operator==(const TableReport&) const = default;
+};
+
+}  // namespace framelock

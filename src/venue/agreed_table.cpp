@@ -1,0 +1,113 @@
+#include "venue/agreed_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+/// By then both twins have measured a jump back, and agreed on it.
+constexpr Duration kTimeToFollowBack = 1s;
+
+}  // namespace
+
+void TableFloor::raise_to(const TableFloor& other) {
+  first = std::max(first, other.first);
+  from = std::max(from, other.from);
+  streams_heard += other.streams_heard;
+  streams_gone_back += other.streams_gone_back;
+}
+
+void AgreedTable::note_heard(const Sighting& sighting) {
+  if (sighting.is_out_of_order) return;
+  if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5)
+    went_back_at_ = sighting.arrival;
+  last_heard_ = sighting.timestamp;
+  heard_at_ = sighting.arrival;
+}
+
+void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
+  if (!has_passed(sighting.timestamp)) reach_.timestamp = sighting.timestamp;
+  reach_.frame = std::max(reach_.frame, frame);
+  went_back_at_.reset();
+}
+
+bool AgreedTable::has_gone_back(ShowTime now) const {
+  return went_back_at_ && now - *went_back_at_ < kTimeToFollowBack;
+}
+
+bool AgreedTable::has_passed(const TableReach& reach, std::uint32_t timestamp) const {
+  if (!reach.timestamp) return false;
+  const std::int64_t behind = static_cast<std::int32_t>(*reach.timestamp - timestamp);
+  return behind >= 0 && behind <= 2 * scale_.same_clock_ticks();
+}
+
+bool AgreedTable::has_either_passed(std::uint32_t timestamp) const {
+  return has_passed(reach_, timestamp) || has_passed(twins_reach_, timestamp);
+}
+
+FrameNumber AgreedTable::last_in_use() const {
+  return std::max({reach_.frame, twins_reach_.frame, table_.last() != nullptr ? table_.last()->first : 0});
+}
+
+bool AgreedTable::is_in_question(std::uint32_t timestamp, ShowTime now) const {
+  if (!change_) return false;
+  if (change_->reuses_timestamps || change_->segment.is_by_arrival) return true;
+  const auto entry = table_.find(timestamp, now);
+  return !entry || entry->frame >= change_->segment.first ||
+         FrameTable(scale_, {change_->segment}).find(timestamp, now);
+}
+
+TableFloor AgreedTable::floor(std::uint32_t lead, ShowTime now) const {
+  const bool is_heard = last_heard_ && now - heard_at_ <= kMaxDelay;
+  TableFloor floor{.first = std::max(reach_.frame, twins_reach_.frame) + 1,
+                   .streams_heard = is_heard ? 1 : 0,
+                   .streams_gone_back = is_heard && has_gone_back(now) ? 1 : 0};
+  const auto raise_past = [&](std::uint32_t timestamp, FrameNumber frame) {
+    const ShowTime used = scale_.rate().capture(frame);
+    const std::int64_t ticks = TickScale::unwrap(timestamp, lead, used);
+    if (std::abs(ticks - TickScale::ticks_at(used)) > 2 * scale_.same_clock_ticks()) return false;
+    floor.from = std::max(floor.from, ticks + 1);
+    return true;
+  };
+  if (!reach_.timestamp || raise_past(*reach_.timestamp, reach_.frame)) return floor;
+  // The stream has gone on to another clock since, and may have used all that the table had of this one.
+  const std::vector<TableSegment>& segments = table_.segments();
+  for (std::size_t next = 1; next < segments.size(); ++next) {
+    const FrameNumber end = segments[next].first;
+    raise_past(segments[next - 1].lead + static_cast<std::uint32_t>(scale_.start_of(end)) - 1, end);
+  }
+  return floor;
+}
+
+void AgreedTable::ask(const TableChange& change) {
+  change_ = change;
+  ++revision_;
+}
+
+void AgreedTable::publish(const std::optional<TableSegment>& segment, bool reuses_timestamps, ShowTime now) {
+  if (segment) table_.lay(*segment, now);
+  edition_ = std::max(now, edition_ + 1ns);
+  change_.reset();
+  ++revision_;
+  if (!reuses_timestamps) return;
+  reach_.timestamp.reset();
+  went_back_at_.reset();
+}
+
+void AgreedTable::hear(const TableReport& twins, ShowTime now) {
+  twins_reach_ = twins.reach;
+  if (twins.edition <= edition_) return;
+  table_ = FrameTable(scale_, twins.segments);
+  edition_ = twins.edition;
+  change_.reset();
+  const TableSegment* const last = table_.last();
+  if (last == nullptr || floor(last->lead, now).from <= last->from) return;
+  // The new segment uses this gateway's timestamps again.
+  reach_.timestamp.reset();
+  went_back_at_.reset();
+}
+
+}  // namespace framelock

@@ -1,0 +1,449 @@
+#include "venue/gateway_tables.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+using Fate = Placement::Fate;
+
+/// Data that is timed this near to its camera's pictures is on their clock. Lateness of up to this much may be
+/// a delay that will pass.
+constexpr Duration kNear = 200ms;
+/// A follower that comes this many periods before its frame needs its picture's word, in case both have
+/// jumped.
+constexpr double kEarlyPeriods = 1.5;
+
+std::uint32_t tie_by_arrival(const Sighting& sighting) {
+  return TableFit::tie_of(sighting.timestamp, sighting.came);
+}
+
+/// No figure of an honest twin is this far out, and none must overflow.
+bool is_wild(const TableReport& report, TickScale scale, ShowTime now) {
+  const ShowTime latest = now + 4 * GatewayTables::kNotice;
+  const FrameNumber last = scale.rate().frame_at(latest);
+  const auto is_far = [&](FrameNumber frame) { return frame < -last || frame > last; };
+  const auto is_far_segment = [&](const TableSegment& segment) {
+    return is_far(segment.first) || segment.from > TickScale::ticks_at(latest);
+  };
+  const auto is_far_time = [&](ShowTime time) { return time < ShowTime{} || time > latest; };
+  const TableChange change = report.change.value_or(TableChange{});
+  return is_far_time(report.edition) || is_far(report.reach.frame) ||
+         std::ranges::any_of(report.segments, is_far_segment) || is_far_segment(change.segment) ||
+         is_far(change.waiting_frame.value_or(0)) || is_far_time(change.asked) ||
+         is_far_time(change.in_time_until);
+}
+
+}  // namespace
+
+void GatewayTables::open(Id flow, Essence essence) {
+  const std::scoped_lock lock(mutex_);
+  ++streams_.try_emplace(flow, flow, scale_, essence).first->second.opened;
+}
+
+void GatewayTables::close(Id flow) {
+  const std::scoped_lock lock(mutex_);
+  if (--streams_.at(flow).opened == 0) streams_.erase(flow);
+}
+
+void GatewayTables::pair(Id data, Id picture, std::uint32_t picture_lead) {
+  const std::scoped_lock lock(mutex_);
+  streams_.at(data).picture = picture;
+  streams_.at(data).picture_lead = picture_lead;
+}
+
+void GatewayTables::forget(Id flow) {
+  const std::scoped_lock lock(mutex_);
+  Stream& stream = streams_.at(flow);
+  Stream fresh(flow, scale_, stream.essence);
+  fresh.opened = stream.opened;
+  fresh.picture = stream.picture;
+  fresh.picture_lead = stream.picture_lead;
+  stream = std::move(fresh);
+}
+
+Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::optional<ClockTie>& tie,
+                               const TableRights& rights) {
+  const std::scoped_lock lock(mutex_);
+  Stream& stream = streams_.at(flow);
+  const ShowTime now = sighting.arrival;
+  stream.rights = rights;
+  if (!sighting.waits_since) {
+    stream.agreed.note_heard(sighting);
+    if (stream.latest) stream.earlier_timestamp = stream.latest->timestamp;
+    stream.latest = sighting;
+    if (sighting.captured) stream.fit.note_timestamp(sighting.timestamp);
+  } else if (*sighting.waits_since < stream.gave_up_at || !stream.latest) {
+    return {Fate::kUntimed};
+  }
+  if (!sighting.captured && sighting.has_stamps) return {Fate::kUntimed};
+  stream.tie = tie ? TableFit::tie_of(tie->timestamp, tie->captured) : tie_by_arrival(sighting);
+  if (!standing_.has_news(now) || (!rights.may_ask && !standing_.knows_twin(now))) return {Fate::kWaits};
+
+  decide_alone_if_due(stream, now);
+  if (stream.essence == Essence::kPicture) find_fill(stream, now);
+  if (!stream.agreed.change() && sighting.timestamp == stream.latest->timestamp) steer(stream, sighting);
+  return look_up(stream, sighting);
+}
+
+/// Of the pictures on one clock, the lowest flow is followed by the rest, until one has been far from it for a
+/// while.
+void GatewayTables::find_fill(Stream& key, ShowTime now) {
+  if (const Stream* const fill = lookup(streams_, key.picture)) {
+    const TableSegment* const last = fill->agreed.table().last();
+    const bool is_far = last != nullptr && !last->is_by_arrival &&
+                        (!is_near(*last, *key.tie) || key.fit.periods_late(last->lead, *key.tie) < -kEarlyPeriods);
+    key.apart_since = is_far ? std::optional(key.apart_since.value_or(now)) : std::nullopt;
+    const bool has_other_offset = fill->latest && fill->latest->offset != key.latest->offset;
+    if (!has_other_offset && now - key.apart_since.value_or(now) < kNotice) return;
+  }
+  key.picture = {};
+  key.apart_since.reset();
+  for (const auto& [flow, other] : streams_) {
+    if (flow >= key.flow || key.picture != Id{}) break;
+    if (share_clock(key, other)) key.picture = flow;
+  }
+}
+
+/// Asks for whatever change the stream's latest packet calls for.
+void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
+  const ShowTime now = sighting.arrival;
+  const std::uint32_t tie = *stream.tie;
+  if (const Stream* const picture = picture_of(stream, now)) return steer_to_picture(stream, *picture, sighting);
+  const TableSegment* const last = silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
+  if (!sighting.has_stamps) {
+    if (last == nullptr || !last->is_by_arrival) ask(stream, sighting, tie, true);
+    return;
+  }
+  const auto entry = entry_for(stream, sighting.timestamp, now);
+  if (!entry || !stream.fit.suits(entry->segment, tie)) {
+    const bool is_from_before_change =
+        last != nullptr && !last->is_by_arrival && !is_ahead(stream, now) &&
+        (stream.fit.suits(*last, tie) || (entry && entry->segment != *last));
+    has_been_out(stream, !is_from_before_change, now);
+    if (!is_from_before_change && (!entry || !may_be_held_up(stream, entry->segment, now)))
+      ask(stream, sighting, stream.fit.fresh_lead(sighting, tie), true);
+    return;
+  }
+  if (entry->segment != *last && !is_ahead(stream, now)) return;
+  const auto better =
+      stream.fit.better_lead(last->lead, sighting, tie, standing_.is_alone ? 0s : kPatience + kNotice);
+  if (has_been_out(stream, better.has_value(), now) && !is_ahead(stream, now))
+    ask(stream, sighting, *better, standing_.is_alone);
+}
+
+/// A follower gets its picture's changes with it. It asks for one only if it has come onto that clock since.
+void GatewayTables::steer_to_picture(Stream& follower, const Stream& picture, const Sighting& sighting) {
+  const ShowTime now = sighting.arrival;
+  const auto pictures = picture.agreed.table().find(sighting.timestamp + follower.picture_lead, now);
+  if (!pictures || picture.agreed.change() || picture.agreed.table().last()->is_by_arrival) return;
+  if (has_same_end(follower, picture) && silence(follower, now) <= kTableLife) return;
+  const auto entry = entry_for(follower, sighting.timestamp, now);
+  const bool is_urgent = !entry || standing_.is_alone ||
+                         std::abs(entry->frame - pictures->frame) > (follower.essence == Essence::kData ? 1 : 0);
+  if (is_urgent || !(is_ahead(picture, now) || is_ahead(follower, now)))
+    ask(follower, sighting, pictures->segment.lead - follower.picture_lead, is_urgent);
+}
+
+/// Notes whether the table is out now, and returns whether that has outlasted the gateway's patience.
+bool GatewayTables::has_been_out(Stream& stream, bool is_out, ShowTime now) const {
+  stream.out_since = is_out ? std::optional(stream.out_since.value_or(now)) : std::nullopt;
+  return is_out && (standing_.is_alone || now - *stream.out_since >= kPatience);
+}
+
+/// Whether the stream may only seem late, so that the segment is still true.
+bool GatewayTables::may_be_held_up(const Stream& stream, const TableSegment& segment, ShowTime now) const {
+  return !standing_.is_alone && stream.latest->is_free && !stream.agreed.has_gone_back(now) &&
+         stream.fit.periods_late(segment.lead, *stream.tie) > 0 && is_near(segment, *stream.tie) &&
+         now - stream.out_since.value_or(now) < kPatience;
+}
+
+Placement GatewayTables::look_up(Stream& stream, const Sighting& sighting) {
+  const ShowTime now = sighting.arrival;
+  const Rate rate = scale_.rate();
+  const TableSegment* const last = stream.agreed.table().last();
+  if (last != nullptr && last->is_by_arrival) return place_by_arrival(stream, sighting);
+  if (!sighting.captured && picture_of(stream, now) == nullptr) return {Fate::kWaits};
+  const auto entry = entry_for(stream, sighting.timestamp, now);
+  // Any table would give the same to a cue that tells its own time, unless that lies between two frames.
+  if (!entry && stream.essence == Essence::kData && !sighting.is_free && sighting.captured &&
+      std::chrono::abs(*sighting.captured - rate.capture(sighting.frame)) < rate.period() / 4) {
+    stream.agreed.note_used(sighting, sighting.frame);
+    return {Fate::kPlaced, sighting.frame};
+  }
+  if (!entry || !may_use(stream, sighting, *entry)) return {Fate::kWaits};
+
+  const auto last_lead = std::exchange(stream.last_lead, entry->segment.lead);
+  Placement placement{Fate::kPlaced, entry->frame, entry->periods_early};
+  placement.slipped = last_lead && std::abs(scale_.periods_between(*last_lead, entry->segment.lead)) > 0.5;
+  if (is_spare(stream, sighting, *entry)) {
+    placement.fate = Fate::kSpare;
+  } else {
+    stream.agreed.note_used(sighting, entry->frame);
+  }
+  return placement;
+}
+
+bool GatewayTables::may_use(const Stream& stream, const Sighting& sighting,
+                            const FrameTable::Entry& entry) const {
+  const ShowTime now = sighting.arrival;
+  if (stream.agreed.is_in_question(sighting.timestamp, now)) return false;
+  const double own_lateness = stream.fit.periods_late(entry.segment.lead, tie_by_arrival(sighting));
+  if (sighting.is_free && stream.agreed.has_gone_back(now) &&
+      (stream.agreed.has_passed(sighting.timestamp) || own_lateness > TableFit::kStepPeriods + 0.5))
+    return false;
+  if (const Stream* const picture = picture_of(stream, now)) {
+    // A key airs only where its fill's table would put it.
+    const auto pictures = picture->agreed.table().find(sighting.timestamp + stream.picture_lead, now);
+    if (stream.essence == Essence::kPicture &&
+        (!pictures || pictures->frame != entry.frame || !is_near(entry.segment, *stream.tie)))
+      return false;
+    return !sighting.is_free || own_lateness >= -kEarlyPeriods ||
+           picture->agreed.has_either_passed(sighting.timestamp + stream.picture_lead);
+  }
+  return stream.fit.suits(entry.segment, *stream.tie) || may_be_held_up(stream, entry.segment, now);
+}
+
+/// A frame's picture is the first of its last period. A twin that may have missed that sends no other.
+bool GatewayTables::is_spare(const Stream& stream, const Sighting& sighting, const FrameTable::Entry& entry) const {
+  if (stream.essence != Essence::kPicture || sighting.reorders) return false;
+  if (entry.periods_early > 0) return true;
+  if (standing_.is_alone) return false;
+  const std::int32_t step = sighting.may_follow_loss ? stream.fit.short_step()
+                                                     : static_cast<std::int32_t>(sighting.timestamp - stream.earlier_timestamp);
+  return step > 0 && step <= entry.ticks_in;
+}
+
+/// All that follow one picture are numbered alike, and by the gateway that leads that picture.
+Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighting) {
+  const ShowTime now = sighting.arrival;
+  const TableSegment& segment = *stream.agreed.table().last();
+  // For a while, a late gateway may still get what its twin has sent under the table.
+  const bool may_have_aired = !standing_.is_alone && now < scale_.rate().capture(segment.first) + kPatience &&
+                              TickScale::unwrap(sighting.timestamp, segment.lead, now) < segment.from;
+  if (stream.agreed.change() || may_have_aired) return {Fate::kUntimed};
+  Stream* root = &stream;
+  while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
+
+  FrameNumber frame = sighting.frame;
+  const auto is_close = [&](FrameNumber other) { return std::abs(other - frame) <= scale_.rate().frames_in(kNear); };
+  auto& numbered = root->by_arrival;
+  const auto same = std::ranges::find_if(numbered, [&](const auto& each) {
+    return each.first == sighting.timestamp && is_close(each.second);
+  });
+  const bool stands_still = sighting.timestamp == stream.earlier_timestamp;
+  if (same != numbered.end() && !stands_still) {
+    frame = same->second;
+  } else {
+    numbered.push_front({sighting.timestamp, frame});
+  }
+  const bool is_heard = root->latest && now - root->latest->arrival <= kNear;
+  if (!is_heard || frame < root->rights.leads_from || frame >= root->rights.leads_until)
+    return {.fate = Fate::kTwins, .is_by_arrival = true};
+  if (frame < segment.first) return {Fate::kSpare, frame};
+  stream.agreed.note_used(sighting, frame);
+  return {.fate = Fate::kPlaced, .frame = frame, .is_by_arrival = true};
+}
+
+std::optional<FrameTable::Entry> GatewayTables::entry_for(const Stream& stream, std::uint32_t timestamp,
+                                                          ShowTime now) const {
+  return silence(stream, now) <= kTableLife ? stream.agreed.table().find(timestamp, now) : std::nullopt;
+}
+
+/// Null unless it is on the clock of pictures that either twin is getting.
+const GatewayTables::Stream* GatewayTables::picture_of(const Stream& follower, ShowTime now) const {
+  const Stream* const picture = lookup(streams_, follower.picture);
+  if (picture == nullptr || silence(*picture, now) > kMaxDelay) return nullptr;
+  if (follower.essence == Essence::kPicture) return picture;
+  const TableSegment& last = *picture->agreed.table().last();
+  if (last.is_by_arrival) return has_same_end(follower, *picture) ? picture : nullptr;
+  return follower.tie && is_near(last, *follower.tie + follower.picture_lead) ? picture : nullptr;
+}
+
+bool GatewayTables::has_same_end(const Stream& follower, const Stream& picture) {
+  const TableSegment* const own = follower.agreed.table().last();
+  const TableSegment* const pictures = picture.agreed.table().last();
+  return own != nullptr && pictures != nullptr && own->lead + follower.picture_lead == pictures->lead &&
+         own->is_by_arrival == pictures->is_by_arrival;
+}
+
+bool GatewayTables::is_near(const TableSegment& segment, std::uint32_t tie) const {
+  const double near = std::max(to_seconds(kNear) * scale_.rate().per_second(), kEarlyPeriods);
+  return std::abs(scale_.periods_between(tie, segment.lead) + 0.5) <= near;
+}
+
+/// Whether two pictures come from one machine with the same timestamps, at much the same time.
+bool GatewayTables::share_clock(const Stream& one, const Stream& other) const {
+  if (other.essence != Essence::kPicture || !other.tie) return false;
+  const Sighting& own = *one.latest;
+  const Sighting& others = *other.latest;
+  const double ticks_off_grid =
+      std::remainder(scale_.periods_between(own.timestamp, others.timestamp), 1) * scale_.period();
+  return own.sender.ip == others.sender.ip && own.offset == others.offset && own.is_free == others.is_free &&
+         std::chrono::abs(own.arrival - others.arrival) <= kNear &&
+         (others.timestamp == one.earlier_timestamp || std::abs(ticks_off_grid) < 1.5) &&
+         std::abs(scale_.periods_between(*one.tie, *other.tie)) <= 0.5;
+}
+
+/// The asker, and all that follow it, but for data that is on another clock.
+GatewayTables::Members GatewayTables::members(Stream& asker, std::uint32_t lead) {
+  Members members{{&asker, lead}};
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    const auto [picture, pictures_lead] = members[index];
+    for (auto& [flow, follower] : streams_) {
+      if (follower.picture != picture->flow) continue;
+      const bool is_on_clock = follower.essence == Essence::kPicture || follower.agreed.table().last() == nullptr ||
+                               has_same_end(follower, *picture) ||
+                               (follower.tie && is_near({pictures_lead}, *follower.tie + follower.picture_lead));
+      if (is_on_clock) members.emplace_back(&follower, pictures_lead - follower.picture_lead);
+    }
+  }
+  return members;
+}
+
+/// How long neither twin has used the table. A follower's is in use while its picture's is the same.
+Duration GatewayTables::silence(const Stream& stream, ShowTime now) const {
+  const TableSegment* const last = stream.agreed.table().last();
+  if (last == nullptr) return Duration::max();
+  FrameNumber used = stream.agreed.last_in_use();
+  if (const Stream* const picture = lookup(streams_, stream.picture); picture && has_same_end(stream, *picture))
+    used = std::max(used, picture->agreed.last_in_use());
+  return now - scale_.rate().capture(used);
+}
+
+/// Whether a segment has been laid with notice, and has yet to begin.
+bool GatewayTables::is_ahead(const Stream& stream, ShowTime now) const {
+  const TableSegment* const last = stream.agreed.table().last();
+  return !standing_.is_alone && last != nullptr && last->from > TickScale::ticks_at(now);
+}
+
+/// An urgent change begins with the first timestamp that has not been used, and any other after notice.
+void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t lead, bool is_urgent) {
+  const TableRights& rights = asker.rights;
+  const ShowTime now = sighting.arrival;
+  const Rate rate = scale_.rate();
+  if (!rights.may_ask) return;
+  const Members group = members(asker, lead);
+  if (std::ranges::any_of(group, [](const auto& member) { return member.first->agreed.change().has_value(); }))
+    return;
+  const std::int64_t oldest = TickScale::ticks_at(now) - scale_.same_clock_ticks();
+  TableFloor floor{std::max(rights.first, is_urgent ? scale_.frame_of(oldest) : rate.frame_at(now + kNotice)),
+                   oldest};
+  bool is_new_clock = true;
+  for (const auto& [member, own_lead] : group) {
+    floor.raise_to(member->agreed.floor(own_lead, now));
+    // The twin uses a table for a little longer than this gateway may know.
+    is_new_clock = is_new_clock && (silence(*member, now) > kTableLife + 2 * kNotice ||
+                                    !member->agreed.table().knows_clock(own_lead));
+  }
+  TableChange change{.asker = asker.flow, .asked = now};
+  if (is_urgent) {
+    change.waiting_frame = scale_.frame_of(TickScale::unwrap(sighting.timestamp, lead, now));
+    change.in_time_until = std::max(now, rate.capture(*change.waiting_frame) + sighting.room);
+    change.reuses_timestamps = standing_.is_alone ? asker.agreed.has_gone_back(now) : floor.all_have_gone_back();
+  } else {
+    const std::uint32_t old_lead = asker.agreed.table().last()->lead;
+    floor.from = std::max(floor.from, scale_.start_of(floor.first) + static_cast<std::int32_t>(old_lead - lead));
+  }
+  Changes changes;
+  for (const auto& [member, own_lead] : group) {
+    change.edition = member->agreed.edition();
+    change.segment = {own_lead, floor.first, floor.from, !sighting.has_stamps && picture_of(asker, now) == nullptr};
+    changes.emplace_back(member, change);
+    member->out_since.reset();
+  }
+  if (standing_.is_alone || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
+    return make(changes, now);
+  for (const auto& [member, own] : changes) member->agreed.ask(own);
+  decide_alone_if_due(asker, now);
+}
+
+/// Lays the segments past all that this gateway has used. What has waited for too long goes to a frame that
+/// can still air, once the asker has had `answer_time` to hear.
+void GatewayTables::make(const Changes& changes, ShowTime now, Duration answer_time) {
+  TableFloor floor;
+  for (const auto& [member, change] : changes) floor.raise_to(member->agreed.floor(change.segment.lead, now));
+  for (const auto& [member, change] : changes) {
+    TableSegment segment = change.segment;
+    segment.first = std::max(segment.first, floor.first);
+    const FrameNumber overdue = scale_.rate().frame_at(ShowTime(now + answer_time - change.in_time_until));
+    if (change.waiting_frame && overdue > 0)
+      segment.first = std::max(segment.first, *change.waiting_frame + overdue);
+    const bool reuses = change.reuses_timestamps && (standing_.is_alone || floor.all_have_gone_back());
+    segment.from =
+        reuses ? TickScale::ticks_at(now) - scale_.same_clock_ticks() : std::max(segment.from, floor.from);
+    member->agreed.publish(segment, reuses, now);
+  }
+}
+
+void GatewayTables::answer(const Changes& changes, ShowTime now) {
+  const auto asker = std::ranges::find_if(
+      changes, [](const auto& each) { return each.first->flow == each.second.asker; });
+  const Stream* const stream = asker != changes.end() ? asker->first : nullptr;
+  const TableChange& change = stream != nullptr ? asker->second : changes.front().second;
+  const bool hears_it = stream != nullptr && stream->tie && stream->latest->arrival > change.asked - kNear;
+  // Either twin may ask about data, and one that hears it late must move nothing.
+  if (hears_it && stream->essence == Essence::kData && stream->agreed.table().knows_clock(change.segment.lead)) {
+    const bool is_late = stream->fit.periods_late(change.segment.lead, *stream->tie) < -TableFit::kStepPeriods;
+    const auto entry = entry_for(*stream, stream->latest->timestamp, now);
+    if (is_late && entry && stream->fit.suits(entry->segment, *stream->tie) && !picture_of(*stream, now))
+      return asker->first->agreed.publish(std::nullopt, false, now);
+  }
+  make(changes, now, hears_it ? 0s : now - change.asked);
+}
+
+/// A twin that has not answered by now has stopped sending.
+void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
+  if (!stream.agreed.change() || !standing_.has_news(now)) return;
+  const TableChange asked = *stream.agreed.change();
+  const bool has_stopped = standing_.is_alone || (standing_.is_gone && now - standing_.twin_said >= kTimeToStop);
+  if (!has_stopped && now - asked.asked < TwinStanding::kWordLife) return;
+  Changes changes;
+  for (auto& [flow, member] : streams_) {
+    const auto& change = member.agreed.change();
+    if (!change || change->asker != asked.asker) continue;
+    changes.emplace_back(&member, *change);
+    if (asked.waiting_frame && now > asked.asked) member.gave_up_at = now;
+  }
+  make(changes, now);
+}
+
+void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins) {
+  const std::scoped_lock lock(mutex_);
+  standing_ = standing;
+  const ShowTime now = std::max(standing.heard, standing.routers_said);
+  std::map<Id, Changes> asked;
+  for (auto& [flow, stream] : streams_) {
+    const TwinReport* const report = lookup(twins, flow);
+    if (report == nullptr || is_wild(report->table, scale_, now)) continue;
+    stream.agreed.hear(report->table, now);
+    if (stream.essence == Essence::kPicture && stream.picture == Id{} && report->table.follows < flow &&
+        !(stream.latest && lookup(streams_, report->table.follows) != nullptr && streams_.at(report->table.follows).latest))
+      stream.picture = report->table.follows;
+    const auto& change = report->table.change;
+    if (change && !standing.is_gone && change->edition == stream.agreed.edition())
+      asked[change->asker].emplace_back(&stream, *change);
+  }
+  for (const auto& [asker, changes] : asked) {
+    // If both have asked at once, the second gateway answers.
+    const auto has_asked_too = [](const auto& each) { return each.first->agreed.change().has_value(); };
+    if (!standing.is_first || std::ranges::none_of(changes, has_asked_too)) answer(changes, now);
+  }
+  for (auto& [flow, stream] : streams_) decide_alone_if_due(stream, now);
+}
+
+void GatewayTables::add_to(std::map<Id, TwinReport>& reports) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [flow, stream] : streams_) {
+    if (stream.agreed.revision() == 0 && stream.agreed.table().last() == nullptr) continue;
+    TwinReport& report = reports.try_emplace(flow, TwinReport{.has_ended = true}).first->second;
+    report.revision += stream.agreed.revision();
+    report.table = stream.agreed.report();
+    report.table.follows = stream.picture;
+  }
+}
+
+}  // namespace framelock
