@@ -18,8 +18,9 @@ struct TableSegment {
   FrameNumber first = 0;
   /// It holds what is stamped from here on, in ticks since the epoch once `lead` is taken off.
   std::int64_t from = 0;
-  /// The timestamps are of no use, so the lead gateway numbers frames as they come, and alone.
+  /// The timestamps are of no use, so one gateway numbers frames as they come, and sends them alone.
   bool is_by_arrival = false;
+  bool is_firsts = false;  ///< Which gateway that is.
 
   bool operator==(const TableSegment&) const = default;
 };
@@ -53,6 +54,8 @@ struct TableReport {
   std::optional<TableChange> change;
   TableReach reach;
   Id follows{};  ///< The picture on whose clock it has been found to be, if any.
+  /// It takes its twin for gone, and may change tables unasked. So that twin must use none.
+  bool decides_alone = false;
 
   bool operator==(const TableReport&) const = default;
 };

@@ -23,8 +23,10 @@ std::optional<Sighting> Feed::sight(const Frame& frame) {
   sighting.offset = numberer.offset();
   sighting.may_follow_loss = sighted_until_ != frame.packets.first;
   sighting.room = owner_.room();
-  const auto expected = std::exchange(sighted_until_, frame.packets.end).value_or(frame.packets.first);
-  sighting.is_out_of_order = static_cast<std::int16_t>(frame.packets.first - expected) < 0;
+  // Numbers that stay behind for longer than any queue have started again.
+  sighting.is_out_of_order = sighted_until_ && static_cast<std::int16_t>(frame.packets.first - *sighted_until_) < 0 &&
+                             owner_.now() - sighted_at_ < ArrivalClock::kLongestQueue;
+  if (!sighting.is_out_of_order) std::tie(sighted_until_, sighted_at_) = std::pair(frame.packets.end, owner_.now());
   return sighting;
 }
 

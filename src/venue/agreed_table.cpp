@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "show/show.h"
 
@@ -92,9 +93,18 @@ void AgreedTable::publish(const std::optional<TableSegment>& segment, bool reuse
   edition_ = std::max(now, edition_ + 1ns);
   change_.reset();
   ++revision_;
-  if (!reuses_timestamps) return;
+  if (reuses_timestamps) reuse_timestamps();
+}
+
+void AgreedTable::reuse_timestamps() {
   reach_.timestamp.reset();
-  went_back_at_.reset();
+  given_up_until_ = std::max(given_up_until_, std::exchange(went_back_at_, {}).value_or(ShowTime{}));
+}
+
+bool AgreedTable::may_have_aired(const Sighting& sighting) const {
+  const bool is_from_before_jump =
+      !sighting.reorders && last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) > 0.5;
+  return is_from_before_jump || sighting.waits_since.value_or(sighting.arrival) < given_up_until_;
 }
 
 void AgreedTable::hear(const TableReport& twins, ShowTime now) {
@@ -104,10 +114,7 @@ void AgreedTable::hear(const TableReport& twins, ShowTime now) {
   edition_ = twins.edition;
   change_.reset();
   const TableSegment* const last = table_.last();
-  if (last == nullptr || floor(last->lead, now).from <= last->from) return;
-  // The new segment uses this gateway's timestamps again.
-  reach_.timestamp.reset();
-  went_back_at_.reset();
+  if (last != nullptr && floor(last->lead, now).from > last->from) reuse_timestamps();
 }
 
 }  // namespace framelock

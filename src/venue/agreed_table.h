@@ -36,6 +36,10 @@ class AgreedTable {
   void note_used(const Sighting& sighting, FrameNumber frame);
   /// Whether the stream's timestamps have just gone back.
   bool has_gone_back(ShowTime now) const;
+  /// For a packet that has waited or been overtaken: whether the twin may have sent it under another entry.
+  bool may_have_aired(const Sighting& sighting) const;
+  /// The twin never answered, and may have sent what has waited until now.
+  void give_up_waiting(ShowTime now) { given_up_until_ = now; }
   /// Whether this gateway has used that timestamp, or a later one.
   bool has_passed(std::uint32_t timestamp) const { return has_passed(reach_, timestamp); }
   bool has_either_passed(std::uint32_t timestamp) const;
@@ -52,6 +56,7 @@ class AgreedTable {
   void hear(const TableReport& twins, ShowTime now);
 
  private:
+  void reuse_timestamps();
   bool has_passed(const TableReach& reach, std::uint32_t timestamp) const;
 
   TickScale scale_;
@@ -64,6 +69,7 @@ class AgreedTable {
   std::optional<std::uint32_t> last_heard_;
   ShowTime heard_at_;
   std::optional<ShowTime> went_back_at_;
+  ShowTime given_up_until_;
 };
 
 }  // namespace framelock

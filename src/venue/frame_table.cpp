@@ -41,13 +41,12 @@ std::int64_t TickScale::same_clock_ticks() const { return ticks_in(kMaxDelay + 2
 std::optional<FrameTable::Entry> FrameTable::find(std::uint32_t timestamp, ShowTime now) const {
   FrameNumber end = kForever;
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); end = segment++->first) {
-    if (segment->is_by_arrival) continue;
     const std::int64_t ticks = TickScale::unwrap(timestamp, segment->lead, now);
     if (ticks < segment->from || std::abs(ticks - TickScale::ticks_at(now)) > scale_.same_clock_ticks())
       continue;
     const FrameNumber own = scale_.frame_of(ticks);
     const FrameNumber frame = std::max(own, segment->first);
-    if (frame >= end) break;
+    if (frame >= end || segment->is_by_arrival) break;
     return Entry{frame, frame - own, ticks - scale_.start_of(own), *segment};
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "show/show.h"
 
@@ -71,19 +72,31 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   Stream& stream = streams_.at(flow);
   const ShowTime now = sighting.arrival;
   stream.rights = rights;
-  if (!sighting.waits_since) {
+  const bool is_straggler = sighting.is_out_of_order && !sighting.reorders && stream.latest;
+  if (!sighting.waits_since && !is_straggler) {
     stream.agreed.note_heard(sighting);
     if (stream.latest) stream.earlier_timestamp = stream.latest->timestamp;
     stream.latest = sighting;
-    if (sighting.captured) stream.fit.note_timestamp(sighting.timestamp);
-  } else if (*sighting.waits_since < stream.gave_up_at || !stream.latest) {
+    if (sighting.captured) stream.fit.note(sighting);
+  } else if (!stream.latest || stream.agreed.may_have_aired(sighting)) {
     return {Fate::kUntimed};
   }
-  if (!sighting.captured && sighting.has_stamps) return {Fate::kUntimed};
+  // An odd timestamp decides nothing. It keeps its place if it has come on time for that, as after a delay.
+  const bool is_odd = !sighting.captured && sighting.has_stamps;
+  if (is_odd) {
+    const auto entry = entry_for(stream, sighting.timestamp, now);
+    if (!entry || !stream.tie) return {Fate::kUntimed};
+    const std::uint32_t own = tie_by_arrival(sighting);
+    const bool is_held_up = stream.fit.periods_late(entry->segment.lead, own) > 0 && is_near(entry->segment, own) &&
+                            may_be_held_up(stream, entry->segment, now);
+    if (!is_held_up && !stream.fit.suits(entry->segment, own)) return {Fate::kUntimed};
+  }
   stream.tie = tie ? TableFit::tie_of(tie->timestamp, tie->captured) : tie_by_arrival(sighting);
-  if (!standing_.has_news(now) || (!rights.may_ask && !standing_.knows_twin(now))) return {Fate::kWaits};
+  if (!standing_.has_news(now) || twin_decides_alone_ || (!rights.may_ask && !standing_.knows_twin(now)))
+    return {Fate::kWaits};
 
   decide_alone_if_due(stream, now);
+  if (is_odd) return look_up(stream, sighting);
   if (stream.essence == Essence::kPicture) find_fill(stream, now);
   if (!stream.agreed.change() && sighting.timestamp == stream.latest->timestamp) steer(stream, sighting);
   return look_up(stream, sighting);
@@ -115,7 +128,7 @@ void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
   if (const Stream* const picture = picture_of(stream, now)) return steer_to_picture(stream, *picture, sighting);
   const TableSegment* const last = silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
   if (!sighting.has_stamps) {
-    if (last == nullptr || !last->is_by_arrival) ask(stream, sighting, tie, true);
+    if (last == nullptr || !last->is_by_arrival || !is_own(*last)) ask(stream, sighting, tie, true);
     return;
   }
   const auto entry = entry_for(stream, sighting.timestamp, now);
@@ -166,7 +179,7 @@ Placement GatewayTables::look_up(Stream& stream, const Sighting& sighting) {
   const Rate rate = scale_.rate();
   const TableSegment* const last = stream.agreed.table().last();
   if (last != nullptr && last->is_by_arrival) return place_by_arrival(stream, sighting);
-  if (!sighting.captured && picture_of(stream, now) == nullptr) return {Fate::kWaits};
+  if (!sighting.has_stamps && picture_of(stream, now) == nullptr) return {Fate::kWaits};
   const auto entry = entry_for(stream, sighting.timestamp, now);
   // Any table would give the same to a cue that tells its own time, unless that lies between two frames.
   if (!entry && stream.essence == Essence::kData && !sighting.is_free && sighting.captured &&
@@ -217,13 +230,17 @@ bool GatewayTables::is_spare(const Stream& stream, const Sighting& sighting, con
   return step > 0 && step <= entry.ticks_in;
 }
 
-/// All that follow one picture are numbered alike, and by the gateway that leads that picture.
+/// All that follow one picture are numbered alike, and by the one gateway that the segment names.
 Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighting) {
   const ShowTime now = sighting.arrival;
   const TableSegment& segment = *stream.agreed.table().last();
-  // For a while, a late gateway may still get what its twin has sent under the table.
-  const bool may_have_aired = !standing_.is_alone && now < scale_.rate().capture(segment.first) + kPatience &&
-                              TickScale::unwrap(sighting.timestamp, segment.lead, now) < segment.from;
+  // A late gateway may still get what its twin has sent.
+  const std::int64_t unused = TickScale::unwrap(sighting.timestamp, segment.lead, scale_.rate().capture(segment.first));
+  const bool stands_still =
+      sighting.timestamp == stream.earlier_timestamp && sighting.timestamp == stream.latest->timestamp;
+  const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
+                              unused >= segment.from - scale_.same_clock_ticks();
+  if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
   if (stream.agreed.change() || may_have_aired) return {Fate::kUntimed};
   Stream* root = &stream;
   while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
@@ -234,18 +251,18 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   const auto same = std::ranges::find_if(numbered, [&](const auto& each) {
     return each.first == sighting.timestamp && is_close(each.second);
   });
-  const bool stands_still = sighting.timestamp == stream.earlier_timestamp;
   if (same != numbered.end() && !stands_still) {
     frame = same->second;
   } else {
     numbered.push_front({sighting.timestamp, frame});
   }
-  const bool is_heard = root->latest && now - root->latest->arrival <= kNear;
-  if (!is_heard || frame < root->rights.leads_from || frame >= root->rights.leads_until)
-    return {.fate = Fate::kTwins, .is_by_arrival = true};
   if (frame < segment.first) return {Fate::kSpare, frame};
   stream.agreed.note_used(sighting, frame);
   return {.fate = Fate::kPlaced, .frame = frame, .is_by_arrival = true};
+}
+
+bool GatewayTables::is_own(const TableSegment& by_arrival) const {
+  return standing_.is_alone || by_arrival.is_firsts == standing_.is_first;
 }
 
 std::optional<FrameTable::Entry> GatewayTables::entry_for(const Stream& stream, std::uint32_t timestamp,
@@ -348,14 +365,18 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
     const std::uint32_t old_lead = asker.agreed.table().last()->lead;
     floor.from = std::max(floor.from, scale_.start_of(floor.first) + static_cast<std::int32_t>(old_lead - lead));
   }
+  const bool is_by_arrival = !sighting.has_stamps && picture_of(asker, now) == nullptr;
+  // A gateway that no router hears has left nothing in such a segment that a new one could change.
+  const TableSegment* const last = asker.agreed.table().last();
+  const bool takes_over = is_by_arrival && last != nullptr && last->is_by_arrival && standing_.is_gone;
   Changes changes;
   for (const auto& [member, own_lead] : group) {
     change.edition = member->agreed.edition();
-    change.segment = {own_lead, floor.first, floor.from, !sighting.has_stamps && picture_of(asker, now) == nullptr};
+    change.segment = {own_lead, floor.first, floor.from, is_by_arrival, is_by_arrival && standing_.is_first};
     changes.emplace_back(member, change);
     member->out_since.reset();
   }
-  if (standing_.is_alone || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
+  if (standing_.is_alone || takes_over || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
     return make(changes, now);
   for (const auto& [member, own] : changes) member->agreed.ask(own);
   decide_alone_if_due(asker, now);
@@ -399,22 +420,35 @@ void GatewayTables::answer(const Changes& changes, ShowTime now) {
 void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
   if (!stream.agreed.change() || !standing_.has_news(now)) return;
   const TableChange asked = *stream.agreed.change();
-  const bool has_stopped = standing_.is_alone || (standing_.is_gone && now - standing_.twin_said >= kTimeToStop);
+  const bool has_stopped = standing_.is_alone || (decides_alone_ && now - standing_.twin_said >= kTimeToStop);
   if (!has_stopped && now - asked.asked < TwinStanding::kWordLife) return;
   Changes changes;
   for (auto& [flow, member] : streams_) {
     const auto& change = member.agreed.change();
     if (!change || change->asker != asked.asker) continue;
     changes.emplace_back(&member, *change);
-    if (asked.waiting_frame && now > asked.asked) member.gave_up_at = now;
+    if (asked.waiting_frame && now > asked.asked) member.agreed.give_up_waiting(now);
   }
   make(changes, now);
+}
+
+void GatewayTables::set_place(bool is_alone, bool is_first) {
+  const std::scoped_lock lock(mutex_);
+  standing_.is_alone = is_alone;
+  standing_.is_first = is_first;
+  if (is_alone) twin_decides_alone_ = false;
 }
 
 void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins) {
   const std::scoped_lock lock(mutex_);
   standing_ = standing;
   const ShowTime now = std::max(standing.heard, standing.routers_said);
+  // It says so a while before it would, so that a twin that returns meanwhile has heard.
+  const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
+  if (std::exchange(decides_alone_, decides_alone) != decides_alone) ++revision_;
+  twin_decides_alone_ = !standing.is_gone && std::ranges::any_of(twins, [](const auto& each) {
+    return each.second.table.decides_alone;
+  });
   std::map<Id, Changes> asked;
   for (auto& [flow, stream] : streams_) {
     const TwinReport* const report = lookup(twins, flow);
@@ -438,11 +472,12 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
 void GatewayTables::add_to(std::map<Id, TwinReport>& reports) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [flow, stream] : streams_) {
-    if (stream.agreed.revision() == 0 && stream.agreed.table().last() == nullptr) continue;
+    if (stream.essence == Essence::kSound) continue;
     TwinReport& report = reports.try_emplace(flow, TwinReport{.has_ended = true}).first->second;
-    report.revision += stream.agreed.revision();
+    report.revision += revision_ + stream.agreed.revision();
     report.table = stream.agreed.report();
     report.table.follows = stream.picture;
+    report.table.decides_alone = decides_alone_;
   }
 }
 

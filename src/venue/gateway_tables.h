@@ -16,9 +16,6 @@ struct TableRights {
   /// Its twin cannot be starting a table for the same new clock.
   bool may_start = true;
   FrameNumber first = 0;  ///< Frames before this are left to the last lead.
-  /// It leads these frames.
-  FrameNumber leads_from = 0;
-  FrameNumber leads_until = kForever;
 };
 
 /// Gives each packet its frame, and changes a table that no longer suits its stream. Streams on one clock get
@@ -49,6 +46,7 @@ class GatewayTables {
   Placement place(Id flow, const Sighting& sighting, const std::optional<ClockTie>& tie,
                   const TableRights& rights);
 
+  void set_place(bool is_alone, bool is_first);
   void hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins);
   /// Adds each stream's table, and a report for it if it has none.
   void add_to(std::map<Id, TwinReport>& reports) const;
@@ -72,7 +70,6 @@ class GatewayTables {
     std::optional<std::uint32_t> tie;
     std::optional<ShowTime> out_since;
     std::optional<ShowTime> apart_since;  ///< Of a key, from its fill.
-    ShowTime gave_up_at;  ///< What waited until then may have been sent by a twin that never answered.
     TableRights rights;
     /// The timestamps that it, or a stream that follows it, has lately numbered by arrival.
     boost::circular_buffer<std::pair<std::uint32_t, FrameNumber>> by_arrival{16};
@@ -88,6 +85,7 @@ class GatewayTables {
   bool has_been_out(Stream& stream, bool is_out, ShowTime now) const;
   Placement look_up(Stream& stream, const Sighting& sighting);
   Placement place_by_arrival(Stream& stream, const Sighting& sighting);
+  bool is_own(const TableSegment& by_arrival) const;
   bool may_use(const Stream& stream, const Sighting& sighting, const FrameTable::Entry& entry) const;
   bool is_spare(const Stream& stream, const Sighting& sighting, const FrameTable::Entry& entry) const;
   bool may_be_held_up(const Stream& stream, const TableSegment& segment, ShowTime now) const;
@@ -110,6 +108,9 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
+  bool decides_alone_ = false;  ///< As in TableReport.
+  bool twin_decides_alone_ = false;
+  std::uint32_t revision_ = 0;
   std::map<Id, Stream> streams_;
 };
 

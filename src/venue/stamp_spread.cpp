@@ -45,13 +45,4 @@ std::int32_t StampSpread::ticks_to_middle(std::uint32_t point) const {
   return std::abs(periods) > kOffCentre * chosen.width ? static_cast<std::int32_t>(std::lround(periods * period_)) : 0;
 }
 
-std::int32_t StampSpread::short_step() const {
-  if (recent_.size() < kFewest) return static_cast<std::int32_t>(period_);
-  std::vector<std::int32_t> steps;
-  for (std::size_t i = 1; i < recent_.size(); ++i)
-    steps.push_back(static_cast<std::int32_t>(recent_[i] - recent_[i - 1]));
-  std::ranges::nth_element(steps, steps.begin() + 1);
-  return steps[1];
-}
-
 }  // namespace framelock

@@ -18,8 +18,6 @@ class StampSpread {
   /// The ticks by which a grid through `point` should move. It is at most half a period, and none while
   /// the grid is well placed.
   std::int32_t ticks_to_middle(std::uint32_t point) const;
-  /// The ticks between two timestamps that are close together, as all but a wrong one may be.
-  std::int32_t short_step() const;
 
  private:
   static constexpr std::size_t kRemembered = 64;

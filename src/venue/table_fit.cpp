@@ -11,6 +11,11 @@ namespace {
 constexpr double kFurthestPeriods = 0.75;
 /// More than this is a change in the source's way, and will not go on.
 constexpr double kMostDrift = 1000e-6;
+/// In ticks. What is stamped half a period after a picture, as its second field is, stays in its frame however
+/// the sender rounds.
+constexpr double kRounding = 3;
+/// Fewer tell nothing of a stream.
+constexpr std::size_t kFewestSteps = 8;
 
 std::uint32_t plus(std::uint32_t lead, double ticks) {
   return lead + static_cast<std::uint32_t>(std::llround(ticks));
@@ -30,11 +35,21 @@ bool TableFit::suits(const TableSegment& segment, std::uint32_t tie, double peri
   return !segment.is_by_arrival && std::abs(periods_late(segment.lead, tie)) <= periods;
 }
 
-void TableFit::note_timestamp(std::uint32_t timestamp) {
-  const double step = scale_.periods_between(std::exchange(last_timestamp_, timestamp), timestamp);
+void TableFit::note(const Sighting& sighting) {
+  const auto step =
+      static_cast<std::int32_t>(sighting.timestamp - std::exchange(last_timestamp_, sighting.timestamp));
+  if (!sighting.may_follow_loss && step > 0) steps_.push_back(step);
   // Cues may come at any time, so only data that comes with every frame tells where its periods lie.
-  if (essence_ == Essence::kData && std::abs(step - 1) >= 0.25) stamps_.clear();
-  stamps_.add(timestamp);
+  if (essence_ == Essence::kData && std::abs(step / scale_.period() - 1) >= 0.25) stamps_.clear();
+  stamps_.add(sighting.timestamp);
+}
+
+std::int32_t TableFit::short_step() const {
+  const auto half = static_cast<std::int32_t>(scale_.period() / 2);
+  if (steps_.size() < kFewestSteps) return half;
+  std::vector<std::int32_t> steps(steps_.begin(), steps_.end());
+  std::ranges::nth_element(steps, steps.begin() + 1);
+  return steps[1] - 1;
 }
 
 std::uint32_t TableFit::fresh_lead(const Sighting& sighting, std::uint32_t tie) {
@@ -45,7 +60,7 @@ std::uint32_t TableFit::fresh_lead(const Sighting& sighting, std::uint32_t tie) 
   if (essence_ == Essence::kData && !sighting.is_free) return plus(tie, -half);
   const std::int64_t captured = TickScale::unwrap(sighting.timestamp, tie, sighting.arrival);
   const FrameNumber nearest = scale_.frame_of(captured + std::llround(half));
-  return plus(sighting.timestamp - static_cast<std::uint32_t>(scale_.start_of(nearest)), -half);
+  return plus(sighting.timestamp - static_cast<std::uint32_t>(scale_.start_of(nearest)), kRounding - half);
 }
 
 std::optional<std::uint32_t> TableFit::better_lead(std::uint32_t lead, const Sighting& sighting,

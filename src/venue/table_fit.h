@@ -24,8 +24,9 @@ class TableFit {
   double periods_late(std::uint32_t lead, std::uint32_t tie) const;
   bool suits(const TableSegment& segment, std::uint32_t tie, double periods = kStepPeriods) const;
 
-  void note_timestamp(std::uint32_t timestamp);
-  std::int32_t short_step() const { return stamps_.short_step(); }
+  void note(const Sighting& sighting);
+  /// The ticks between two pictures that are as close as any, but for one wrong timestamp.
+  std::int32_t short_step() const;
   /// The lead for a source that starts, or has stepped.
   std::uint32_t fresh_lead(const Sighting& sighting, std::uint32_t tie);
   /// The lead to have in `notice`, if drift or scatter call for another.
@@ -40,6 +41,7 @@ class TableFit {
   Essence essence_;
   StampSpread stamps_;
   std::uint32_t last_timestamp_ = 0;
+  boost::circular_buffer<std::int32_t> steps_{64};  ///< Between pictures with no loss between them.
   /// An earlier time since the last step or slip, and how many periods late the source was then.
   std::optional<std::pair<ShowTime, double>> drifted_from_;
   double last_periods_ = 0;

@@ -143,16 +143,14 @@ TableRights TwinStream::rights() const {
   const bool has_own_packets = twins_ssrc_ && twins_ssrc_ != ssrc_;
   return {.may_ask = run_.leads || (essence_ == Essence::kData && has_same_packets()),
           .may_start = standing_.is_first || (standing_.is_gone && has_own_packets),
-          .first = run_.leads && !has_same_packets() ? run_.term.from : 0,
-          .leads_from = run_.leads ? run_.term.from : 0,
-          .leads_until = run_.leads ? kForever : run_.led_until};
+          .first = run_.leads && !has_same_packets() ? run_.term.from : 0};
 }
 
 Placement TwinStream::place(const Sighting& sighting) {
   using Fate = Placement::Fate;
   const std::scoped_lock lock(mutex_);
   see(sighting.arrival, sighting.ssrc, sighting.is_free);
-  if (!sighting.waits_since || !run_.latest) run_.latest = sighting;
+  if (!run_.latest || !(sighting.waits_since || (sighting.is_out_of_order && !sighting.reorders))) run_.latest = sighting;
   run_.latest->arrival = sighting.arrival;
   const TableRights own_rights = rights();
   Placement placement = tables_->place(flow_, sighting, quicker_tie(*run_.latest), own_rights);

@@ -24,7 +24,7 @@ void TwinStreams::set_place(bool has_twin, bool is_first) {
   const std::scoped_lock lock(mutex_);
   if (!standing_ || !has_twin) standing_ = {.is_alone = !has_twin};
   standing_->is_first = is_first;
-  tables_->hear(*standing_, {});
+  tables_->set_place(standing_->is_alone, is_first);
   if (!has_twin) for_each([&](Id /*flow*/, TwinStream& stream) { stream.hear(*standing_, nullptr); });
 }
 

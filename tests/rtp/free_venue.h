@@ -181,6 +181,14 @@ class FreeVenue {
 
   void note(int index, Kind kind, const Picture& picture) {
     if (ways.at(index).is_cut_off) return;
+    if (getenv("TRACE")) { //TRACE
+      const auto t = gateways_[index]->streams.reports(now)[flow(kind)].table; //TRACE
+      printf("t%ld g%d k%d f%ld:", (long)shots.size(), index, kind, picture.frame % 100000); //TRACE
+      if (kind != kData) printf(" %u", (unsigned)load<4>(picture.bytes, 0)); else for (std::size_t at = 16; at < picture.bytes.size(); at += 16) printf(" %g", load<4>(picture.bytes, at) / 2.0); //TRACE
+      printf(" ed%ld %s", t.edition.time_since_epoch() / 1ms % 100000, t.change ? "ASK" : ""); //TRACE
+      for (auto& s : t.segments) printf(" [%.1f f%ld from%.1f%s]", s.lead / (90000 / rate.per_second()), s.first % 100000, (s.from - (double)TickScale(rate).start_of(s.first)) / (90000 / rate.per_second()), s.is_by_arrival ? " ARR" : ""); //TRACE
+      printf("\n"); //TRACE
+    } //TRACE
     if (kind != kData) frames.at(kind)[load<4>(picture.bytes, 0)].insert(picture.frame);
     for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes) : std::vector<Bytes>{}) {
       for (std::size_t at = 16; at < payload.size(); at += 16)

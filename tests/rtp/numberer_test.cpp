@@ -47,11 +47,6 @@ class LoneGateway {
   bool reorders_;
 };
 
-std::uint64_t ntp_of(ShowTime time) {
-  const __int128_t ns = (time.time_since_epoch() - 37s + 2'208'988'800s).count();
-  return static_cast<std::uint64_t>((ns << 32) / std::nano::den);
-}
-
 RC_GTEST_PROP(Numberer, ReadsSt2110StampsOffTheGridAndAcrossTheirWrap, ()) {
   const Rate rate = *rc::gen::element(Rate{50}, Rate{60'000, 1001}, Rate{24'000, 1001}, Rate{25}, Rate{120});
   const ShowTime wrap(span_of(std::int64_t{*rc::gen::inRange(37'000, 40'000)} << 32));

@@ -16,6 +16,11 @@ inline const VideoFormat kRaw{Encoding::kRaw, 64, 36};
 /// Some time in 2027, at 50 frames a second.
 inline constexpr FrameNumber kToday = 89'955'000'000;
 
+inline std::uint64_t ntp_of(ShowTime time) {
+  const __int128_t ns = (time.time_since_epoch() - 37s + 2'208'988'800s).count();
+  return static_cast<std::uint64_t>((ns << 32) / std::nano::den);
+}
+
 /// The boxes and markers that open a JPEG XS picture, as far as its component table.
 inline Buffer jpeg_xs_header(const VideoFormat& format) {
   Buffer header{0, 0, 0, 42, 'j', 'p', 'v', 's'};

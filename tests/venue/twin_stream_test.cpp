@@ -9,6 +9,7 @@
 #include <set>
 
 #include "rtp/numberer.h"
+#include "rtp/streams.h"
 #include "venue/twin_streams.h"
 
 namespace framelock {
@@ -54,7 +55,7 @@ class Twins {
       Gateway* const gateway = gateways_.at(twin).get();
       if (gateway == nullptr || misses == twin) continue;
       const ShowTime arrival = captured + (twin == 0 ? 1ms : 2ms);
-      const rtp::Numbering own = gateway->numberer.number(timestamp, {}, arrival);
+      const rtp::Numbering own = gateway->numberer.number(timestamp, rtp::ntp_of(captured), arrival);
       if (!own.frame) continue;
       offer(twin, {.arrival = arrival,
                    .ssrc = 7,
@@ -330,11 +331,11 @@ TEST(TwinStream, PicturesThatComeOutOfTurnEachHaveANumberOfTheirOwn) {
 // The rest of a period is needed for what a gateway cannot know of the camera's way.
 TEST(TwinStream, ACameraThatDriftsFastIsNoFurtherFromItsFramesForTheNoticeOfItsSlips) {
   for (const double drift : {-1000e-6, 1000e-6}) {
-    Twins twins({60, 1}, Essence::kPicture, Timing::kSt2110);
+    Twins twins({60, 1}, Essence::kPicture, Timing::kNtp64);
     double furthest = 0;
     std::set<FrameNumber> shifts;
-    for (int picture = 1; picture < 62 * 60; ++picture) {
-      for (const FrameNumber frame : twins.send(picture * (1 + drift))) {
+    for (int picture = 1; picture < 65 * 60; ++picture) {
+      for (const FrameNumber frame : twins.send(picture * (1 + drift), -picture * drift)) {
         furthest = std::max(furthest, std::abs(static_cast<double>(frame) - picture * (1 + drift)));
         shifts.insert(frame - picture);
       }
