@@ -34,8 +34,9 @@ struct TableChange {
   /// The frame of the packet that waits for the change. Empty if the change is ahead of any packet.
   std::optional<FrameNumber> waiting_frame;
   ShowTime in_time_until;  ///< After this, that frame can no longer air.
-  /// The timestamps have gone back, and the asker has seen the last of those from before.
+  /// The timestamps of all those streams have gone back, and the segment may use them again.
   bool reuses_timestamps = false;
+  std::optional<std::uint16_t> went_back_at;  ///< The sequence number at which this one's did.
 
   bool operator==(const TableChange&) const = default;
 };

@@ -109,7 +109,8 @@ bool DataFeed::gather(const Placement& placement, Gathering packets) {
   const FrameNumber frame = placement.frame;
   const std::int64_t last = packets.payloads.rbegin()->first;
   OpenFrame* open = lookup(open_, frame);
-  const std::int64_t next = open != nullptr ? open->packets.payloads.rbegin()->first + 1 : next_sequence_.value_or(last);
+  const std::int64_t next =
+      open != nullptr ? open->packets.payloads.rbegin()->first + 1 : next_sequence_.value_or(last);
   marks_early_ |= frame == marked_frame_ && last >= next;
   if (packets.is_marked && placement.periods_early == 0) marked_frame_ = frame;
   if (open == nullptr && (frame == closed_frame_ || (frame < closed_frame_ && last < next))) {
@@ -157,7 +158,8 @@ MonoTime DataFeed::due(FrameNumber frame, const OpenFrame& open) const {
   const bool has_room = owner_.timebase().show(period_on) <= rate_.capture(frame) + owner_.room();
   // Nothing says where a sender's very first frame begins, so that one waits.
   const bool believes_marker = packets.is_marked && !marks_early_ && next_sequence_;
-  return believes_marker && !has_room ? std::max(packets.heard_at + kAfterMarker, open.not_before) : period_on;
+  return believes_marker && !has_room ? std::max(packets.heard_at + kAfterMarker, open.not_before)
+                                      : period_on;
 }
 
 bool DataFeed::has_no_hole(const Gathering& packets) const {

@@ -20,13 +20,16 @@ std::optional<Sighting> Feed::sight(const Frame& frame) {
   Sighting sighting = sighting_of(frame.timestamp, numbering);
   sighting.came = timebase.show(frame.arrival) - numberer.offset();
   sighting.sender = sender_.address;
+  sighting.sequence = frame.packets.first;
   sighting.offset = numberer.offset();
   sighting.may_follow_loss = sighted_until_ != frame.packets.first;
   sighting.room = owner_.room();
   // Numbers that stay behind for longer than any queue have started again.
-  sighting.is_out_of_order = sighted_until_ && static_cast<std::int16_t>(frame.packets.first - *sighted_until_) < 0 &&
+  sighting.is_out_of_order = sighted_until_ &&
+                             static_cast<std::int16_t>(frame.packets.first - *sighted_until_) < 0 &&
                              owner_.now() - sighted_at_ < ArrivalClock::kLongestQueue;
-  if (!sighting.is_out_of_order) std::tie(sighted_until_, sighted_at_) = std::pair(frame.packets.end, owner_.now());
+  if (!sighting.is_out_of_order)
+    std::tie(sighted_until_, sighted_at_) = std::pair(frame.packets.end, owner_.now());
   return sighting;
 }
 

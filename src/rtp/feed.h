@@ -84,7 +84,8 @@ class Feed {
   const Rate rate_;
 
  private:
-  std::optional<std::uint16_t> sighted_until_;  ///< The sequence number after the furthest that has been timed.
+  std::optional<std::uint16_t>
+      sighted_until_;  ///< The sequence number after the furthest that has been timed.
   MonoTime sighted_at_;
 };
 

@@ -71,9 +71,11 @@ Numbering Numberer::number_by_arrival(ShowTime arrival, Duration source_time) {
   if (reading.stamp == Stamp::kOdd) return {.frame = nearest(captured)};
 
   // With no stamp to go by, a frame that comes when the next is due is the next.
-  const bool is_next = std::abs(periods_in(captured - rate_.capture(last_frame_ + 1))) <= TableFit::kSlipPeriods;
+  const bool is_next =
+      std::abs(periods_in(captured - rate_.capture(last_frame_ + 1))) <= TableFit::kSlipPeriods;
   last_frame_ = is_next ? last_frame_ + 1 : nearest(captured);
-  return {last_frame_, "has timestamps that do not keep pace with its frames, so each is timed by its arrival alone"};
+  return {last_frame_,
+          "has timestamps that do not keep pace with its frames, so each is timed by its arrival alone"};
 }
 
 Mismatch Numberer::check_age(Duration age) const {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "show/show.h"
+#include "venue/table_fit.h"
 
 namespace framelock {
 namespace {
@@ -17,26 +17,45 @@ constexpr Duration kTimeToFollowBack = 1s;
 void TableFloor::raise_to(const TableFloor& other) {
   first = std::max(first, other.first);
   from = std::max(from, other.from);
-  streams_heard += other.streams_heard;
-  streams_gone_back += other.streams_gone_back;
 }
 
-void AgreedTable::note_heard(const Sighting& sighting) {
+void AgreedTable::note_heard(const Sighting& sighting, bool has_twin) {
   if (sighting.is_out_of_order) return;
-  if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5)
-    went_back_at_ = sighting.arrival;
+  const ShowTime now = sighting.arrival;
+  if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5) {
+    jump_back_ = {now, sighting.sequence, last_tie_};
+  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && is_heard(now) && !may_have_gone_back(now) &&
+             scale_.periods_between(TableFit::tie_of(sighting.timestamp, sighting.came), last_tie_) > 0.5) {
+    jump_back_ = {now, std::nullopt, last_tie_};
+  }
   last_heard_ = sighting.timestamp;
-  heard_at_ = sighting.arrival;
+  last_tie_ = TableFit::tie_of(sighting.timestamp, sighting.captured.value_or(sighting.came));
+  heard_at_ = now;
 }
 
 void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
-  if (!has_passed(sighting.timestamp)) reach_.timestamp = sighting.timestamp;
+  if (!has_passed(reach_, sighting.timestamp)) reach_.timestamp = sighting.timestamp;
   reach_.frame = std::max(reach_.frame, frame);
-  went_back_at_.reset();
+  if (jump_back_ && sighting.waits_since.value_or(sighting.arrival) >= jump_back_->at) jump_back_.reset();
 }
 
-bool AgreedTable::has_gone_back(ShowTime now) const {
-  return went_back_at_ && now - *went_back_at_ < kTimeToFollowBack;
+bool AgreedTable::is_heard(ShowTime now) const { return last_heard_ && now - heard_at_ <= kMaxDelay; }
+
+std::optional<std::uint16_t> AgreedTable::went_back_at(ShowTime now) const {
+  return may_have_gone_back(now) ? jump_back_->sequence : std::nullopt;
+}
+
+bool AgreedTable::may_have_gone_back(ShowTime now) const {
+  return jump_back_ && now - jump_back_->at < kTimeToFollowBack;
+}
+
+/// It is then as late as the jump was long, unless the table has followed.
+bool AgreedTable::may_be_used_again(const Sighting& sighting, std::uint32_t lead) const {
+  if (!sighting.is_free || !may_have_gone_back(sighting.arrival)) return false;
+  const std::uint32_t tie = TableFit::tie_of(sighting.timestamp, sighting.came);
+  const bool has_followed = edition_ > jump_back_->at && scale_.periods_between(tie, lead) + 0.5 <= TableFit::kStepPeriods;
+  return has_passed(reach_, sighting.timestamp) ||
+         (!has_followed && scale_.periods_between(tie, jump_back_->tie_before) > 0.5);
 }
 
 bool AgreedTable::has_passed(const TableReach& reach, std::uint32_t timestamp) const {
@@ -61,11 +80,8 @@ bool AgreedTable::is_in_question(std::uint32_t timestamp, ShowTime now) const {
          FrameTable(scale_, {change_->segment}).find(timestamp, now);
 }
 
-TableFloor AgreedTable::floor(std::uint32_t lead, ShowTime now) const {
-  const bool is_heard = last_heard_ && now - heard_at_ <= kMaxDelay;
-  TableFloor floor{.first = std::max(reach_.frame, twins_reach_.frame) + 1,
-                   .streams_heard = is_heard ? 1 : 0,
-                   .streams_gone_back = is_heard && has_gone_back(now) ? 1 : 0};
+TableFloor AgreedTable::floor(std::uint32_t lead) const {
+  TableFloor floor{.first = std::max(reach_.frame, twins_reach_.frame) + 1};
   const auto raise_past = [&](std::uint32_t timestamp, FrameNumber frame) {
     const ShowTime used = scale_.rate().capture(frame);
     const std::int64_t ticks = TickScale::unwrap(timestamp, lead, used);
@@ -93,12 +109,15 @@ void AgreedTable::publish(const std::optional<TableSegment>& segment, bool reuse
   edition_ = std::max(now, edition_ + 1ns);
   change_.reset();
   ++revision_;
-  if (reuses_timestamps) reuse_timestamps();
+  if (reuses_timestamps) reuse_timestamps(went_back_at(now));
 }
 
-void AgreedTable::reuse_timestamps() {
+/// The table has followed the jump back at that sequence number. There may have been another since.
+void AgreedTable::reuse_timestamps(std::optional<std::uint16_t> sequence) {
   reach_.timestamp.reset();
-  given_up_until_ = std::max(given_up_until_, std::exchange(went_back_at_, {}).value_or(ShowTime{}));
+  if (!jump_back_) return;
+  given_up_until_ = std::max(given_up_until_, jump_back_->at);
+  if (jump_back_->sequence == sequence) jump_back_.reset();
 }
 
 bool AgreedTable::may_have_aired(const Sighting& sighting) const {
@@ -107,14 +126,14 @@ bool AgreedTable::may_have_aired(const Sighting& sighting) const {
   return is_from_before_jump || sighting.waits_since.value_or(sighting.arrival) < given_up_until_;
 }
 
-void AgreedTable::hear(const TableReport& twins, ShowTime now) {
+void AgreedTable::hear(const TableReport& twins) {
   twins_reach_ = twins.reach;
   if (twins.edition <= edition_) return;
   table_ = FrameTable(scale_, twins.segments);
   edition_ = twins.edition;
-  change_.reset();
+  const auto asked = std::exchange(change_, std::nullopt).value_or(TableChange{});
   const TableSegment* const last = table_.last();
-  if (last != nullptr && floor(last->lead, now).from > last->from) reuse_timestamps();
+  if (last != nullptr && floor(last->lead).from > last->from) reuse_timestamps(asked.went_back_at);
 }
 
 }  // namespace framelock

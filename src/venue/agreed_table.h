@@ -10,12 +10,8 @@ namespace framelock {
 struct TableFloor {
   FrameNumber first = 0;
   std::int64_t from = std::numeric_limits<std::int64_t>::min();
-  int streams_heard = 0;
-  int streams_gone_back = 0;  ///< Of those.
 
   void raise_to(const TableFloor& other);
-  /// Then no packet is still to come from before the jump, and its timestamps can be used again.
-  bool all_have_gone_back() const { return streams_heard > 0 && streams_gone_back == streams_heard; }
 };
 
 /// A change takes two steps. One twin asks, and stops using the table where the new segment would begin. The
@@ -32,31 +28,42 @@ class AgreedTable {
   std::uint32_t revision() const { return revision_; }
   TableReport report() const { return {edition_, table_.segments(), change_, reach_}; }
 
-  void note_heard(const Sighting& sighting);
+  /// What a gateway has lost matters only if it `has_twin`, which may have sent that.
+  void note_heard(const Sighting& sighting, bool has_twin);
   void note_used(const Sighting& sighting, FrameNumber frame);
-  /// Whether the stream's timestamps have just gone back.
-  bool has_gone_back(ShowTime now) const;
+  bool is_heard(ShowTime now) const;
+  /// The sequence number at which the stream's timestamps have just gone back, if they have.
+  std::optional<std::uint16_t> went_back_at(ShowTime now) const;
+  /// Whether they have, or may have among packets that were lost.
+  bool may_have_gone_back(ShowTime now) const;
+  /// Then this says whether the timestamp may have been another picture's too.
+  bool may_be_used_again(const Sighting& sighting, std::uint32_t lead) const;
   /// For a packet that has waited or been overtaken: whether the twin may have sent it under another entry.
   bool may_have_aired(const Sighting& sighting) const;
   /// The twin never answered, and may have sent what has waited until now.
   void give_up_waiting(ShowTime now) { given_up_until_ = now; }
-  /// Whether this gateway has used that timestamp, or a later one.
-  bool has_passed(std::uint32_t timestamp) const { return has_passed(reach_, timestamp); }
+  /// Whether either twin has used that timestamp, or a later one.
   bool has_either_passed(std::uint32_t timestamp) const;
   /// The last frame that either twin has used, or else the last segment's first.
   FrameNumber last_in_use() const;
   /// Whether the change that this gateway has asked for could give the timestamp another frame.
   bool is_in_question(std::uint32_t timestamp, ShowTime now) const;
-  TableFloor floor(std::uint32_t lead, ShowTime now) const;
+  TableFloor floor(std::uint32_t lead) const;
 
   void ask(const TableChange& change);
   /// Makes a new edition, which answers any change that was asked of the last. Without a segment it refuses.
   void publish(const std::optional<TableSegment>& segment, bool reuses_timestamps, ShowTime now);
   /// Takes the twin's table, if that is the later.
-  void hear(const TableReport& twins, ShowTime now);
+  void hear(const TableReport& twins);
 
  private:
-  void reuse_timestamps();
+  struct JumpBack {
+    ShowTime at;
+    std::optional<std::uint16_t> sequence;  ///< Empty if it is only suspected.
+    std::uint32_t tie_before = 0;           ///< As in TableFit.
+  };
+
+  void reuse_timestamps(std::optional<std::uint16_t> sequence);
   bool has_passed(const TableReach& reach, std::uint32_t timestamp) const;
 
   TickScale scale_;
@@ -68,7 +75,8 @@ class AgreedTable {
   TableReach twins_reach_;
   std::optional<std::uint32_t> last_heard_;
   ShowTime heard_at_;
-  std::optional<ShowTime> went_back_at_;
+  std::uint32_t last_tie_ = 0;
+  std::optional<JumpBack> jump_back_;
   ShowTime given_up_until_;
 };
 

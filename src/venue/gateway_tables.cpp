@@ -11,8 +11,8 @@ namespace {
 
 using Fate = Placement::Fate;
 
-/// Data that is timed this near to its camera's pictures is on their clock. Lateness of up to this much may be
-/// a delay that will pass.
+/// Data that is timed this near to its camera's pictures is on their clock. Lateness of up to this much may
+/// be a delay that will pass.
 constexpr Duration kNear = 200ms;
 /// A follower that comes this many periods before its frame needs its picture's word, in case both have
 /// jumped.
@@ -74,7 +74,7 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   stream.rights = rights;
   const bool is_straggler = sighting.is_out_of_order && !sighting.reorders && stream.latest;
   if (!sighting.waits_since && !is_straggler) {
-    stream.agreed.note_heard(sighting);
+    stream.agreed.note_heard(sighting, !standing_.is_alone && !standing_.is_gone);
     if (stream.latest) stream.earlier_timestamp = stream.latest->timestamp;
     stream.latest = sighting;
     if (sighting.captured) stream.fit.note(sighting);
@@ -87,8 +87,8 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
     const auto entry = entry_for(stream, sighting.timestamp, now);
     if (!entry || !stream.tie) return {Fate::kUntimed};
     const std::uint32_t own = tie_by_arrival(sighting);
-    const bool is_held_up = stream.fit.periods_late(entry->segment.lead, own) > 0 && is_near(entry->segment, own) &&
-                            may_be_held_up(stream, entry->segment, now);
+    const bool is_held_up = stream.fit.periods_late(entry->segment.lead, own) > 0 &&
+                            is_near(entry->segment, own) && may_be_held_up(stream, entry->segment, now);
     if (!is_held_up && !stream.fit.suits(entry->segment, own)) return {Fate::kUntimed};
   }
   stream.tie = tie ? TableFit::tie_of(tie->timestamp, tie->captured) : tie_by_arrival(sighting);
@@ -102,13 +102,14 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   return look_up(stream, sighting);
 }
 
-/// Of the pictures on one clock, the lowest flow is followed by the rest, until one has been far from it for a
-/// while.
+/// Of the pictures on one clock, the lowest flow is followed by the rest, until one has been far from it for
+/// a while.
 void GatewayTables::find_fill(Stream& key, ShowTime now) {
   if (const Stream* const fill = lookup(streams_, key.picture)) {
     const TableSegment* const last = fill->agreed.table().last();
-    const bool is_far = last != nullptr && !last->is_by_arrival &&
-                        (!is_near(*last, *key.tie) || key.fit.periods_late(last->lead, *key.tie) < -kEarlyPeriods);
+    const bool is_far =
+        last != nullptr && !last->is_by_arrival &&
+        (!is_near(*last, *key.tie) || key.fit.periods_late(last->lead, *key.tie) < -kEarlyPeriods);
     key.apart_since = is_far ? std::optional(key.apart_since.value_or(now)) : std::nullopt;
     const bool has_other_offset = fill->latest && fill->latest->offset != key.latest->offset;
     if (!has_other_offset && now - key.apart_since.value_or(now) < kNotice) return;
@@ -125,17 +126,18 @@ void GatewayTables::find_fill(Stream& key, ShowTime now) {
 void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
   const ShowTime now = sighting.arrival;
   const std::uint32_t tie = *stream.tie;
-  if (const Stream* const picture = picture_of(stream, now)) return steer_to_picture(stream, *picture, sighting);
-  const TableSegment* const last = silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
+  if (const Stream* const picture = picture_of(stream, now))
+    return steer_to_picture(stream, *picture, sighting);
+  const TableSegment* const last =
+      silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
   if (!sighting.has_stamps) {
     if (last == nullptr || !last->is_by_arrival || !is_own(*last)) ask(stream, sighting, tie, true);
     return;
   }
   const auto entry = entry_for(stream, sighting.timestamp, now);
   if (!entry || !stream.fit.suits(entry->segment, tie)) {
-    const bool is_from_before_change =
-        last != nullptr && !last->is_by_arrival && !is_ahead(stream, now) &&
-        (stream.fit.suits(*last, tie) || (entry && entry->segment != *last));
+    const bool is_from_before_change = last != nullptr && !last->is_by_arrival && !is_ahead(stream, now) &&
+                                       (stream.fit.suits(*last, tie) || (entry && entry->segment != *last));
     has_been_out(stream, !is_from_before_change, now);
     if (!is_from_before_change && (!entry || !may_be_held_up(stream, entry->segment, now)))
       ask(stream, sighting, stream.fit.fresh_lead(sighting, tie), true);
@@ -155,8 +157,10 @@ void GatewayTables::steer_to_picture(Stream& follower, const Stream& picture, co
   if (!pictures || picture.agreed.change() || picture.agreed.table().last()->is_by_arrival) return;
   if (has_same_end(follower, picture) && silence(follower, now) <= kTableLife) return;
   const auto entry = entry_for(follower, sighting.timestamp, now);
-  const bool is_urgent = !entry || standing_.is_alone ||
-                         std::abs(entry->frame - pictures->frame) > (follower.essence == Essence::kData ? 1 : 0);
+  if (entry && entry->segment != *follower.agreed.table().last() && !is_ahead(follower, now)) return;
+  const bool is_urgent =
+      !entry || standing_.is_alone ||
+      std::abs(entry->frame - pictures->frame) > (follower.essence == Essence::kData ? 1 : 0);
   if (is_urgent || !(is_ahead(picture, now) || is_ahead(follower, now)))
     ask(follower, sighting, pictures->segment.lead - follower.picture_lead, is_urgent);
 }
@@ -169,7 +173,7 @@ bool GatewayTables::has_been_out(Stream& stream, bool is_out, ShowTime now) cons
 
 /// Whether the stream may only seem late, so that the segment is still true.
 bool GatewayTables::may_be_held_up(const Stream& stream, const TableSegment& segment, ShowTime now) const {
-  return !standing_.is_alone && stream.latest->is_free && !stream.agreed.has_gone_back(now) &&
+  return !standing_.is_alone && stream.latest->is_free && !stream.agreed.went_back_at(now) &&
          stream.fit.periods_late(segment.lead, *stream.tie) > 0 && is_near(segment, *stream.tie) &&
          now - stream.out_since.value_or(now) < kPatience;
 }
@@ -205,9 +209,7 @@ bool GatewayTables::may_use(const Stream& stream, const Sighting& sighting,
   const ShowTime now = sighting.arrival;
   if (stream.agreed.is_in_question(sighting.timestamp, now)) return false;
   const double own_lateness = stream.fit.periods_late(entry.segment.lead, tie_by_arrival(sighting));
-  if (sighting.is_free && stream.agreed.has_gone_back(now) &&
-      (stream.agreed.has_passed(sighting.timestamp) || own_lateness > TableFit::kStepPeriods + 0.5))
-    return false;
+  if (stream.agreed.may_be_used_again(sighting, entry.segment.lead)) return false;
   if (const Stream* const picture = picture_of(stream, now)) {
     // A key airs only where its fill's table would put it.
     const auto pictures = picture->agreed.table().find(sighting.timestamp + stream.picture_lead, now);
@@ -221,12 +223,14 @@ bool GatewayTables::may_use(const Stream& stream, const Sighting& sighting,
 }
 
 /// A frame's picture is the first of its last period. A twin that may have missed that sends no other.
-bool GatewayTables::is_spare(const Stream& stream, const Sighting& sighting, const FrameTable::Entry& entry) const {
+bool GatewayTables::is_spare(const Stream& stream, const Sighting& sighting,
+                             const FrameTable::Entry& entry) const {
   if (stream.essence != Essence::kPicture || sighting.reorders) return false;
   if (entry.periods_early > 0) return true;
   if (standing_.is_alone) return false;
-  const std::int32_t step = sighting.may_follow_loss ? stream.fit.short_step()
-                                                     : static_cast<std::int32_t>(sighting.timestamp - stream.earlier_timestamp);
+  const std::int32_t step = sighting.may_follow_loss
+                                ? stream.fit.short_step()
+                                : static_cast<std::int32_t>(sighting.timestamp - stream.earlier_timestamp);
   return step > 0 && step <= entry.ticks_in;
 }
 
@@ -235,22 +239,24 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   const ShowTime now = sighting.arrival;
   const TableSegment& segment = *stream.agreed.table().last();
   // A late gateway may still get what its twin has sent.
-  const std::int64_t unused = TickScale::unwrap(sighting.timestamp, segment.lead, scale_.rate().capture(segment.first));
+  const std::int64_t unused =
+      TickScale::unwrap(sighting.timestamp, segment.lead, scale_.rate().capture(segment.first));
   const bool stands_still =
       sighting.timestamp == stream.earlier_timestamp && sighting.timestamp == stream.latest->timestamp;
   const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
                               unused >= segment.from - scale_.same_clock_ticks();
   if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
-  if (stream.agreed.change() || may_have_aired) return {Fate::kUntimed};
+  if (stream.agreed.change() || may_have_aired || (sighting.is_out_of_order && !sighting.reorders)) return {Fate::kUntimed};
   Stream* root = &stream;
   while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
 
   FrameNumber frame = sighting.frame;
-  const auto is_close = [&](FrameNumber other) { return std::abs(other - frame) <= scale_.rate().frames_in(kNear); };
+  const auto is_close = [&](FrameNumber other) {
+    return std::abs(other - frame) <= scale_.rate().frames_in(kNear);
+  };
   auto& numbered = root->by_arrival;
-  const auto same = std::ranges::find_if(numbered, [&](const auto& each) {
-    return each.first == sighting.timestamp && is_close(each.second);
-  });
+  const auto same = std::ranges::find_if(
+      numbered, [&](const auto& each) { return each.first == sighting.timestamp && is_close(each.second); });
   if (same != numbered.end() && !stands_still) {
     frame = same->second;
   } else {
@@ -312,9 +318,10 @@ GatewayTables::Members GatewayTables::members(Stream& asker, std::uint32_t lead)
     const auto [picture, pictures_lead] = members[index];
     for (auto& [flow, follower] : streams_) {
       if (follower.picture != picture->flow) continue;
-      const bool is_on_clock = follower.essence == Essence::kPicture || follower.agreed.table().last() == nullptr ||
-                               has_same_end(follower, *picture) ||
-                               (follower.tie && is_near({pictures_lead}, *follower.tie + follower.picture_lead));
+      const bool is_on_clock =
+          follower.essence == Essence::kPicture || follower.agreed.table().last() == nullptr ||
+          has_same_end(follower, *picture) ||
+          (follower.tie && is_near({pictures_lead}, *follower.tie + follower.picture_lead));
       if (is_on_clock) members.emplace_back(&follower, pictures_lead - follower.picture_lead);
     }
   }
@@ -326,7 +333,8 @@ Duration GatewayTables::silence(const Stream& stream, ShowTime now) const {
   const TableSegment* const last = stream.agreed.table().last();
   if (last == nullptr) return Duration::max();
   FrameNumber used = stream.agreed.last_in_use();
-  if (const Stream* const picture = lookup(streams_, stream.picture); picture && has_same_end(stream, *picture))
+  if (const Stream* const picture = lookup(streams_, stream.picture);
+      picture && has_same_end(stream, *picture))
     used = std::max(used, picture->agreed.last_in_use());
   return now - scale_.rate().capture(used);
 }
@@ -344,14 +352,15 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
   const Rate rate = scale_.rate();
   if (!rights.may_ask) return;
   const Members group = members(asker, lead);
-  if (std::ranges::any_of(group, [](const auto& member) { return member.first->agreed.change().has_value(); }))
+  if (std::ranges::any_of(group,
+                          [](const auto& member) { return member.first->agreed.change().has_value(); }))
     return;
   const std::int64_t oldest = TickScale::ticks_at(now) - scale_.same_clock_ticks();
   TableFloor floor{std::max(rights.first, is_urgent ? scale_.frame_of(oldest) : rate.frame_at(now + kNotice)),
                    oldest};
   bool is_new_clock = true;
   for (const auto& [member, own_lead] : group) {
-    floor.raise_to(member->agreed.floor(own_lead, now));
+    floor.raise_to(member->agreed.floor(own_lead));
     // The twin uses a table for a little longer than this gateway may know.
     is_new_clock = is_new_clock && (silence(*member, now) > kTableLife + 2 * kNotice ||
                                     !member->agreed.table().knows_clock(own_lead));
@@ -360,10 +369,15 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
   if (is_urgent) {
     change.waiting_frame = scale_.frame_of(TickScale::unwrap(sighting.timestamp, lead, now));
     change.in_time_until = std::max(now, rate.capture(*change.waiting_frame) + sighting.room);
-    change.reuses_timestamps = standing_.is_alone ? asker.agreed.has_gone_back(now) : floor.all_have_gone_back();
+    // A gateway with no twin sees each packet once, whatever the table says of it later.
+    change.reuses_timestamps =
+        asker.agreed.went_back_at(now) && (standing_.is_alone || std::ranges::all_of(group, [&](const auto& member) {
+                                             return !member.first->agreed.is_heard(now) || member.first->agreed.went_back_at(now);
+                                           }));
   } else {
     const std::uint32_t old_lead = asker.agreed.table().last()->lead;
-    floor.from = std::max(floor.from, scale_.start_of(floor.first) + static_cast<std::int32_t>(old_lead - lead));
+    floor.from =
+        std::max(floor.from, scale_.start_of(floor.first) + static_cast<std::int32_t>(old_lead - lead));
   }
   const bool is_by_arrival = !sighting.has_stamps && picture_of(asker, now) == nullptr;
   // A gateway that no router hears has left nothing in such a segment that a new one could change.
@@ -371,6 +385,7 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
   const bool takes_over = is_by_arrival && last != nullptr && last->is_by_arrival && standing_.is_gone;
   Changes changes;
   for (const auto& [member, own_lead] : group) {
+    change.went_back_at = member->agreed.went_back_at(now);
     change.edition = member->agreed.edition();
     change.segment = {own_lead, floor.first, floor.from, is_by_arrival, is_by_arrival && standing_.is_first};
     changes.emplace_back(member, change);
@@ -386,14 +401,20 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
 /// can still air, once the asker has had `answer_time` to hear.
 void GatewayTables::make(const Changes& changes, ShowTime now, Duration answer_time) {
   TableFloor floor;
-  for (const auto& [member, change] : changes) floor.raise_to(member->agreed.floor(change.segment.lead, now));
+  for (const auto& [member, change] : changes) floor.raise_to(member->agreed.floor(change.segment.lead));
+  // Timestamps can be used again only if both twins have seen the last packet from before the jump.
+  const bool reuses = std::ranges::all_of(changes, [&](const auto& each) {
+    const auto& [member, change] = each;
+    const bool is_silent = !change.went_back_at && !member->agreed.is_heard(now);
+    return change.reuses_timestamps &&
+           (standing_.is_alone || is_silent || (change.went_back_at && change.went_back_at == member->agreed.went_back_at(now)));
+  });
   for (const auto& [member, change] : changes) {
     TableSegment segment = change.segment;
     segment.first = std::max(segment.first, floor.first);
     const FrameNumber overdue = scale_.rate().frame_at(ShowTime(now + answer_time - change.in_time_until));
     if (change.waiting_frame && overdue > 0)
       segment.first = std::max(segment.first, *change.waiting_frame + overdue);
-    const bool reuses = change.reuses_timestamps && (standing_.is_alone || floor.all_have_gone_back());
     segment.from =
         reuses ? TickScale::ticks_at(now) - scale_.same_clock_ticks() : std::max(segment.from, floor.from);
     member->agreed.publish(segment, reuses, now);
@@ -401,14 +422,16 @@ void GatewayTables::make(const Changes& changes, ShowTime now, Duration answer_t
 }
 
 void GatewayTables::answer(const Changes& changes, ShowTime now) {
-  const auto asker = std::ranges::find_if(
-      changes, [](const auto& each) { return each.first->flow == each.second.asker; });
+  const auto asker =
+      std::ranges::find_if(changes, [](const auto& each) { return each.first->flow == each.second.asker; });
   const Stream* const stream = asker != changes.end() ? asker->first : nullptr;
   const TableChange& change = stream != nullptr ? asker->second : changes.front().second;
   const bool hears_it = stream != nullptr && stream->tie && stream->latest->arrival > change.asked - kNear;
   // Either twin may ask about data, and one that hears it late must move nothing.
-  if (hears_it && stream->essence == Essence::kData && stream->agreed.table().knows_clock(change.segment.lead)) {
-    const bool is_late = stream->fit.periods_late(change.segment.lead, *stream->tie) < -TableFit::kStepPeriods;
+  if (hears_it && stream->essence == Essence::kData &&
+      stream->agreed.table().knows_clock(change.segment.lead)) {
+    const bool is_late =
+        stream->fit.periods_late(change.segment.lead, *stream->tie) < -TableFit::kStepPeriods;
     const auto entry = entry_for(*stream, stream->latest->timestamp, now);
     if (is_late && entry && stream->fit.suits(entry->segment, *stream->tie) && !picture_of(*stream, now))
       return asker->first->agreed.publish(std::nullopt, false, now);
@@ -418,10 +441,10 @@ void GatewayTables::answer(const Changes& changes, ShowTime now) {
 
 /// A twin that has not answered by now has stopped sending.
 void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
-  if (!stream.agreed.change() || !standing_.has_news(now)) return;
+  if (!stream.agreed.change() || !standing_.has_news(now) || twin_decides_alone_) return;
   const TableChange asked = *stream.agreed.change();
   const bool has_stopped = standing_.is_alone || (decides_alone_ && now - standing_.twin_said >= kTimeToStop);
-  if (!has_stopped && now - asked.asked < TwinStanding::kWordLife) return;
+  if (!has_stopped && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife) return;
   Changes changes;
   for (auto& [flow, member] : streams_) {
     const auto& change = member.agreed.change();
@@ -441,8 +464,9 @@ void GatewayTables::set_place(bool is_alone, bool is_first) {
 
 void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins) {
   const std::scoped_lock lock(mutex_);
-  standing_ = standing;
   const ShowTime now = std::max(standing.heard, standing.routers_said);
+  if (!standing_.has_news(now)) in_touch_since_ = now;
+  standing_ = standing;
   // It says so a while before it would, so that a twin that returns meanwhile has heard.
   const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
   if (std::exchange(decides_alone_, decides_alone) != decides_alone) ++revision_;
@@ -453,9 +477,10 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   for (auto& [flow, stream] : streams_) {
     const TwinReport* const report = lookup(twins, flow);
     if (report == nullptr || is_wild(report->table, scale_, now)) continue;
-    stream.agreed.hear(report->table, now);
+    stream.agreed.hear(report->table);
     if (stream.essence == Essence::kPicture && stream.picture == Id{} && report->table.follows < flow &&
-        !(stream.latest && lookup(streams_, report->table.follows) != nullptr && streams_.at(report->table.follows).latest))
+        !(stream.latest && lookup(streams_, report->table.follows) != nullptr &&
+          streams_.at(report->table.follows).latest))
       stream.picture = report->table.follows;
     const auto& change = report->table.change;
     if (change && !standing.is_gone && change->edition == stream.agreed.edition())

@@ -19,8 +19,8 @@ struct TableRights {
 };
 
 /// Gives each packet its frame, and changes a table that no longer suits its stream. Streams on one clock get
-/// the same segments, from the same frame. A gateway with no twin answers its own requests at once. Any thread
-/// may call it.
+/// the same segments, from the same frame. A gateway with no twin answers its own requests at once. Any
+/// thread may call it.
 class GatewayTables {
  public:
   /// Where twins must agree, a table is changed only once it has been out for this long, unless it is known
@@ -108,6 +108,7 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
+  ShowTime in_touch_since_;  ///< With the routers.
   bool decides_alone_ = false;  ///< As in TableReport.
   bool twin_decides_alone_ = false;
   std::uint32_t revision_ = 0;

@@ -42,7 +42,9 @@ std::int32_t StampSpread::ticks_to_middle(std::uint32_t point) const {
   }
   const Gap& chosen = widest.width > kWiderGap * present.width ? widest : present;
   const double periods = std::remainder(chosen.middle, 1);
-  return std::abs(periods) > kOffCentre * chosen.width ? static_cast<std::int32_t>(std::lround(periods * period_)) : 0;
+  return std::abs(periods) > kOffCentre * chosen.width
+             ? static_cast<std::int32_t>(std::lround(periods * period_))
+             : 0;
 }
 
 }  // namespace framelock

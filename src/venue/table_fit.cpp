@@ -11,8 +11,8 @@ namespace {
 constexpr double kFurthestPeriods = 0.75;
 /// More than this is a change in the source's way, and will not go on.
 constexpr double kMostDrift = 1000e-6;
-/// In ticks. What is stamped half a period after a picture, as its second field is, stays in its frame however
-/// the sender rounds.
+/// In ticks. What is stamped half a period after a picture, as its second field is, stays in its frame
+/// however the sender rounds.
 constexpr double kRounding = 3;
 /// Fewer tell nothing of a stream.
 constexpr std::size_t kFewestSteps = 8;

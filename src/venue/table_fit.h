@@ -15,7 +15,7 @@ class TableFit {
   /// A source may drift this many periods from its frames. The part above one half keeps it from flapping.
   static constexpr double kSlipPeriods = 0.7;
   /// Further out than this, it has not drifted but stepped, and is not sent under that segment.
-  static constexpr double kStepPeriods = 0.9;
+  static constexpr double kStepPeriods = 1.25;
 
   TableFit(TickScale scale, Essence essence) : scale_(scale), essence_(essence), stamps_(scale.period()) {}
 

@@ -45,8 +45,9 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
 
 /// Null unless the twin leads, and has said so lately enough for its timing to hold.
 const TwinReport* TwinStream::leads_report(ShowTime now) const {
-  return !run_.leads && twins_ && twins_->leads && now - standing_.twin_said <= TwinStanding::kWordLife ? &*twins_
-                                                                                            : nullptr;
+  return !run_.leads && twins_ && twins_->leads && now - standing_.twin_said <= TwinStanding::kWordLife
+             ? &*twins_
+             : nullptr;
 }
 
 /// Data may come too seldom to be compared first, and a frame of it that has lost a packet still goes on.
@@ -127,7 +128,8 @@ std::optional<ClockTie> TwinStream::quicker_tie(const Sighting& sighting) {
   run_.twin_is_late = false;
   // An earlier cue says nothing of whether the timestamps have jumped since.
   const bool is_of_earlier_cue = essence_ == Essence::kData && !twins_;
-  if (!twins_tie_ || is_of_earlier_cue || sighting.arrival - twins_tie_said_ > TwinStanding::kWordLife) return run_.tie;
+  if (!twins_tie_ || is_of_earlier_cue || sighting.arrival - twins_tie_said_ > TwinStanding::kWordLife)
+    return run_.tie;
 
   ClockTie twins{sighting.timestamp, captured_by(*twins_tie_, sighting.timestamp), twins_tie_->drift};
   const Duration twin_later_by = twins.captured - sighting.captured.value_or(sighting.arrival);
@@ -150,15 +152,15 @@ Placement TwinStream::place(const Sighting& sighting) {
   using Fate = Placement::Fate;
   const std::scoped_lock lock(mutex_);
   see(sighting.arrival, sighting.ssrc, sighting.is_free);
-  if (!run_.latest || !(sighting.waits_since || (sighting.is_out_of_order && !sighting.reorders))) run_.latest = sighting;
+  if (!run_.latest || !(sighting.waits_since || (sighting.is_out_of_order && !sighting.reorders)))
+    run_.latest = sighting;
   run_.latest->arrival = sighting.arrival;
   const TableRights own_rights = rights();
   Placement placement = tables_->place(flow_, sighting, quicker_tie(*run_.latest), own_rights);
   if (placement.placed() || placement.is_by_arrival) run_.is_by_arrival = placement.is_by_arrival;
-  if (placement.fate == Fate::kWaits && !own_rights.may_ask)
-    placement.fate = Fate::kTwins;
+  if (placement.fate == Fate::kWaits && !own_rights.may_ask) placement.fate = Fate::kTwins;
   // It has had the frame whole, which counts towards taking the lead.
-  if (placement.fate == Fate::kTwins && !sighting.waits_since) tally_.count(sighting.frame);
+  if (!placement.placed() && !sighting.waits_since) tally_.count(sighting.frame);
   return placement;
 }
 
@@ -189,7 +191,8 @@ bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Byte
   tally_.count(frame);
   if (run_.is_in_step && essence_ != Essence::kData) tally_.sample(frame, bytes);
 
-  const bool sends = frame < run_.led_until || (run_.is_in_step && ((run_.leads && frame >= run_.term.from) || has_same_packets()));
+  const bool sends = frame < run_.led_until ||
+                     (run_.is_in_step && ((run_.leads && frame >= run_.term.from) || has_same_packets()));
   if (sends) run_.sent_at = now;
   return sends;
 }
@@ -202,7 +205,8 @@ std::optional<TwinReport> TwinStream::report(ShowTime now) const {
 
 bool TwinStream::twin_falls_short() const {
   const std::scoped_lock lock(mutex_);
-  return !twins_ || !has_same_packets() || run_.is_by_arrival || run_.twin_is_late || tally_.twin_loses_more();
+  return !twins_ || !has_same_packets() || run_.is_by_arrival || run_.twin_is_late ||
+         tally_.twin_loses_more();
 }
 
 bool TwinStream::stands_by(ShowTime now) const {

@@ -22,7 +22,8 @@ class TwinStream final : public Pairing {
   static constexpr Duration kFirstsTurn = 1s;
 
   /// For a gateway with no twin, and no other stream.
-  TwinStream(Rate rate, Essence essence) : TwinStream(rate, essence, Id{1}, std::make_shared<GatewayTables>(rate)) {}
+  TwinStream(Rate rate, Essence essence)
+      : TwinStream(rate, essence, Id{1}, std::make_shared<GatewayTables>(rate)) {}
   TwinStream(Rate rate, Essence essence, Id flow, std::shared_ptr<GatewayTables> tables);
   TwinStream(const TwinStream&) = delete;
   TwinStream& operator=(const TwinStream&) = delete;

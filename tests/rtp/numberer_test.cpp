@@ -25,16 +25,15 @@ class LoneGateway {
   Numbering number(std::uint32_t timestamp, std::optional<std::uint64_t> ntp, ShowTime arrival) {
     Numbering own = numberer_.number(timestamp, ntp, arrival);
     if (!own.frame) return own;
-    const Placement placement = stream_
-                    .place({.arrival = arrival,
-                            .timestamp = timestamp,
-                            .frame = *own.frame,
-                            .captured = own.captured,
-                            .has_stamps = !own.mismatch,
-                            .is_free = numberer_.timing() == Timing::kArrival,
-                            .came = arrival - numberer_.offset(),
-                            .reorders = reorders_,
-                            .is_out_of_order = reorders_});
+    const Placement placement = stream_.place({.arrival = arrival,
+                                               .timestamp = timestamp,
+                                               .frame = *own.frame,
+                                               .captured = own.captured,
+                                               .has_stamps = !own.mismatch,
+                                               .is_free = numberer_.timing() == Timing::kArrival,
+                                               .came = arrival - numberer_.offset(),
+                                               .reorders = reorders_,
+                                               .is_out_of_order = reorders_});
     // A spare picture has the number of the one before.
     const bool is_spare = placement.fate == Placement::Fate::kSpare;
     own.frame = is_spare ? placement.frame - placement.periods_early : placement.placed();

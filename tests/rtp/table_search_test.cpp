@@ -14,7 +14,9 @@ constexpr std::array kRates{Rate{50}, Rate{60'000, 1001}, Rate{25}};
 
 /// Returns what it did.
 std::string trouble_camera(FreeVenue& venue) {
-  const auto say = [](const char* what, Duration span) { return fmt::format("{} {:.0f} ms", what, to_ms(span)); };
+  const auto say = [](const char* what, Duration span) {
+    return fmt::format("{} {:.0f} ms", what, to_ms(span));
+  };
   const Duration span = venue.dice() % 4 == 0 ? venue.within(200ms, 6s) : venue.within(10ms, 200ms);
   switch (venue.dice() % 8) {
     case 0:
@@ -106,7 +108,8 @@ class Judge {
       lost += fill && frame_of(kKey, serial) ? 0 : 1;
       if (fill && periods_out(serial, *fill) > 1.3) wrong("a picture stays off its instant", serial);
       if (!venue_.shots.at(serial).has_cue) continue;
-      if (!cue || (venue_.has_second_stamp && !frame_of(kData, 2 * serial + 1))) wrong("cues stay lost", serial);
+      if (!cue || (venue_.has_second_stamp && !frame_of(kData, 2 * serial + 1)))
+        wrong("cues stay lost", serial);
       if (fill && cue && fill != cue) wrong("cues stay apart from their pictures", serial);
     }
     if (lost > 1) wrong("pictures stay lost", first);
@@ -118,8 +121,10 @@ class Judge {
       const auto cue = frame_of(kData, 2 * serial);
       ++costs["pictures"];
       costs["pictures lost"] += fill ? 0 : 1;
-      costs["pictures numbered ahead"] += fill && periods_out(serial, *fill) > 1.3 && is_ahead(serial, *fill) ? 1 : 0;
-      costs["pictures numbered behind"] += fill && periods_out(serial, *fill) > 1.3 && !is_ahead(serial, *fill) ? 1 : 0;
+      costs["pictures numbered ahead"] +=
+          fill && periods_out(serial, *fill) > 1.3 && is_ahead(serial, *fill) ? 1 : 0;
+      costs["pictures numbered behind"] +=
+          fill && periods_out(serial, *fill) > 1.3 && !is_ahead(serial, *fill) ? 1 : 0;
       if (!venue_.shots[serial].has_cue) continue;
       ++costs["cues"];
       costs["cues lost"] += cue ? 0 : 1;
@@ -150,7 +155,8 @@ class Judge {
 
 void search(int gateways, unsigned first, unsigned last) {
   const char* const seeds = std::getenv("TABLE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  if (seeds != nullptr) std::tie(first, last) = std::pair(std::stoul(seeds), std::stoul(std::strchr(seeds, '-') + 1));
+  if (seeds != nullptr)
+    std::tie(first, last) = std::pair(std::stoul(seeds), std::stoul(std::strchr(seeds, '-') + 1));
   Findings costs;
   for (unsigned seed = first; seed <= last; ++seed) {
     FreeVenue venue(kRates.at(seed % 3), gateways, seed);
@@ -174,9 +180,11 @@ void search(int gateways, unsigned first, unsigned last) {
     judge.expect_calm(calm, end);
     judge.add_costs(costs);
     for (const auto& [what, shots] : judge.wrongs)
-      ADD_FAILURE() << fmt::format("{}, in shots {} to {} ({})\n{}", what, shots.front(), shots.back(), shots.size(), story);
+      ADD_FAILURE() << fmt::format("{}, in shots {} to {} ({})\n{}", what, shots.front(), shots.back(),
+                                   shots.size(), story);
   }
-  for (const auto& [what, count] : seeds != nullptr ? costs : Findings{}) fmt::print("{:>10} {}\n", count, what);
+  for (const auto& [what, count] : seeds != nullptr ? costs : Findings{})
+    fmt::print("{:>10} {}\n", count, what);
 }
 
 TEST(TableSearch, APacketGetsOneFrameOrNoneAtTwins) { search(2, 1, 200); }

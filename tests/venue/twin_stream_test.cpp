@@ -363,14 +363,16 @@ TEST(TwinStream, ADelayThatPassesMovesAndCostsNoPicture) {
     for (const int pictures : {1, 6, 40}) {
       const auto shifts = shifts_under([&](int picture) { return picture < 100 + pictures ? periods : 0; });
       for (int picture = 50; picture < 1000; ++picture)
-        ASSERT_TRUE(shifts.contains(picture) && shifts.at(picture) == 0) << periods << ", " << pictures << ": " << picture;
+        ASSERT_TRUE(shifts.contains(picture) && shifts.at(picture) == 0)
+            << periods << ", " << pictures << ": " << picture;
     }
   }
 }
 
 TEST(TwinStream, AJumpIsFollowedThoughTheDelayKeepsWandering) {
   for (const int jump : {-8, 8}) {
-    const auto shifts = shifts_under([](int picture) { return 2 - std::abs(picture % 60 - 30) / 15.0; }, jump);
+    const auto shifts =
+        shifts_under([](int picture) { return 2 - std::abs(picture % 60 - 30) / 15.0; }, jump);
     for (int picture = 600; picture < 1000; ++picture)
       ASSERT_TRUE(shifts.contains(picture) && std::abs(shifts.at(picture)) <= 2) << jump << ": " << picture;
   }

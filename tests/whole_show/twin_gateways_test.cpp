@@ -532,7 +532,8 @@ TEST(TwinGateways, EachRareCueAirsOnceWhicheverMissesItOrRestarts) {
     RareCues cues;
     int count = 0;
     for (const char step : std::string_view("bbb2bbb22222bbb1bbRb222Rb22rbbb")) {
-      if (step == 'R' || step == 'r') cues.twins.at(step == 'R' ? 0 : 1) = RareCues::start(step == 'R' ? 0 : 1);
+      if (step == 'R' || step == 'r')
+        cues.twins.at(step == 'R' ? 0 : 1) = RareCues::start(step == 'R' ? 0 : 1);
       EXPECT_EQ(cues.send(pause, {step != '2', step != '1'}).size(), 1U) << "cue " << count++;
     }
   }
