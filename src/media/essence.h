@@ -2,7 +2,8 @@
 //
 // Sound: a SoundHeader, then the samples of that frame: `samples_in(rate, frame)` of them, from sample
 // `first_sample(rate, frame)` since the epoch, laid out as in RTP. The header lets a receiver tell a cut from
-// a run of one source, and say what it found when that is the wrong format.
+// a run of one source, and say what it found when that is the wrong format. At a cut in a cascade,
+// the outgoing sound's Id and the samples of its fade come between the header and the samples.
 //
 // Data: the frame's RFC 8331 payloads, one after another. Each begins with its 8-byte payload header, which
 // gives its length.
@@ -22,7 +23,7 @@ struct SoundHeader {
   Id source{};  ///< The Sound's. None for silence that stands in for one.
   SoundEncoding encoding{};
   std::uint8_t channels = 0;
-  std::uint16_t reserved = 0;
+  std::uint16_t outgoing_samples = 0;
 
   SoundFormat format() const { return {encoding, channels}; }
 };
@@ -32,6 +33,8 @@ struct SoundFrame {
   Id source{};
   SoundFormat format;
   Bytes samples;
+  Id outgoing{};           ///< The sound that a cut upstream has left, if any,
+  Bytes outgoing_samples;  ///< and how it would have begun this frame.
 };
 
 /// The bytes to give `Intake::deliver`.

@@ -35,7 +35,7 @@ const char* cause_of(PlayoutResult miss) {
 
 /// A frame that was handed on may still not leave the machine.
 Air judge_outlet(const Status& outlet, const std::string& name) {
-  const bool is_unsent = std::ranges::any_of(outlet.metrics, [&](const Metric& metric) {
+  const auto unsent = std::ranges::count_if(outlet.metrics, [&](const Metric& metric) {
     return metric.name == "rtp_out_packets_total" && metric.value == 0 && metric.labels.at("output") == name;
   });
   int senders = 0;
@@ -53,7 +53,10 @@ Air judge_outlet(const Status& outlet, const std::string& name) {
   int working = senders - off;
   for (const Alarm& alarm : outlet.alarms) {
     if (alarm.subject != name) continue;
-    if (alarm.kind == "rtp_out_setup" && is_unsent) return {kAbsent, alarm.text};
+    if (alarm.kind == "rtp_out_setup" && unsent > 0) {
+      if (unsent >= senders) return {kAbsent, alarm.text};
+      if (air.state != kFrozen) air = {kAbsent, alarm.text, 0, true};
+    }
     // Each sender raises its own.
     if (alarm.kind == "rtp_out_refused") {
       if (--working <= 0) return {kAbsent, alarm.text};

@@ -258,7 +258,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
                                                    : finish_picture(feed, playout);
     feed.last_played = feed.next;
     if (is_known && shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
-    if (!playout.repeat) shared_.cascades.offer(*show_, feed.id, feed.next, feed.last_layers.front());
+    if (!playout.repeat) shared_.cascades.offer(*show_, feed.id, feed.next, cascade_grain(feed));
     if (is_known) kit_.observer->on_playout(playout);
   }
   outcome.how = feed.twin && !is_known               ? PlayoutResult::kLeftToTwin
@@ -272,6 +272,15 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   if (feed.receipts->withholds(feed.next)) kit_.observer->on_receipt_withheld(feed.id, feed.next);
   ++feed.next;
   feed.markers.erase(feed.markers.begin(), feed.markers.lower_bound({feed.next, Id{}}));
+}
+
+/// It is not faded, since two receivers that have lost different frames would fade differently.
+GrainPtr ReceiverWorker::cascade_grain(const Feed& feed) const {
+  const bool is_cut_in_sound = feed.flow.essence == Essence::kSound && feed.last_layers.size() > 1;
+  if (!is_cut_in_sound || !show_->flows.contains(feed.id)) return feed.last_layers.front();
+  const Buffer both = SoundFader::for_cascade(sound_parts_[0], sound_parts_[1]);
+  const auto version = static_cast<std::uint32_t>(XXH3_64bits(both.data(), both.size()));
+  return both.empty() ? feed.last_layers.front() : make_grain(kit_.pool, version, {{both}});
 }
 
 bool ReceiverWorker::finish_picture(Feed& feed, Playout& playout) const {

@@ -93,6 +93,7 @@ class ReceiverWorker final : public MediaWorker {
   GrainPtr next_picture(const Feed& feed);
   void hand_on(ShowTime now, Feed& feed);
   /// These turn what came, or did not, into what is played. They return false if that is not known here.
+  GrainPtr cascade_grain(const Feed& feed) const;
   bool finish_picture(Feed& feed, Playout& playout) const;
   bool finish_sound(Feed& feed, Playout& playout, PlayoutOutcome& outcome);
   bool finish_data(Playout& playout) const;

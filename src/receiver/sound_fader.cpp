@@ -22,19 +22,36 @@ SoundFader::Played SoundFader::play(SoundFormat format, std::size_t samples, Byt
 
   if (last_sample_.size() != format.sample_bytes()) last_sample_.assign(format.sample_bytes(), 0);
   const bool fades = source != source_ && format.is_pcm();
-  if (source == Id{} || fades) {
+  if (source == Id{} || fades || !fresh->outgoing_samples.empty()) {
     played.grain = write_sound({source, format, source != Id{} ? fresh->samples : Bytes()});
     played.grain.resize(sizeof(SoundHeader) + bytes);
   }
   if (fades) {
     const std::optional<SoundFrame> old = read_sound(outgoing);
-    fade(format, std::span(played.grain).last(bytes),
-         fits(old) && old->source == source_ ? old->samples : Bytes());
+    Bytes from = fits(old) && old->source == source_ ? old->samples : Bytes();
+    if (from.empty() && fits(fresh) && fresh->outgoing == source_ &&
+        fresh->outgoing_samples.size() == fade_samples(samples) * format.sample_bytes())
+      from = fresh->outgoing_samples;
+    fade(format, std::span(played.grain).last(bytes), from);
   }
   source_ = source;
   std::ranges::copy((played.grain.empty() ? incoming : Bytes(played.grain)).last(last_sample_.size()),
                     last_sample_.begin());
   return played;
+}
+
+Buffer SoundFader::for_cascade(Bytes incoming, Bytes outgoing) {
+  std::optional<SoundFrame> sound = read_sound(incoming);
+  const std::optional<SoundFrame> old = read_sound(outgoing);
+  if (!sound || !old || old->source == Id{} || old->format != sound->format || old->samples.empty() ||
+      old->samples.size() != sound->samples.size())
+    return {};
+  const std::size_t sample_bytes = sound->format.sample_bytes();
+  if (sample_bytes == 0) return {};
+  sound->outgoing = old->source;
+  sound->outgoing_samples =
+      old->samples.first(fade_samples(old->samples.size() / sample_bytes) * sample_bytes);
+  return write_sound(*sound);
 }
 
 /// A straight line, which cannot clip, and is the same on every machine. Without the old sound it starts from

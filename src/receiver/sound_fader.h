@@ -22,6 +22,9 @@ class SoundFader {
   /// Call it for each frame in turn. Either grain is empty if it did not come, and `outgoing` comes only with
   /// a cut.
   Played play(SoundFormat format, std::size_t samples, Bytes incoming, Bytes outgoing);
+  /// The incoming grain, with what the last receiver of a cascade needs of the outgoing one to make the same
+  /// fade. Empty if there is nothing to add.
+  static Buffer for_cascade(Bytes incoming, Bytes outgoing);
 
  private:
   void fade(SoundFormat format, std::span<std::uint8_t> samples, Bytes outgoing) const;

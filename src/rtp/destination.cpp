@@ -47,6 +47,7 @@ void Destination::open() {
   for (std::size_t layer = 0; needs_sockets_ && layer < origins_.size(); ++layer) {
     const Address& to = setting_.layers[layer];
     try {
+      ways_[to].routed_from = routed_source(to, setting_.interface);
       origins_[layer] = origin_toward(to, setting_.interface);
       if (setting_.from) origins_[layer].address = *setting_.from;
       ways_[to].socket = open_output(setting_, origins_[layer].address);
@@ -56,6 +57,18 @@ void Destination::open() {
   }
   if (failure) std::rethrow_exception(failure);
   needs_sockets_ = false;
+}
+
+/// A socket that is bound to an address keeps to that address's network, wherever its group is routed later.
+void Destination::check_routes() {
+  if (needs_sockets_ || setting_.from) return;
+  try {
+    needs_sockets_ = std::ranges::any_of(ways_, [&](const auto& way) {
+      return routed_source(way.first, setting_.interface) != way.second.routed_from;
+    });
+  } catch (const std::system_error&) {
+    needs_sockets_ = true;
+  }
 }
 
 bool Destination::send(const Batch& batch) {
@@ -68,11 +81,11 @@ bool Destination::send(const Batch& batch) {
   return sent;
 }
 
-void Destination::play(const Playout& playout, std::span<const Bytes> layers, Duration age) {
+void Destination::play(const Playout& playout, std::span<const Bytes> layers, StampLead age) {
   if (!session_.empty() && playout.frame % rate_.frames_in(kReportInterval) == 0) send_reports(playout.frame);
-  const Duration lead = setting_.stamp == Stamping::kPlayout ? age : 0ns;
+  const StampLead lead = setting_.stamp == Stamping::kPlayout ? age : StampLead{};
   if (picture_)
-    return picture_->play(playout.due, playout.frame, playout.repeat, layers, playout.sequences, lead);
+    return picture_->play(playout.due, playout.frame, playout.repeat, layers, playout.sequences, lead.own);
   Bytes content = layers.empty() ? Bytes() : layers.front();
   if (std::holds_alternative<SoundFormat>(setting_.format))
     content = read_sound(content).value_or(SoundFrame{}).samples;

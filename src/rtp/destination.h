@@ -22,6 +22,8 @@ class Destination {
   void number_as(const Destination& other);
   /// By layer.
   const std::vector<Origin>& origins() const { return origins_; }
+  /// Has the sockets opened again if the routing table now leads out by another address.
+  void check_routes();
   bool needs_sockets() const { return needs_sockets_; }
   /// Opens the sockets, if they are not open or have failed. Throws std::system_error.
   void open();
@@ -31,7 +33,7 @@ class Destination {
   /// A picture must have left before the next is played. Sound runs on into the next period.
   bool is_ready() const { return !picture_ || !picture_->is_sending(); }
   /// `layers` has the bytes of the playout's, which is `age` after its capture.
-  void play(const Playout& playout, std::span<const Bytes> layers, Duration age);
+  void play(const Playout& playout, std::span<const Bytes> layers, StampLead age);
   MonoTime poll(MonoTime now) { return picture_ ? picture_->poll(now) : level_->poll(now); }
   void report(MonoTime now, Status& status) const;
 
@@ -39,6 +41,7 @@ class Destination {
   struct Way {
     std::optional<UdpSocket> socket;
     SenderReport report;
+    Address routed_from;  ///< What the routing table gave when the socket was opened.
   };
 
   /// Null for a picture or a sound.

@@ -134,12 +134,16 @@ class Sender final : public ServiceLoop {
     }
     // From the show and the frame's number alone, so that twins stamp alike while a delay glides.
     const framelock::Output& output = show().outputs.at(std::get<Id>(key.first));
-    const Duration delay = show().productions.at(output.production).delay_at(show().rate, playout.frame);
-    stream.play(playout, layers, delay + output.delivery_to(self())->window);
+    const auto age = [&](FrameNumber frame) {
+      return show().productions.at(output.production).delay_at(show().rate, frame) +
+             output.delivery_to(self())->window;
+    };
+    stream.play(playout, layers, {age(playout.frame), age(playout.frame + 1)});
     return true;
   }
 
   void on_status(MonoTime now, Status& status) override {
+    for (auto& [key, stream] : streams_) stream.check_routes();
     for (auto& [key, session] : sessions_) {
       const std::string file_error = session.file.error(now);
       if (!session.error.empty() || !file_error.empty() ||

@@ -6,6 +6,7 @@
 #include "media/essence.h"
 #include "rtp/ancillary.h"
 #include "rtp/media_clock.h"
+#include "rtp/sound_stretch.h"
 #include "show/timeline.h"
 
 namespace framelock::rtp {
@@ -42,7 +43,7 @@ LevelOutput::LevelOutput(std::string name, const Address& destination, Rate rate
       ssrc_(ssrc_of(name_, 0)),
       send_(std::move(send)) {}
 
-void LevelOutput::play(MonoTime start, FrameNumber frame, Bytes content, Duration stamp_lead) {
+void LevelOutput::play(MonoTime start, FrameNumber frame, Bytes content, StampLead stamp_lead) {
   counts_.skipped += std::max<FrameNumber>(0, frame - frame_.value_or(frame) - 1);
   ++counts_.frames;
   frame_ = frame;
@@ -71,13 +72,16 @@ MonoTime LevelOutput::poll(MonoTime now) {
 }
 
 void SoundOutput::pack(MonoTime start, FrameNumber frame, Bytes samples) {
-  const std::int64_t first = first_sample(rate_, frame);
-  const std::int64_t end = first_sample(rate_, frame + 1);
-  if (std::exchange(next_frame_, frame + 1) != frame) held_.clear();
+  const std::int64_t first = first_sample(rate_, frame) + samples_of(stamp_lead_.own);
+  const std::int64_t end = first_sample(rate_, frame + 1) + samples_of(stamp_lead_.next);
+  Buffer stretched;
+  if (stamp_lead_.next != stamp_lead_.own)
+    samples = stretched = stretch_sound(format_, samples, static_cast<std::size_t>(end - first));
+  if (std::exchange(next_sample_, end) != first) held_.clear();
   const std::int64_t held_from = first - std::ssize(held_) / sample_bytes_;
   append(held_, samples);
   held_.resize(static_cast<std::size_t>((end - held_from) * sample_bytes_));
-  if (is_aes3_ && std::ranges::all_of(samples, [](std::uint8_t byte) { return byte == 0; }))
+  if (!format_.is_pcm() && std::ranges::all_of(samples, [](std::uint8_t byte) { return byte == 0; }))
     frame_silence(MutableBytes(held_).subspan((first - held_from) * sample_bytes_), sample_bytes_, first);
 
   const Duration tolerance = FrameTimeline::playout_tolerance(rate_);
@@ -90,7 +94,7 @@ void SoundOutput::pack(MonoTime start, FrameNumber frame, Bytes samples) {
     append(add_packet(due, std::min(due + std::max(tolerance, kMostSoundJitter), frame_deadline),
                       {.payload_type = kSoundPayloadType,
                        .sequence = static_cast<std::uint16_t>(sample / packet_samples_),
-                       .timestamp = static_cast<std::uint32_t>(sample + samples_of(stamp_lead_))}),
+                       .timestamp = static_cast<std::uint32_t>(sample)}),
            Bytes(held_).subspan((sample - held_from) * sample_bytes_, packet_samples_ * sample_bytes_));
   }
   held_.erase(held_.begin(), held_.begin() + (std::min(sample, end) - held_from) * sample_bytes_);
@@ -123,7 +127,7 @@ void DataOutput::pack(MonoTime start, FrameNumber frame, Bytes grain) {
                      {.marker = &payload == &payloads.back(),
                       .payload_type = kDataPayloadType,
                       .sequence = static_cast<std::uint16_t>(sequence),
-                      .timestamp = timestamp_of(rate_, frame, stamp_lead_) + field * field_ticks(rate_)});
+                      .timestamp = timestamp_of(rate_, frame, stamp_lead_.own) + field * field_ticks(rate_)});
       append_number<2>(datagram, sequence++ >> 16);
       append(datagram, payload.subspan(2));
       if (fields_ > 1) ancillary::mark_field(MutableBytes(datagram).last(payload.size()), field);

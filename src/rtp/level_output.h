@@ -11,14 +11,20 @@ namespace framelock::rtp {
 inline constexpr std::uint8_t kSoundPayloadType = 97;
 inline constexpr std::uint8_t kDataPayloadType = 100;
 
+/// How long after its capture a frame is stamped, and the next frame. They differ while a delay glides.
+struct StampLead {
+  Duration own{};
+  Duration next = own;
+};
+
 class LevelOutput {
  public:
   /// `name` is the level's, such as "world/out1/sound1".
   LevelOutput(std::string name, const Address& destination, Rate rate, Output::Send send);
   virtual ~LevelOutput() = default;
 
-  /// Takes the frame whose period begins at `start`. Its timestamps are `stamp_lead` after their capture.
-  void play(MonoTime start, FrameNumber frame, Bytes content, Duration stamp_lead = {});
+  /// Takes the frame whose period begins at `start`.
+  void play(MonoTime start, FrameNumber frame, Bytes content, StampLead stamp_lead = {});
   /// Sends what is due, and returns when the next packet is.
   MonoTime poll(MonoTime now);
   /// As Output::rename.
@@ -31,7 +37,7 @@ class LevelOutput {
   Buffer& add_packet(MonoTime due, MonoTime deadline, Header header);
 
   const Rate rate_;
-  Duration stamp_lead_{};
+  StampLead stamp_lead_;
 
  private:
   struct Waiting {
@@ -51,25 +57,25 @@ class LevelOutput {
   OutputCounts counts_;
 };
 
-/// ST 2110-30 and -31. Packet n holds the samples from n times its length since the epoch, and has sequence
+/// ST 2110-30 and -31. Packet n is stamped n times its length since the epoch, and has sequence
 /// number n. So all receivers send the same bytes, whenever each started (ST 2022-7).
 class SoundOutput final : public LevelOutput {
  public:
   SoundOutput(std::string name, const Address& destination, Rate rate, Output::Send send, SoundFormat format,
               int packet_samples)
       : LevelOutput(std::move(name), destination, rate, std::move(send)),
-        is_aes3_(!format.is_pcm()),
+        format_(format),
         sample_bytes_(static_cast<std::int64_t>(format.sample_bytes())),
         packet_samples_(packet_samples) {}
 
  private:
   void pack(MonoTime start, FrameNumber frame, Bytes samples) override;
 
-  bool is_aes3_;
+  SoundFormat format_;
   std::int64_t sample_bytes_;
   std::int64_t packet_samples_;
   Buffer held_;  ///< The last frame's samples that did not fill a packet.
-  std::optional<FrameNumber> next_frame_;
+  std::optional<std::int64_t> next_sample_;
 };
 
 /// ST 2110-40. A frame's data is mostly one packet, or one for each field.

@@ -14,18 +14,6 @@
 namespace framelock::rtp {
 namespace {
 
-/// The wildcard, where an interface has no address of wide enough scope, as with loopback and a group.
-Address routed_source(const Address& destination, const std::string& interface, const std::string& what) {
-  const UdpSocket probe(Address{.v6 = destination.v6}, {.interface = interface, .broadcast = true});
-  sockaddr_storage address = to_sockaddr(destination);
-  socklen_t size = sizeof address;
-  checked(connect(probe.fd(), reinterpret_cast<const sockaddr*>(&address), size), what);
-  checked(getsockname(probe.fd(), reinterpret_cast<sockaddr*>(&address), &size), what);
-  Address source = from_sockaddr(address);
-  source.port = 0;
-  return source;
-}
-
 /// An alias is named like "eth0:1".
 std::string name_of(const ifaddrs& entry) { return {entry.ifa_name, std::strcspn(entry.ifa_name, ":")}; }
 
@@ -57,9 +45,21 @@ std::vector<Interface> list_interfaces() {
   return interfaces;
 }
 
+Address routed_source(const Address& destination, const std::string& interface) {
+  const std::string what = "cannot send to " + destination.to_string();
+  const UdpSocket probe(Address{.v6 = destination.v6}, {.interface = interface, .broadcast = true});
+  sockaddr_storage address = to_sockaddr(destination);
+  socklen_t size = sizeof address;
+  checked(connect(probe.fd(), reinterpret_cast<const sockaddr*>(&address), size), what);
+  checked(getsockname(probe.fd(), reinterpret_cast<sockaddr*>(&address), &size), what);
+  Address source = from_sockaddr(address);
+  source.port = 0;
+  return source;
+}
+
 Origin origin_toward(const Address& destination, const std::string& interface) {
   const std::string what = "cannot send to " + destination.to_string();
-  Origin origin{routed_source(destination, interface, what)};
+  Origin origin{routed_source(destination, interface)};
   for (const Interface& device : list_interfaces()) {
     if (!interface.empty() && device.name != interface) continue;
     const auto first = std::ranges::find(device.addresses, destination.v6, &Address::v6);

@@ -104,12 +104,24 @@ void VideoFeed::offer_picture(const Frame& frame) {
   whole_at = owner_.now();
   auto sighting = sight(frame);
   if (!sighting) return;
+  if (leaps_ahead(*sighting)) return drop("timing");
   sighting->reorders = format_.encoding == Encoding::kH264;
   sighting->is_out_of_order |= sighting->reorders;
   const Placement placement = owner_.pairing().place(*sighting);
   if (placement.slipped) owner_.count_slip();
   if (!placement.placed()) return drop_unplaced(placement.fate);
   owner_.air({placement.frame, picture_, frame.packets, frame.timestamp});
+}
+
+/// A timestamp that has gained about a period on its arrival, and skips a frame though no packet is missing,
+/// may be wrong. It would then air at another picture's instant, so only the next picture is believed.
+bool VideoFeed::leaps_ahead(const Sighting& picture) {
+  const auto last = std::exchange(last_sighting_, picture);
+  if (!last || picture.is_free || picture.may_follow_loss || format_.encoding == Encoding::kH264)
+    return false;
+  const Duration step = span_of(ticks_between(last->timestamp, picture.timestamp));
+  const Duration apart = picture.came - last->came;
+  return apart >= rate_.period() / 2 && step - std::max(apart, rate_.period()) > rate_.period() * 3 / 4;
 }
 
 void VideoFeed::refuse(std::string mismatch) {

@@ -22,6 +22,7 @@ class VideoFeed final : public Feed {
   /// False if the frame is dropped.
   bool unpack(const Frame& frame, Buffer& picture);
   void offer_picture(const Frame& frame);
+  bool leaps_ahead(const Sighting& picture);
   void refuse(std::string mismatch);
   bool on_payload(std::uint32_t timestamp, bool is_first, Bytes payload);
 
@@ -29,6 +30,7 @@ class VideoFeed final : public Feed {
   Assembler assembler_;
   Diagnosis diagnosis_;
   Buffer picture_;
+  std::optional<Sighting> last_sighting_;
   std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
   Buffer second_field_;
   std::optional<Header> in_second_field_;  ///< The latest packet that said it was of one.

@@ -24,7 +24,8 @@ void AgreedTable::note_heard(const Sighting& sighting, bool has_twin) {
   const ShowTime now = sighting.arrival;
   if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5) {
     jump_back_ = {now, sighting.sequence, last_tie_};
-  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && is_heard(now) && !may_have_gone_back(now) &&
+  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && is_heard(now) &&
+             !may_have_gone_back(now) &&
              scale_.periods_between(TableFit::tie_of(sighting.timestamp, sighting.came), last_tie_) > 0.5) {
     jump_back_ = {now, std::nullopt, last_tie_};
   }
@@ -53,7 +54,8 @@ bool AgreedTable::may_have_gone_back(ShowTime now) const {
 bool AgreedTable::may_be_used_again(const Sighting& sighting, std::uint32_t lead) const {
   if (!sighting.is_free || !may_have_gone_back(sighting.arrival)) return false;
   const std::uint32_t tie = TableFit::tie_of(sighting.timestamp, sighting.came);
-  const bool has_followed = edition_ > jump_back_->at && scale_.periods_between(tie, lead) + 0.5 <= TableFit::kStepPeriods;
+  const bool has_followed =
+      edition_ > jump_back_->at && scale_.periods_between(tie, lead) + 0.5 <= TableFit::kStepPeriods;
   return has_passed(reach_, sighting.timestamp) ||
          (!has_followed && scale_.periods_between(tie, jump_back_->tie_before) > 0.5);
 }

@@ -72,6 +72,7 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   Stream& stream = streams_.at(flow);
   const ShowTime now = sighting.arrival;
   stream.rights = rights;
+  decide_alone_if_due(stream, now);
   const bool is_straggler = sighting.is_out_of_order && !sighting.reorders && stream.latest;
   if (!sighting.waits_since && !is_straggler) {
     stream.agreed.note_heard(sighting, !standing_.is_alone && !standing_.is_gone);
@@ -95,7 +96,6 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   if (!standing_.has_news(now) || twin_decides_alone_ || (!rights.may_ask && !standing_.knows_twin(now)))
     return {Fate::kWaits};
 
-  decide_alone_if_due(stream, now);
   if (is_odd) return look_up(stream, sighting);
   if (stream.essence == Essence::kPicture) find_fill(stream, now);
   if (!stream.agreed.change() && sighting.timestamp == stream.latest->timestamp) steer(stream, sighting);
@@ -246,7 +246,8 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
                               unused >= segment.from - scale_.same_clock_ticks();
   if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
-  if (stream.agreed.change() || may_have_aired || (sighting.is_out_of_order && !sighting.reorders)) return {Fate::kUntimed};
+  if (stream.agreed.change() || may_have_aired || (sighting.is_out_of_order && !sighting.reorders))
+    return {Fate::kUntimed};
   Stream* root = &stream;
   while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
 
@@ -371,18 +372,16 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
     change.in_time_until = std::max(now, rate.capture(*change.waiting_frame) + sighting.room);
     // A gateway with no twin sees each packet once, whatever the table says of it later.
     change.reuses_timestamps =
-        asker.agreed.went_back_at(now) && (standing_.is_alone || std::ranges::all_of(group, [&](const auto& member) {
-                                             return !member.first->agreed.is_heard(now) || member.first->agreed.went_back_at(now);
-                                           }));
+        asker.agreed.went_back_at(now) &&
+        (standing_.is_alone || std::ranges::all_of(group, [&](const auto& member) {
+           return !member.first->agreed.is_heard(now) || member.first->agreed.went_back_at(now);
+         }));
   } else {
     const std::uint32_t old_lead = asker.agreed.table().last()->lead;
     floor.from =
         std::max(floor.from, scale_.start_of(floor.first) + static_cast<std::int32_t>(old_lead - lead));
   }
   const bool is_by_arrival = !sighting.has_stamps && picture_of(asker, now) == nullptr;
-  // A gateway that no router hears has left nothing in such a segment that a new one could change.
-  const TableSegment* const last = asker.agreed.table().last();
-  const bool takes_over = is_by_arrival && last != nullptr && last->is_by_arrival && standing_.is_gone;
   Changes changes;
   for (const auto& [member, own_lead] : group) {
     change.went_back_at = member->agreed.went_back_at(now);
@@ -391,7 +390,7 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
     changes.emplace_back(member, change);
     member->out_since.reset();
   }
-  if (standing_.is_alone || takes_over || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
+  if (standing_.is_alone || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
     return make(changes, now);
   for (const auto& [member, own] : changes) member->agreed.ask(own);
   decide_alone_if_due(asker, now);
@@ -407,7 +406,8 @@ void GatewayTables::make(const Changes& changes, ShowTime now, Duration answer_t
     const auto& [member, change] = each;
     const bool is_silent = !change.went_back_at && !member->agreed.is_heard(now);
     return change.reuses_timestamps &&
-           (standing_.is_alone || is_silent || (change.went_back_at && change.went_back_at == member->agreed.went_back_at(now)));
+           (standing_.is_alone || is_silent ||
+            (change.went_back_at && change.went_back_at == member->agreed.went_back_at(now)));
   });
   for (const auto& [member, change] : changes) {
     TableSegment segment = change.segment;
@@ -443,8 +443,13 @@ void GatewayTables::answer(const Changes& changes, ShowTime now) {
 void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
   if (!stream.agreed.change() || !standing_.has_news(now) || twin_decides_alone_) return;
   const TableChange asked = *stream.agreed.change();
-  const bool has_stopped = standing_.is_alone || (decides_alone_ && now - standing_.twin_said >= kTimeToStop);
-  if (!has_stopped && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife) return;
+  const bool has_stopped = standing_.is_alone || (decides_alone_ && now - alone_since_ >= kTimeToStop);
+  // Frames that are numbered by arrival are in no table that a twin which returns could go on using.
+  const TableSegment* const last = stream.agreed.table().last();
+  const bool takes_over =
+      standing_.is_gone && asked.segment.is_by_arrival && last != nullptr && last->is_by_arrival;
+  if (!has_stopped && !takes_over && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife)
+    return;
   Changes changes;
   for (auto& [flow, member] : streams_) {
     const auto& change = member.agreed.change();
@@ -467,9 +472,11 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   const ShowTime now = std::max(standing.heard, standing.routers_said);
   if (!standing_.has_news(now)) in_touch_since_ = now;
   standing_ = standing;
-  // It says so a while before it would, so that a twin that returns meanwhile has heard.
   const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
-  if (std::exchange(decides_alone_, decides_alone) != decides_alone) ++revision_;
+  if (std::exchange(decides_alone_, decides_alone) != decides_alone) {
+    alone_since_ = now;
+    ++revision_;
+  }
   twin_decides_alone_ = !standing.is_gone && std::ranges::any_of(twins, [](const auto& each) {
     return each.second.table.decides_alone;
   });
@@ -483,7 +490,7 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
           streams_.at(report->table.follows).latest))
       stream.picture = report->table.follows;
     const auto& change = report->table.change;
-    if (change && !standing.is_gone && change->edition == stream.agreed.edition())
+    if (change && !standing.is_gone && !twin_decides_alone_ && change->edition == stream.agreed.edition())
       asked[change->asker].emplace_back(&stream, *change);
   }
   for (const auto& [asker, changes] : asked) {

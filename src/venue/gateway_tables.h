@@ -28,8 +28,9 @@ class GatewayTables {
   static constexpr Duration kPatience = 1s;
   /// A slip is asked for this far ahead. By then the twin has heard of it, or has stopped sending.
   static constexpr Duration kNotice = TwinStanding::kWordLife + 500ms;
-  /// A twin that no router hears has stopped sending this long after its last word.
-  static constexpr Duration kTimeToStop = TwinStanding::kNewsLife + 500ms;
+  /// A gateway says that it will decide alone for this long before it does. By then its twin has run out of
+  /// news, or has heard that.
+  static constexpr Duration kTimeToStop = 500ms;
   /// A table outlasts its stream by this much. A clock that is 100 ppm out drifts 6 ms in that time.
   static constexpr Duration kTableLife = 60s;
 
@@ -108,8 +109,9 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
-  ShowTime in_touch_since_;  ///< With the routers.
+  ShowTime in_touch_since_;     ///< With the routers.
   bool decides_alone_ = false;  ///< As in TableReport.
+  ShowTime alone_since_;
   bool twin_decides_alone_ = false;
   std::uint32_t revision_ = 0;
   std::map<Id, Stream> streams_;

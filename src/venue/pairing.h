@@ -19,7 +19,7 @@ struct Sighting {
   double drift = 0;                  ///< As in ClockTie.
   ShowTime came;                     ///< When it was captured, if nothing has held it up.
   Address sender;
-  std::uint16_t sequence = 0;  ///< Of its first packet.
+  std::uint16_t sequence = 0;    ///< Of its first packet.
   Duration offset{};             ///< As in RtpInput.
   bool reorders = false;         ///< The source sends frames before their turn, and each is needed.
   bool is_out_of_order = false;  ///< A later one may have come before it.

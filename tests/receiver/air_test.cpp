@@ -89,7 +89,7 @@ TEST_F(AirOfAReceiver, IsPartialWhileOneDestinationIsNeitherRefusedNorSwitchedOf
   EXPECT_EQ(with(1, 1), (Air{kAbsent, "why"}));
 }
 
-TEST_F(AirOfAReceiver, KnownBugIsPartialWhileOneDestinationOfTwoCannotBeSetUp) {
+TEST_F(AirOfAReceiver, IsPartialWhileOneDestinationOfTwoCannotBeSetUp) {
   hand_on(PlayoutResult::kPicture, 50);
   Status outlet{{}, {{"rtp_out_setup", kOutput, "why"}}};
   for (const auto& [to, packets] : {std::pair{"239.1.1.1:5004", 9.0}, {"239.1.1.2:5004", 0.0}}) {
@@ -98,7 +98,7 @@ TEST_F(AirOfAReceiver, KnownBugIsPartialWhileOneDestinationOfTwoCannotBeSetUp) {
   }
   const Air said = air({}, outlet);
   EXPECT_EQ(said.state, kAbsent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(said.is_partial), "is_partial");
+  EXPECT_TRUE(said.is_partial);
 }
 
 TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {

@@ -44,7 +44,8 @@ class FreeVenue {
       if (kind == kData) pairing->goes_with(flow(kFill), 0);
       Input& input = gateway->inputs.at(kind).emplace(
           "v1/cam1", kind == kData ? Input::Use::kData : Input::Use::kPicture,
-          RtpInput{.format = kind == kData ? RtpFormat(AncillaryFormat{}) : kTiny, .timing = Timing::kArrival},
+          RtpInput{.format = kind == kData ? RtpFormat(AncillaryFormat{}) : kTiny,
+                   .timing = Timing::kArrival},
           rate, [this, index, kind](const Picture& picture) { note(index, kind, picture); }, pairing);
       input.set_room(room);
     }
@@ -69,11 +70,11 @@ class FreeVenue {
   std::mt19937 dice;
   ShowTime now = rate.capture(rate.frame_at(Rate{}.capture(kToday)));
   double drift = 0;
-  double stamp_step = 1;   ///< In ticks. Timestamps are rounded down to it.
-  int cue_every = 1;       ///< Pictures.
+  double stamp_step = 1;          ///< In ticks. Timestamps are rounded down to it.
+  int cue_every = 1;              ///< Pictures.
   bool has_second_stamp = false;  ///< A quarter of a period after each cue, there is another.
   Duration room = 60ms;
-  Duration late{};  ///< To both gateways.
+  Duration late{};    ///< To both gateways.
   Duration growth{};  ///< Of that, with each picture.
   Duration news_delay = 50ms;
   std::array<Way, 2> ways;
@@ -102,7 +103,8 @@ class FreeVenue {
   void shoot() {
     const auto serial = std::ssize(shots);
     const double period = kTicksPerSecond / rate.per_second();
-    const auto timestamp = static_cast<std::uint32_t>(std::llround(std::floor(stamp_ / stamp_step) * stamp_step));
+    const auto timestamp =
+        static_cast<std::uint32_t>(std::llround(std::floor(stamp_ / stamp_step) * stamp_step));
     shots.push_back({next_shot_ + late, serial % cue_every == 0});
     Buffer picture(kTiny.raw_bytes());
     store<4>(picture, 0, serial);
@@ -133,8 +135,10 @@ class FreeVenue {
     for (std::size_t index = 0; index < gateways_.size(); ++index) {
       const Way& way = ways.at(index);
       for (const Buffer& datagram : datagrams) {
-        const Duration delay = late + way.late + (kind == kData ? way.data_late : 0s) + within(0s, way.jitter);
-        if (share() >= way.loss.at(kind)) packets_.at(index).insert({next_shot_ + after + delay, {kind, datagram}});
+        const Duration delay =
+            late + way.late + (kind == kData ? way.data_late : 0s) + within(0s, way.jitter);
+        if (share() >= way.loss.at(kind))
+          packets_.at(index).insert({next_shot_ + after + delay, {kind, datagram}});
       }
     }
   }
@@ -181,14 +185,6 @@ class FreeVenue {
 
   void note(int index, Kind kind, const Picture& picture) {
     if (ways.at(index).is_cut_off) return;
-    if (getenv("TRACE")) { //TRACE
-      const auto t = gateways_[index]->streams.reports(now)[flow(kind)].table; //TRACE
-      printf("t%ld g%d k%d f%ld:", (long)shots.size(), index, kind, picture.frame % 100000); //TRACE
-      if (kind != kData) printf(" %u", (unsigned)load<4>(picture.bytes, 0)); else for (std::size_t at = 16; at < picture.bytes.size(); at += 16) printf(" %g", load<4>(picture.bytes, at) / 2.0); //TRACE
-      printf(" ed%ld %s", t.edition.time_since_epoch() / 1ms % 100000, t.change ? "ASK" : ""); //TRACE
-      for (auto& s : t.segments) printf(" [%.1f f%ld from%.1f%s]", s.lead / (90000 / rate.per_second()), s.first % 100000, (s.from - (double)TickScale(rate).start_of(s.first)) / (90000 / rate.per_second()), s.is_by_arrival ? " ARR" : ""); //TRACE
-      printf("\n"); //TRACE
-    } //TRACE
     if (kind != kData) frames.at(kind)[load<4>(picture.bytes, 0)].insert(picture.frame);
     for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes) : std::vector<Bytes>{}) {
       for (std::size_t at = 16; at < payload.size(); at += 16)

@@ -1,6 +1,5 @@
 // Sound out, and ancillary data in and out.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "media/essence.h"
 #include "rtp/ancillary.h"
@@ -49,7 +48,7 @@ class Wire {
   MonoTime now_;
 
  public:
-  Duration stamp_lead{};
+  StampLead stamp_lead;
   std::vector<Datagram> sent;
   Level output;
 };
@@ -110,24 +109,56 @@ TEST(SoundOut, SilentAm824KeepsItsFraming) {
   }
 }
 
-TEST(PlayoutStamps, KnownBugLeaveNoHoleInTheSoundWhileTheDelayGlides) {
-  const auto step_between_frames = [](Duration growth) {
-    Wire<SoundOutput> sound(Rate{}, kStereo, 48);
-    for (const FrameNumber frame : {1000, 1001}) {
-      sound.stamp_lead = 215ms + (frame - 1000) * growth;
-      sound.play(frame, sound_of(kStereo, {}, frame));
-    }
-    return load<4>(sound.sent.at(20).bytes, 4) - load<4>(sound.sent.at(19).bytes, 4);
+/// A tone of 440 Hz, as a device gets it while the delay glides by that step for ten frames.
+std::vector<Datagram> tone_through_a_glide(Rate rate, Duration step, FrameNumber first = 1000) {
+  Wire<SoundOutput> wire(rate, kMono, 48);
+  const auto lead = [&](FrameNumber frame) {
+    return 215ms + std::clamp<FrameNumber>(frame - 1004, 0, 10) * step;
   };
-  ASSERT_EQ(step_between_frames(0ms), 48U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(step_between_frames(1ms), 48U), "step_between_frames");
+  for (FrameNumber frame = first; frame < 1020; ++frame) {
+    Buffer samples(samples_in(rate, frame) * kMono.sample_bytes());
+    for (std::size_t index = 0; index < samples_in(rate, frame); ++index) {
+      const double seconds = static_cast<double>(first_sample(rate, frame) + index) / kSampleRate;
+      store<3>(samples, 3 * index, std::lround(0x1p22 * std::sin(2 * std::numbers::pi * 440 * seconds)));
+    }
+    wire.stamp_lead = {lead(frame), lead(frame + 1)};
+    wire.play(frame, samples);
+  }
+  return wire.sent;
+}
+
+TEST(PlayoutStamps, LeaveNoHoleOrClickInTheSoundWhileTheDelayGlides) {
+  for (const Rate rate : {Rate{}, kNtsc}) {
+    for (const Duration step : {0ns, rate.period() / 10, -rate.period() / 10}) {
+      const std::vector<Datagram> sent = tone_through_a_glide(rate, step);
+      Buffer heard;
+      for (std::size_t index = 0; index < sent.size(); ++index) {
+        ASSERT_EQ(load<2>(sent[index].bytes, 2), load<2>(sent[0].bytes, 2) + index);
+        ASSERT_EQ(load<4>(sent[index].bytes, 4), load<4>(sent[0].bytes, 4) + 48 * index);
+        append(heard, Packet::parse(sent[index].bytes).value().payload);
+      }
+      const double samples = to_seconds(20 * rate.period() + 10 * step) * kSampleRate;
+      EXPECT_NEAR(static_cast<double>(48 * sent.size()), samples, 2 * 48);
+      // The tone's own steepest step is 0.029.
+      for (std::size_t sample = 1; sample < 48 * sent.size(); ++sample)
+        ASSERT_NEAR(level_at(heard, kMono, sample), level_at(heard, kMono, sample - 1), 0.031) << sample;
+    }
+  }
+}
+
+TEST(PlayoutStamps, AreTheSameAtATwinThatStartsDuringAGlide) {
+  const std::vector<Datagram> one = tone_through_a_glide(kNtsc, 1ms);
+  const std::vector<Datagram> other = tone_through_a_glide(kNtsc, 1ms, 1008);
+  ASSERT_GT(other.size(), 200U);
+  EXPECT_TRUE(
+      std::ranges::equal(std::span(one).last(other.size()), other, {}, &Datagram::bytes, &Datagram::bytes));
 }
 
 TEST(PlayoutStamps, MovePictureSoundAndDataAlike) {
   constexpr Duration kLead = 215ms;
   Wire<SoundOutput> sound(Rate{}, kStereo, 48);
   Wire<DataOutput> data(Rate{}, AncillaryFormat{}, false);
-  sound.stamp_lead = data.stamp_lead = kLead;
+  sound.stamp_lead = data.stamp_lead = {kLead};
   sound.play(1000, sound_of(kStereo, {}, 1000));
   data.play(1000, {});
   const VideoFormat format = VideoFormat::parse("jpeg 640x360");

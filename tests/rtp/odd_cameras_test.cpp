@@ -175,13 +175,15 @@ TEST(Stamps, AWildOneCostsAtMostItsFrameAndTheNext) {
   }
 }
 
-TEST(Stamps, OneThatIsAheadByLessThanTheLatencyCostsTwoFrames) {
-  Venue venue(kRaw);
-  venue.may_go_back = true;
-  Packer packer;
-  for (FrameNumber frame = kToday - 20; frame < kToday + 20; ++frame)
-    venue.receive(frame + 8, packer.frame(raw_payloads(frame), stamp(frame == kToday ? frame + 7 : frame)));
-  EXPECT_EQ(missing(venue, kToday + 1, kToday + 7) + missing(venue, kToday + 8, kToday + 20), 0);
+TEST(Stamps, OneThatIsAheadByLessThanTheLatencyCostsOnlyItsFrame) {
+  for (const FrameNumber ahead : {1, 7}) {
+    Venue venue(kRaw);
+    Packer packer;
+    for (FrameNumber frame = kToday - 20; frame < kToday + 20; ++frame)
+      venue.receive(frame + 8,
+                    packer.frame(raw_payloads(frame), stamp(frame == kToday ? frame + ahead : frame)));
+    EXPECT_EQ(missing(venue, kToday - 20, kToday + 20), 1) << ahead;
+  }
 }
 
 TEST(Stamps, AFreeRunningSourceAirsAtItsArrivalsWhateverPaceItsStampsClaim) {

@@ -26,7 +26,7 @@ class Venue {
                .offset = timing == Timing::kArrival ? kLatency : 0s},
               rate, [this](const Picture& picture) {
                 EXPECT_FALSE(pictures.contains(picture.frame));
-                EXPECT_TRUE(may_go_back || pictures.empty() || pictures.rbegin()->first < picture.frame);
+                EXPECT_TRUE(pictures.empty() || pictures.rbegin()->first < picture.frame);
                 pictures[picture.frame].assign(picture.bytes.begin(), picture.bytes.end());
                 ranges.push_back(picture.packets);
               }) {}
@@ -65,7 +65,6 @@ class Venue {
   Rate rate;
   Timebase timebase{.locked = true, .lock = 1};
   MonoTime now;
-  bool may_go_back = false;  ///< To numbers that a wrong timestamp has skipped.
   std::map<FrameNumber, Buffer> pictures;
   std::vector<SequenceRange> ranges;
   Input input;

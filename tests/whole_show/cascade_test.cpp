@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "media/essence.h"
 #include "receiver/receiver.h"
@@ -93,7 +92,7 @@ struct SoundTape final : Outlet {
   std::map<std::pair<Id, FrameNumber>, Buffer> samples;
 };
 
-TEST(Cascade, KnownBugFadesACutUpstreamAsItIsFadedThere) {
+TEST(Cascade, FadesACutUpstreamAsItIsFadedThere) {
   SoundTape tape;
   Studio studio("", kNational, 0.1, 2);
   Machine& receiver = studio.cluster.machine(id_of("a/receiver"));
@@ -106,7 +105,7 @@ TEST(Cascade, KnownBugFadesACutUpstreamAsItIsFadedThere) {
     return tape.samples.at({kOutput, frame}) == tape.samples.at({kNationalOutput, frame});
   };
   ASSERT_TRUE(is_alike(cut - 1) && is_alike(cut + 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_alike(cut)), "is_alike");
+  EXPECT_TRUE(is_alike(cut));
 }
 
 TEST(VenueInAHub, ReachesItThroughTheLossOfAnyRouter) {

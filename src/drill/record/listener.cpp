@@ -9,8 +9,14 @@ namespace framelock::drill {
 std::optional<Evidence> Listener::hear(const Show& show, Id flow, const Playout& playout, bool is_handed_on) {
   if (playout.repeat && !is_handed_on) return std::nullopt;
   if (!playout.layers.empty()) playout.layers.front()->copy_to(bytes_);
-  const std::optional<SoundFrame> sound = playout.layers.empty() ? std::nullopt : read_sound(bytes_);
+  std::optional<SoundFrame> sound = playout.layers.empty() ? std::nullopt : read_sound(bytes_);
   if (!sound) return Evidence{.intact = false};
+
+  // A cascade also carries what a fade needs of the last sound, which is judged once it is in that fade.
+  if (!sound->outgoing_samples.empty()) {
+    bytes_ = write_sound({sound->source, sound->format, sound->samples});
+    sound = read_sound(bytes_).value();
+  }
 
   const ToneLabel label = read_tone_label(*sound).value_or(ToneLabel{});
   if (const Sound* config = lookup(show.sounds, label.source);

@@ -1,0 +1,110 @@
+// What a camera's table keeps together, at twin gateways and at a lone one.
+#include <gmock/gmock.h>
+
+#include "rtp/free_venue.h"
+
+namespace framelock::rtp {
+namespace {
+
+using enum FreeVenue::Kind;
+using testing::SizeIs;
+
+/// From that shot on, each picture that airs has its key, and each cue airs once, with its picture if that
+/// airs. Returns how many pictures did not.
+int expect_together(FreeVenue& venue, std::int64_t first) {
+  const auto end = std::ssize(venue.shots);
+  venue.run_for(500ms);
+  int left_out = 0;
+  for (std::int64_t shot = first; shot < end && !testing::Test::HasFailure(); ++shot) {
+    SCOPED_TRACE(shot);
+    const std::set<FrameNumber>& fill = venue.frames[kFill][shot];
+    const std::set<FrameNumber>& cue = venue.frames[kData][2 * shot];
+    EXPECT_EQ(venue.frames[kKey][shot], fill);
+    EXPECT_THAT(cue, SizeIs(1));
+    EXPECT_TRUE(fill.empty() || fill == cue);
+    EXPECT_TRUE(!venue.has_second_stamp || venue.frames[kData][2 * shot + 1] == cue);
+    left_out += fill.empty() ? 1 : 0;
+  }
+  return left_out;
+}
+
+TEST(Table, KeepsAKeyAndItsDataWithTheirFillThroughSlips) {
+  for (const int gateways : {1, 2}) {
+    for (const double drift : {-1000e-6, 1000e-6}) {
+      FreeVenue venue({}, gateways, 1);
+      venue.drift = drift;
+      venue.run_for(61s);
+      EXPECT_EQ(expect_together(venue, 50), drift < 0 ? 3 : 0) << gateways << " " << drift;
+    }
+  }
+}
+
+TEST(Table, KeepsACueWithItsPictureAtASlipThoughOneTwinHearsDataLate) {
+  for (const int twin : {0, 1}) {
+    FreeVenue venue({}, 2, 2);
+    venue.drift = 1000e-6;
+    venue.ways.at(twin).data_late = 60ms;
+    venue.run_for(45s);
+    EXPECT_EQ(expect_together(venue, 50), 0);
+  }
+}
+
+TEST(Table, KeepsACueWithItsPictureAtASlipThoughEachTwinInTurnHasNoPictures) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    FreeVenue venue({}, 2, seed);
+    venue.drift = 1000e-6;
+    for (int turn = 0; turn < 4; ++turn) {
+      venue.run_for(3s);
+      venue.ways.at(turn % 2).loss = {1, 1, 0};
+      venue.run_for(5s);
+      venue.ways = {};
+    }
+    EXPECT_EQ(expect_together(venue, 50), 0) << seed;
+  }
+}
+
+TEST(Table, KeepsTwoTimestampsOfDataInTheirFrameThoughOneTwinHearsThemUnevenly) {
+  FreeVenue venue({}, 2, 3);
+  venue.has_second_stamp = true;
+  venue.ways[0].jitter = 25ms;
+  venue.ways[0].loss.fill(0.1);
+  venue.run_for(20s);
+  EXPECT_EQ(expect_together(venue, 150), 0);
+}
+
+/// A PC's clock ticks 64 times a second.
+TEST(Table, KeepsDataWithItsPictureUnderCoarseTimestamps) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    FreeVenue venue({}, 1 + static_cast<int>(seed % 2), seed);
+    venue.stamp_step = kTicksPerSecond / 64.0;
+    venue.run_for(20s);
+    EXPECT_EQ(expect_together(venue, 450), 0) << seed;
+  }
+}
+
+TEST(Table, AirsNothingTwiceWhileTheDelayToBothTwinsGrows) {
+  for (const Duration time : {1500ms, 4000ms}) {
+    FreeVenue venue({}, 2, 4);
+    venue.run_for(4s);
+    venue.growth = 150ms / (time / 20ms);
+    venue.run_for(time);
+    venue.growth = 0s;
+    venue.run_for(6s);
+    for (const auto& frames : venue.frames)
+      EXPECT_THAT(frames, testing::Each(testing::Pair(testing::_, SizeIs(1))));
+    EXPECT_EQ(expect_together(venue, std::ssize(venue.shots) - 100), 0);
+  }
+}
+
+TEST(Table, AirsNothingTwiceBehindABacklog) {
+  FreeVenue venue({}, 2, 5);
+  venue.late = 600ms;
+  venue.growth = -19ms;
+  venue.run_for(8s);
+  for (const auto& frames : venue.frames)
+    EXPECT_THAT(frames, testing::Each(testing::Pair(testing::_, SizeIs(1))));
+  EXPECT_EQ(expect_together(venue, 150), 0);
+}
+
+}  // namespace
+}  // namespace framelock::rtp
