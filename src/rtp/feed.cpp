@@ -22,15 +22,24 @@ std::optional<Sighting> Feed::sight(const Frame& frame) {
   sighting.sender = sender_.address;
   sighting.sequence = frame.packets.first;
   sighting.offset = numberer.offset();
-  sighting.may_follow_loss = sighted_until_ != frame.packets.first;
+  sighting.may_follow_loss = !furthest_ || furthest_->packets.end != frame.packets.first;
   sighting.room = owner_.room();
-  // Numbers that stay behind for longer than any queue have started again.
-  sighting.is_out_of_order = sighted_until_ &&
-                             static_cast<std::int16_t>(frame.packets.first - *sighted_until_) < 0 &&
-                             owner_.now() - sighted_at_ < ArrivalClock::kLongestQueue;
-  if (!sighting.is_out_of_order)
-    std::tie(sighted_until_, sighted_at_) = std::pair(frame.packets.end, owner_.now());
+  sighting.is_out_of_order = is_straggler(frame);
   return sighting;
+}
+
+/// A sender may also start its sequence numbers again. They then stay behind for longer than any queue, or
+/// its timestamps go on.
+bool Feed::is_straggler(const Frame& frame) {
+  const MonoTime now = owner_.now();
+  const bool is_stamped_earlier = furthest_ && ticks_between(furthest_->timestamp, frame.timestamp) < 0;
+  if (furthest_ && static_cast<std::int16_t>(frame.packets.first - furthest_->packets.end) < 0 &&
+      now < furthest_->at + ArrivalClock::kLongestQueue &&
+      (is_stamped_earlier || now < went_back_at_ + ArrivalClock::kWindow))
+    return true;
+  if (is_stamped_earlier) went_back_at_ = now;
+  furthest_ = {frame.packets, frame.timestamp, now};
+  return false;
 }
 
 void Feed::drop_unplaced(Placement::Fate fate) {
