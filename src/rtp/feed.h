@@ -84,9 +84,16 @@ class Feed {
   const Rate rate_;
 
  private:
-  std::optional<std::uint16_t>
-      sighted_until_;  ///< The sequence number after the furthest that has been timed.
-  MonoTime sighted_at_;
+  struct Furthest {
+    SequenceRange packets;
+    std::uint32_t timestamp = 0;
+    MonoTime at;
+  };
+
+  bool is_straggler(const Frame& frame);
+
+  std::optional<Furthest> furthest_;  ///< Of the frames that have been timed.
+  MonoTime went_back_at_ = MonoTime::min();
 };
 
 }  // namespace framelock::rtp

@@ -24,19 +24,19 @@ void AgreedTable::note_heard(const Sighting& sighting, bool has_twin) {
   const ShowTime now = sighting.arrival;
   if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5) {
     jump_back_ = {now, sighting.sequence, last_tie_};
-  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && is_heard(now) &&
+  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && reach_.timestamp && is_heard(now) &&
              !may_have_gone_back(now) &&
              scale_.periods_between(TableFit::tie_of(sighting.timestamp, sighting.came), last_tie_) > 0.5) {
     jump_back_ = {now, std::nullopt, last_tie_};
   }
   last_heard_ = sighting.timestamp;
-  last_tie_ = TableFit::tie_of(sighting.timestamp, sighting.captured.value_or(sighting.came));
   heard_at_ = now;
 }
 
 void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
   if (!has_passed(reach_, sighting.timestamp)) reach_.timestamp = sighting.timestamp;
   reach_.frame = std::max(reach_.frame, frame);
+  last_tie_ = TableFit::tie_of(sighting.timestamp, sighting.captured.value_or(sighting.came));
   if (jump_back_ && sighting.waits_since.value_or(sighting.arrival) >= jump_back_->at) jump_back_.reset();
 }
 
