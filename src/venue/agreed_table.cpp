@@ -54,10 +54,10 @@ bool AgreedTable::may_have_gone_back(ShowTime now) const {
 bool AgreedTable::may_be_used_again(const Sighting& sighting, std::uint32_t lead) const {
   if (!sighting.is_free || !may_have_gone_back(sighting.arrival)) return false;
   const std::uint32_t tie = TableFit::tie_of(sighting.timestamp, sighting.came);
-  const bool has_followed =
-      edition_ > jump_back_->at && scale_.periods_between(tie, lead) + 0.5 <= TableFit::kStepPeriods;
-  return has_passed(reach_, sighting.timestamp) ||
-         (!has_followed && scale_.periods_between(tie, jump_back_->tie_before) > 0.5);
+  const bool is_late_for_table = scale_.periods_between(tie, lead) + 0.5 > TableFit::kStepPeriods;
+  const bool is_later_than_before = scale_.periods_between(tie, jump_back_->tie_before) > 0.5;
+  return has_passed(reach_, sighting.timestamp) || is_late_for_table ||
+         (is_later_than_before && edition_ <= jump_back_->at);
 }
 
 bool AgreedTable::has_passed(const TableReach& reach, std::uint32_t timestamp) const {
