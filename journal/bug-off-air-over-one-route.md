@@ -1,4 +1,4 @@
-# An output reads as wholly off air over one destination's route (open)
+# An output reads as wholly off air over one destination's route
 
 **Found by** the test of the connectors.
 
@@ -7,6 +7,6 @@ That was in 2 runs of 2, and in 1 of 1 of an earlier build. A route that is lost
 
 **Cause.** `judge_outlet` counts the senders that are refused or switched off. For `rtp_out_setup` it does not count: one sender with no packets makes the whole output absent.
 
-**Not mended, and no mend was tried.**
+**Fix.** It counts them too.
 
-**Test.** `AirOfAReceiver.KnownBugIsPartial*`, which is expected to fail.
+**Test.** `AirOfAReceiver.IsPartialWhileOneDestinationOfTwoCannotBeSetUp`.

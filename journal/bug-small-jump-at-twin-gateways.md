@@ -1,6 +1,6 @@
 # A small jump in the timestamps leaves a camera off its instants at twin gateways
 
-This bug is open. One mend was tried, and undone. The freeze had [a cause of its own](bug-early-frames-froze-twins.md), which is mended.
+[One table](one-table.md) has since mended this. An earlier mend was tried, and undone. The freeze had [a cause of its own](bug-early-frames-froze-twins.md), which is mended.
 
 **Found by** the media test. A free camera's timestamps jumped 160 ms, and the output froze for 3 s. Smaller jumps aired pictures at wrong instants for as long.
 

@@ -31,7 +31,8 @@ The first 600 seeds of `cascades` had 6 failures.
 
 - **Four were clicks.** Receivers sent the sound as they had played it, faded. One that had lacked a frame faded the next one in, and a router
   could take that version after the other receiver's unbroken sound. They now send the source's own grain, and the last receiver
-  does the fading. So a cut upstream is faded from the old sound's last sample, and not across from the old sound.
+  does the fading. So a cut upstream is faded from the old sound's last sample, and not across from the old sound. The grain of a cut has since
+  gained the outgoing sound's first 4 ms, unmixed, so the last receiver makes the same fade as the first.
 - **Two were carried frames, lost when a router died.** "A whole copy on each path" is one copy on a LAN, and it went to one of three holders.
   Each holder now gets one.
 

@@ -69,16 +69,11 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A stray encoder | `stray_airs_in_a_pause` |
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
 | The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
-| A cascade's fade | `Cascade.KnownBug*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
-| Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*`. [One that fires twice behind a backlog](bug-cue-twice-behind-a-backlog.md) has none |
-| A cue airs twice at twins as a delay grows, as pictures return, or at a slip | `cue_airs_twice_as_a_delay_grows`, `cue_airs_twice_as_a_twins_pictures_return`, `PictureClock.KnownBugDataSlips*` |
-| Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
+| A first cue long behind a marker | `DataIn.WithNoRoom*` shows that it is counted |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
 
 | lost and late frames | test |
@@ -89,8 +84,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A delay that keeps coming back | `TwinNumberer.KnownBug*` |
-| A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `TwinGateways.KnownBugALongerDelay*` |
+| A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
@@ -118,7 +112,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | status and security | test |
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
-| One destination has no route at a start | `AirOfAReceiver.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
 | A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
