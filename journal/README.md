@@ -191,10 +191,10 @@ The last column names what a later entry has replaced.
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
-| [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows (open). |
-| [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip (open). |
+| [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows, until [one-table](one-table.md). |
+| [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip, until [one-table](one-table.md). |
 | [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fires twice at a slow camera's slip, if one twin heard it late. |
-| [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog (open). |
+| [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog, until [one-table](one-table.md). |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
@@ -283,7 +283,7 @@ The last column names what a later entry has replaced.
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
-| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output reads as wholly off air if one destination has no route at a start (open). |
+| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output read as wholly off air if one destination had no route at a start. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
@@ -304,7 +304,7 @@ The last column names what a later entry has replaced.
 | [paused-node-keeps-a-refusal](bug-paused-node-keeps-a-refusal.md) | A node that was paused over two reloads keeps a false `show_refused` (open). |
 | [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
 | [output-by-the-wrong-network](bug-output-by-the-wrong-network.md) | A multicast output left by the wrong network, and read as live. |
-| [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout is broken while a delay glides (open). |
+| [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout was broken while a delay glided. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |

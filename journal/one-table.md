@@ -3,7 +3,7 @@
 ## The problem
 
 Four things numbered a free camera: `Numberer::snap` at a lone gateway, a cadence at twins, `PictureClock` for data, and a rule that carried data into the next frame. Each
-went by the last packet that its gateway had seen, so a number depended on the order of arrival. Nine known issues came of that, and two mends had been
+went by the last packet that its gateway had seen, so a number depended on the order of arrival. Seven known issues came of that, and two mends had been
 [taken](bug-small-jump-at-twin-gateways.md) [out](bug-cue-twice-at-a-slip.md) again. A key and its fill slipped apart too: 187 frames of 2,221 had the wrong key, unmarked.
 
 ## The property

@@ -111,8 +111,7 @@ void GatewayTables::find_fill(Stream& key, ShowTime now) {
         last != nullptr && !last->is_by_arrival &&
         (!is_near(*last, *key.tie) || key.fit.periods_late(last->lead, *key.tie) < -kEarlyPeriods);
     key.apart_since = is_far ? std::optional(key.apart_since.value_or(now)) : std::nullopt;
-    const bool has_other_offset = fill->latest && fill->latest->offset != key.latest->offset;
-    if (!has_other_offset && now - key.apart_since.value_or(now) < kNotice) return;
+    if (!has_other_offset(key, *fill) && now - key.apart_since.value_or(now) < kNotice) return;
   }
   key.picture = {};
   key.apart_since.reset();
@@ -287,6 +286,12 @@ const GatewayTables::Stream* GatewayTables::picture_of(const Stream& follower, S
   return follower.tie && is_near(last, *follower.tie + follower.picture_lead) ? picture : nullptr;
 }
 
+/// A new `offset_ms` moves no other camera.
+bool GatewayTables::has_other_offset(const Stream& key, const Stream& fill) {
+  return key.essence == Essence::kPicture && key.latest && fill.latest &&
+         key.latest->offset != fill.latest->offset;
+}
+
 bool GatewayTables::has_same_end(const Stream& follower, const Stream& picture) {
   const TableSegment* const own = follower.agreed.table().last();
   const TableSegment* const pictures = picture.agreed.table().last();
@@ -318,7 +323,7 @@ GatewayTables::Members GatewayTables::members(Stream& asker, std::uint32_t lead)
   for (std::size_t index = 0; index < members.size(); ++index) {
     const auto [picture, pictures_lead] = members[index];
     for (auto& [flow, follower] : streams_) {
-      if (follower.picture != picture->flow) continue;
+      if (follower.picture != picture->flow || has_other_offset(follower, *picture)) continue;
       const bool is_on_clock =
           follower.essence == Essence::kPicture || follower.agreed.table().last() == nullptr ||
           has_same_end(follower, *picture) ||
@@ -485,10 +490,11 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
     const TwinReport* const report = lookup(twins, flow);
     if (report == nullptr || is_wild(report->table, scale_, now)) continue;
     stream.agreed.hear(report->table);
-    if (stream.essence == Essence::kPicture && stream.picture == Id{} && report->table.follows < flow &&
-        !(stream.latest && lookup(streams_, report->table.follows) != nullptr &&
-          streams_.at(report->table.follows).latest))
-      stream.picture = report->table.follows;
+    // A gateway that lacks the fill, or the key, cannot find that they share a clock.
+    const Stream* const fill = lookup(streams_, report->table.follows);
+    if (fill != nullptr && fill->flow < flow && fill->essence == Essence::kPicture &&
+        stream.essence == Essence::kPicture && stream.picture == Id{} && !(fill->latest && stream.latest))
+      stream.picture = fill->flow;
     const auto& change = report->table.change;
     if (change && !standing.is_gone && !twin_decides_alone_ && change->edition == stream.agreed.edition())
       asked[change->asker].emplace_back(&stream, *change);

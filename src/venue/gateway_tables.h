@@ -95,6 +95,7 @@ class GatewayTables {
 
   const Stream* picture_of(const Stream& follower, ShowTime now) const;
   bool is_near(const TableSegment& segment, std::uint32_t tie) const;
+  static bool has_other_offset(const Stream& key, const Stream& fill);
   static bool has_same_end(const Stream& follower, const Stream& picture);
   bool share_clock(const Stream& one, const Stream& other) const;
   Members members(Stream& asker, std::uint32_t lead);

@@ -16,6 +16,7 @@
 #include "rtp/level_output.h"
 #include "rtp/streams.h"
 #include "show/shows.h"
+#include "venue/twin_streams.h"
 
 namespace framelock::interop {
 namespace {
@@ -28,11 +29,13 @@ constexpr int kFps = 10;
 
 class FakeVenue : public Intake {
  public:
+  FakeVenue() { streams_.set_place(false, true); }
+
   void deliver(Id stream, FrameNumber frame, Bytes bytes) override {
     const std::scoped_lock lock(mutex_);
     frames_[stream][frame].assign(bytes.begin(), bytes.end());
   }
-  std::shared_ptr<Pairing> pairing(Id /*stream*/, Essence /*essence*/) override { return nullptr; }
+  std::shared_ptr<Pairing> pairing(Id flow, Essence essence) override { return streams_.open(flow, essence); }
   bool is_wanted(Id /*stream*/) const override { return watched; }
 
   Frames frames(const std::string& stream) {
@@ -46,6 +49,7 @@ class FakeVenue : public Intake {
   std::atomic<bool> watched = true;
 
  private:
+  TwinStreams streams_{Rate{kFps}};
   std::mutex mutex_;
   std::map<Id, Frames> frames_;
 };
