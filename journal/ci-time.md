@@ -60,3 +60,16 @@ On 16 cores drills have only one lane. So the 14 were also tried two at a time o
 | alone, on 16 cores | 0, 0 | 174, 170 s |
 
 That is 1 failure in 294 in lanes, and none in 154 alone. It is too few runs to tell rates of under 1% apart, and a busy machine stalls less than an [idle one](bug-sleeping-cores.md).
+
+## The first whole run
+
+It was cold, without the plugin, and shared its 32 cores with other builds until the live block. So only that block's time is a fair one.
+
+| stage | took | |
+| --- | --- | --- |
+| builds and linters | 2,013 s | clang-tidy ended 8 minutes after the last build |
+| the pool | 1,053 s | Its tests add up to 303 minutes under ASan, 111 under TSan, and 67 for the rest. `schedule_sim.storm` alone took 563 s under ASan |
+| the live block | 521 s | 159 tests. Seven drills had 2 to 167 frames excused by measured stalls, the first four far the most. That is not traced |
+
+All 6,729 tests passed, and Prettier failed on two scripts. The guess of 5 minutes for the pool was wrong by a factor of two or more: the
+simulators under ASan are most of it, so that is where 20 minutes must be found.
