@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include <cmath>
 #include <utility>
 
@@ -65,13 +67,13 @@ bool DataFeed::add(const Packet& packet) {
 
 /// A timestamp that comes again behind others, and is no straggler, is from after a jump back.
 DataFeed::Stamp& DataFeed::stamp_of(std::uint32_t timestamp, std::int64_t sequence, const Packet& packet) {
-  for (auto stamp = stamps_.rbegin(); stamp != stamps_.rend(); ++stamp) {
-    if (stamp->timestamp == timestamp && owner_.now() < stamp->heard_at + kMaxDelay) {
-      stamp->last_sequence = std::max(stamp->last_sequence, sequence);
-      return *stamp;
+  for (Stamp& stamp : boost::adaptors::reverse(stamps_)) {
+    if (stamp.timestamp == timestamp && owner_.now() < stamp.heard_at + kMaxDelay) {
+      stamp.last_sequence = std::max(stamp.last_sequence, sequence);
+      return stamp;
     }
-    if (stamp->last_sequence < sequence && ticks_between(timestamp, stamp->timestamp) > 0 &&
-        frames_between(rate_, timestamp, stamp->timestamp) > 0.5)
+    if (stamp.last_sequence < sequence && ticks_between(timestamp, stamp.timestamp) > 0 &&
+        frames_between(rate_, timestamp, stamp.timestamp) > 0.5)
       break;
   }
   const auto sighting = sight({.timestamp = timestamp,

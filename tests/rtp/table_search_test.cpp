@@ -65,7 +65,7 @@ std::string play_round(FreeVenue& venue, int gateways) {
   };
   if (is_gone_first) leave();
   venue.run_for(venue.within(0s, 2s));
-  const double at_s = static_cast<double>(venue.shots.size());
+  const auto at_s = static_cast<double>(venue.shots.size());
   const std::string camera = trouble_camera(venue);
   venue.run_for(venue.within(0s, 400ms));
   if (!is_gone_first) leave();
