@@ -54,6 +54,8 @@ The mends were made on those same seeds. With four faults of the camera in each 
 
 ## What is left
 
+- New seeds still fail. Two runs from 1001 and from 1401 were each stopped before their 400th seed. Seeds 1014, 1071, 1502 and 1565 had a wrong key in a frame or two, or a picture out of order or sharing its frame.
+  Three have two jumps in a row, and one a growing delay, each with a twin that hears badly. None is traced. In no seed that was reported did a packet have two frames.
 - A twin that has lost a packet of data sends the rest of the frame, so twins can have two versions of a frame of data. Sending nothing would lose every cue that both had lost a neighbour of.
 - Two encoders under one SSRC still give two versions until their checksums have been compared.
 - Where timestamps are of no use, a twin takes over as soon as the other is gone. If it hears later than that took, it could send a picture again. The search has not met this.

@@ -83,6 +83,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
+| A wrong key at twins under two faults | `TableSearch.*AtTwins` fails with `TABLE_SEEDS=1014-1014`, and with 1071, 1502 and 1565 |
 | A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
