@@ -60,3 +60,30 @@ On 16 cores drills have only one lane. So the 14 were also tried two at a time o
 | alone, on 16 cores | 0, 0 | 174, 170 s |
 
 That is 1 failure in 294 in lanes, and none in 154 alone. It is too few runs to tell rates of under 1% apart, and a busy machine stalls less than an [idle one](bug-sleeping-cores.md).
+
+## The first whole run
+
+It had cold caches and no plugin, and until halfway through its pool it shared the machine with other builds, at a load of 100 to 200. So only the live block's time is a fair one.
+
+| stage | took | result |
+| --- | --- | --- |
+| builds and linters | 2,013 s | Prettier found two files |
+| the pool, 6,575 tests | 1,053 s | none failed. Their times add up to 303 minutes under ASan, 111 under TSan, 59 optimised and 8 of fuzzers |
+| the live block, 159 tests | 521 s | none failed |
+
+**The aim of 20 minutes warm and 30 cold is probably missed, by about 5 each.** That is an estimate, since no run has been timed on a free machine.
+
+**Wrong guess.** That the pool would take 5 minutes. The simulators are about 17 times slower under ASan than optimised, and they are now the bottleneck.
+
+| tried on `schedule_sim storm 200`, under ASan | CPU |
+| --- | --- |
+| as it is | 17.1, 17.3, 16.9 s |
+| `malloc_context_size=2` | 16.4 s |
+| `quarantine_size_mb=16` | 18.3 s |
+| `allocator_release_to_os_interval_ms=-1` | 17.2 s |
+| `-O2` | 13.9, 13.6 s. What it adds to the build was not measured, so it was not adopted |
+
+Under TSan the slowest tests are those of `tests/fabric`, at up to 260 s each. They are simulations, like the two folders that TSan leaves out. They stay, since leaving them out drops a check.
+
+**Not explained.** In the first four drills, which began as the pool ended, stalls excused 112 to 167 frames each. In the next three they excused 2 to 18, and then none.
+All ran two at a time, so the lanes alone are not the cause.
