@@ -63,19 +63,6 @@ That is 1 failure in 294 in lanes, and none in 154 alone. It is too few runs to 
 
 ## The first whole run
 
-It was cold, without the plugin, and shared its 32 cores with other builds until the live block. So only that block's time is a fair one.
-
-| stage | took | |
-| --- | --- | --- |
-| builds and linters | 2,013 s | clang-tidy ended 8 minutes after the last build |
-| the pool | 1,053 s | Its tests add up to 303 minutes under ASan, 111 under TSan, and 67 for the rest. `schedule_sim.storm` alone took 563 s under ASan |
-| the live block | 521 s | 159 tests. Seven drills had 2 to 167 frames excused by measured stalls, the first four far the most. That is not traced |
-
-All 6,729 tests passed, and Prettier failed on two scripts. The guess of 5 minutes for the pool was wrong by a factor of two or more: the
-simulators under ASan are most of it, so that is where 20 minutes must be found.
-
-## The first whole run
-
 It had cold caches and no plugin, and until halfway through its pool it shared the machine with other builds, at a load of 100 to 200. So only the live block's time is a fair one.
 
 | stage | took | result |

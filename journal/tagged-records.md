@@ -27,7 +27,17 @@ half-size messages no longer shared a packet, an 8 MB message over a lossy path 
 73 frames where 59 are allowed. With packed framing around tagged probes and messages, all three pass. Framing has no need to grow.
 
 ## What it costs
-A quiet production's report went from under 150 bytes to 182. Most of the rise is tags on the six incarnations of its two rosters.
+A quiet production's report went from under 150 bytes to 182. Most of the rise is tags on the six incarnations of its two rosters. The test's limit went from 150 to 190, and must go back when seats replace rosters.
+
+`kestrel` ran for 25 s on a 32-core AMD EPYC, in turn with `d0140889`. The new build was `24af2a94`, which also has expiring commands, the work on long bursts and the
+tables of sources. That machine stalled 379 to 595 times in each run, and **all six runs failed**, so they show only that the cores are alike.
+
+| build | cores of nodes | repeats outside stalls |
+| --- | --- | --- |
+| `d0140889` | 14.4, 16.4, 16.1 | 0, 118, 12 |
+| `24af2a94` | 14.7, 16.0, 16.0 | 0, 14, 73 |
+
+In the first run of each, one output was not on air after 22 s. The second of the new build also failed the check of steady playout, which is not traced.
 
 ## Traps
 - **No bytes are a valid message.** The desk took a failure to decode for "this node did not answer", so a dead node read as up.
