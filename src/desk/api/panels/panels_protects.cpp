@@ -55,7 +55,12 @@ bool Panels::is_kept_off(const Panel& panel, const Output& output) {
     return false;
   const Protector* protector = lookup(destinations_[output.id].protectors, operator_of(panel));
   const bool is_own = protector != nullptr && protector->device && protector->panels.contains(panel.number);
-  return !is_own && is_protected_from(panel, output);
+  // While the view is not live, a protect stands only if this desk has given or last seen one.
+  const Snapshot snapshot = context_.desk_handle.snapshot();
+  const OutputView* view = snapshot.view(output);
+  const bool may_stand =
+      (protector != nullptr && protector->device) || view == nullptr || view->locked_by == operator_of(panel);
+  return !is_own && may_stand && is_protected_from(panel, output);
 }
 
 std::optional<std::string> Panels::holder_of(const Snapshot& snapshot, const Output& output) {
