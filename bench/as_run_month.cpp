@@ -16,6 +16,7 @@ NameOfTheDay named(const std::string& name) { return {id_of(name), name}; }
 
 /// Each of 60 operators keeps to one output, and opens a new console each hour.
 std::vector<AsRun> cuts_in(ShowTime from, Duration span) {
+  static std::array<RowNumber, 3> numbered{};
   std::minstd_rand dice(from.time_since_epoch() / 1s);
   std::vector<AsRun> cuts;
   for (ShowTime time = from; time < from + span; time += kBetweenCuts) {
@@ -29,7 +30,9 @@ std::vector<AsRun> cuts_in(ShowTime from, Duration span) {
          .sources = {named(fmt::format("v{}/cam{}", dice() % 8, dice() % 24))},
          .operator_name = name,
          .id = {fmt::format("{}/console-{:08x}", name, time.time_since_epoch() / 1h),
-                static_cast<std::uint64_t>(time.time_since_epoch() / 1us)}});
+                static_cast<std::uint64_t>(time.time_since_epoch() / 1us)},
+         .volume = VolumeId{member % 3 + 1},
+         .number = ++numbered.at(member % 3)});
   }
   return cuts;
 }
@@ -59,7 +62,7 @@ void run(const std::filesystem::path& folder) {
   timed("write 30 days, an hour at a time", [&] {
     for (ShowTime hour = now - 30 * 24h; hour < now; hour += 1h) log->add(cuts_in(hour, 1h));
   });
-  timed("start", [&] { log.emplace(folder); });
+  timed("start", [&] { log.emplace(folder).survey(); });
   timed("save two seconds", [&] { log->add(cuts_in(now, 2s)); });
   timed("the newest page", [&] { log->read({}); });
   timed("a page from 20 days ago", [&] { log->read({{.until = now - 20 * 24h}}); });
@@ -69,9 +72,7 @@ void run(const std::filesystem::path& folder) {
   time_reading(*log, "all of that search", nothing);
   time_reading(*log, "search for a name that was never used", {.operators = {"nobody"}});
   time_reading(*log, "read everything", {});
-  timed("summarize every day", [&] {
-    for (ShowTime until = now; until > now - 30 * 24h; until = day_of(until - 1ns)) log->summarize(until);
-  });
+  timed("a range to copy from 15 days ago", [&] { log->read_range(RowRange{VolumeId{1}, 1, 2'880'000}); });
   timed("scrub an hour", [&] { log->scrub(); });
   std::uintmax_t bytes = 0;
   for (const auto& file : std::filesystem::directory_iterator(folder)) bytes += file.file_size();

@@ -79,6 +79,7 @@ export class Engineer {
     const lacks = findLacks(status, this.#desk.shownOutputs);
     this.#paths.show(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
+    fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes"], [describeVersion(status)]);
     fillTable(
       "clocks",
       ["Node", "Role", "Clock", "Error", "Host clock"],
@@ -133,6 +134,24 @@ function listAlarms({ alarms }) {
       const raisers = make("span", { title: nodes }, group.length > 3 ? `${group.length} nodes` : nodes);
       return [styled(rank(group) ? "bad" : "warning", kind), subject, text, raisers];
     });
+}
+
+/** A silent node may have it or not. @param {Status} status */
+function describeVersion({ version, nodes }) {
+  if (!version) return [styled("bad", "none"), "", "", "this desk has yet to get one"];
+  const names = (/** @type {Status["nodes"]} */ some) => some.map(({ name }) => name).join(", ");
+  const behind = nodes.filter((node) => node.version !== null && node.version < version.number);
+  const silent = nodes.filter((node) => node.version === null);
+  const lacks = [
+    behind.length > 0 ? `Lacking it: ${names(behind)}. ` : "",
+    silent.length > 0 ? `Silent: ${names(silent)}.` : "",
+  ].join("");
+  return [
+    String(version.number),
+    version.applied_by,
+    version.applied_at.slice(0, 19).replace("T", " "),
+    lacks ? styled("warning", lacks) : styled("good", `all ${nodes.length} have it`),
+  ];
 }
 
 /** @param {Status["nodes"][0]} node */

@@ -143,6 +143,7 @@ export interface LoggedCut extends Cut {
   output: string;
   output_id: string;
   notice?: string;
+  off_air?: true;
 }
 
 export interface Incident {
@@ -178,10 +179,12 @@ export interface Metric {
 }
 
 export interface Status {
+  version: { number: number; show: string; applied_by: string; applied_at: string } | null;
   nodes: {
     name: string;
     role: string;
     up: boolean;
+    version: number | null;
     clock: { locked: boolean; error_ms: number | null };
     metrics: Metric[];
   }[];

@@ -56,6 +56,7 @@ The last column names what a later entry has replaced.
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | Copying, by [copying-ends-too-soon](bug-copying-ends-too-soon.md). |
+| [numbered-log](numbered-log.md) | The schedule numbers the log's rows, in a volume for each generation, in place of seals, covers and line-ups. | |
 | [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
@@ -82,7 +83,7 @@ The last column names what a later entry has replaced.
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
-| [last-good-file](last-good-file.md) | Which show file a node starts on, after one was refused. | |
+| [a-node-and-its-files](a-node-and-its-files.md) | How a node finds its version and its own settings, and how a show is founded. It replaced [last-good-file](last-good-file.md). | |
 | [show-file-defaults](show-file-defaults.md) | Placement that every node works out alone, and that a change on air does not move. | Workers, by [worker-placement](worker-placement.md). |
 | [safe-changes](safe-changes.md) | One stream to an address, replacing gateways, renames, and test tones that nobody chose. | |
 | [planning](planning.md) | How `check` works out each path's rate and each machine's size, and the short form for like cameras. | |

@@ -10,7 +10,7 @@ So it did if today's file was put back while the last cut still waited in the fi
 **Fix.** A router keeps an inventory in the file of the schedules: how much each day has held. The survey that it makes at each start compares them.
 No seal counts until then, and if a day has shrunk, all are dropped. A day leaves the inventory before it expires.
 
-**Tests.** `SealedLog.DisksThatHaveLostAnEarlierDay*` and `SealedLog.DisksWhoseLogsHaveBeenPutBackDoNotVouchThough*`.
+**Tests.** `KeptLog.DisksThatHaveLostAnEarlierDay*` and `KeptLog.DisksWhoseLogsHaveBeenPutBackDoNotVouchThough*`.
 
 **Cost.** One read of the hours' sums after each write to the log, and one small save at most every 2 s while there are cuts. The record is new, and the format is the same.
 

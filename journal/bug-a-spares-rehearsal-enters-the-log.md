@@ -24,4 +24,4 @@ A spare whose rehearsal had other productions, or that is in no production as it
 (`PagesOfAnOperator.KnownBugAreNotReplaced*`). To hold pages back in the same way would refuse them whenever a start waits, and was not tried.
 
 **A bug of this mend,** found by the test of reloads: a true backup from before the first take has no last cut by which to be released. Exports stay whole, so the mend stays.
-No fix was tried. The case `own_backup_is_held_back` shows it.
+The [numbered log](numbered-log.md) mended it, since routers know a volume that has no rows too.

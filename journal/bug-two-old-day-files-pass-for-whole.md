@@ -8,7 +8,7 @@
 
 **Fix.** The router looks for that very cut.
 
-**Test.** `SealedLog.DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch`.
+**Test.** `KeptLog.DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch`.
 
 **Cost.** One read for each production at a start.
 

@@ -28,7 +28,7 @@ A desk that has no show time uses the time in the routers' answers.
 | Trust one saved claim | The days and the claim are separate files. |
 | Compare the times of the two stops, not their rosters | Machines are stopped minutes apart. |
 
-**Tests.** `SealedLog.`. Five are answers that used to be refused, and four are partial logs that must still be.
+**Tests.** `KeptLog.`. Five are answers that used to be refused, and four are partial logs that must still be.
 
 **Cost.** One small save in the file of the schedules at most every 2 s while there are cuts, and one at each start and stop. Its effect on answers was not measured.
 

@@ -1,5 +1,7 @@
 # The last good show file
 
+[A saved version](a-node-and-its-files.md) has replaced this.
+
 ## The problem
 
 A reload that is refused leaves the bad file on disk. In 1.0.0 a node that then died could not start on it, and `up` stopped the whole show. A file

@@ -5,41 +5,21 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | schedules and logs | test |
 | --- | --- |
-| A power cut needs all three routers | `MemberTest.KnownBugOneDeadMachine*` |
-| An edit that was not reloaded holds up a start | `LastGoodFile.KnownBugStandsInAfterAPowerCut*` |
-| Such an edit and a dead spare slow a start | `slow_start_with_an_edit_and_a_dead_spare` |
+| A disk put back to when its partner dropped out | `Starts.KnownBug*` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
 | A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
-| Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
-| A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
-| A rehearsal on a backup does so too | `EarlierFile.KnownBugNeedsNoOrder*` |
-| A show begins afresh in another folder | `LinkedFolder.KnownBugIsSeen*` |
-| A link that is put back holds up a start | `LinkedFolder.KnownBugNeedsNoOrder*` |
-| Files follow a link that is pointed elsewhere | `files_follow_a_repointed_link` |
-| An earlier file wakes its own schedule, or begins afresh | `EarlierFile.KnownBugWaitsForAnOrder*` |
-| A show's own backup is held back | `own_backup_is_held_back` |
-| An unsaved reload, and then a bad edit | `unsaved_reload_is_lost_behind_a_bad_edit` |
+| An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| `up` starts no added node on a hung disk | `up_starts_no_added_node_on_a_hung_disk` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
-| A needless order after an unlock, or beside an old backup | `LateUnlock.KnownBug*`, `Backup.KnownBug*` |
-| A move, or a move back, while the other routers are off | `EarlierRouters.KnownBugAreMissed*`, `EarlierRouters.KnownBugThatStayOff*` |
-| A new `stores` with the upgrade from the first release | `UpgradeWithOtherStores.KnownBug*` |
-| A hub that was off runs a second schedule | `EarlierRouters.KnownBugFollowStrangers*`. `EarlierRouters.KnownBugThatStayOff*` shows its start |
+| An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
-| A start that waits refuses a reload | `LastGoodFile.KnownBugAStartThatWaits*` |
-| A booking falls due before the order | `AddedAgain.KnownBug*` |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
-| A move hides the cuts that full disks dropped | `MoveToNewMachines.KnownBugAGap*` |
-| 503 after a power cut | `SealedLog.KnownBug*` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
-| The third router logs the old sound | `AsRunLog.KnownBugTheThirdRouter*` |
-| Cuts that are dated ahead | `WoundBackLog.KnownBug*` |
 
 | commands and reloads | test |
 | --- | --- |
@@ -48,19 +28,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
-| A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
-| A router that missed edits of sound stays out | `BreakawayWithAddresses.KnownBugIsNotMoved*`, `Breakaway.KnownBugKeepsOut*` |
-| A power cut before the reload of such an edit | `BreakawayWithAddresses.KnownBugNeedsNoOrder*` |
-| Levels that a reload puts back | `Breakaway.KnownBugNeedsNoOrder*` |
-| Levels are reordered with the upgrade, in a renamed file | `LastShow.KnownBug*`, which shows that the old file is not found |
-| Levels are reordered while their production is renamed | `Breakaway.KnownBugIsMarked*` |
-| A reload in a start that waits forgets the levels | `Breakaway.KnownBugWaitsForAnOrder*` |
-| A take crosses a removal that has not reached every router | `LeavingSources.KnownBug*` |
-| A restart by hand takes a refused file | `LastGoodFile.KnownBugStandsInAfterAnOrderlyStop*` |
-| An old crash counts after a rename | `LastGoodFile.KnownBugForgetsACrash*` |
-| A paused node keeps a false refusal | `paused_node_keeps_a_false_refusal` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
-| A renamed gateway becomes another venue | `LastGoodFile.KnownBugARenamedNode*` |
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
@@ -109,7 +77,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | Two receivers on one address | `two_receivers_one_address` |
 | A cancel between twins that hear one way | `TwinsInTurn.KnownBug*` |
-| A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
 | A go across two productions | `go_cuts_one_production_of_two` |
 | Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""mutants.py BUILD_DIR [schedule|shows|NAME...]: breaks the product in each way that a mutants.toml gives, and fails
+"""mutants.py BUILD_DIR [schedule|shows|log|NAME...]: breaks the product in each way that a mutants.toml gives, and fails
 if its simulator misses one. Only the edited files are compiled. They are linked ahead of the build's own libraries.
 With --list in place of BUILD_DIR it only prints their names."""
 
@@ -19,12 +19,20 @@ HERE = Path(__file__).resolve().parent
 SOURCE = HERE.parent / "src"
 GROUPS = {
     group: tomllib.loads((HERE / folder / "mutants.toml").read_text())
-    for group, folder in (("schedule", "schedule_sim"), ("shows", "whole_show"))
+    for group, folder in (("schedule", "schedule_sim"), ("shows", "whole_show"), ("log", "as_run_sim"))
 }
-MUTANTS: dict[str, Any] = GROUPS["schedule"] | GROUPS["shows"]
-SEARCHES = (("story", 0, 120), ("storm", 0, 300), ("match", 0, 60), ("odd", 0, 20), ("storm", 300, 20_000))
+MUTANTS: dict[str, Any] = GROUPS["schedule"] | GROUPS["shows"] | GROUPS["log"]
+SEARCHES = (
+    ("story", 0, 120),
+    ("storm", 0, 300),
+    ("match", 0, 150),
+    ("odd", 0, 20),
+    ("moves", 0, 300),
+    ("storm", 300, 20_000),
+)
 LEASE_SEARCHES = (("leases", 0, 20_000),)
 SHOW_SEEDS = range(1, 61)
+LOG_SEEDS = range(1, 81)
 
 
 def edited_files(name: str) -> dict[str, str]:
@@ -84,11 +92,21 @@ def search_shows(program: Path, original: Path, play: str, words: str) -> str | 
     return None
 
 
+def search_log(program: Path, kinds: str) -> str | None:
+    """The first fault of one of these kinds. The product as it is passes every one of these seeds."""
+    for seed in LOG_SEEDS:
+        run = subprocess.run([program, "1", str(seed)], capture_output=True, text=True)
+        if failure := re.match(rf"log seed \d+ fails: (?:{kinds}):.*", run.stdout):
+            return failure[0]
+    return None
+
+
 def hunt(name: str, build: Path) -> bool:
     mutant = MUTANTS[name]
     is_show = name in GROUPS["shows"]
-    original = build / ("framelock" if is_show else "tests/schedule_sim/schedule_sim")
-    command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / "schedule_sim")
+    simulator = "as_run_sim" if name in GROUPS["log"] else "schedule_sim"
+    original = build / ("framelock" if is_show else f"tests/{simulator}/{simulator}")
+    command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / simulator)
     with tempfile.TemporaryDirectory() as folder:
         sources = []
         for file, text in edited_files(name).items():
@@ -100,6 +118,8 @@ def hunt(name: str, build: Path) -> bool:
         subprocess.run([*command, *inputs, "-o", program], check=True)
         if is_show:
             failure = search_shows(program, original, mutant["play"], mutant["says"])
+        elif name in GROUPS["log"]:
+            failure = search_log(program, mutant["breaks"])
         else:
             failure = search_schedule(program, mutant.get("breaks", "agreement|durability"))
     print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)

@@ -7,6 +7,7 @@
 
 #include "drill/faults/fault_layer.h"
 #include "io/as_run_folder.h"
+#include "migration/as_run.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -39,7 +40,8 @@ std::vector<AsRun> past_cuts(const Show& show, const Production& production, Fra
 void fill(const Show& show, const NodeConfig& router, FrameNumber last) {
   AsRunFolder log(router.store / "as-run");
   for (const auto& [id, production] : show.productions) {
-    if (std::ranges::count(production.routers, router.id) > 0) log.add(past_cuts(show, production, last));
+    if (std::ranges::count(production.routers, router.id) > 0)
+      log.add(migration::number_old_rows(past_cuts(show, production, last)));
   }
 }
 

@@ -12,11 +12,10 @@
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
 #include "schedule/sound_levels.h"
-#include "show/hosts.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
-#include "show/show_file.h"
+#include "show/version.h"
 
 namespace framelock {
 namespace {
@@ -104,62 +103,54 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
   return outputs;
 }
 
+/// Whether the output could not keep that camera, sound or still.
+bool is_taken_from(const Output& output, Id source, const Show& running, const Show& next) {
+  const Output& successor = next.outputs.at(output.id);
+  if (running.stills.contains(source)) return std::ranges::count(successor.fallback.sources, source) == 0;
+  const Camera* const camera = lookup(next.cameras, source);
+  return !may_use(next, next.productions.at(output.production), source) ||
+         (camera != nullptr && !can_show(successor, *camera));
+}
+
+/// A forecast of what the productions' routers will say when the file is applied.
 void check_removals(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
-  const DroppedSources dropped = sources_dropped(running, next);
-  const auto stays = [&](const auto& output) { return next.outputs.contains(output.first); };
-  if (dropped.empty() && std::ranges::all_of(running.outputs, stays)) return;
-  std::set<Id> unseen = productions_losing(running, dropped);
-  for (nlohmann::json& output : outputs_on_air(running, desk, findings)) {
-    const Output* in_show = lookup_named(running.outputs, output["name"].get<std::string>());
-    if (in_show == nullptr) continue;
-    if (!next.outputs.contains(in_show->id)) {
-      if (output["locked_by"].is_string() || !output["bookings"].empty()) {
-        findings.warnings.push_back(
-            fmt::format("{} has a lock or bookings, which go with it when it is removed.", in_show->name));
-      }
+  std::set<Id> unseen = productions_to_ask(running, next);
+  if (unseen.empty()) return;
+  std::map<std::string, Id> sources;
+  for (const auto& [id, camera] : running.cameras) sources[camera.name] = id;
+  for (const auto& [id, sound] : running.sounds) sources[sound.name] = id;
+  for (const auto& [id, still] : running.stills) sources[still.name] = id;
+  for (nlohmann::json& shown : outputs_on_air(running, desk, findings)) {
+    const Output* output = lookup_named(running.outputs, shown["name"].get<std::string>());
+    if (output == nullptr) continue;
+    if (shown.value("live", true)) unseen.erase(output->production);
+    if (successor_of(*output, next) == nullptr) {
+      if (shown["locked_by"].is_string() || !shown["bookings"].empty())
+        findings.mistakes.push_back(output->name + " has a lock or bookings, so it cannot be removed yet");
       continue;
-    }
-    if (output.value("live", true)) unseen.erase(in_show->production);
-    std::map<std::string, Id> lost;
-    for (const Id loser : {in_show->production, in_show->id}) {
-      if (!dropped.contains(loser)) continue;
-      for (const Id source : dropped.at(loser)) lost[running.name_of(source)] = source;
     }
     const auto check = [&](const nlohmann::json& names, std::string_view how) {
       for (const nlohmann::json& name : names) {
-        const Id* source = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
-        if (source != nullptr)
-          throw InputError(
-              removal_refusal(running, dropped, in_show->production, in_show->id, *source, how).value());
+        const Id* source = name.is_string() ? lookup(sources, name.get<std::string>()) : nullptr;
+        if (source != nullptr && is_taken_from(*output, *source, running, next))
+          throw InputError(removal_refusal(running, next, *output, *source, how));
       }
     };
-    // A sound that is only followed may change its format.
-    const auto check_heard = [&](const nlohmann::json& names, std::string_view how) {
-      const std::set<Id>* removed = lookup(dropped, in_show->production);
-      for (const nlohmann::json& name : names) {
-        const Id* sound = name.is_string() ? lookup(lost, name.get<std::string>()) : nullptr;
-        if (sound != nullptr && removed != nullptr && removed->contains(*sound))
-          check(nlohmann::json::array({name}), how);
-      }
-    };
-    for (const char* key : {"program", "sound"}) check(output[key], "on air");
-    check_heard(output["heard"], "on air");
-    for (nlohmann::json& cut : output["cuts"]) {
-      for (const char* key : {"cameras", "sound"}) check(cut[key], "booked");
-      check_heard(cut["heard"], "booked");
+    for (const char* key : {"program", "sound", "heard"}) check(shown[key], "on air");
+    for (nlohmann::json& cut : shown["cuts"]) {
+      for (const char* key : {"cameras", "sound", "heard"}) check(cut[key], "booked");
     }
-    for (const char* key : {"preview", "sound_preview"}) check(output[key], "on preview");
+    for (const char* key : {"preview", "sound_preview"}) check(shown[key], "on preview");
   }
   for (const Id production : unseen) {
     findings.warnings.push_back(
         fmt::format("The desk does not say what {} has on air: the token may not see it, or it is not live. "
-                    "The nodes will "
-                    "refuse the file while it shows a source that the file drops.",
+                    "The file will be refused while that uses anything that it takes away.",
                     running.name_of(production)));
   }
 }
 
-/// What must be done besides reloading every node. Nothing at all if the change cannot be made on air.
+/// What must be done besides applying it. Nothing at all if the change cannot be made on air.
 using Steps = std::optional<std::vector<std::string>>;
 
 Steps check_change(const Show& running, const Show& next, const DeskClient& desk, Findings& findings) {
@@ -190,7 +181,7 @@ void print_text(const Show& show, std::size_t bundles, const Steps& steps, const
   fmt::print("\nSecrets: {} of the {} nodes have their bundle in {}\n", bundles, show.nodes.size(),
              show.secrets.string());
   if (steps) {
-    fmt::print("\nThe change can be made on air, by reloading every node\n");
+    fmt::print("\nThe change can be made on air, by `framelock apply`\n");
     for (const std::string& step : *steps) fmt::print("  {}\n", step);
   }
   fmt::print("\n");
@@ -213,14 +204,12 @@ void print_json(const Show& show, bool is_change, const Steps& steps, const Find
 }
 
 void check(const CheckOptions& options, DeskClient desk) {
-  const ShowPtr show = load_show(options.file);
-  Hosts hosts;
+  std::optional<ShowFile> before;
+  if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, nullptr);
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
-  const ShowPtr running =
-      options.running_file.empty()
-          ? nullptr
-          : parse_show(read_text_file(options.running_file),
-                       options.file.parent_path() / options.running_file.filename(), &hosts);
+  const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
+  const ShowPtr show = read_show(
+      {.file = pack_show_without_stills(options.file, before ? &*before : nullptr)}, {options.file});
   Findings findings = examine(*show);
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);

@@ -6,6 +6,8 @@
 
 namespace framelock {
 
+class DeskClient;
+
 /// Status 1 is left for a command that ran and whose answer is no: a refused take, or a failed drill.
 inline constexpr int kCouldNotRun = 2;
 
@@ -14,6 +16,14 @@ void add_init(CLI::App& app);
 void add_secrets(CLI::App& app);
 void add_check(CLI::App& app);
 void add_up(CLI::App& app);
+void add_join(CLI::App& app);
+void add_reset(CLI::App& app);
+
+// Changing the show.
+void add_apply(CLI::App& app);
+void add_show(CLI::App& app);
+/// No production can take an order until the catalogue runs. Its own order needs the show's key.
+void order_catalogue_if_it_waits(const DeskClient& desk);
 
 // Running nodes.
 void add_nodes(CLI::App& app);

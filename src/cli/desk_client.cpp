@@ -96,6 +96,12 @@ nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json&
   return nlohmann::json::parse(call(json_post(target, body)).body);
 }
 
+nlohmann::json DeskClient::post_bytes(const std::string& target, Bytes body) const {
+  const http::Request request{
+      "POST", target, {{"content-type", "application/x-protobuf"}}, {body.begin(), body.end()}};
+  return nlohmann::json::parse(call(request, {}, {}, 5min).body);
+}
+
 nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json body) const {
   const auto pressed = std::chrono::steady_clock::now();
   bool was_sent = false;
@@ -137,11 +143,11 @@ std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk)
 }
 
 http::Response DeskClient::call(http::Request request, const http::TakePart& take_part,
-                                const http::FollowUp& follow_up) const {
+                                const http::FollowUp& follow_up, Duration further_patience) const {
   const auto [remote, token] = access();
   const std::string bearer = request.headers["authorization"] = "Bearer " + token;
   http::Response response =
-      http::fetch(remote, request, kTimeout, take_part, [&](const http::Response& first) {
+      http::fetch(remote, request, kTimeout + further_patience, take_part, [&](const http::Response& first) {
         std::optional<http::Request> next = follow_up ? follow_up(first) : std::nullopt;
         if (next) next->headers["authorization"] = bearer;
         return next;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "io/http_client.h"
+#include "wire/bytes.h"
 
 namespace framelock {
 
@@ -18,6 +19,8 @@ class DeskClient {
     return call({.target = target}, take_part);
   }
   nlohmann::json post(const std::string& target, const nlohmann::json& body) const;
+  /// For a large body, whose answer may be slow.
+  nlohmann::json post_bytes(const std::string& target, Bytes body) const;
   /// Adds the frame of this moment as `pressed_frame`, so that the command ages wherever it is held up.
   /// If it has left and no answer comes, that is the answer `unknown`.
   nlohmann::json post_dated(const std::string& target, nlohmann::json body) const;
@@ -29,7 +32,7 @@ class DeskClient {
 
  private:
   http::Response call(http::Request request, const http::TakePart& take_part = {},
-                      const http::FollowUp& follow_up = {}) const;
+                      const http::FollowUp& follow_up = {}, Duration further_patience = {}) const;
 
   std::string show_file_;
   std::string desk_;

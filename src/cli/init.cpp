@@ -39,13 +39,19 @@ void init(InitOptions options) {
     throw std::system_error(errno, std::generic_category(), file.string());
   }
   fmt::print(
-      "Wrote {0}, and in {1} an engineer's token and the secret bundles of {2} nodes.\n"
+      "Wrote {0}, and in {1} the show's key, an engineer's token and the secret bundles of {2} nodes.\n"
       "Put it on air with: framelock up {0}\n",
       file.string(), show->secrets.string(), bundles.size());
 }
 
 void write_secrets(const fs::path& file) {
-  const auto written = write_missing_bundles(*load_show(file));
+  const ShowPtr show = load_show(file);
+  const fs::path key = show_key_file(show->secrets);
+  const bool had_key = fs::exists(key);
+  const auto written = write_missing_bundles(*show);
+  if (!had_key && fs::exists(key))
+    fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
+               key.string());
   for (const fs::path& bundle : written) fmt::print("Wrote {}\n", bundle.string());
   if (written.empty()) fmt::print("Every node has its bundle.\n");
 }

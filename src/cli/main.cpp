@@ -31,6 +31,12 @@ int run(int argc, char** argv) {
   add_secrets(app);
   add_check(app);
   add_up(app);
+  add_join(app);
+  add_reset(app);
+
+  // Changing the show.
+  add_apply(app);
+  add_show(app);
 
   // Running nodes.
   add_nodes(app);

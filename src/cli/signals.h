@@ -1,15 +1,14 @@
 #pragma once
 
 #include <csignal>
+#include <initializer_list>
 
 namespace framelock {
 
-/// From `up` to its nodes: it has refused the new show file, and noted why.
-inline constexpr int kRefusalSignal = SIGUSR1;
-/// The same, when the disk has not taken the note. The node must then keep off that disk too.
-inline constexpr int kUnnotedRefusalSignal = SIGURG;
-/// From a node to itself: the routers now run the show file that it has put off.
-inline constexpr int kFollowSignal = SIGUSR2;
+/// From one of a node's threads to its main one, which waits for signals.
+inline constexpr int kWakeSignal = SIGUSR2;
+/// From a node to `up`: it has started, or has a new version. Such signals are queued, and never merged.
+inline int started_signal() { return SIGRTMIN; }
 
 /// Holds back those, and the signals to stop and to reload, until they are waited for. Later threads inherit
 /// this. A log that has lost its reader must not end the process either.
@@ -17,7 +16,7 @@ inline sigset_t hold_signals() {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, kRefusalSignal, kUnnotedRefusalSignal, kFollowSignal})
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, kWakeSignal, started_signal()})
     sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;

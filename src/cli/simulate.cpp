@@ -10,11 +10,14 @@
 #include "cli/overrides.h"
 #include "drill/file/drill_file.h"
 #include "show/setting.h"
+#include "sim/show/change_storm.h"
 #include "sim/show/play.h"
 #include "sim/show/scenarios.h"
 
 namespace framelock {
 namespace {
+
+constexpr std::string_view kChanges = "changes";
 
 struct Options {
   std::string what;
@@ -52,8 +55,44 @@ void report_part(Duration played, const sim::Outcome& outcome) {
   std::fflush(stdout);
 }
 
+/// Calls `play` with each seed, from as many threads as there are jobs.
+void for_each_seed(const Options& options, std::uint64_t first,
+                   const std::function<void(std::uint64_t)>& play) {
+  std::atomic<std::uint64_t> next = first;
+  const auto work = [&] {
+    for (std::uint64_t seed = next++; seed - first < options.runs; seed = next++) play(seed);
+  };
+  std::vector<std::future<void>> jobs;
+  for (unsigned job = 0; job < options.jobs; ++job) jobs.push_back(std::async(std::launch::async, work));
+  for (auto& job : jobs) job.get();
+}
+
+/// These are no drills, since what happens in them depends on what they are answered.
+void simulate_changes(const Options& options) {
+  sim::ChangeStormOutcome all;
+  std::uint64_t failed = 0;
+  std::mutex mutex;
+  for_each_seed(options, options.overrides.seed.value_or(1), [&](std::uint64_t seed) {
+    const sim::ChangeStormOutcome outcome = sim::play_change_storm(seed);
+    const std::scoped_lock lock(mutex);
+    all.acknowledged += outcome.acknowledged;
+    all.applied += outcome.applied;
+    all.refused += outcome.refused;
+    if (options.runs == 1) fmt::print("{}\n", fmt::join(outcome.story, "\n"));
+    if (outcome.complaints.empty()) return;
+    ++failed;
+    fmt::print("FAILED: framelock simulate {} --seed {}\n- {}\n", kChanges, seed,
+               fmt::join(outcome.complaints, "\n- "));
+    std::fflush(stdout);
+  });
+  fmt::print("{} of {} runs passed, with {} commands acknowledged, {} files applied and {} refused.\n",
+             options.runs - failed, options.runs, all.acknowledged, all.applied, all.refused);
+  if (failed > 0) throw CLI::RuntimeError(1);
+}
+
 void simulate(const Options& options) {
   spdlog::set_level(options.log ? spdlog::level::debug : spdlog::level::off);
+  if (options.what == kChanges) return simulate_changes(options);
   const sim::Scenario* scenario = lookup(sim::kScenarios, options.what);
   const std::string file = scenario == nullptr ? read_text_file(options.what) : "";
   const auto text_for = [&](std::uint64_t seed) {
@@ -65,24 +104,18 @@ void simulate(const Options& options) {
 
   Sweep sweep;
   std::mutex mutex;
-  std::atomic<std::uint64_t> next = first;
-  const auto work = [&] {
-    for (std::uint64_t seed = next++; seed - first < options.runs; seed = next++) {
-      drill::Overrides overrides = options.overrides;
-      overrides.seed = seed;
-      const drill::Drill drill = drill::parse_drill(text_for(seed), options.what, overrides);
-      const sim::Outcome outcome =
-          drill.duration > sim::kJudgedPart ? sim::play(drill, report_part) : sim::play(drill);
-      const std::scoped_lock lock(mutex);
-      sweep.add(drill, outcome);
-      if (!outcome.passed()) fmt::print("FAILED: framelock simulate {} --seed {}\n", options.what, seed);
-      if (!outcome.passed() || options.runs == 1) fmt::print("{}\n", outcome.to_string());
-      std::fflush(stdout);
-    }
-  };
-  std::vector<std::future<void>> jobs;
-  for (unsigned job = 0; job < options.jobs; ++job) jobs.push_back(std::async(std::launch::async, work));
-  for (auto& job : jobs) job.get();
+  for_each_seed(options, first, [&](std::uint64_t seed) {
+    drill::Overrides overrides = options.overrides;
+    overrides.seed = seed;
+    const drill::Drill drill = drill::parse_drill(text_for(seed), options.what, overrides);
+    const sim::Outcome outcome =
+        drill.duration > sim::kJudgedPart ? sim::play(drill, report_part) : sim::play(drill);
+    const std::scoped_lock lock(mutex);
+    sweep.add(drill, outcome);
+    if (!outcome.passed()) fmt::print("FAILED: framelock simulate {} --seed {}\n", options.what, seed);
+    if (!outcome.passed() || options.runs == 1) fmt::print("{}\n", outcome.to_string());
+    std::fflush(stdout);
+  });
 
   fmt::print(
       "{} of {} runs passed ({:.0f} simulated seconds). At worst: {:.2f} s to come on air, {:.2f} s for a "
@@ -100,6 +133,7 @@ void add_simulate(CLI::App& app) {
   CLI::App* command = app.add_subcommand("simulate", "Play a drill, or random ones, in simulated time");
   std::string help = "A drill file, or a kind of random drill:";
   for (const auto& [kind, scenario] : sim::kScenarios) help += " " + kind;
+  help += fmt::format("; or \"{}\", for shows whose file keeps changing", kChanges);
   command->add_option("WHAT", options->what, help)->required();
   command->add_option("--seed", options->overrides.seed, "The first run's seed")
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 62));

@@ -108,6 +108,18 @@ void print_clocks(const json& status) {
   print_table(rows);
 }
 
+void print_version(const json& status) {
+  const json& version = status["version"];
+  if (version.is_null()) return;
+  Row behind;
+  for (const json& node : status["nodes"]) {
+    if (node["version"].is_number() && node["version"] < version["number"])
+      behind.push_back(text(node["name"]));
+  }
+  fmt::print("\nVersion {} of the show, by {}.\n", text(version["number"]), text(version["applied_by"]));
+  if (!behind.empty()) fmt::print("These lack it: {}\n", fmt::join(behind, ", "));
+}
+
 /// A row for each pair of nodes, with a column for each path. Each site's own network is path 0.
 void print_paths(const json& status, bool all) {
   std::map<std::pair<std::string, std::string>, std::map<int, std::string>> links;
@@ -143,6 +155,7 @@ void print_status(const json& status, bool all_paths) {
   print_troubles(status);
   print_outputs(status);
   print_clocks(status);
+  print_version(status);
   print_paths(status, all_paths);
   std::vector<Row> alarms{{"ALARM", "NODE", "SUBJECT", "CAUSE"}};
   for (const json& alarm : status["alarms"]) {

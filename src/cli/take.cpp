@@ -173,6 +173,7 @@ void add_take(CLI::App& app) {
       add_request(app, "start", "Start a production that waits for an order, and lose what its alarm says",
                   "/v1/starts", "ordered: `framelock status` shows when it is live");
   start.is_dated = false;
+  start.command.parse_complete_callback([&start] { order_catalogue_if_it_waits(start.desk); });
   start.add_field<std::string>("production", "/production", "Such as world")->required();
 }
 

@@ -6,7 +6,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
-#include "show/running_show.h"
+#include "setup/home.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -23,19 +23,22 @@ struct TokenOptions {
 ShowPtr show_in_use(const TokenOptions& options) try {
   return load_show(options.show_file);
 } catch (const InputError& error) {
-  ShowPtr last = RunningShow::last_good(options.show_file);
+  const std::optional<Version> last = newest_version_here(options.show_file);
   if (!last) throw;
-  fmt::print(stderr, "Going by the last good show file, since {}\n", error.what());
-  return last;
+  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->number, error.what());
+  return read_show(*last, {options.show_file});
 }
 
 void add(const TokenOptions& options) {
   const ShowPtr show = load_show(options.show_file);
+  // This machine's copy of the file may be stale.
+  const Pins in_force = newest_version_here(options.show_file).value_or(Version{}).file.pins;
   Grant grant = options.grant;
   for (const auto& [option, names] :
        {std::pair{"--production", grant.productions}, {"--watch", grant.watches}}) {
     for (const std::string& name : names) {
-      if (name != kEveryProduction && !show->productions.contains(id_of(name)))
+      if (name != kEveryProduction && !show->productions.contains(id_of(name)) &&
+          !in_force.routers.contains(id_of(name)))
         throw InputError(fmt::format("{}: {} has no production \"{}\"", option, options.show_file, name));
     }
   }

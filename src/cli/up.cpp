@@ -5,133 +5,84 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/signals.h"
+#include "cli/version_board.h"
 #include "io/child.h"
-#include "io/patient_saver.h"
-#include "io/platform.h"
 #include "io/queued_log.h"
+#include "setup/home.h"
 #include "show/private_file.h"
-#include "show/reload.h"
-#include "show/running_show.h"
 #include "show/secrets.h"
-#include "show/setting.h"
 #include "show/show_file.h"
 
 namespace framelock {
 namespace {
 
-/// How long a node's alarm waits for the note of why the file is refused.
-constexpr Duration kNotePatience = 3s;
-
-bool holds_for_most_routers(const Show& show, const std::function<bool(const std::string& name)>& holds) {
-  int lead = 0;
-  for (const auto& [id, node] : show.nodes) {
-    if (node.role == Role::kRouter) lead += holds(node.name) ? 1 : -1;
-  }
-  return lead > 0;
-}
-
-/// The last good show, if its routers have crashed and will start on that, and not on the file. Else null.
-ShowPtr show_to_resume(const std::filesystem::path& file) {
-  const ShowPtr last = RunningShow::last_good(file);
-  const auto silence = [](const ShowPtr& /*from*/, Id /*self*/, const ShowPtr& /*next*/) {
-    return RoutersWord{"it drops a source that may be on air"};
-  };
-  const auto resumes = [&](const std::string& name) {
-    if (!RunningShow::has_crashed(file, name)) return false;
-    return !RunningShow(file, name, real_platform().wall(), silence).refusal().empty();
-  };
-  return last && holds_for_most_routers(*last, resumes) ? last : nullptr;
-}
-
-/// The last good show, if its routers have crashed. Else null.
-ShowPtr crashed_show(const std::filesystem::path& file) {
-  const ShowPtr last = RunningShow::last_good(file);
-  const auto has_crashed = [&](const std::string& name) { return RunningShow::has_crashed(file, name); };
-  return last && holds_for_most_routers(*last, has_crashed) ? last : nullptr;
-}
-
-/// Every node of a show, as children of this process.
+/// Every node of a show, as children of this process. They are those of the newest version that any of them
+/// has. What becomes of an edited file is for them to settle.
 class LocalShow {
  public:
-  explicit LocalShow(std::filesystem::path file) : file_(std::move(file)), show_(show_to_resume(file_)) {
-    if (show_) {
-      if (exists(file_)) refused_text_ = read_text_file(file_);
-      return;
-    }
+  explicit LocalShow(std::filesystem::path file) : file_(std::move(file)) {
+    std::optional<Version> saved = newest_version_here(file_);
     try {
-      show_ = load();
-    } catch (const InputError& error) {
-      show_ = crashed_show(file_);
-      if (!show_) throw;
-      refused_for_ = error.what();
+      show_ = load_show(file_);
+      std::set<ShowId> shows;
+      for (const auto& [id, node] : show_->nodes) shows.insert(load_identity(*show_, node).id);
+      if (saved && !shows.contains(saved->show)) saved.reset();
+      secrets_ = show_->secrets;
+    } catch (const InputError&) {
+      // A person who has stopped the show is there to mend the file.
+      if (!saved || Home(file_, saved->show, saved->file.pins.catalogue.front()).is_stopped()) throw;
     }
+    if (saved) board_.post(*saved);
   }
 
   ~LocalShow() {
-    for (auto& [id, child] : children_) child.signal(SIGTERM);
+    for (auto& [id, child] : children_) child.process.signal(SIGTERM);
     for (auto& [id, child] : children_) {
-      if (child.status()) continue;
+      if (child.process.status()) continue;
       // It is no crash if a slow disk kept a node from ending in time.
-      if (child.stop() == 128 + SIGKILL) RunningShow::note_stopped(file_, show_->name_of(id));
+      if (child.process.stop() == 128 + SIGKILL) Home(file_, show_->id, id).set_stopped(true);
     }
   }
 
   /// Starts each node that is not running. One that could not run would only fail again. That ends a show
-  /// that is starting, and otherwise leaves the node down until the next reload.
+  /// that is starting, and otherwise leaves the node down until the next reload or version.
   void tend() {
-    follow_routers();
+    follow_version();
     for (const Id id : show_->node_order) {
       const NodeConfig& node = show_->nodes.at(id);
-      std::vector<std::string> command{this_program_, std::string(role_name(node.role)), file_, node.name};
-      if (Child* child = lookup(children_, id)) {
-        const auto status = child->status();
-        if (!status || stranded_.contains(id)) continue;
+      if (Running* child = lookup(children_, id)) {
+        const auto status = child->process.status();
+        if (!status || child->is_stranded) continue;
         if (*status == kCouldNotRun) {
-          if (!restarted_.contains(id) && !is_reloaded_ &&
-              !RunningShow::has_started(file_, node.name, child->pid()))
-            throw InputError(node.name + " could not run, so the show is stopping");
+          if (child->ends_show) throw InputError(node.name + " could not run, so the show is stopping");
           spdlog::error("{} could not run, and stays down until the next reload", node.name);
-          stranded_.insert(id);
+          child->is_stranded = true;
           continue;
         }
         spdlog::warn("{} ended with status {}; starting it again", node.name, *status);
         children_.erase(id);
-        restarted_.insert(id);
-        if (const auto cause = refusal()) command.push_back("--refused=" + *cause);
-      } else if (!refused_for_.empty()) {
-        command.push_back("--refused=" + refused_for_);
       }
-      children_.try_emplace(id, command);
+      const std::vector<std::string> command{
+          this_program_, std::string(role_name(node.role)), file_, node.name, "--board", board_.path()};
+      children_.try_emplace(id, command, is_starting_);
     }
-    refused_for_.clear();
+    is_starting_ = false;
   }
 
-  /// Reloads the nodes that can take the new file. `tend` sees to the others once the routers have agreed.
+  void note_started(pid_t process) {
+    for (auto& [id, child] : children_) child.ends_show &= child.process.pid() != process;
+  }
+
   void reload() {
-    follow_routers();
-    std::string text = read_text_file(file_);
-    next_ = load_next();
-    next_text_ = std::move(text);
-    refused_text_.clear();
-    is_reloaded_ = true;
-    for (const Id id : std::exchange(stranded_, {})) children_.erase(id);
+    forget_stranded();
     for (auto& [id, child] : children_) {
-      if (!restart_cause(*show_, show_->nodes.at(id), *next_)) child.signal(SIGHUP);
-    }
-  }
-
-  /// The nodes raise the alarm. They are not told to reload, since one of them might take the file.
-  void refuse(const std::string& cause) {
-    spdlog::error("the new show file is refused, and the old one stays: {}", cause);
-    bool does_disk_answer = true;
-    for (auto& [id, child] : children_) {
-      does_disk_answer = does_disk_answer && note_refusal(show_->name_of(id), cause);
-      child.signal(does_disk_answer ? kRefusalSignal : kUnnotedRefusalSignal);
+      child.ends_show = false;
+      child.process.signal(SIGHUP);
     }
   }
 
   void announce() const {
-    const std::filesystem::path token = local_token_file(show_->secrets);
+    const std::filesystem::path token = local_token_file(secrets_.empty() ? show_->secrets : secrets_);
     std::string login;
     // Output that is redirected ends up in logs, which are read by more people than may cut.
     if (exists(token) && isatty(STDOUT_FILENO) != 0) std::istringstream(read_private_file(token)) >> login;
@@ -148,83 +99,38 @@ class LocalShow {
   }
 
  private:
-  /// False if the disk does not answer. The note is then emptied, or it would pass for a later refusal's.
-  bool note_refusal(const std::string& node, const std::string& cause) {
-    const auto save = [&](const std::string& text) {
-      saver_.save(node, [file = file_, node, text] { RunningShow::note_refusal(file, node, text); });
-    };
-    save(cause);
-    if (saver_.wait(kNotePatience)) return true;
-    save("");
-    return false;
+  struct Running {
+    Running(const std::vector<std::string>& command, bool is_first) : process(command), ends_show(is_first) {}
+
+    Child process;
+    bool ends_show;  ///< It was started with the show, and has yet to come up.
+    bool is_stranded = false;
+  };
+
+  void forget_stranded() {
+    std::erase_if(children_, [](const auto& child) { return child.second.is_stranded; });
   }
 
-  /// A file that drops sources is the routers' to refuse.
-  bool is_next_taken() const {
-    const auto runs_it = [&](Id router) {
-      return RunningShow::runs(file_, show_->name_of(router), next_text_);
-    };
-    return std::ranges::all_of(productions_losing(*show_, sources_dropped(*show_, *next_)), [&](Id id) {
-      return std::ranges::count_if(show_->productions.at(id).routers, runs_it) >= 2;
-    });
-  }
-
-  /// Once they have the new file, stops the nodes that cannot reload it, for `tend` to start afresh.
-  void follow_routers() {
-    // Routers that cannot start on the last good file take the other by themselves.
-    const auto gave_way = [&](const std::string& name) {
-      return RunningShow::has_copy(file_, name, refused_text_);
-    };
-    if (!refused_text_.empty() && holds_for_most_routers(*show_, gave_way)) {
-      next_ = RunningShow::last_good(file_);
-      next_text_ = std::exchange(refused_text_, {});
-    }
-    if (!next_ || !is_next_taken()) return;
-    for (const auto& [id, node] : show_->nodes) {
-      Child* child = lookup(children_, id);
-      if (child == nullptr || !restart_cause(*show_, node, *next_)) continue;
-      child->stop();
-      children_.erase(id);
-      stranded_.erase(id);
-    }
-    show_ = std::exchange(next_, nullptr);
-  }
-
-  ShowPtr load() const {
-    ShowPtr show = load_show(file_);
-    for (const auto& [id, node] : show->nodes) load_bundle(*show, node);
-    return show;
-  }
-
-  /// Throws an InputError unless the file may replace the running show.
-  ShowPtr load_next() const {
-    ShowPtr next = load();
-    check_reload(*show_, *next, nullptr, real_platform().wall());
-    return next;
-  }
-
-  std::optional<std::string> refusal() const {
-    try {
-      load_next();
-      return std::nullopt;
-    } catch (const InputError& error) {
-      return error.what();
+  void follow_version() {
+    const std::optional<Version> version = board_.read_after(show_ ? show_->version : 0);
+    if (!version) return;
+    const ShowPtr before = std::exchange(show_, read_show(*version, {file_}));
+    forget_stranded();
+    for (auto child = children_.begin(); child != children_.end();) {
+      const NodeConfig* const node = lookup(show_->nodes, child->first);
+      const bool stays = node != nullptr && node->role == before->nodes.at(child->first).role;
+      if (!stays) child->second.process.stop();
+      child = stays ? std::next(child) : children_.erase(child);
     }
   }
 
   std::filesystem::path this_program_ = this_program();
   std::filesystem::path file_;
+  std::filesystem::path secrets_;  ///< As the file has it, if that can be read.
+  VersionBoard board_;
   ShowPtr show_;
-  ShowPtr next_;  ///< The nodes have been told to reload it.
-  std::string next_text_;
-  std::string
-      refused_text_;         ///< The file at the start, while the nodes run their last good one in its place.
-  std::string refused_for_;  ///< Why `up` alone refuses the file, until it has started the nodes.
-  PatientSaver saver_;
-  std::map<Id, Child> children_;
-  std::set<Id> restarted_;
-  std::set<Id> stranded_;
-  bool is_reloaded_ = false;
+  std::map<Id, Running> children_;
+  bool is_starting_ = true;
 };
 
 void up(const std::filesystem::path& file) {
@@ -235,13 +141,11 @@ void up(const std::filesystem::path& file) {
   show.tend();
   show.announce();
   constexpr timespec kBetweenChecks{.tv_sec = 1};
+  siginfo_t from{};
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
-       signal = sigtimedwait(&signals, nullptr, &kBetweenChecks)) {
-    try {
-      if (signal == SIGHUP) show.reload();
-    } catch (const InputError& error) {
-      show.refuse(error.what());
-    }
+       signal = sigtimedwait(&signals, &from, &kBetweenChecks)) {
+    if (signal == SIGHUP) show.reload();
+    if (signal == started_signal()) show.note_started(from.si_pid);
     show.tend();
   }
 }

@@ -139,7 +139,8 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
                                       ? 0
                                       : XXH64(&press.connection, sizeof press.connection, first_turn_),
                     .expires = time + kAnswerTimeout - kExpiryMargin},
-          .patience = times.patience};
+          .patience = times.patience,
+          .version = node_.show().version};
 }
 
 std::vector<DeskCommands::InFlight*> DeskCommands::train_of(InFlight& flight) {

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "desk/as_run.h"
+#include "as_run/fetch.h"
 #include "desk/commands.h"
-#include "desk/lineups.h"
 #include "desk/start_orders.h"
 #include "desk/status_round.h"
 #include "desk/views.h"
@@ -21,7 +20,6 @@ struct Desk::Parts {
         sound(node, air),
         pages(node),
         statuses(node),
-        lineups(node),
         as_run(node),
         proxies(node) {}
 
@@ -61,7 +59,6 @@ struct Desk::Parts {
   SoundWatch sound;
   DeskPages pages;
   StatusRound statuses;
-  DeskLineups lineups;
   AsRunFetches as_run;
   ProxyClient proxies;
   std::uint64_t bad_messages = 0;
@@ -76,7 +73,7 @@ TokenSync& Desk::tokens() { return parts_->tokens; }
 AirWatch& Desk::air() { return parts_->air; }
 SoundWatch& Desk::sound() { return parts_->sound; }
 DeskPages& Desk::pages() { return parts_->pages; }
-DeskLineups& Desk::lineups() { return parts_->lineups; }
+LogWitness& Desk::log_witness() { return parts_->as_run.witness(); }
 
 void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
   parts_->commands.submit(now, std::move(press), std::move(done));
@@ -95,7 +92,7 @@ void Desk::gather_status(MonoTime now, std::function<void(const std::shared_ptr<
 }
 
 void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function<void(AsRunResult)> done) {
-  parts_->as_run.fetch(now, request, parts_->lineups.past(), std::move(done));
+  parts_->as_run.fetch(now, request, std::move(done));
 }
 
 void Desk::order_start(MonoTime now, Id production) {
@@ -109,6 +106,7 @@ void Desk::on_show(MonoTime now) {
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();
+  parts_->as_run.witness().on_show();
 }
 
 void Desk::on_message(MonoTime now, const Message& message) {
@@ -116,7 +114,6 @@ void Desk::on_message(MonoTime now, const Message& message) {
 }
 
 MonoTime Desk::on_poll(MonoTime now) {
-  parts_->lineups.poll(now, shared_views());
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->air.poll(now),
                    parts_->sound.poll(now), parts_->pages.poll(now), parts_->statuses.poll(now),
                    parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now),

@@ -5,12 +5,12 @@
 #include <memory>
 
 #include "access/token_sync.h"
+#include "as_run/request.h"
 #include "desk/air_watch.h"
 #include "desk/pages.h"
 #include "desk/sound_watch.h"
 #include "media/proxy_client.h"
 #include "node/node.h"
-#include "schedule/as_run.h"
 #include "schedule/view.h"
 
 namespace framelock {
@@ -57,21 +57,7 @@ using Views = std::map<Id, Watched>;
 /// show's would hold up takes, so that is left to another thread.
 using Statuses = std::map<Id, Buffer>;
 
-struct AsRunRequest {
-  AsRunQuery query;      ///< Its `most` may be any number.
-  std::set<Id> silent;   ///< Routers that are not to be waited for again.
-  bool partial = false;  ///< Whether a production whose routers are all silent may be left out.
-};
-
-struct AsRunResult {
-  std::vector<AsRun> cuts;           ///< Oldest first.
-  bool more = false;                 ///< Whether others match, further on in the order of reading.
-  std::set<Id> silent;               ///< The routers that did not answer.
-  std::vector<std::string> missing;  ///< The productions that are left out.
-  std::string failure;               ///< Why there are no cuts, if some may have been missing.
-};
-
-class DeskLineups;
+class LogWitness;
 
 /// Only `shared_views` is for any thread. Call the rest on the control thread (Node::post), where each
 /// callback is also called: once, from a later poll or message.
@@ -86,7 +72,7 @@ class Desk final : public Node {
   AirWatch& air();
   SoundWatch& sound();
   DeskPages& pages();
-  DeskLineups& lineups();
+  LogWitness& log_witness();
 
   /// Sends it to the production's three routers until one answers. Answer::key has its sender and sequence.
   void submit(MonoTime now, Press press, std::function<void(const Answer&)> done);

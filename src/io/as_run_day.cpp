@@ -2,170 +2,184 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include <ranges>
 
-#include "wire/packed.h"
+#include "io/as_run_keys.h"
+#include "io/as_run_old_day.h"
+#include "migration/as_run.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
 
-// Each name is stored once a day, and cuts refer to it by its key. `at` is nanoseconds into the day, and
-// `sources` is a key for each level, as in ",7,12,". `cuts` has no second index, which would double the file.
+/// Formats 2 to 4 gave a day's file no version.
+constexpr int kDayVersion = 5;
+
+// `at` is nanoseconds into the day. A volume is in `names`, with no text. `rows` has no second index, which
+// would double the file, so `held` says which numbers each hour has.
 constexpr const char* kSchema = R"(
-  CREATE TABLE names (key INTEGER PRIMARY KEY, text TEXT, id INTEGER, UNIQUE (text, id));
-  CREATE TABLE productions (key INTEGER PRIMARY KEY, text TEXT, record BLOB, UNIQUE (text, record));
-  CREATE TABLE cuts (at INTEGER, output_id INTEGER, weight INTEGER, production INTEGER, output INTEGER,
-    sources TEXT, cause INTEGER, operator INTEGER, sender INTEGER, sequence INTEGER, checksum INTEGER,
-    sound_levels INTEGER, PRIMARY KEY (at, output_id)) WITHOUT ROWID;
-  CREATE TABLE hours (at INTEGER, production TEXT, weight INTEGER, digest INTEGER, routers BLOB,
-    PRIMARY KEY (at, production)) WITHOUT ROWID)";
+  CREATE TABLE IF NOT EXISTS names (key INTEGER PRIMARY KEY, text TEXT, id INTEGER, UNIQUE (text, id));
+  CREATE TABLE schedules (key INTEGER PRIMARY KEY, text TEXT, record BLOB, UNIQUE (text, record));
+  CREATE TABLE rows (at INTEGER, output_id INTEGER, volume INTEGER, number INTEGER, production INTEGER,
+    output INTEGER, sources TEXT, sound_levels INTEGER, kind INTEGER, operator INTEGER, sender INTEGER,
+    sequence INTEGER, dated_ahead INTEGER, checksum INTEGER,
+    PRIMARY KEY (at, output_id, volume)) WITHOUT ROWID;
+  CREATE TABLE held (at INTEGER PRIMARY KEY, checksum INTEGER, holdings BLOB))";
+
+// A row's `kind` is its cause and two marks.
+constexpr int kCauseBits = 7;
+constexpr int kGuessBit = 8;
+constexpr int kOffAirBit = 16;
+
+int kind_of(const AsRun& row) {
+  return static_cast<int>(row.cause) | (row.is_guess ? kGuessBit : 0) | (row.is_off_air ? kOffAirBit : 0);
+}
 
 std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
+std::int64_t number_of(VolumeId id) { return static_cast<std::int64_t>(id); }
 
-/// SQLite checks its own structure, but not what is in it. The last byte is `is_rebuilt`, which is stored as
-/// the weight, and so is checked by the hour's sum.
-std::int32_t checksum(const AsRun& entry) {
-  const Buffer bytes = pack(entry);
-  return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size() - 1));
+/// SQLite checks its own structure, but not what is in it.
+std::int32_t checksum(Bytes bytes) {
+  return static_cast<std::int32_t>(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
 template <class T>
 T decoded(Bytes bytes) {
-  auto value = unpack<T>(bytes);
+  auto value = decode<T>(bytes);
   if (!value) throw CorruptStore("a record makes no sense");
   return *std::move(value);
 }
 
-/// Finds the keys of a table's rows, and adds the rows that it lacks.
-template <class Second>
-class KeyMaker {
- public:
-  KeyMaker(Database& database, std::string_view table, std::string_view second)
-      : find_(database.prepare(fmt::format("SELECT key FROM {} WHERE text = ? AND {} = ?", table, second))),
-        insert_(database.prepare(fmt::format("INSERT INTO {} VALUES (NULL, ?, ?)", table))) {}
-
-  std::int64_t operator()(const std::string& text, const Second& second) {
-    const auto [known, fresh] = keys_.try_emplace({text, second});
-    if (!fresh) return known->second;
-    if (!find_.with(text, second).step()) {
-      insert_.with(text, second).step();
-      find_.with(text, second).step();
-    }
-    return known->second = find_.number(0);
-  }
-
- private:
-  Statement find_;
-  Statement insert_;
-  std::map<std::pair<std::string, Second>, std::int64_t> keys_;
-};
-
-/// Finds a table's rows by their keys.
-template <class Row>
-class KeyReader {
- public:
-  KeyReader(Statement find, Row (*read)(Statement&)) : find_(std::move(find)), read_(read) {}
-
-  const Row& operator()(std::int64_t key) {
-    if (const auto known = rows_.find(key); known != rows_.end()) return known->second;
-    if (!find_.with(key).step()) throw CorruptStore("a name is missing");
-    return rows_[key] = read_(find_);
-  }
-
- private:
-  Statement find_;
-  Row (*read_)(Statement&);
-  std::map<std::int64_t, Row> rows_;
-};
-
-std::vector<NameOfTheDay> read_sources(std::string_view keys, KeyReader<NameOfTheDay>& name_of) {
-  std::vector<NameOfTheDay> sources;
-  for (const char* comma = keys.begin(); keys.end() - comma > 1;) {
-    std::int64_t key = 0;
-    comma = std::from_chars(comma + 1, keys.end(), key).ptr;
-    sources.push_back(name_of(key));
-  }
-  return sources;
+std::string is_in(VolumeId volume) {
+  return fmt::format("volume = (SELECT key FROM names WHERE text = '' AND id = {})", number_of(volume));
 }
 
 }  // namespace
 
 AsRunDay::AsRunDay(const std::filesystem::path& path, ShowTime start) : database_(path), start_(start) {
-  if (database_.number("PRAGMA schema_version") != 0) return;
-  database_.begin();
-  database_.execute(fmt::format("{}; COMMIT", kSchema));
+  const std::int64_t version = database_.number("PRAGMA user_version");
+  if (version == 0) {
+    migrate(path);
+  } else if (version != kDayVersion) {
+    throw std::runtime_error(
+        fmt::format("it has format version {}, which this framelock cannot read", version));
+  }
+  for (Statement hours = database_.prepare("SELECT at, checksum, holdings FROM held"); hours.step();) {
+    if (hours.number(1) != checksum(hours.bytes(2))) throw CorruptStore("an hour fails its checksum");
+    hours_[start_ + std::clamp<Duration>(Duration(hours.number(0)), 0h, 23h)] =
+        decoded<Holdings>(hours.bytes(2));
+  }
 }
 
-void AsRunDay::add(std::span<const AsRun> entries) {
+void AsRunDay::migrate(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  const bool is_old = database_.number("PRAGMA schema_version") != 0;
+  // The schedules need what is left.
+  if (is_old && fs::space(path).available / 4 < fs::file_size(path))
+    throw std::runtime_error("there is too little room to bring it to the new format");
   database_.begin();
-  {
-    KeyMaker<std::int64_t> name_key(database_, "names", "id");
-    KeyMaker<Buffer> production_key(database_, "productions", "record");
-    const auto key_of = [&](const NameOfTheDay& thing) { return name_key(thing.name, number_of(thing.id)); };
-    Statement find = database_.prepare("SELECT weight FROM cuts WHERE at = ? AND output_id = ?");
-    Statement put = database_.prepare("REPLACE INTO cuts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
-    HourSummaries gains;
-    for (const AsRun& entry : entries) {
-      const std::int64_t at = (entry.time - start_).count();
-      if (find.with(at, number_of(entry.output.id)).step()) {
-        // Only a restart can outrank an entry of its own weight.
-        if (find.number(0) >= entry.weight() && entry.unsure_from() == 0) continue;
-        AsRun held;
-        for_each({{entry.time, entry.time + 1ns}},
-                 fmt::format(" AND output_id = {}", number_of(entry.output.id)), [&](AsRun found) {
-                   held = std::move(found);
-                   return false;
-                 });
-        if (!entry.outranks(held)) continue;
-        gains[hour_key(held)].count(held, -1);
-      }
-      std::string sources = ",";
-      for (const NameOfTheDay& source : entry.sources) sources += std::to_string(key_of(source)) + ',';
-      put.with(at, number_of(entry.output.id), entry.weight(),
-               production_key(entry.production.name, pack(entry.production)), key_of(entry.output), sources,
-               static_cast<int>(entry.cause), name_key(entry.operator_name, 0), name_key(entry.id.sender, 0),
-               static_cast<std::int64_t>(entry.id.sequence), checksum(entry), int{entry.sound_levels})
-          .step();
-      gains[hour_key(entry)].count(entry);
-    }
-    Statement gain = database_.prepare(
-        "INSERT INTO hours VALUES (?1, ?2, ?3, ?4, ?5) "
-        "ON CONFLICT DO UPDATE SET weight = weight + ?3, digest = digest + ?4, routers = ?5");
-    for (const auto& [hour, sum] : gains)
-      gain.with((hour.first - start_).count(), hour.second, sum.weight, sum.digest, pack(sum.routers)).step();
+  database_.execute(fmt::format("{}; PRAGMA user_version = {}", kSchema, kDayVersion));
+  if (is_old) {
+    migration::OldRowNumbers numbers;
+    read_old_day(database_, start_, [&](std::vector<AsRun>& rows) {
+      for (const AsRun& row : rows) numbers.count(row);
+    });
+    read_old_day(database_, start_, [&](std::vector<AsRun>& rows) {
+      for (AsRun& row : rows) numbers.number(row);
+      put(rows);
+    });
+    drop_old_tables(database_);
+  }
+  database_.execute(is_old ? "COMMIT; VACUUM" : "COMMIT");
+}
+
+Holdings AsRunDay::holdings() const {
+  Holdings day;
+  for (const auto& [hour, held] : hours_) day.add(held);
+  return day;
+}
+
+void AsRunDay::add(std::span<const AsRun> rows) {
+  database_.begin();
+  put(rows);
+  database_.execute("COMMIT");
+}
+
+void AsRunDay::put(std::span<const AsRun> rows) {
+  KeyMaker<std::int64_t> name_key(database_, "names", "id");
+  KeyMaker<Buffer> production_key(database_, "schedules", "record");
+  const auto key_of = [&](const NameOfTheDay& thing) { return name_key(thing.name, number_of(thing.id)); };
+  Statement find = database_.prepare("SELECT kind FROM rows WHERE at = ? AND output_id = ? AND volume = ?");
+  Statement put = database_.prepare("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
+  std::set<ShowTime> changed;
+  for (const AsRun& row : rows) {
+    const std::int64_t at = (row.time - start_).count();
+    const std::int64_t volume = name_key("", number_of(row.volume));
+    if (find.with(at, number_of(row.output.id), volume).step() &&
+        ((find.number(0) & kGuessBit) == 0 || row.is_guess))
+      continue;
+    std::string sources = ",";
+    for (const NameOfTheDay& source : row.sources) sources += std::to_string(key_of(source)) + ',';
+    put.with(at, number_of(row.output.id), volume, static_cast<std::int64_t>(row.number),
+             production_key(row.production.name, encode(row.production)), key_of(row.output), sources,
+             int{row.sound_levels}, kind_of(row), name_key(row.operator_name, 0), name_key(row.id.sender, 0),
+             static_cast<std::int64_t>(row.id.sequence), row.dated_ahead.count(), checksum(encode(row)))
+        .step();
+    hours_[hour_of(row.time)].add(row);
+    changed.insert(hour_of(row.time));
+  }
+  for (const ShowTime hour : changed) save_holdings(hour);
+}
+
+void AsRunDay::save_holdings(ShowTime hour) {
+  const Buffer record = encode(hours_[hour]);
+  database_.prepare("REPLACE INTO held VALUES (?, ?, ?)")
+      .with((hour - start_).count(), checksum(record), record)
+      .step();
+}
+
+void AsRunDay::remove(VolumeId volume, ShowTime from, ShowTime until) {
+  database_.begin();
+  database_.execute(fmt::format("DELETE FROM rows WHERE at >= {} AND at < {} AND {}", (from - start_).count(),
+                                (until - start_).count(), is_in(volume)));
+  for (auto hour = hours_.lower_bound(hour_of(from)); hour != hours_.end() && hour->first < until; ++hour) {
+    hour->second = count(hour->first);
+    save_holdings(hour->first);
   }
   database_.execute("COMMIT");
 }
 
 void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
                         const std::function<bool(AsRun)>& take) {
-  KeyReader<NameOfTheDay> name_of(
-      database_.prepare("SELECT id, text FROM names WHERE key = ?"), [](Statement& row) {
-        return NameOfTheDay{static_cast<Id>(row.number(0)), std::string(row.text(1))};
-      });
+  KeyReader<NameOfTheDay> name_of = name_reader(database_);
+  KeyReader<VolumeId> volume_of(database_.prepare("SELECT id FROM names WHERE key = ?"),
+                                [](Statement& row) { return static_cast<VolumeId>(row.number(0)); });
   KeyReader<ProductionOfTheDay> production_of(
-      database_.prepare("SELECT record FROM productions WHERE key = ?"),
+      database_.prepare("SELECT record FROM schedules WHERE key = ?"),
       [](Statement& row) { return decoded<ProductionOfTheDay>(row.bytes(0)); });
-  Statement rows = database_.prepare(fmt::format(
-      "SELECT at, production, output, sources, cause, operator, sender, sequence, checksum, output_id, "
-      "sound_levels, weight FROM cuts "
-      "WHERE (at, output_id) > (?, ?) AND (at, output_id) < (?, ?) {0} ORDER BY at {1}, output_id {1}",
-      conditions, query.newest_first ? "DESC" : "ASC"));
+  Statement rows = database_.prepare(
+      fmt::format("SELECT * FROM rows WHERE (at, output_id) > (?, ?) AND (at, output_id) < (?, ?) {0} "
+                  "ORDER BY at {1}, output_id {1}",
+                  conditions, query.newest_first ? "DESC" : "ASC"));
   const auto [low, high] = query.bounds();
   rows.with((low.first - start_).count(), number_of(low.second), (high.first - start_).count(),
             number_of(high.second));
   for (bool wants_more = true; wants_more && rows.step();) {
-    AsRun entry{start_ + std::clamp<Duration>(Duration(rows.number(0)), 0ns, 24h),
-                production_of(rows.number(1)),
-                {static_cast<Id>(rows.number(9)), name_of(rows.number(2)).name},
-                read_sources(rows.text(3), name_of),
-                static_cast<AsRun::Cause>(rows.number(4)),
-                name_of(rows.number(5)).name,
-                {name_of(rows.number(6)).name, static_cast<std::uint64_t>(rows.number(7))},
-                static_cast<Level>(rows.number(10))};
-    entry.is_rebuilt = rows.number(11) < entry.weight();
-    if (rows.number(8) != checksum(entry)) throw CorruptStore("a cut fails its checksum");
-    wants_more = take(std::move(entry));
+    AsRun row{.time = start_ + std::clamp<Duration>(Duration(rows.number(0)), 0ns, 24h),
+              .production = production_of(rows.number(4)),
+              .output = {static_cast<Id>(rows.number(1)), name_of(rows.number(5)).name},
+              .sources = read_sources(rows.text(6), name_of),
+              .cause = static_cast<RowCause>(rows.number(8) & kCauseBits),
+              .operator_name = name_of(rows.number(9)).name,
+              .id = {name_of(rows.number(10)).name, static_cast<std::uint64_t>(rows.number(11))},
+              .sound_levels = static_cast<Level>(rows.number(7)),
+              .is_guess = (rows.number(8) & kGuessBit) != 0,
+              .volume = volume_of(rows.number(2)),
+              .number = static_cast<RowNumber>(rows.number(3)),
+              .is_off_air = (rows.number(8) & kOffAirBit) != 0,
+              .dated_ahead = Duration(rows.number(12))};
+    if (rows.number(13) != checksum(encode(row))) throw CorruptStore("a cut fails its checksum");
+    wants_more = take(std::move(row));
   }
 }
 
@@ -173,12 +187,13 @@ std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
   Statement by_text = database_.prepare("SELECT key FROM names WHERE text = ?");
   // Operators, senders and silence have no id, which is stored as 0.
   Statement by_text_or_id = database_.prepare("SELECT key FROM names WHERE text = ? OR id = nullif(?, 0)");
-  Statement production = database_.prepare("SELECT key FROM productions WHERE text = ?");
+  Statement production = database_.prepare("SELECT key FROM schedules WHERE text = ?");
   const auto thing = [&](const NameOfTheDay& wanted) {
     return &by_text_or_id.with(wanted.name, number_of(wanted.id));
   };
 
-  std::string conditions;
+  std::string conditions =
+      fmt::format(" AND kind & {} != {}", kCauseBits, static_cast<int>(RowCause::kBlank));
   const auto narrow = [&](const auto& names, const auto& find, std::string_view form,
                           std::string_view joint) {
     std::vector<std::int64_t> keys;
@@ -201,21 +216,34 @@ std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
   return has_all ? std::optional(conditions) : std::nullopt;
 }
 
-std::int64_t AsRunDay::read(AsRunQuery query, std::vector<AsRun>& entries) {
+std::uint64_t AsRunDay::read(AsRunQuery query, AsRunPage& page) {
   auto conditions = conditions_of(query.search);
   if (!conditions || !narrow_to_frames(query.search, *conditions)) return 0;
-  for_each(query, *conditions, [&](AsRun entry) {
-    entries.push_back(std::move(entry));
-    return entries.size() < query.most;
-  });
-  return database_.number("SELECT total(weight) / 2 FROM hours");
+  for_each(query, *conditions, [&](AsRun row) { return add_to_page(page, query, std::move(row)); });
+  std::uint64_t rows = 0;
+  for (const auto& [volume, held] : holdings().volumes) {
+    for (const RowRun& run : held.rows) rows += run.last - run.first + 1;
+  }
+  return rows;
+}
+
+void AsRunDay::read_range(const RowRange& range, std::vector<AsRun>& rows) {
+  const std::string conditions =
+      fmt::format("AND number BETWEEN {} AND {} AND {}", range.first, range.last, is_in(range.volume));
+  for (const auto& [hour, held] : std::views::reverse(hours_)) {
+    if (rows.size() == kMaxAsRunPage || !range.is_partly_in(held)) continue;
+    for_each({{hour, hour + 1h}}, conditions, [&](AsRun row) {
+      rows.push_back(std::move(row));
+      return rows.size() < kMaxAsRunPage;
+    });
+  }
 }
 
 bool AsRunDay::narrow_to_frames(AsRunSearch& search, std::string& conditions) {
   ShowTime first = kEndOfTime;
   ShowTime end;
   std::string cases;
-  for (Statement rows = database_.prepare("SELECT key, record FROM productions"); rows.step();) {
+  for (Statement rows = database_.prepare("SELECT key, record FROM schedules"); rows.step();) {
     const Rate rate = decoded<ProductionOfTheDay>(rows.bytes(1)).rate;
     if (!Rate::parse(rate.to_string())) throw CorruptStore("a rate makes no sense");
     const auto [from, until] = search.times_at(rate);
@@ -232,31 +260,19 @@ bool AsRunDay::narrow_to_frames(AsRunSearch& search, std::string& conditions) {
   return !cases.empty();
 }
 
-HourSummaries AsRunDay::summarize(ShowTime until) {
-  HourSummaries hours;
-  Statement rows =
-      database_.prepare("SELECT at, production, weight, digest, routers FROM hours WHERE at < ?");
-  for (rows.with((until - start_).count()); rows.step();) {
-    hours[{start_ + std::clamp<Duration>(Duration(rows.number(0)), 0h, 23h), std::string(rows.text(1))}] = {
-        rows.number(2), rows.number(3), decoded<std::array<Id, 3>>(rows.bytes(4))};
-  }
-  for_each({{until, hour_of(until - 1ns) + 1h}}, "", [&](const AsRun& later) {
-    hours[hour_key(later)].count(later, -1);
+Holdings AsRunDay::count(ShowTime hour) {
+  Holdings found;
+  for_each({{hour, hour + 1h}}, "", [&](const AsRun& row) {
+    found.add(row);
     return true;
   });
-  std::erase_if(hours, [](const auto& hour) { return hour.second.weight == 0; });
-  return hours;
+  return found;
 }
 
 void AsRunDay::verify(ShowTime hour) {
-  HourSummaries found;
-  for_each({{hour, hour + 1h}}, "", [&](const AsRun& entry) {
-    found[{hour, entry.production.name}].count(entry);
-    return true;
-  });
-  HourSummaries added = summarize(hour + 1h);
-  added.erase(added.begin(), added.lower_bound({hour, ""}));
-  if (found != added) throw CorruptStore("cuts are missing");
+  const Holdings found = count(hour);
+  const Holdings& added = hours_[hour];
+  if (!found.has_the_rows_of(added) || !added.has_the_rows_of(found)) throw CorruptStore("cuts are missing");
 }
 
 void AsRunDay::verify_whole() {

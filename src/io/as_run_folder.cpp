@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "io/descriptor.h"
+#include "show/show.h"
 
 namespace framelock {
 namespace {
@@ -14,7 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kDay = 24h;
 /// A search begins no further day once it has looked at this many cuts, so that it is answered in time.
-constexpr std::int64_t kMaxCutsSearched = 300'000;
+constexpr std::uint64_t kMaxCutsSearched = 300'000;
 
 std::optional<ShowTime> day_in(const fs::path& file) {
   std::tm date{};
@@ -34,7 +35,7 @@ void sync_directory(const fs::path& path) {
 AsRunFolder::AsRunFolder(fs::path path) : path_(std::move(path)) {
   std::error_code none_yet;
   for (const auto& file : fs::directory_iterator(path_, none_yet)) {
-    if (const auto day = day_in(file)) days_.insert(*day);
+    if (const auto day = day_in(file)) days_[*day];
   }
 }
 
@@ -42,17 +43,34 @@ fs::path AsRunFolder::file_of(ShowTime day) const {
   return path_ / fmt::format("{:%F}.db", fmt::gmtime(day.time_since_epoch() / 1s));
 }
 
+void AsRunFolder::note(ShowTime day, Holdings held) {
+  const bool is_inherited = fs::exists(mark_of(day));
+  for (auto& [volume, rows] : held.volumes) rows.is_inherited = is_inherited;
+  std::optional<Holdings>& known = days_[day];
+  if (known && !held.has_the_rows_of(*known)) ++losses_;
+  known = std::move(held);
+  ++changes_;
+}
+
+void AsRunFolder::drop(ShowTime day) {
+  open_.erase(day);
+  days_.erase(day);
+  ++losses_;
+  ++changes_;
+}
+
 void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) {
   const fs::path file = file_of(day);
-  days_.insert(day);
+  days_[day];
   if (!open_.contains(day))
-    std::erase_if(open_, [&](const auto& other) { return other.first != *days_.rbegin(); });
+    std::erase_if(open_, [&](const auto& other) { return other.first != days_.rbegin()->first; });
   try {
-    work(open_.try_emplace(day, file, day).first->second);
+    const auto [opened, is_fresh] = open_.try_emplace(day, file, day);
+    // The file may have been deleted or replaced since it was last open.
+    if (is_fresh) note(day, opened->second.holdings());
+    work(opened->second);
   } catch (const CorruptStore& error) {
-    open_.erase(day);
-    days_.erase(day);
-    ++days_lost_;
+    drop(day);
     fs::remove(file.string() + "-wal");
     fs::rename(file, file.string() + ".corrupt");
     throw std::runtime_error(fmt::format("{} was corrupt: {}", file.string(), error.what()));
@@ -73,13 +91,30 @@ void AsRunFolder::consult(ShowTime day, const std::function<void(AsRunDay&)>& wo
   });
 }
 
+void AsRunFolder::survey() {
+  for (auto day = days_.begin(); day != days_.end(); ++day) {
+    if (!day->second) use(day->first, [](AsRunDay& /*file*/) {});
+  }
+}
+
+DiskHoldings AsRunFolder::holdings() const {
+  DiskHoldings all{.losses = losses_};
+  for (const auto& [day, held] : days_) {
+    if (held) all.holdings.add(*held);
+  }
+  return all;
+}
+
 void AsRunFolder::add(std::vector<AsRun> entries) {
   fs::create_directories(path_);
   std::ranges::sort(entries, std::less(), &AsRun::place);
   for (auto first = entries.begin(); first != entries.end();) {
     const ShowTime day = day_of(first->time);
     const auto end = std::ranges::lower_bound(first, entries.end(), day + kDay, std::less(), &AsRun::time);
-    use(day, [&](AsRunDay& file) { file.add({first, end}); });
+    use(day, [&](AsRunDay& file) {
+      file.add({first, end});
+      note(day, file.holdings());
+    });
     first = end;
   }
 }
@@ -88,29 +123,49 @@ AsRunPage AsRunFolder::read(const AsRunQuery& query) {
   const auto [low, high] = query.bounds();
   AsRunPage page;
   if (low >= high) return page;
-  std::vector<ShowTime> days(days_.lower_bound(day_of(low.first)), days_.upper_bound(high.first));
+  std::vector<ShowTime> days;
+  for (auto day = days_.lower_bound(day_of(low.first)); day != days_.end() && day->first <= high.first; ++day)
+    days.push_back(day->first);
   if (query.newest_first) std::ranges::reverse(days);
-  std::int64_t searched = 0;
+  std::uint64_t searched = 0;
   for (const ShowTime day : days) {
-    consult(day, [&](AsRunDay& file) { searched += file.read(query, page.entries); });
+    consult(day, [&](AsRunDay& file) { searched += file.read(query, page); });
     // The edge of the day. No output has the id that would put a cut there and in the next day too.
     const AsRunPlace edge = query.newest_first ? AsRunPlace(day, Id{}) : AsRunPlace(day + kDay, Id{});
-    if (page.entries.size() == query.most) {
-      page.reached = page.entries.back().place();
-    } else if (searched >= kMaxCutsSearched && edge != query.after) {
-      page.reached = edge;
-    }
+    if (!page.reached && searched >= kMaxCutsSearched && edge != query.after) page.reached = edge;
     if (page.reached) break;
   }
   return page;
 }
 
-HourSummaries AsRunFolder::summarize(ShowTime until) {
-  HourSummaries hours;
-  for (auto day = days_.lower_bound(until); hours.empty() && day != days_.begin();)
-    consult(*--day, [&](AsRunDay& file) { hours = file.summarize(until); });
-  for (auto& [key, hour] : hours) hour.is_inherited = fs::exists(mark_of(day_of(key.first)));
-  return hours;
+std::vector<AsRun> AsRunFolder::read_range(const RowRange& range) {
+  survey();
+  std::vector<AsRun> rows;
+  for (const auto& [day, held] : std::views::reverse(days_)) {
+    if (rows.size() < kMaxAsRunPage && range.is_partly_in(*held))
+      consult(day, [&](AsRunDay& file) { file.read_range(range, rows); });
+  }
+  return rows;
+}
+
+/// A row is added in its new place before it leaves the old, so a power cut at worst leaves it in both.
+void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back) {
+  for (;;) {
+    std::vector<AsRun> rows = read_range(RowRange{volume, 1, kForever});
+    std::erase_if(rows, [&](const AsRun& row) {
+      return !row.is_ahead_of(wind_back) || day_of(row.time) != day_of(rows.front().time);
+    });
+    if (rows.empty()) return;
+    const ShowTime from = rows.back().time;
+    const ShowTime until = rows.front().time + 1ns;
+    for (AsRun& row : rows) row.file_before(wind_back);
+    add(std::move(rows));
+    use(day_of(from), [&](AsRunDay& file) {
+      file.remove(volume, from, until);
+      note(day_of(from), file.holdings());
+    });
+    ++losses_;
+  }
 }
 
 void AsRunFolder::mark_inherited(ShowTime day) {
@@ -118,17 +173,22 @@ void AsRunFolder::mark_inherited(ShowTime day) {
   const std::string mark = mark_of(day);
   const Descriptor made(checked(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), mark));
   sync_directory(path_);
+  if (const auto* held = lookup(days_, day); held != nullptr && *held) note(day, **held);
 }
 
-void AsRunFolder::expire_a_day(ShowTime before, Inherited inherited) {
-  const auto oldest = std::ranges::find_if(
-      days_, [&](ShowTime day) { return inherited == Inherited::kExpires || !fs::exists(mark_of(day)); });
-  if (oldest == days_.end() || *oldest + kDay > before) return;
-  const ShowTime day = days_.extract(oldest).value();
-  open_.erase(day);
+Holdings AsRunFolder::expire_a_day(ShowTime before, Inherited inherited) {
+  survey();
+  const auto oldest = std::ranges::find_if(days_, [&](const auto& day) {
+    return inherited == Inherited::kExpires || !fs::exists(mark_of(day.first));
+  });
+  if (oldest == days_.end() || oldest->first + kDay > before) return {};
+  const ShowTime day = oldest->first;
+  Holdings gone = *std::move(oldest->second);
+  drop(day);
   fs::remove(file_of(day).string() + "-wal");
   fs::remove(file_of(day));
   fs::remove(mark_of(day));
+  return gone;
 }
 
 void AsRunFolder::scrub() {
@@ -137,7 +197,7 @@ void AsRunFolder::scrub() {
     scrubbed_ = kEndOfTime;
     return;
   }
-  const ShowTime day = *std::prev(later);
+  const ShowTime day = std::prev(later)->first;
   scrubbed_ = std::min(scrubbed_, day + kDay) - 1h;
   use(day, [&](AsRunDay& file) { file.verify(scrubbed_); });
 }

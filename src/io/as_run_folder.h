@@ -1,7 +1,6 @@
 #pragma once
 
-#include <atomic>
-
+#include "as_run/disk.h"
 #include "io/as_run_day.h"
 
 namespace framelock {
@@ -16,14 +15,20 @@ class AsRunFolder {
   explicit AsRunFolder(std::filesystem::path path);
 
   const std::filesystem::path& path() const { return path_; }
+  /// Opens each day that it has not opened yet, and so learns what it has.
+  void survey();
+  /// Of the days that it has opened.
+  DiskHoldings holdings() const;
+  /// It changes whenever they may have.
+  std::uint64_t changes() const { return changes_; }
+
   // As in AsRunDisk.
   void add(std::vector<AsRun> entries);
   AsRunPage read(const AsRunQuery& query);
-  HourSummaries summarize(ShowTime until);
+  std::vector<AsRun> read_range(const RowRange& range);
+  void refile(VolumeId volume, const WindBack& wind_back);
   void mark_inherited(ShowTime day);
-  void expire_a_day(ShowTime before, Inherited inherited);
-  /// Any thread may call it.
-  std::uint64_t days_lost() const { return days_lost_; }
+  Holdings expire_a_day(ShowTime before, Inherited inherited);
 
   /// Checks one hour at each call, from the newest back and then round again. Damage that nobody reads would
   /// otherwise last until the other routers' copies were gone too.
@@ -33,17 +38,20 @@ class AsRunFolder {
   std::filesystem::path file_of(ShowTime day) const;
   /// An empty file that marks the day as inherited. It outlasts damage to the day's own.
   std::filesystem::path mark_of(ShowTime day) const { return file_of(day).replace_extension("inherited"); }
+  void note(ShowTime day, Holdings held);
+  void drop(ShowTime day);
   void use(ShowTime day, const std::function<void(AsRunDay&)>& work);
   /// For work that a request shapes. Its failure may be the request's fault, so it does not count as damage
   /// unless a check of the whole day fails too.
   void consult(ShowTime day, const std::function<void(AsRunDay&)>& work);
 
   std::filesystem::path path_;
-  std::set<ShowTime> days_;
+  std::map<ShowTime, std::optional<Holdings>> days_;  ///< Empty until it has been opened.
   /// The newest day stays open, since closing a file that has been written costs syncs. So does one other.
   std::map<ShowTime, AsRunDay> open_;
   ShowTime scrubbed_ = kEndOfTime;
-  std::atomic<std::uint64_t> days_lost_ = 0;
+  std::uint64_t losses_ = 0;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace framelock

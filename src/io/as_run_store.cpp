@@ -20,6 +20,7 @@ constexpr std::uintmax_t kWarningBytes = 48 << 20;
 AsRunStore::AsRunStore(const fs::path& folder, const Platform& platform, std::uintmax_t room_bytes)
     : folder_(folder), platform_(platform), room_bytes_(room_bytes) {
   look_at_folder();
+  thread_.post([this] { add_waiting(); });
   thread_.every(kRetryWait, [this] { add_waiting(); });
   thread_.every(kScrubEvery, [this] { attempt([&] { folder_.scrub(); }); });
   thread_.start();
@@ -36,16 +37,23 @@ void AsRunStore::read(AsRunQuery query, std::function<void(AsRunPage)> done) {
   post_read([this, query = std::move(query), done = std::move(done)] { done(folder_.read(query)); });
 }
 
-void AsRunStore::summarize(ShowTime until, std::function<void(HourSummaries)> done) {
-  post_read([this, until, done = std::move(done)] { done(folder_.summarize(until)); });
+void AsRunStore::read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) {
+  post_read([this, range, done = std::move(done)] { done(folder_.read_range(range)); });
+}
+
+void AsRunStore::refile(VolumeId volume, WindBack wind_back) {
+  post_read([=, this] {
+    require_room();
+    folder_.refile(volume, wind_back);
+  });
 }
 
 void AsRunStore::mark_inherited(ShowTime day) {
   thread_.post([this, day] { attempt([&] { folder_.mark_inherited(day); }); });
 }
 
-void AsRunStore::expire_a_day(ShowTime before, Inherited inherited) {
-  thread_.post([=, this] { attempt([&] { folder_.expire_a_day(before, inherited); }); });
+void AsRunStore::expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) {
+  thread_.post([=, this] { attempt([&] { done(folder_.expire_a_day(before, inherited)); }); });
 }
 
 void AsRunStore::post_read(std::function<void()> read) {
@@ -62,21 +70,37 @@ void AsRunStore::post_read(std::function<void()> read) {
 
 std::string AsRunStore::attempt(const std::function<void()>& work) try {
   work();
+  publish_holdings();
   return {};
 } catch (const std::runtime_error& error) {
   if (std::exchange(last_logged_, error.what()) != error.what())
     spdlog::error("as-run log: {}", error.what());
+  publish_holdings();
   look_at_folder();
   return error.what();
 }
 
+void AsRunStore::require_room() const {
+  if (fs::space(folder_.path().parent_path()).available < room_bytes_)
+    throw std::runtime_error(fmt::format("the disk has under {} MiB free", room_bytes_ >> 20));
+}
+
+void AsRunStore::publish_holdings() {
+  if (std::exchange(published_, folder_.changes()) != published_) holdings_.publish(folder_.holdings());
+}
+
 void AsRunStore::add_waiting() {
   failure_ = attempt([&] {
+    if (!is_surveyed_) {
+      folder_.survey();
+      publish_holdings();
+      is_surveyed_ = true;
+    }
     for (; !waiting_.empty(); waiting_.pop_front()) {
-      if (fs::space(folder_.path().parent_path()).available < room_bytes_)
-        throw std::runtime_error(fmt::format("the disk has under {} MiB free", room_bytes_ >> 20));
+      require_room();
       platform_.before_sync();
       folder_.add(waiting_.front().first);
+      publish_holdings();
       waiting_.front().second();
     }
   });

@@ -21,12 +21,15 @@ class AsRunStore final : public AsRunDisk {
   AsRunStore(const std::filesystem::path& folder, const Platform& platform,
              std::uintmax_t room_bytes = kScheduleRoomBytes);
 
+  std::shared_ptr<const DiskHoldings> holdings() const override {
+    return is_surveyed_ ? holdings_.get() : nullptr;
+  }
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
-  void summarize(ShowTime until, std::function<void(HourSummaries)> done) override;
+  void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
+  void refile(VolumeId volume, WindBack wind_back) override;
   void mark_inherited(ShowTime day) override;
-  void expire_a_day(ShowTime before, Inherited inherited) override;
-  std::uint64_t days_lost() const override { return folder_.days_lost(); }
+  void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) override;
   /// Any thread may call it.
   void add_status(Status& status) const;
 
@@ -41,7 +44,9 @@ class AsRunStore final : public AsRunDisk {
   void post_read(std::function<void()> read);
   /// Returns why it failed, or nothing.
   std::string attempt(const std::function<void()>& work);
+  void require_room() const;
   void add_waiting();
+  void publish_holdings();
   void look_at_folder();
 
   AsRunFolder folder_;
@@ -50,7 +55,10 @@ class AsRunStore final : public AsRunDisk {
   std::deque<std::pair<std::vector<AsRun>, std::function<void()>>> waiting_;
   std::string failure_;
   std::string last_logged_;
+  std::optional<std::uint64_t> published_;  ///< As of so many of the folder's changes.
 
+  Latest<DiskHoldings> holdings_;
+  std::atomic<bool> is_surveyed_ = false;
   Latest<Health> health_;
   std::atomic<int> reads_waiting_ = 0;
   std::atomic<std::uint64_t> reads_refused_ = 0;

@@ -107,9 +107,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     allow(server_->config.request_time);
     Parser parser;
     parser.header_limit(kMaxHeaderBytes);
-    parser.body_limit(kMaxBodyBytes);
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());
     beast::error_code error;
     co_await beast::http::async_read_header(stream_, buffer_, parser, into(error));
+    if (!error && !parser.is_done()) error = limit_body(parser);
     if (!error && awaits_continue(parser))
       co_await asio::async_write(stream_, asio::buffer(kContinue), into(error));
     if (!error && !parser.is_done()) co_await beast::http::async_read(stream_, buffer_, parser, into(error));
@@ -135,6 +136,18 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     co_return parser.keep_alive();
   }
 
+  beast::error_code limit_body(Parser& parser) {
+    const auto& head = parser.get();
+    const std::uint64_t bytes = parser.content_length().value_or(0);
+    body_limit_ = bytes <= kMaxBodyBytes
+                      ? kMaxBodyBytes
+                      : server_->handler.body_limit({head.method_string(), head.target(), headers_of(head)});
+    parser.body_limit(body_limit_);
+    if (bytes > body_limit_) return beast::http::error::body_limit;
+    if (bytes > kMaxBodyBytes) allow(server_->config.request_time * (1 + bytes / kMaxBodyBytes));
+    return {};
+  }
+
   /// Whether the client holds back its body until it is told to go on (RFC 9110, section 10.1.1).
   static bool awaits_continue(const Parser& parser) {
     return !parser.is_done() && parser.get().version() >= 11 &&
@@ -147,7 +160,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       return error_response(status, text);
     };
     if (error == beast::http::error::body_limit || error == beast::http::error::buffer_overflow) {
-      return refuse(413, "too_large", fmt::format("the body is over {} bytes", kMaxBodyBytes));
+      return refuse(413, "too_large", fmt::format("the body is over {} bytes", body_limit_));
     }
     if (error == beast::http::error::header_limit) {
       return refuse(431, "too_large", fmt::format("the headers are over {} bytes", kMaxHeaderBytes));
@@ -270,6 +283,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   ArrivedAt held_by_handshake_until_ = ArrivedAt::min();
   asio::steady_timer watchdog_{stream_.get_executor()};
   beast::flat_buffer buffer_{kMaxBodyBytes};
+  std::size_t body_limit_ = kMaxBodyBytes;  ///< Of the request that is being read.
 };
 
 template <class Stream>

@@ -41,6 +41,8 @@ class Handler {
   virtual void handle(const Request& request, Reply reply) = 0;
   /// Whether the request shows that its client is no stranger.
   virtual bool knows(const Request& /*request*/) const { return false; }
+  /// The request has no body yet. One that may be larger than usual may also take longer.
+  virtual std::size_t body_limit(const Request& /*request*/) const { return kMaxBodyBytes; }
   /// The server itself has turned a client away. The cause is a fixed word, such as "too_slow".
   virtual void count_refusal(std::string_view cause) = 0;
 };

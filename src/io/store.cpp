@@ -4,10 +4,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
-#include <fstream>
-
+#include "io/copy_marker.h"
 #include "io/cores.h"
 #include "io/priority.h"
 
@@ -28,30 +26,20 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
   return lock;
 }
 
-/// A lock is one kernel's, on one inode. A copy of the store, or of the whole machine, has another.
-std::optional<schedule::LockId> name_of_lock(const Descriptor& lock) {
-  std::string boot;
-  struct stat directory {};
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || ::fstat(lock.get(), &directory) != 0)
-    return std::nullopt;
-  return static_cast<std::uint32_t>(
-             id_of(fmt::format("{} {} {}", boot, directory.st_dev, directory.st_ino))) %
-         schedule::kLockIds;
-}
-
 }  // namespace
 
 SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
     : path_(directory / "schedule.db"),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
-      lock_(lock_directory(directory)),
-      lock_id_(name_of_lock(lock_)) {
+      lock_(lock_directory(directory)) {
   const std::filesystem::path as_run_folder = directory / "as-run";
   try {
     file_.emplace(path_).migrate(show, as_run_folder);
+    saved_records_ = file_->read_named();
     contents_ = file_->read();
   } catch (const CorruptStore& error) {
+    saved_records_ = {};
     set_aside(error);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
@@ -61,10 +49,22 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
     for (const auto& [id, production] : show.productions) contents_[id].custody = schedule::Custody::kLost;
     rewrite_ = true;
   }
+  records_ = saved_records_;
+  look_for_marker();
   as_run_.emplace(as_run_folder, platform_);
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   set_urgency(Urgency::kRouting, writer_.native_handle());
   keep_to_disk_core(writer_.native_handle());
+}
+
+/// What it finds reaches the disk with the first save, and with the new marker. Until then, another start
+/// would find the same.
+void SqliteStore::look_for_marker() {
+  const std::optional<Buffer> marker = records_.get(kMarkerRecord);
+  if (!marker || has_marker(path_.parent_path(), *marker)) return;
+  spdlog::warn("{} is a copy of a store, or has been restored from one", path_.parent_path().string());
+  for (auto& [production, stored] : contents_) stored.is_copy = true;
+  rewrite_ = true;
 }
 
 void SqliteStore::set_aside(const CorruptStore& error) {
@@ -86,14 +86,36 @@ schedule::Stored SqliteStore::load(Id production) {
   const auto found = contents_.find(production);
   schedule::Stored stored = found == contents_.end() ? schedule::Stored{} : found->second;
   for (const Waiting& waiting : waiting_) {
-    if (waiting.production == production) stored.add(*waiting.save);
+    if (waiting.save && waiting.production == production) stored.add(*waiting.save);
   }
   return stored;
 }
 
 void SqliteStore::save(Id production, schedule::Save save, std::function<void()> done) {
+  enqueue({.production = production,
+           .save = std::make_shared<const schedule::Save>(std::move(save)),
+           .done = std::move(done)});
+}
+
+std::optional<Buffer> SqliteStore::get(std::string_view name) const {
   const std::scoped_lock lock(mutex_);
-  waiting_.push_back({production, std::make_shared<const schedule::Save>(std::move(save)), std::move(done)});
+  return records_.get(name);
+}
+
+std::vector<std::string> SqliteStore::names(std::string_view prefix) const {
+  const std::scoped_lock lock(mutex_);
+  return records_.names(prefix);
+}
+
+void SqliteStore::put(std::string name, std::optional<Buffer> value, std::function<void()> done) {
+  enqueue({.record = std::make_shared<const RecordSave>(RecordSave{std::move(name), std::move(value)}),
+           .done = std::move(done)});
+}
+
+void SqliteStore::enqueue(Waiting waiting) {
+  const std::scoped_lock lock(mutex_);
+  if (waiting.record) records_.put(waiting.record->name, waiting.record->value);
+  waiting_.push_back(std::move(waiting));
   changed_.notify_one();
 }
 
@@ -125,25 +147,35 @@ void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
   last_sync_ = platform_.now() - began;
   for (const Waiting& saved : saves) {
     waiting_.pop_front();
-    contents_[saved.production].add(*saved.save);
+    if (saved.save) contents_[saved.production].add(*saved.save);
   }
   lock.unlock();
-  for (const Waiting& saved : saves) saved.done();
+  for (const Waiting& saved : saves) {
+    if (saved.record) saved_records_.put(saved.record->name, saved.record->value);
+    if (saved.done) saved.done();
+  }
   lock.lock();
 }
 
 std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
   platform_.before_sync();
   if (!file_) file_.emplace(path_);
+  if (!marker_) marker_ = make_marker(path_.parent_path());
+  const bool is_marker_new = marker_ && marker_ != saved_records_.get(kMarkerRecord);
   file_->begin();
   if (rewrite_) {
-    for (const auto& [production, stored] : contents_) {
-      file_->add(production, stored.whole());
-    }
+    for (const auto& [production, stored] : contents_) file_->add(production, stored.whole());
+    for (const auto& [name, value] : saved_records_.entries()) file_->add({name, value});
   }
-  for (const Waiting& waiting : saves) file_->add(waiting.production, *waiting.save);
+  if (is_marker_new) file_->add({std::string(kMarkerRecord), marker_});
+  for (const Waiting& waiting : saves)
+    waiting.save ? file_->add(waiting.production, *waiting.save) : file_->add(*waiting.record);
   file_->commit();
   rewrite_ = false;
+  if (is_marker_new) {
+    saved_records_.put(std::string(kMarkerRecord), marker_);
+    remove_other_markers(path_.parent_path(), *marker_);
+  }
   return {};
 } catch (const CorruptStore& error) {
   set_aside(error);

@@ -12,8 +12,8 @@
 
 namespace framelock {
 
-/// A router's real disk: a directory that no other process may use. The schedules are one SQLite file,
-/// written by a thread of its own, and the as-run log is a folder beside it. Any thread may call it.
+/// A router's real disk: a directory that no other process may use. The schedules and records are one SQLite
+/// file, written by a thread of its own, and the as-run log is a folder beside it. Any thread may call it.
 class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
@@ -21,19 +21,24 @@ class SqliteStore final : public schedule::Store {
   /// from memory. `show` also gives names to what an older format held.
   SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show);
 
-  std::optional<schedule::LockId> lock() const override { return lock_id_; }
   schedule::Stored load(Id production) override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
+  std::optional<Buffer> get(std::string_view name) const override;
+  std::vector<std::string> names(std::string_view prefix) const override;
+  void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
   AsRunDisk& as_run() override { return *as_run_; }
   void add_status(Status& status) const override;
 
  private:
   struct Waiting {
     Id production{};
-    std::shared_ptr<const schedule::Save> save;
+    std::shared_ptr<const schedule::Save> save;  ///< It has this or `record`.
+    std::shared_ptr<const RecordSave> record;
     std::function<void()> done;
   };
 
+  void look_for_marker();
+  void enqueue(Waiting waiting);
   void set_aside(const CorruptStore& error);
   void run(const std::stop_token& stop);
   void save_waiting(std::unique_lock<std::mutex>& lock);
@@ -44,14 +49,16 @@ class SqliteStore final : public schedule::Store {
   std::filesystem::path corrupt_path_;
   const Platform& platform_;
   Descriptor lock_;
-  std::optional<schedule::LockId> lock_id_;
   std::optional<StoreFile> file_;
-  bool rewrite_ = false;  ///< The file is new, and lacks `contents_`.
+  bool rewrite_ = false;  ///< The file lacks some of `contents_` and `saved_records_`.
+  RecordTable saved_records_;
+  std::optional<Buffer> marker_;  ///< This process's own (io/copy_marker.h), once it has made one.
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::map<Id, schedule::Stored>
-      contents_;  ///< As on disk, so a load never waits. Only the writer changes it.
+      contents_;         ///< As on disk, so a load never waits. Only the writer changes it.
+  RecordTable records_;  ///< With the saves that still wait.
   std::deque<Waiting> waiting_;
   std::string failure_;
   std::uint64_t syncs_ = 0;

@@ -8,12 +8,20 @@ namespace framelock {
 namespace {
 
 // A production's records have positions from 0, with no gap: these two, then its ticks.
-constexpr std::int64_t kRosterPosition = 0;
+constexpr std::int64_t kPapersPosition = 0;
 constexpr std::int64_t kSnapshotPosition = 1;
 
 std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(production); }
 
-using Head = std::pair<schedule::Roster, schedule::Custody>;
+struct Head {
+  schedule::Papers papers{};
+  schedule::Custody custody{};
+  bool is_copy = false;
+};
+
+std::int64_t named_checksum(std::string_view name, Bytes bytes) {
+  return record_checksum(id_of(name), -1, bytes);
+}
 
 }  // namespace
 
@@ -60,9 +68,9 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   std::map<Id, schedule::Stored> productions;
   for (const auto& [production, records] : read_records()) {
     const auto head = decode<Head>(records.front());
-    if (!head) throw CorruptStore("a roster makes no sense");
-    schedule::Stored& stored = productions[production];
-    std::tie(stored.roster, stored.custody) = *head;
+    if (!head) throw CorruptStore("a schedule's papers make no sense");
+    schedule::Stored& stored = productions[production] = {
+        .papers = head->papers, .custody = head->custody, .is_copy = head->is_copy};
     if (std::ssize(records) <= kSnapshotPosition) continue;
     stored.snapshot = records[kSnapshotPosition];
     stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());
@@ -70,28 +78,55 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   return productions;
 }
 
+RecordTable StoreFile::read_named() {
+  RecordTable records;
+  if (is_new()) return records;
+  for (Statement rows = database_.prepare("SELECT name, checksum, bytes FROM named"); rows.step();) {
+    const std::string name(rows.text(0));
+    const Bytes bytes = rows.bytes(2);
+    if (rows.number(1) != named_checksum(name, bytes)) throw CorruptStore("a record fails its checksum");
+    records.put(name, Buffer(bytes.begin(), bytes.end()));
+  }
+  return records;
+}
+
 void StoreFile::begin() {
   database_.begin();
   // SQLite restarts the log only after a commit, and on a full disk what is left of it may be too little.
   if (!std::exchange(has_committed_, false) && !is_new()) database_.restart_log();
-  if (!is_new()) return;
+  if (is_new()) make_tables();
+}
+
+void StoreFile::make_tables() {
   database_.execute(fmt::format(
       "CREATE TABLE IF NOT EXISTS records (production INTEGER, position INTEGER, checksum INTEGER, "
-      "bytes BLOB, PRIMARY KEY (production, position)); PRAGMA user_version = {}",
+      "bytes BLOB, PRIMARY KEY (production, position)); "
+      "CREATE TABLE IF NOT EXISTS named (name TEXT PRIMARY KEY, checksum INTEGER, bytes BLOB); "
+      "PRAGMA user_version = {}",
       kStoreVersion));
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kRosterPosition, encode(Head(save.roster, save.custody)));
+  put(production, kPapersPosition, encode(Head{save.papers, save.custody, save.is_copy}));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
-                                  key_of(production), kRosterPosition));
+                                  key_of(production), kPapersPosition));
     put(production, kSnapshotPosition, *save.snapshot);
   }
   std::int64_t position = 0;
   Statement& last = database_.kept("SELECT max(position) FROM records WHERE production = ?");
   for (last.with(key_of(production)); last.step();) position = last.number(0);
   for (const Buffer& tick : save.ticks) put(production, ++position, tick);
+}
+
+void StoreFile::add(const RecordSave& save) {
+  if (save.value) {
+    database_.kept("REPLACE INTO named VALUES (?, ?, ?)")
+        .with(save.name, named_checksum(save.name, *save.value), *save.value)
+        .step();
+  } else {
+    database_.kept("DELETE FROM named WHERE name = ?").with(save.name).step();
+  }
 }
 
 void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {

@@ -27,10 +27,12 @@ class StoreFile {
   bool is_new() const { return version_ == 0; }
   /// Checks every record.
   std::map<Id, schedule::Stored> read();
+  RecordTable read_named();
 
   /// Saves between these two reach the disk together, or not at all. An older file must be migrated first.
   void begin();
   void add(Id production, const schedule::Save& save);
+  void add(const RecordSave& save);
   void commit();
 
   /// Brings an older file up to date. The as-run log of format 1 goes to `folder`, with the names that `show`
@@ -38,6 +40,7 @@ class StoreFile {
   void migrate(const Show& show, const std::filesystem::path& folder);
 
  private:
+  void make_tables();
   /// By production, in the order of their positions.
   std::map<Id, std::vector<Buffer>> read_records();
   void put(Id production, std::int64_t position, Bytes bytes);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schedule/as_run.h"
+#include "as_run/row.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -9,14 +9,6 @@ namespace framelock {
 inline Id old_store_key(const std::string& production, Rate rate) {
   return id_of(production + " at " + rate.to_string());
 }
-
-// These stand where a production's id would.
-
-/// Its snapshot is a set of ids. Every store that a router has run on in format 4 or later has it.
-inline Id last_productions_key() { return id_of("productions of the last show file"); }
-/// Its snapshot lists the old keys of the schedules that a migration could give to no production, from the
-/// one that ran last.
-inline Id unclaimed_schedules_key() { return id_of("unclaimed schedules of an older format"); }
 
 /// The production and rate that each of release 1.0.0's store keys stands for. A key is a hash of the two, so
 /// it can only be recognised. One that is not has its key for a name, and the show's rate.

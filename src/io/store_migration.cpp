@@ -2,8 +2,11 @@
 // of ids alone.
 #include <spdlog/spdlog.h>
 
+#include "as_run/strange_disk.h"
+#include "as_run/waiting_rows.h"
 #include "io/store_file.h"
 #include "io/store_keys.h"
+#include "migration/as_run.h"
 #include "migration/format1.h"
 #include "migration/format3/convert.h"
 #include "migration/format4/rules.h"
@@ -72,7 +75,6 @@ std::vector<AsRun> read_log(Database& database, const Show& show, Id key,
 struct Converted {
   schedule::Stored stored;
   std::optional<schedule::Ledger> ledger;  ///< If there is one, it replaces the snapshot and the ticks.
-  bool is_claimed = false;                 ///< It is known to be of one of the show's productions.
 
   ShowTime last_ran() const { return ledger ? ledger->state.rate.capture(ledger->next) : ShowTime{}; }
 };
@@ -109,7 +111,7 @@ void inherit(AsRunFolder& folder, std::vector<AsRun> log) {
   std::set<ShowTime> days;
   for (const AsRun& row : log) days.insert(day_of(row.time));
   for (const ShowTime day : days) folder.mark_inherited(day);
-  folder.add(std::move(log));
+  folder.add(migration::number_old_rows(std::move(log)));
 }
 
 Conversions from_format1(Database& database, const OldRecords& schedules, const Show& show,
@@ -141,10 +143,26 @@ Conversions from_format1(Database& database, const OldRecords& schedules, const 
   return converted;
 }
 
+/// Takes out what the as-run log kept among the schedules. Rows that waited go on waiting, since the disk may
+/// still have no room for them.
+std::vector<RecordSave> take_log_records(OldRecords& old) {
+  const format4::Stored& parked = old[migration::parked_rows_key()];
+  std::vector<Buffer> packed{parked.snapshot};
+  std::ranges::copy(parked.ticks, std::back_inserter(packed));
+  std::vector<RecordSave> records;
+  for (auto& [name, record] :
+       waiting_records(migration::number_old_rows(migration::read_parked_rows(packed))))
+    records.push_back({name, std::move(record)});
+  if (const Buffer& held_back = old[migration::held_back_key()].snapshot;
+      !held_back.empty() && held_back[0] != 0)
+    records.push_back(held_back_for_good());
+  for (const Id key : migration::old_log_keys()) old.erase(key);
+  return records;
+}
+
 Conversions from_format3(const OldRecords& records) {
   Conversions converted;
   for (const auto& [key, old] : records) {
-    // Rows that wait for the as-run log have no roster, and stay as they are.
     const bool is_schedule = old.roster != format4::Roster{} && !old.snapshot.empty();
     converted[key] = convert(old, is_schedule ? format3::convert(old) : std::nullopt);
     if (is_schedule && !converted[key].ledger) throw CorruptStore("a schedule makes no sense");
@@ -173,27 +191,10 @@ void adopt(Conversions& converted, Id id, const std::string& name, Rate rate) {
     chosen->second.ledger->state.rate = rate;  // A state knew its rate only once it had outputs.
   for (auto run = converted.begin(); run != converted.end(); ++run) {
     if (!run->second.ledger || run->first != old_store_key(name, run->second.ledger->state.rate)) continue;
-    run->second.is_claimed = true;
     if (chosen == converted.end() || run->second.last_ran() > chosen->second.last_ran()) chosen = run;
   }
   if (chosen == converted.end()) return;
-  chosen->second.is_claimed = true;
   converted[id] = std::move(converted.extract(chosen).mapped());
-}
-
-/// An older store does not say which productions its last show file had. So any that it has a schedule for
-/// may have been there, and the router then judges the file as it would any other change.
-void list_productions(Conversions& converted, const Show& show) {
-  std::set<Id> last;
-  std::vector<Id> unclaimed;
-  for (const auto& [key, run] : converted) {
-    const bool is_unclaimed = run.ledger && !run.is_claimed;
-    if (is_unclaimed) unclaimed.push_back(key);
-    if (is_unclaimed || show.productions.contains(key)) last.insert(key);
-  }
-  std::ranges::sort(unclaimed, std::greater(), [&](Id key) { return converted.at(key).last_ran(); });
-  converted[last_productions_key()].stored.snapshot = pack(last);
-  converted[unclaimed_schedules_key()].stored.snapshot = pack(unclaimed);
 }
 
 }  // namespace
@@ -203,20 +204,21 @@ void list_productions(Conversions& converted, const Show& show) {
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   const std::int64_t was = version_;
   if (is_new() || was == kStoreVersion) return;
-  const OldRecords old = read_old(was, read_records());
+  OldRecords old = read_old(was, read_records());
+  const std::vector<RecordSave> log_records = take_log_records(old);
   Conversions converted = was == 1  ? from_format1(database_, old, show, folder)
                           : was < 4 ? from_format3(old)
                                     : from_format4(old);
   if (was < 4) {
     for (const auto& [id, production] : show.productions) adopt(converted, id, production.name, show.rate);
-    list_productions(converted, show);
   }
 
   begin();
-  database_.execute(fmt::format("DROP TABLE IF EXISTS as_run; DELETE FROM records; PRAGMA user_version = {}",
-                                kStoreVersion));
+  database_.execute("DROP TABLE IF EXISTS as_run; DELETE FROM records");
+  make_tables();
+  for (const RecordSave& record : log_records) add(record);
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.roster, encode(*run.ledger), {}, run.stored.custody};
+    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger), {}, run.stored.custody};
     add(key, run.stored.whole());
   }
   commit();

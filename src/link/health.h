@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "link/versions_told.h"
 #include "time/time.h"
 #include "wire/port.h"
 
@@ -48,6 +49,7 @@ struct LinkHealth {
   std::array<PathHealth, kMaxPaths + 1> paths{};  ///< Indexed by Path. Peers in one site use only kLan.
   /// A node answers probes from its start, but drops all media until its clock has locked.
   bool has_time = false;
+  VersionsTold versions;        ///< All zero unless it is up.
   bool has_other_show = false;  ///< It is up, and has said that it runs another show file.
 };
 

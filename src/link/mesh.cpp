@@ -17,25 +17,27 @@ Mesh::Mesh(Id self, Session session, const Keyring& keyring, Port& port, Owner& 
 void Mesh::set_show(ShowPtr show) {
   show_ = std::move(show);
   is_timekeeper_ = show_->nodes.at(self_).timekeeper;
-  for (auto& [id, peer] : peers_) describe(peer, config_of(id));
+  for (auto& [id, peer] : peers_) describe(peer, lookup(show_->nodes, id));
 }
 
-void Mesh::set_next_show(ShowPtr next) {
-  if (next == next_show_) return;
-  next_show_ = std::move(next);
+void Mesh::tell_versions(MonoTime now, const VersionsTold& versions) {
+  if (std::exchange(versions_, versions) == versions) return;
   for (auto& [id, peer] : peers_) {
-    if (!show_->nodes.contains(id)) describe(peer, next_router(id));
+    if (peer.config == nullptr) continue;
+    compare_versions(now, peer);
+    for (PeerRun& run : peer.runs) {
+      for (const Path path : peer.paths) run.ways[path].watch.owe_probe();
+    }
+    poll_soon(now, peer);
   }
 }
 
-const NodeConfig* Mesh::next_router(Id id) const {
-  const NodeConfig* config = next_show_ ? lookup(next_show_->nodes, id) : nullptr;
-  return config != nullptr && config->role == Role::kRouter ? config : nullptr;
-}
-
-const NodeConfig* Mesh::config_of(Id id) const {
-  const NodeConfig* config = lookup(show_->nodes, id);
-  return config != nullptr ? config : next_router(id);
+void Mesh::compare_versions(MonoTime now, Peer& peer) const {
+  const PeerRun* run = peer.main_run(now);
+  const VersionsTold theirs = run != nullptr ? run->versions.value_or(versions_) : versions_;
+  const bool differs = theirs.in_use != versions_.in_use || theirs.file != versions_.file;
+  peer.differs_since = differs ? std::min(peer.differs_since, now) : kNever;
+  peer.health_at = kNever;
 }
 
 void Mesh::describe(Peer& peer, const NodeConfig* config) {
@@ -68,7 +70,7 @@ Peer* Mesh::find(Id id) {
   const auto known = index_.find(id);
   Peer* peer = known != index_.end() ? known->second : nullptr;
   if (peer == nullptr) {
-    const NodeConfig* config = config_of(id);
+    const NodeConfig* config = lookup(show_->nodes, id);
     if (config == nullptr || id == self_) return nullptr;
     peer = index_[id] = &peers_[id];
     peer->timer = timers_.size();
@@ -148,8 +150,10 @@ const LinkHealth& Mesh::health(MonoTime now, Id id) {
   if (peer == nullptr) return kNoLink;
   if (std::exchange(peer->health_at, now) != now) {
     peer->health = peer->measure(now);
-    peer->health.has_other_show =
-        peer->health.up && peer->main_run(now)->show_digest.value_or(show_->digest) != show_->digest;
+    if (const auto told = peer->health.up ? peer->main_run(now)->versions : std::nullopt) {
+      peer->health.versions = *told;
+      peer->health.has_other_show = told->file != versions_.file;
+    }
   }
   return peer->health;
 }

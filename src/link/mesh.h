@@ -17,6 +17,8 @@ class Mesh {
     virtual ~Owner() = default;
     virtual void deliver(MonoTime now, const Message& message) = 0;
     virtual bool has_time() const = 0;
+    /// That peer holds a newer version than this node has told of.
+    virtual void hear_of_newer_version(const NodeConfig& /*peer*/) {}
     virtual std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) = 0;
     virtual void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                             const ClockReport& report) = 0;
@@ -26,8 +28,9 @@ class Mesh {
 
   /// Ends all idle keeping. Links that the peer keeps, or that are kept again at once, carry on unbroken.
   void set_show(ShowPtr show);
-  /// A show that the node may go on to, or null. Its routers can be reached too, at its addresses.
-  void set_next_show(ShowPtr next);
+  /// What its probes say. Peers hear of a change at once.
+  void tell_versions(MonoTime now, const VersionsTold& versions);
+  const VersionsTold& versions() const { return versions_; }
 
   /// `arrived` may be earlier than `now`, which never goes back.
   void receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet);
@@ -66,8 +69,7 @@ class Mesh {
 
   /// Null unless this node may talk to it.
   Peer* find(Id id);
-  const NodeConfig* next_router(Id id) const;
-  const NodeConfig* config_of(Id id) const;
+  void compare_versions(MonoTime now, Peer& peer) const;
   void describe(Peer& peer, const NodeConfig* config);
   template <class Change>
   void want(MonoTime now, Peer& peer, Change change);
@@ -76,6 +78,7 @@ class Mesh {
 
   // mesh_receive.cpp
   void hear_other_version(const Arrival& arrival, Peer& peer, const ControlHeader& header, Bytes packet);
+  bool is_other_show(const Arrival& arrival, Peer& peer, const Contents& contents) const;
   bool fresh(MonoTime now, const Stamp& echo) const;
   void challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp);
   void accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents);
@@ -107,7 +110,7 @@ class Mesh {
   Port& port_;
   Owner& owner_;
   ShowPtr show_;
-  ShowPtr next_show_;
+  VersionsTold versions_;
   bool is_timekeeper_ = false;
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.

@@ -55,6 +55,8 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   }
 
   const Stamp stamp{header->session, contents->sent};
+  // A Hello is answered all the same, so that both ends can raise the alarm.
+  if (is_other_show(arrival, *peer, *contents) && !std::holds_alternative<Hello>(contents->body)) return;
   if (!fresh(now, contents->echo) || (run == nullptr && contents->echo.time < peer->fresh_from)) {
     if (!std::holds_alternative<Hello>(contents->body)) ++counters_.stale;
     if (!std::holds_alternative<Challenge>(contents->body)) challenge(arrival, *peer, stamp);
@@ -79,6 +81,14 @@ void Mesh::hear_other_version(const Arrival& arrival, Peer& peer, const ControlH
   transmit(arrival.path, arrival.from, version_notice(self_));
 }
 
+bool Mesh::is_other_show(const Arrival& arrival, Peer& peer, const Contents& contents) const {
+  const auto* hello = std::get_if<Hello>(&contents.body);
+  const auto* challenge = std::get_if<Challenge>(&contents.body);
+  const ShowId theirs = hello != nullptr ? hello->show : challenge != nullptr ? challenge->show : show_->id;
+  if (theirs != show_->id) peer.other_show_at = arrival.now;
+  return theirs != show_->id;
+}
+
 bool Mesh::fresh(MonoTime now, const Stamp& echo) const {
   return echo.session == session_ && echo.time <= now && now - echo.time < kFreshFor;
 }
@@ -88,7 +98,7 @@ void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
   Stamp& last = peer.challenged.at(arrival.path);
   if (last.session == stamp.session && arrival.now - last.time < kChallengeGap) return;
   last = {stamp.session, arrival.now};
-  const auto packet = encrypt(peer, {arrival.now, stamp, Challenge{}});
+  const auto packet = encrypt(peer, {arrival.now, stamp, Challenge{show_->id}});
   transmit(arrival.path, arrival.from, packet);
   if (const Address listed = peer.listed_address(arrival.path); listed != arrival.from)
     transmit(arrival.path, listed, packet);
@@ -135,7 +145,13 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
   if (way.watch.hear(arrival.at, sent, probe, exchange)) {
     // Whoever can copy a packet and get it here first must not draw traffic away from a listed address.
     if (way.address != peer.listed_address(arrival.path)) way.address = arrival.from;
-    run.show_digest = probe.show_digest;
+    // A slow path may bring what a quicker one has already outdated.
+    if (!run.versions || sent >= run.versions_sent) {
+      run.versions = probe.versions;
+      run.versions_sent = sent;
+      compare_versions(arrival.now, peer);
+    }
+    if (probe.versions.held > versions_.held) owner_.hear_of_newer_version(*peer.config);
     run.has_time = probe.has_time;
   }
   // The probe may have asked for an answer sooner than planned.

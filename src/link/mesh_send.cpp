@@ -36,15 +36,11 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   if (!pace) return kNever;
   if (now < peer.hello_at) return peer.hello_at;
   const PeerRun* run = peer.main_run(now);
-  const NodeConfig* next = next_router(peer.config->id);
   for (const Path path : peer.paths) {
     const Address listed = peer.listed_address(path);
     if (run == nullptr || (!run->ways[path].watch.hearing(now) && peer.address(*run, path) != listed)) {
-      transmit(path, listed, encrypt(peer, {now, {}, Hello{}}));
+      transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id}}));
     }
-    if (next != nullptr && path < next->paths.size() && next->paths[path].address != listed &&
-        (run == nullptr || !run->hearing(now)))
-      transmit(path, next->paths[path].address, encrypt(peer, {now, {}, Hello{}}));
   }
   // Nodes that start together find each other quickly, but back off, or a slow start would feed on itself.
   // A link that has worked before is called at its own pace, to be back as soon as a cut ends.
@@ -82,7 +78,7 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
       // Inside a site there is no queue to dodge, and even gaps keep all of a hub's probes on one beat.
       Probe probe = watch.next_probe(now, wanted, path == kLan ? 0.5 : thrown);
       probe.path = path;
-      probe.show_digest = show_->digest;
+      probe.versions = versions_;
       probe.has_time = owner_.has_time();
       probe.clock = owner_.clock_report(now, *peer.config);
       if (probe.follows_filler) {

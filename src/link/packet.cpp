@@ -62,8 +62,12 @@ Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, 
   Buffer plain;
   plain.reserve(256);
   packed::write(plain, contents);
+  return seal_packet(cipher, kWireVersion, header, plain);
+}
+
+Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain) {
   Buffer packet(kControlHeaderBytes + plain.size() + kTagBytes);
-  packet[0] = kWireVersion;
+  packet[0] = mark;
   boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
   boost::endian::store_little_u64(&packet[kSessionAt], header.session);
   boost::endian::store_little_u64(&packet[kCounterAt], header.counter);

@@ -5,6 +5,8 @@
 
 #include "clock/exchange.h"
 #include "link/message.h"
+#include "link/versions_told.h"
+#include "show/show.h"
 #include "wire/keyring.h"
 #include "wire/port.h"
 
@@ -26,9 +28,14 @@ struct Stamp {
 };
 
 /// Asks for a Challenge, when there is no stamp to echo.
-struct Hello {};
-/// Answers a packet that is not fresh, by echoing that packet's stamp.
-struct Challenge {};
+struct Hello {
+  ShowId show{};
+};
+/// Answers a packet that is not fresh, by echoing that packet's stamp. Only this brings a node its first
+/// stamp of a peer's, so one that ignores another show's never has a link to it.
+struct Challenge {
+  ShowId show{};
+};
 
 /// The last probe that came the other way on this path.
 struct ProbeEcho {
@@ -49,7 +56,7 @@ struct Probe {
   std::uint16_t loss = 0;         ///< Of probes to the sender, in 65,535ths.
   bool follows_filler = false;
   std::uint8_t fillers_missed = 0;  ///< In a row, on their way to the sender.
-  std::uint64_t show_digest = 0;
+  VersionsTold versions;
   bool has_time = false;  ///< The sender's clock has locked.
   std::optional<ClockReport> clock;
 };
@@ -104,6 +111,8 @@ Buffer version_notice(Id sender);
 /// Whether a packet of another version may be answered. A notice is not, and no answer is the longer packet.
 bool earns_version_notice(const ControlHeader& header, Bytes packet);
 
+/// `mark` is its first byte.
+Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain);
 Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents);
 /// Returns the encoded contents, or nothing if the packet is not authentic.
 std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet);

@@ -30,6 +30,9 @@ class PathWatch {
   /// The link has just become active, so the peer must be heard again soon.
   void hurry(MonoTime now);
 
+  /// The next probe has news, and is due at once.
+  void owe_probe() { owed_ = true; }
+
   bool hearing(MonoTime now) const { return now < deadline_; }
   /// Small packets pass both ways.
   bool reachable(MonoTime now) const { return hearing(now) && heard_by_peer_; }

@@ -29,7 +29,8 @@ struct PeerRun {
   std::vector<Way> ways;  ///< Indexed by Path.
   ReplayWindow window;
   Reassembly reassembly;
-  std::optional<std::uint64_t> show_digest;
+  std::optional<VersionsTold> versions;
+  MonoTime versions_sent;  ///< When it said so, by its own clock.
   bool has_time = false;
 
   bool hearing(MonoTime now) const;
@@ -104,6 +105,8 @@ struct Peer {
   std::deque<LongMessage> backlog;                ///< Oldest first.
   MonoTime backlog_at;
 
+  MonoTime other_show_at = MonoTime::min();  ///< When it last called, or answered, as a node of another show.
+  MonoTime differs_since = kNever;           ///< When its version last became another than this node's.
   // Signs of a node that is set up wrongly. Anyone could fake them, so they only raise alarms.
   MonoTime forged_at = MonoTime::min();
   OtherVersion other_version;

@@ -19,7 +19,12 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kStatus:
     case Topic::kFacts:
     case Topic::kHistory:
-    case Topic::kCameraUse:
+    case Topic::kVersionRequest:
+    case Topic::kPartRequest:
+    case Topic::kPart:
+    case Topic::kApply:
+    case Topic::kFounding:
+    case Topic::kAdoptionRequest:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -41,6 +46,12 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kLease:
     case Topic::kTwinNews:
     case Topic::kTally:
+    case Topic::kVersion:
+    case Topic::kApplyAnswer:
+    case Topic::kAdoption:
+    case Topic::kFoundingAnswer:
+    case Topic::kEraRequest:
+    case Topic::kEra:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:

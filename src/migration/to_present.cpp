@@ -8,12 +8,12 @@ namespace {
 CommandId present(const format4::CommandId& id) { return {.sender = id.sender, .sequence = id.sequence}; }
 
 OutputState present(const format4::OutputState& old) {
-  OutputState output{.locked_by = old.locked_by,
-                     .warm_from = old.warm_from,
-                     .listed = old.listed,
-                     .first_frame = old.first_frame,
-                     .sound_levels = old.sound_levels,
-                     .dropped = old.dropped};
+  OutputState output{
+      .locked_by = old.locked_by,
+      .warm_from = old.warm_from,
+      .first_frame = old.first_frame,
+      .sound_levels = old.sound_levels,
+  };
   for (const auto& [frame, cut] : old.cuts) output.cuts[frame] = to_present(cut);
   for (const format4::Previewed& preview : old.previews) {
     output.previews.push_back({.level = preview.level,
@@ -46,8 +46,7 @@ ScheduleState present(const format4::ScheduleState& old) {
                       .lead = old.lead,
                       .rate = old.rate,
                       .leases = {.holders = old.leases.holders, .unlisted_at = old.leases.unlisted_at},
-                      .turns = old.turns,
-                      .outlived = old.outlived};
+                      .turns = old.turns};
   for (const auto& [id, output] : old.outputs) state.outputs[id] = present(output);
   for (const auto& [key, answer] : old.answers) {
     state.answers[{.id = present(key.id), .fingerprint = key.fingerprint, .dated = key.dated}] =
@@ -56,12 +55,17 @@ ScheduleState present(const format4::ScheduleState& old) {
   return state;
 }
 
-schedule::Roster present(const format4::Roster& old) {
-  schedule::Roster roster;
-  std::ranges::transform(old, roster.begin(), [](const format4::Incarnation& each) {
-    return schedule::Incarnation{each.number, each.tag, each.freezes};
-  });
-  return roster;
+/// A later roster has no lower number for any router. Those are times in seconds, so the result stays below
+/// today's, which are in microseconds. Old stores have no tickets, so their first start needs all three.
+schedule::Generation present(const format4::Roster& old) {
+  if (old == format4::Roster{}) return {};
+  constexpr std::uint64_t kMostFreezes = 100'000;
+  schedule::Generation generation;
+  for (const format4::Incarnation& each : old) {
+    generation.number += each.number * kMostFreezes + std::min(each.freezes, kMostFreezes / 3);
+    generation.draw = generation.draw * 31 + each.tag;
+  }
+  return generation;
 }
 
 }  // namespace
@@ -86,7 +90,7 @@ schedule::Ledger to_present(const format4::Ledger& ledger) {
 }
 
 schedule::Stored to_present(const format4::Stored& stored) {
-  return {.roster = present(stored.roster),
+  return {.papers = {.number = present(stored.roster).number},
           .snapshot = stored.snapshot,
           .ticks = stored.ticks,
           .custody = static_cast<schedule::Custody>(stored.custody)};

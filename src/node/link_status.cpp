@@ -7,6 +7,8 @@ namespace {
 
 /// A run of lost probes, or a restart, is over sooner than this.
 constexpr Duration kAlarmAfter = 1s;
+/// A new version reaches every node that is well in less than this.
+constexpr Duration kSpreadsWithin = 5s;
 
 void add_counters(const LinkCounters& counters, Status& status) {
   const auto add = [&](const char* name, Labels labels, std::uint64_t count) {
@@ -102,9 +104,20 @@ void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool 
         fmt::format("Packets in the name of {} fail authentication. Its secret may be another show's.",
                     name));
   }
-  const PeerRun* run = peer.main_run(now);
-  if (link_up && run->show_digest != show.digest) {
-    status.alarm("show_differs", name, fmt::format("{} is running a different show file.", name));
+  if (!link_up && peer.other_show_at > now - kSignLasts) {
+    status.alarm(
+        "other_show", name,
+        fmt::format("{} has this show's secret, but belongs to another show, so it is not heard.", name));
+  }
+  // A link that nobody keeps any longer stays up for a while, with no news of either end's version.
+  if (link_up && peer.differs_since < peer.main_run(now)->heard_at - kSpreadsWithin) {
+    const std::uint64_t theirs = peer.main_run(now)->versions.value_or(VersionsTold{}).in_use;
+    status.alarm("show_differs", name,
+                 theirs == show.version
+                     ? fmt::format("{} runs another file as version {} of the show.", name, theirs)
+                     : fmt::format("{} runs version {} of the show, and this node version {}.", name, theirs,
+                                   show.version),
+                 "", now - peer.differs_since);
   }
   // After a restart, the old run was last heard before the new one was first heard.
   if (peer.runs.size() > 1 && std::ranges::count_if(peer.runs, [&](const PeerRun& each) {
@@ -130,7 +143,7 @@ void add_restart(MonoTime now, const Peer& peer, Status& status) {
 void add_link_status(MonoTime now, const Show& show, const Mesh& mesh, Status& status) {
   add_counters(mesh.counters(), status);
   for (const auto& [id, peer] : mesh.peers()) {
-    if (peer.config == nullptr || !show.nodes.contains(id)) continue;
+    if (peer.config == nullptr) continue;
     const std::string& name = peer.config->name;
     const LinkHealth link = peer.measure(now);
     add_faults_of_setup(now, show, peer, link.up, status);

@@ -1,8 +1,12 @@
 #include "node/node.h"
 
-#include "node/camera_use.h"
+#include <list>
+
+#include "node/founding_call.h"
+#include "node/join.h"
 #include "node/own_status.h"
 #include "node/reach.h"
+#include "node/versions.h"
 
 namespace framelock {
 
@@ -11,7 +15,8 @@ struct Node::Parts final : Mesh::Owner {
       : node(whole),
         setup(std::move(made_with)),
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
-        clock(setup.self) {
+        clock(setup.self),
+        versions(whole, setup.records) {
     use(setup.show);
   }
 
@@ -25,20 +30,13 @@ struct Node::Parts final : Mesh::Owner {
   MonoTime advance(MonoTime time) {
     const bool first = !latest;
     latest = std::max(time, latest.value_or(time));
+    if (first) tell_versions(*latest);
     if (first) node.on_show(*latest);
     return *latest;
   }
 
-  /// A router of only the file that the inquiry is about. It may answer that, and ask a router about an
-  /// earlier schedule. It has no say in anything else.
-  bool is_stranger(Id peer) const { return inquiry && !setup.show->nodes.contains(peer); }
-
   void deliver(MonoTime now, const Message& message) override {
-    if (is_stranger(message.from)) {
-      if (message.topic == Topic::kCameraUse) take_camera_use(now, message);
-      if (message.topic == Topic::kSchedule && node.self().role == Role::kRouter)
-        node.on_message(now, message);
-    } else if (message.topic == Topic::kStatusRequest) {
+    if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {
       if (const auto request = decode<ReachRequest>(message.body))
@@ -46,8 +44,30 @@ struct Node::Parts final : Mesh::Owner {
     } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
                              message.topic == Topic::kHistory)) {
       historian(now, message);
-    } else if (message.topic != Topic::kCameraUse || !take_camera_use(now, message)) {
-      node.on_message(now, message);
+    } else if (message.topic == Topic::kVersionRequest || message.topic == Topic::kVersion) {
+      bad_messages += versions.on_message(now, message) ? 0 : 1;
+    } else if (message.topic == Topic::kPartRequest || message.topic == Topic::kPart) {
+      bad_messages += versions.parts().on_message(now, message) ? 0 : 1;
+    } else if (message.topic == Topic::kApplyAnswer) {
+      tell_all<ApplyReply>(now, appliers, message);
+    } else if (message.topic == Topic::kFoundingAnswer) {
+      tell_all<FoundingReply>(now, founding_calls, message);
+    } else {
+      if (message.topic == Topic::kAdoption) tell_all<AdoptionReply>(now, appliers, message);
+      if (node.self().role == Role::kRouter || !is_about_versions(message.topic))
+        node.on_message(now, message);
+    }
+  }
+
+  static bool is_about_versions(Topic topic) {
+    return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest ||
+           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
+  }
+
+  template <class Reply>
+  static void tell_all(MonoTime now, auto& calls, const Message& message) {
+    if (const auto reply = decode<Reply>(message.body)) {
+      for (auto& call : calls) call.hear(now, message.from, *reply);
     }
   }
 
@@ -64,38 +84,42 @@ struct Node::Parts final : Mesh::Owner {
     return is_reached;
   }
 
-  /// False if it is for the role.
-  bool take_camera_use(MonoTime now, const Message& message) {
-    const auto body = decode<CameraUseMessage>(message.body);
-    const auto* uses = body ? std::get_if<CameraUses>(&body->what) : nullptr;
-    if (uses != nullptr && inquiry) inquiry->on_reply(now, message.from, *body);
-    return uses != nullptr || node.self().role != Role::kRouter;
+  MonoTime poll_versions(MonoTime now) {
+    MonoTime wake = kNever;
+    const auto has_ended = [&](auto& call) {
+      const auto due = call.poll(now);
+      wake = std::min(wake, due.value_or(kNever));
+      return !due;
+    };
+    appliers.remove_if(has_ended);
+    founding_calls.remove_if(has_ended);
+    return std::min(wake, versions.poll(now));
   }
 
-  std::optional<std::uint64_t> file_of(MonoTime now, Id id) {
-    const Peer* peer = lookup(mesh.peers(), id);
-    return peer != nullptr && mesh.health(now, id).up ? peer->main_run(now)->show_digest : std::nullopt;
+  void tell_versions(MonoTime now) {
+    mesh.tell_versions(now, {versions.published_number(), setup.show->version,
+                             static_cast<std::uint32_t>(setup.show->digest)});
   }
 
-  MonoTime poll_inquiry(MonoTime now) {
-    const auto due = inquiry ? inquiry->poll(now) : std::nullopt;
-    if (!due) {
-      inquiry.reset();
-      mesh.set_next_show(nullptr);
-    }
-    return due.value_or(kNever);
+  void hear_of_newer_version(const NodeConfig& peer) override {
+    if (peer.role == Role::kRouter) versions.hear_of_newer(peer.id);
+  }
+
+  void answer_join(const Batch& from, Bytes request) {
+    if (!joins) joins.emplace(setup.self, setup.keyring, setup.host.random());
+    if (const auto answer = joins->answer(*setup.show, node.version(), request))
+      setup.host.port(kControlThread).send({from.path, from.peer, *answer, answer->size()});
   }
 
   bool has_time() const override { return clock.timebase().locked; }
 
   std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) override {
-    if (is_stranger(peer.id)) return std::nullopt;
     return clock.report(now, setup.host.wall(now), peer);
   }
 
   void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                   const ClockReport& report) override {
-    if (!is_stranger(peer.id)) clock.hear(peer, session, path, exchange, report);
+    clock.hear(peer, session, path, exchange, report);
   }
 
   void update_clock(MonoTime now) {
@@ -112,7 +136,11 @@ struct Node::Parts final : Mesh::Owner {
   Clock clock;
   MonoTime clock_at = MonoTime::min();
   std::optional<MonoTime> latest;
-  std::optional<RoutersInquiry> inquiry;
+  Versions versions;
+  std::list<Applier> appliers;
+  std::list<FoundingCall> founding_calls;
+  std::uint64_t bad_messages = 0;
+  std::optional<JoinServer> joins;
   Latest<Timebase> timebase;
   Mailbox<std::function<void(MonoTime)>> jobs;
   std::vector<std::function<void(Status&)>> reporters;
@@ -125,8 +153,10 @@ Node::~Node() = default;
 
 void Node::receive(MonoTime now, const Batch& batch) {
   const MonoTime latest = parts_->advance(now);
-  batch.for_each_packet(
-      [&](Bytes packet) { parts_->mesh.receive(latest, now, batch.path, batch.peer, packet); });
+  batch.for_each_packet([&](Bytes packet) {
+    if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
+    parts_->mesh.receive(latest, now, batch.path, batch.peer, packet);
+  });
 }
 
 MonoTime Node::poll(MonoTime now) {
@@ -135,9 +165,10 @@ MonoTime Node::poll(MonoTime now) {
   parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
   for (const auto& job : parts_->jobs.take()) job(now);
   const MonoTime role_at = on_poll(now);
-  const MonoTime inquiry_at = parts_->poll_inquiry(now);
+  const MonoTime versions_at = parts_->poll_versions(now);
+  parts_->tell_versions(now);
   parts_->mesh.flush(now);
-  return std::min({role_at, inquiry_at, parts_->clock_at, parts_->mesh.poll_at()});
+  return std::min({role_at, versions_at, parts_->clock_at, parts_->mesh.poll_at()});
 }
 
 void Node::post(std::function<void(MonoTime now)> job) {
@@ -156,17 +187,28 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
   post([=, this](MonoTime now) { parts_->mesh.note_failed_send(now, path, to, error); });
 }
 
-void Node::ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done) {
-  post([this, next = std::move(next), patience, done = std::move(done)](MonoTime now) {
-    parts_->mesh.set_next_show(next);
-    parts_->inquiry.emplace(*this, std::bind_front(&Parts::file_of, parts_.get()), *next, patience, now,
-                            done);
+void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
+  const Digest digest = digest_of(file);
+  post([this, digest, file = std::move(file), done = std::move(done)](MonoTime now) mutable {
+    if (begins_catalogue(file)) {
+      parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
+    } else {
+      parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+    }
   });
+}
+
+VersionPtr Node::version() const { return parts_->versions.published(); }
+Versions& Node::versions() { return parts_->versions; }
+
+void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
+  parts_->versions.on_version = std::move(on_version);
 }
 
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
 Host& Node::host() const { return parts_->setup.host; }
 const Keyring& Node::keyring() const { return parts_->setup.keyring; }
+const PublicKey& Node::show_key() const { return parts_->setup.show_key; }
 const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
@@ -180,6 +222,8 @@ Status Node::status(MonoTime now) {
   Status status;
   add_clock_status(now, show(), self(), parts_->clock, status);
   add_link_status(now, show(), parts_->mesh, status);
+  parts_->versions.add_status(now, status);
+  status.add("malformed_messages_total", {{"part", "versions"}}, static_cast<double>(parts_->bad_messages));
   on_status(now, status);
   for (const auto& reporter : parts_->reporters) reporter(status);
   return status;
@@ -196,6 +240,16 @@ void Node::set_historian(std::function<void(MonoTime now, const Message&)> histo
 void Node::keep(MonoTime now, Id peer, Attention attention) { parts_->mesh.keep(now, peer, attention); }
 
 const LinkHealth& Node::link(MonoTime now, Id peer) { return parts_->mesh.health(now, peer); }
+
+void Node::call_bytes(MonoTime now, Id to, Topic topic, Buffer body) {
+  if (to == self().id) {
+    return post([this, message = Message{to, topic, std::move(body)}](MonoTime then) {
+      parts_->deliver(then, message);
+    });
+  }
+  keep(now, to, Attention::kSteady);
+  send_bytes(now, to, topic, std::move(body), Haste::kPrompt);
+}
 
 void Node::send_bytes(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
   parts_->mesh.send(now, to, topic, std::move(body), haste);

@@ -4,26 +4,34 @@
 #include <memory>
 #include <system_error>
 
+#include "catalogue/apply_answer.h"
 #include "link/beat.h"
 #include "link/health.h"
 #include "link/message.h"
 #include "node/channel.h"
 #include "node/host.h"
+#include "node/records.h"
 #include "node/status.h"
-#include "show/reload.h"
+#include "show/show.h"
 #include "time/timebase.h"
 #include "wire/codec.h"
 #include "wire/keyring.h"
+#include "wire/signature.h"
 
 namespace framelock {
 
-struct CameraUseQuery;
+struct ShowFile;
+struct Version;
+class Versions;
+using VersionPtr = std::shared_ptr<const Version>;
 
 struct NodeSetup {
   ShowPtr show;
   Id self{};
   Keyring keyring;
   Host& host;
+  Records& records;      ///< A router's must be its store.
+  PublicKey show_key{};  ///< It must have signed the first version, if the node is to found the show.
 };
 
 /// The control thread that all roles have: links to peers, show time, status and reloads. A role derives
@@ -43,15 +51,19 @@ class Node : public Actor {
 
   /// Runs `job` on the control thread.
   void post(std::function<void(MonoTime now)> job);
-  /// Takes a new show file into use.
+  /// Takes a newer version of the show into use.
   void reload(ShowPtr show);
   /// This machine has refused to send a packet, so that path to that peer is down.
   void note_failed_send(Path path, const Address& to, std::errc error);
-  /// Calls back, on the control thread, with what the routers say of `next`. It ends any earlier inquiry.
-  void ask_routers(ShowPtr next, Patience patience, std::function<void(const RoutersWord&)> done);
+  /// Asks the catalogue to put the file in force. It must be signed, to follow the newest version. One that
+  /// follows none founds the show. Calls back once, on the control thread.
+  void apply(ShowFile file, std::function<void(const ApplyAnswer&)> done);
+  /// The newest that the node has saved, or has waited too long to save. Null if it has none.
+  VersionPtr version() const;
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
   const Keyring& keyring() const;
+  const PublicKey& show_key() const;
 
   // Only the control thread may call these.
 
@@ -70,6 +82,10 @@ class Node : public Actor {
   /// Gives it the messages about facts and history, in place of the role. Call it before the node's threads
   /// start.
   void set_historian(std::function<void(MonoTime now, const Message&)> historian);
+  /// It is given each newer version, on the control thread, and must have it read and passed to `reload`.
+  /// Call it before the node's threads start.
+  void set_on_version(std::function<void(VersionPtr)> on_version);
+  Versions& versions();
 
   /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);
@@ -80,10 +96,12 @@ class Node : public Actor {
   void send(MonoTime now, Id to, Topic topic, const T& body, Haste haste = Haste::kUrgent) {
     send_bytes(now, to, topic, encode(body), haste);
   }
-
-  /// For its own inquiry, on the control thread. A router says why the query's sources must stay, or else
-  /// refuses commands for them until its next query or show.
-  virtual std::string let_go(MonoTime /*now*/, const CameraUseQuery& /*query*/) { return {}; }
+  /// For a question that is repeated until it is answered, or for its answer. The peer may be one that this
+  /// node has no link to yet, or this node itself.
+  template <class T>
+  void call(MonoTime now, Id to, Topic topic, const T& body) {
+    call_bytes(now, to, topic, encode(body));
+  }
 
  protected:
   /// Called before anything else, and after each reload.
@@ -94,6 +112,8 @@ class Node : public Actor {
   virtual void on_status(MonoTime now, Status& status) = 0;
 
  private:
+  void call_bytes(MonoTime now, Id to, Topic topic, Buffer body);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

@@ -161,6 +161,8 @@ std::string describe_needs(const Show& show) {
       counted(show.hub_order.size(), "hub"), counted(show.outputs.size(), "output"), show.rate.to_string());
   for (const Id production : show.production_order)
     text += describe_production(show, show.productions.at(production));
+  text += fmt::format("\nCatalogue: held by {}, {} and {}\n", show.name_of(show.catalogue[0]),
+                      show.name_of(show.catalogue[1]), show.name_of(show.catalogue[2]));
   std::size_t width = 0;
   for (const auto& [id, node] : show.nodes) width = std::max(width, node.name.size());
   const TrafficRange traffic = traffic_range(show);

@@ -15,6 +15,15 @@ namespace framelock {
 struct Cut {
   FrameNumber frame = 0;
   std::vector<Id> cameras;
+  /// If only the settings change here: the frame of the schedule's cut that goes on.
+  std::optional<FrameNumber> continues;
+  ShowPtr settings;             ///< By which its frames are made, unless that is the router's newest file.
+  bool lacks_settings = false;  ///< This router does not have that file, so it makes none.
+
+  /// A level that the older file lacks has had no other settings than the newest.
+  const Show& settings_of(Id flow, const Show& newest) const {
+    return settings && settings->output_flows.contains(flow) ? *settings : newest;
+  }
 };
 
 /// A camera that may be cut to, from this frame on.

@@ -4,7 +4,7 @@
 
 #include "router/needs.h"
 #include "schedule/fallback.h"
-#include "schedule/roster.h"
+#include "schedule/seats.h"
 #include "schedule/sound_levels.h"
 
 namespace framelock {

@@ -16,7 +16,8 @@ const Cut* known_cut(const CutList* cut_list, Id output, FrameNumber frame) {
   if (cuts == nullptr || frame < std::max(cut_list->first, cuts->first_frame) ||
       frame > std::max(cut_list->committed, cut_list->leased))
     return nullptr;
-  return cut_at(*cuts, frame);
+  const Cut* cut = cut_at(*cuts, frame);
+  return cut != nullptr && !cut->lacks_settings ? cut : nullptr;
 }
 
 }  // namespace
@@ -39,21 +40,24 @@ std::optional<FrameJob> FrameJob::of(const RouterPlan& plan, const Output& outpu
 
 Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& shared) const {
   const OutputFlow& config = show.output_flows.at(flow);
+  const Show& settings = cut.settings_of(flow, show);
   const auto grain_of = [&](Id source) -> GrainPtr {
     if (source == Id{}) {
       const Buffer silence = write_sound({});
       return make_grain(kit.pool, 0,
                         {{config.essence == Essence::kSound ? Bytes(silence) : Bytes(kEmptyData)}});
     }
-    if (!show.stills.contains(source)) return shared.frames.get(source, frame, 1U << kit.index);
-    return shared.stills.get()->frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
+    if (!settings.stills.contains(source)) return shared.frames.get(source, frame, 1U << kit.index);
+    return shared.stills.get()
+        ->of(settings.digest)
+        .frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
   };
-  const Recipe recipe = recipe_of(show, config, cut.cameras, before.cameras);
+  const Recipe recipe = recipe_of(show, flow, cut, before);
   // Each router reads stills from its own disk, and may or may not have the sound to fade from. One that has
   // it makes the preferred copy, which a twin may play without a word.
   Layers layers{.may_vary =
                     (config.essence == Essence::kSound && !knows_before) ||
-                    std::ranges::any_of(recipe.flows, [&](Id id) { return show.stills.contains(id); })};
+                    std::ranges::any_of(recipe.flows, [&](Id id) { return settings.stills.contains(id); })};
   for (const Id source : recipe.flows) {
     if (!layers.grains.emplace_back(grain_of(source))) layers.missing = source;
   }

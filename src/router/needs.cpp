@@ -36,9 +36,9 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
   for (auto cut = cuts.cuts.begin(); cut != cuts.cuts.end() && cut->frame <= horizon; ++cut) {
     const FrameNumber last = cut + 1 == cuts.cuts.end() ? kForever : cut[1].frame - 1;
     if (last < oldest) continue;
-    const Sources& before = (cut == cuts.cuts.begin() ? cut : cut - 1)->cameras;
+    const Cut& before = cut == cuts.cuts.begin() ? *cut : cut[-1];
     for (const Id id : output.flows()) {
-      const Recipe recipe = recipe_of(show, show.output_flows.at(id), cut->cameras, before);
+      const Recipe recipe = recipe_of(show, id, *cut, before);
       for (const Id flow : named_sources(recipe.flows))
         subscriptions.push_back({flow, cut->frame, last, Priority::kOnAir, delay});
       if (recipe.outgoing != Id{})

@@ -36,7 +36,7 @@ Duration spacing_of(Rate rate, const std::vector<SymbolGroup>& groups, const Gra
 SendOutcome detailed(SendOutcome outcome, FrameNumber frame, const Cut& cut,
                      const std::vector<GrainPtr>& layers) {
   outcome.frame = frame;
-  outcome.cut = cut.frame;
+  outcome.cut = cut.continues.value_or(cut.frame);
   for (std::size_t level = 0; level < layers.size(); ++level)
     outcome.missing_levels |= layers[level] ? 0 : 1U << level;
   return outcome;

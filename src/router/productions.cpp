@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "router/catalogue/founder.h"
 #include "router/production/member.h"
-#include "router/removed_schedule.h"
 
 namespace framelock {
 namespace {
@@ -26,48 +26,101 @@ bool pass_on(Members& members, const Message& message, const Take& take) {
   return member != nullptr && take(**member, std::move(*body));
 }
 
+/// Decodes a body and hands it on. False if it does not decode.
+template <class Body>
+bool take(const Message& message, const auto& use) {
+  const auto body = decode<Body>(message.body);
+  if (body) use(*body);
+  return body.has_value();
+}
+
 }  // namespace
 
 Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& store)
     : node_(node),
       outlook_(outlook),
       store_(store),
-      as_run_(node, store),
-      custodian_(store, node.self().id) {}
+      as_run_(node, store, store.as_run()),
+      founder_(std::make_unique<CatalogueFounder>(node)) {}
 
 Productions::~Productions() = default;
 
 void Productions::on_show(MonoTime now) {
   as_run_.on_show();
+  if (node_.show().version == 0) return;  // Its own file serves only to reach the other routers.
+  keep_catalogue(now);
   const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
-    // What it offers of a removed schedule depends on the show file.
     return production == nullptr || place_of(*production, self) != member.second->place() ||
-           was_removed(store_.load(member.first));
+           production->added != member.second->added();
   });
-  custodian_.on_show(node_.show(), node_.host().wall(now));
   cut_lists_.clear();
   for (const auto& [id, production] : node_.show().productions) {
     const int place = place_of(production, self);
     if (place == schedule::kMembers) continue;
     auto& member = members_[id];
-    if (!member) {
+    if (!member)
       member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
-      earlier_routers_.ask(id);
-    }
-    member->on_show();
+    member->on_show(now);
     cut_lists_[id] = member->cut_list();
   }
   changed_ = true;
+}
+
+void Productions::keep_catalogue(MonoTime now) {
+  if (std::ranges::count(node_.show().catalogue, node_.self().id) == 0 ||
+      node_.versions().newest().number == 0)
+    return keeper_.reset();
+  if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
+  keeper_->member().on_show();
+}
+
+std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Message& message) {
+  const Id from = message.from;
+  switch (message.topic) {
+    case Topic::kApply:
+      return take<ApplyRequest>(message, [&](const ApplyRequest& request) {
+        if (keeper_ && request.file.is_within_limits()) keeper_->on_request(now, from, request);
+      });
+    case Topic::kFounding:
+      return take<FoundingRequest>(message, [&](const FoundingRequest& request) {
+        if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
+      });
+    case Topic::kAdoptionRequest:
+      return take<AdoptionRequest>(message,
+                                   [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });
+    case Topic::kAdoption:
+      return take<AdoptionReply>(message, [&](const AdoptionReply& reply) {
+        if (keeper_) keeper_->on_adoptions(from, reply);
+      });
+    case Topic::kEraRequest:
+      return take<EraRequest>(message, [&](const EraRequest& request) {
+        if (keeper_) keeper_->on_era_request(now, from, request);
+      });
+    case Topic::kEra:
+      return take<EraReply>(message, [&](const EraReply& reply) {
+        if (const auto* member = lookup(members_, reply.production)) (*member)->on_era(now, from, reply);
+      });
+    default:
+      return std::nullopt;
+  }
+}
+
+void Productions::tell_adoptions(MonoTime now, Id to) {
+  AdoptionReply reply;
+  for (const auto& [id, member] : members_) {
+    if (auto adopted = member->adopted()) reply.productions[id] = *std::move(adopted);
+  }
+  node_.call(now, to, Topic::kAdoption, reply);
 }
 
 void Productions::on_message(MonoTime now, const Message& message) {
   bool good = false;
   if (message.topic == Topic::kSchedule) {
     good = on_report(now, message);
-  } else if (message.topic == Topic::kCameraUse) {
-    good = answer_camera_use(now, message);
+  } else if (const auto made_sense = on_catalogue_message(now, message)) {
+    good = *made_sense;
   } else if (message.topic == Topic::kCommand) {
     good =
         pass_on<Submission>(members_, message, [&](ProductionMember& member, const Submission& submission) {
@@ -112,55 +165,10 @@ void Productions::on_message(MonoTime now, const Message& message) {
 bool Productions::on_report(MonoTime now, const Message& message) {
   const auto report = decode<schedule::Report>(message.body);
   if (!report) return false;
-  if (!EarlierRouters::is_for_it(*report)) {
-    const auto* member = lookup(members_, report->production);
-    return member != nullptr && (*member)->on_report(now, message.from, *report);
-  }
-  if (earlier_routers_.on_report(now, message.from, *report)) {
-    members_.erase(report->production);
-    on_show(now);
-  }
-  return true;
-}
-
-bool Productions::answer_camera_use(MonoTime now, const Message& message) {
-  auto body = decode<CameraUseMessage>(message.body);
-  auto* query = body ? std::get_if<CameraUseQuery>(&body->what) : nullptr;
-  if (query == nullptr) return false;
-  const NodeConfig& asker = node_.show().nodes.at(message.from);
-  if (asker.key() != kRootKey) {  // It may know only of its own.
-    for (auto& [production, sources] : query->sources) {
-      std::erase_if(sources, [&](Id id) {
-        const Flow* flow = lookup(node_.show().flows, id);
-        return flow == nullptr || !asker.sends(*flow);
-      });
-    }
-  }
-  // Long enough for the asker to hear the third router, and to save the file.
-  constexpr Duration kLetGoFor = 3s;
-  CameraUses uses = find_uses(now, asker, *query, now + kLetGoFor);
-  node_.send(now, message.from, Topic::kCameraUse,
-             CameraUseMessage{body->number, std::move(uses), node_.show().digest});
-  return true;
-}
-
-CameraUses Productions::find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query,
-                                  MonoTime until) {
-  CameraUses uses;
-  for (const auto& [id, member] : members_) member->add_camera_use(now, query, uses);
-  if (asker.role != Role::kRouter) return uses;
-  const bool is_free = std::ranges::all_of(uses, [](const auto& use) { return use.second.empty(); });
-  for (const auto& [id, member] : members_)
-    member->let_go(asker.id, is_free ? query : CameraUseQuery{}, until);
-  return uses;
-}
-
-std::string Productions::let_go(MonoTime now, const CameraUseQuery& query) {
-  // What it holds off air may be out of date.
-  for (const auto& [id, use] : find_uses(now, node_.self(), query, kNever)) {
-    if (members_.contains(id) && !use.empty()) return use;
-  }
-  return {};
+  if (report->production == catalogue::kId)
+    return keeper_ && keeper_->member().on_report(now, message.from, *report);
+  const auto* member = lookup(members_, report->production);
+  return member != nullptr && (*member)->on_report(now, message.from, *report);
 }
 
 void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
@@ -172,9 +180,9 @@ MonoTime Productions::on_poll(MonoTime now) {
   const auto busy =
       std::ranges::count_if(members_, [](const auto& member) { return member.second->has_commands(); });
   const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
-  MonoTime wake = earlier_routers_.poll(now);
+  MonoTime wake = kNever;
   for (auto& [id, member] : members_) {
-    wake = std::min(wake, member->poll(now, slot_bytes, !earlier_routers_.are_awaited(now, id)));
+    wake = std::min(wake, member->poll(now, slot_bytes));
     if (member->replaced()) {
       throw Replaced(fmt::format("{}: another router with this name has taken its place in {}",
                                  node_.self().name, node_.show().name_of(id)));
@@ -184,13 +192,14 @@ MonoTime Productions::on_poll(MonoTime now) {
       changed_ = true;
     }
   }
-  return std::min(wake, as_run_.poll(now));
+  return std::min({wake, as_run_.poll(now), keeper_ ? keeper_->poll(now) : kNever});
 }
 
 void Productions::on_status(MonoTime now, Status& status) {
   for (const auto& [id, member] : members_) member->add_status(now, status);
   for (const auto stills = outlook_.stills(); const auto& [id, fault] : stills->faults)
     status.alarm("still_unreadable", node_.show().name_of(id), fault);
+  if (keeper_) keeper_->member().add_status(now, status);
   store_.add_status(status);
   as_run_.add_status(status);
   status.add("malformed_messages_total", {{"part", "productions"}}, static_cast<double>(bad_messages_));

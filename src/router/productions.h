@@ -4,16 +4,15 @@
 #include <memory>
 #include <stdexcept>
 
-#include "node/camera_use.h"
+#include "as_run/log.h"
 #include "node/node.h"
-#include "router/as_run_log.h"
-#include "router/custodian.h"
-#include "router/earlier_routers.h"
 #include "router/router_plan.h"
 #include "schedule/store.h"
 
 namespace framelock {
 
+class CatalogueFounder;
+class CatalogueKeeper;
 class ProductionMember;
 
 /// Only the node's control thread may use it.
@@ -25,14 +24,14 @@ class Productions {
   // The router passes these on.
 
   void on_show(MonoTime now);
-  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun and kCameraUse.
+  /// Takes Topic::kSchedule, kCommand, kWatch, kHolder, kSightings, kInHand, kAsRun, and those of the
+  /// catalogue.
   void on_message(MonoTime now, const Message& message);
   /// Call it several times a second, even with none.
   void on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes);
   /// Throws Replaced when the process must exit.
   MonoTime on_poll(MonoTime now);
   void on_status(MonoTime now, Status& status);
-  std::string let_go(MonoTime now, const CameraUseQuery& query);
   void close() { as_run_.close(); }
 
   /// By production, as of the last poll. `outputs` is never null.
@@ -42,17 +41,18 @@ class Productions {
 
  private:
   bool on_report(MonoTime now, const Message& message);
-  bool answer_camera_use(MonoTime now, const Message& message);
-  /// If there are none, a router that asks may count on that until the time given.
-  CameraUses find_uses(MonoTime now, const NodeConfig& asker, const CameraUseQuery& query, MonoTime until);
+  void keep_catalogue(MonoTime now);
+  /// Empty unless it is about the catalogue. Otherwise whether it made sense.
+  std::optional<bool> on_catalogue_message(MonoTime now, const Message& message);
+  void tell_adoptions(MonoTime now, Id to);
 
   Node& node_;
   CameraOutlook& outlook_;
   schedule::Store& store_;
   AsRunLog as_run_;
-  Custodian custodian_;
-  EarlierRouters earlier_routers_{node_, store_};
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
+  std::unique_ptr<CatalogueFounder> founder_;
+  std::unique_ptr<CatalogueKeeper> keeper_;  ///< If this router is one of the catalogue's.
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;
   std::uint64_t bad_messages_ = 0;

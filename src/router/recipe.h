@@ -12,7 +12,7 @@ struct Recipe {
   Id outgoing{};
 };
 
-/// `before` is what the levels held one frame earlier.
-Recipe recipe_of(const Show& show, const OutputFlow& flow, const Sources& sources, const Sources& before);
+/// `show` is the newest, and `before` was in force one frame earlier.
+Recipe recipe_of(const Show& show, Id flow, const Cut& cut, const Cut& before);
 
 }  // namespace framelock

@@ -55,6 +55,15 @@ Router::Router(NodeSetup setup, schedule::Store& store)
   shared_.plan.publish({shared_show()});
 }
 
+void Router::set_stills(Stills stills) {
+  const auto last = shared_.stills.get();
+  stills.earlier =
+      last->file == stills.file
+          ? last->earlier
+          : std::make_shared<const Stills>(Stills{.pictures = last->pictures, .file = last->file});
+  shared_.stills.publish(std::move(stills));
+}
+
 void Router::on_show(MonoTime now) {
   productions_.on_show(now);
   tokens_.on_show();

@@ -25,15 +25,12 @@ class Router final : public Node, private CameraOutlook {
   TokenSync& tokens() { return tokens_; }
   /// Notes on its disk that it has stopped in good order. Its threads must have ended.
   void close() { productions_.close(); }
-  std::string let_go(MonoTime now, const CameraUseQuery& query) override {
-    return productions_.let_go(now, query);
-  }
   /// Is given what desks ask about operators' pages. Set it before the node runs.
   std::function<void(const Message&)> on_pages = [](const Message& /*message*/) {};
 
   // Any thread may call these.
 
-  void set_stills(Stills stills) { shared_.stills.publish(std::move(stills)); }
+  void set_stills(Stills stills);
   std::shared_ptr<const Stills> stills() const override { return shared_.stills.get(); }
   std::set<Id> sources_on_air() const { return framelock::sources_on_air(*shared_.plan.get()); }
 

@@ -14,6 +14,13 @@ struct Stills {
   std::map<Id, std::string> faults;
   /// The router has just started, and is making them. It chooses fallbacks as if it had them, like its peers.
   bool are_to_come = false;
+  std::uint64_t file = 0;  ///< The Show::digest that they were made for.
+  /// Those of the file before, which stay on air until the frame at which this one takes over.
+  std::shared_ptr<const Stills> earlier;
+
+  const Stills& of(std::uint64_t wanted) const {
+    return earlier && earlier->file == wanted ? *earlier : *this;
+  }
 
   bool has(const Output& output, Id still) const {
     return are_to_come || !output.format || pictures.contains({output.id, still});

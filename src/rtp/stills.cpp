@@ -27,8 +27,8 @@ Buffer make_picture(const Still& still, const VideoFormat& format, std::size_t m
   if (still.name == kBlackStill) return black_picture(format);
   if (still.name == kBarsStill)
     return encode_image(colour_bars(format.width, format.height), format, most_bytes);
-  const std::string text = read_text_file(still.file);
-  const Buffer file(text.begin(), text.end());
+  const std::string text = still.bytes.empty() ? read_text_file(still.file) : "";
+  const Buffer file = still.bytes.empty() ? Buffer(text.begin(), text.end()) : still.bytes;
   try {
     if (file.size() > 8 &&
         (load<2>(file, 0) == jpeg_xs::kStartOfCodestream || load<4>(file, 4) == jpeg_xs::kVideoSupportBox))
@@ -97,7 +97,7 @@ void make(const Show& show, const PictureToMake& picture, const Stills& before, 
 }  // namespace
 
 Stills make_stills(const Show& show, const Stills& before, const StillsWanted& wanted) {
-  Stills stills;
+  Stills stills{.file = show.digest};
   for (std::vector<PictureToMake> left = pictures_of(show); !left.empty();) {
     const std::set<Id> soonest = wanted.soonest();
     const auto next = std::ranges::max_element(

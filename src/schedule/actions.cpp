@@ -15,17 +15,6 @@ namespace {
 /// Two dates of one sender tell their order only if they are further apart than a client's clock may stray.
 constexpr Duration kDateError = 100ms;
 
-/// After a cut has come or gone, gives the levels that later cuts keep their new sources.
-void carry_forward(OutputState& output, FrameNumber from) {
-  Cuts& cuts = output.cuts;
-  for (auto cut = cuts.lower_bound(from); cut != cuts.end(); ++cut) {
-    if (cut == cuts.begin()) continue;
-    const Sources lost = cut->second.lost;
-    follow_on(std::prev(cut)->second, cut->second, output.layers());
-    if (lost == cut->second.lost && cut->second.kept.empty() && cut->first > from) return;
-  }
-}
-
 /// Each action gives the reason to refuse it, or kNone once it is done.
 struct Step {
   ScheduleState& state;
@@ -243,6 +232,16 @@ struct Step {
 
 }  // namespace
 
+void carry_forward(OutputState& output, FrameNumber from) {
+  Cuts& cuts = output.cuts;
+  for (auto cut = cuts.lower_bound(from); cut != cuts.end(); ++cut) {
+    if (cut == cuts.begin()) continue;
+    const Sources lost = cut->second.lost;
+    follow_on(std::prev(cut)->second, cut->second, output.layers());
+    if (lost == cut->second.lost && cut->second.kept.empty() && cut->first > from) return;
+  }
+}
+
 std::vector<Id> sources_before_bookings(const ScheduleState& state, const Command& command) {
   const auto* by_name = std::get_if<Cancel>(&command.action);
   const auto* by_frame = std::get_if<CancelAt>(&command.action);
@@ -266,6 +265,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
     const OutputState* output = lookup(state.outputs, change.first);
     if (output == nullptr) continue;
     outputs.push_back(&output->cuts);
+    from = std::max(from, output->swept);
     for (const std::uint64_t from_where : {sender, take.order.connection}) {
       const LastCommand* earlier = lookup(output->last_commands, from_where);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
@@ -282,7 +282,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
 
 Remembered carry_out(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
   Step step{state, tick, judged};
-  const Reason reason = step.run();
+  const Reason reason = is_leaving(state, judged) ? Reason::kLeaving : step.run();
   const bool done = reason == Reason::kNone;
   invariant(done || step.frame == tick, "a take that is refused has no frame");
   return {.pressed = judged.command.pressed,

@@ -12,51 +12,60 @@ inline constexpr std::size_t kLeastLogBytes = 64 << 10;
 /// it.
 inline constexpr Duration kBetweenSaves = 30ms;
 
+/// Even a quiet production saves how far it has come this often, so that two disks can vouch for each other.
+/// All of a router's productions do so at the same moments, and share the sync.
+inline constexpr Duration kNoteEvery = 1s;
+
+/// A save that has taken this long shows that the disk cannot be waited for.
+inline constexpr Duration kStuckAfter = 1s;
+
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
-  Archive(int self, const Roster& on_disk, Custody custody = Custody::kKept)
-      : self_(self), roster_on_disk_(on_disk), custody_(custody) {}
+  explicit Archive(const Papers& on_disk, Custody custody = Custody::kKept)
+      : on_disk_(on_disk), custody_(custody) {}
 
-  /// The router has entered or left a generation, so what was known of the disks no longer counts.
-  void reset();
+  /// The router has taken that place in a generation, so what was known of the disks no longer counts.
+  void enter(int place);
   void add(const CommittedTick& committed);
   /// The ledger has moved on by more than the ticks that were added.
   void need_snapshot();
 
-  /// `ledger` is null while the router is starting.
-  std::optional<Save> take_save(MonoTime now, const Roster& roster, const Ledger* ledger);
+  /// `ledger` is null until the router has been in a generation.
+  std::optional<Save> take_save(MonoTime now, const Papers& papers, const Ledger* ledger);
   void finish_save();
-  void mark(int member, FrameNumber saved) { marks_[member] = std::max(marks_[member], saved); }
+  void mark(int place, FrameNumber saved);
+  /// Another life has that seat, perhaps on another disk.
+  void forget(int place) { marks_[place] = kNoTick; }
 
-  const Roster& roster_on_disk() const { return roster_on_disk_; }
+  const Papers& on_disk() const { return on_disk_; }
+  bool is_stuck(MonoTime now) const { return writing_ && now - writing_->began >= kStuckAfter; }
   /// It stays with the disk until a ledger of a generation that the router has joined is saved.
   Custody custody() const { return custody_; }
-  /// Every tick before this one is on this router's disk.
-  FrameNumber saved() const { return marks_[self_]; }
-  /// Every tick before this one is on two disks.
-  FrameNumber saved_twice() const;
-  /// Whether all three disks have held this generation.
-  bool saved_by_all() const {
-    return std::ranges::min(marks_) != kNoTick || (is_vouched_for_ && saved() != kNoTick);
-  }
-  /// A peer votes, so it knows that they have, though one of them may have saved nothing since.
-  void vouch() { is_vouched_for_ = true; }
+  /// Every tick before this one is on the disk of the life in that place. It is kNoTick until that has saved.
+  FrameNumber saved(int place) const { return marks_[place]; }
+  /// Every tick before this one has been on the disks of two lives that were seated together.
+  FrameNumber saved_twice() const { return saved_twice_; }
 
  private:
   struct Writing {
-    Roster roster;
+    Papers papers;
     FrameNumber next = kNoTick;
+    MonoTime began;
   };
 
-  int self_;
-  Roster roster_on_disk_;
+  int self_ = 0;
+  Papers on_disk_;
   Custody custody_;
   PerMember<FrameNumber> marks_{kNoTick, kNoTick, kNoTick};
+  FrameNumber saved_twice_ = kNoTick;
   std::optional<Writing> writing_;
+  bool has_saved_ = false;
   MonoTime next_ticks_at_ = MonoTime::min();
+  MonoTime next_note_at_ = MonoTime::min();
   bool needs_snapshot_ = true;
-  bool is_vouched_for_ = false;
+  FrameNumber logged_ =
+      kNoTick;  ///< The `next` of the ledger that the saves so far and `unsaved_` add up to.
   std::vector<Buffer> unsaved_;
   std::size_t log_bytes_ = 0;
   std::size_t snapshot_bytes_ = 0;

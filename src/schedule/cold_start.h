@@ -1,45 +1,40 @@
-// What a generation begins with, given the three disks. Every router that has the same offers chooses alike.
+// What a generation begins with, given the founders' disks.
 #pragma once
 
-#include "schedule/ledger.h"
+#include "schedule/founders.h"
 
 namespace framelock::schedule {
-
-/// What one router brings to a cold start.
-struct Offer {
-  Ledger ledger;
-  Custody custody = Custody::kKept;
-};
 
 /// Why a cold start could drop what was acknowledged, or bring back what has ended. It then needs an order.
 enum class Doubt : std::uint8_t {
   kNone,
-  kDisksLost,    ///< Two disks are empty, damaged, rolled back or from other shows.
-  kLaterShow,    ///< Two are from one show, and the third from another that ran after it.
-  kMoved,        ///< The production has been given to other routers or stores.
-  kRenamed,      ///< It may be one with cuts, bookings or locks, under a new name.
-  kRemoved,      ///< It had left the show, with locks or bookings to come, or for a new name.
-  kFileLoses,    ///< The show file would end an output that has work on it, or spoil a booking.
-  kRejoinLoses,  ///< The same, if this router rejoined two that are on air.
-  kLevelsMoved,  ///< A breakaway would be heard on another sound level.
-  kAhead,        ///< The schedule has run on a later time than this, and would be wound back.
+  kDisksLost,     ///< Two disks are empty, damaged, rolled back or from other shows.
+  kLaterShow,     ///< Two are from one show, and the third from another that ran after it.
+  kMoved,         ///< The production has been given to other routers or stores.
+  kRenamed,       ///< It may be one with cuts, bookings or locks, under a new name.
+  kRemoved,       ///< It had left the show, with locks or bookings to come, or for a new name.
+  kFileLoses,     ///< The show file would end an output that has work on it, or spoil a booking.
+  kRejoinLoses,   ///< The same, if this router rejoined two that are on air.
+  kLevelsMoved,   ///< A breakaway would be heard on another sound level.
+  kAhead,         ///< The schedule has run on a later time than this, and would be wound back.
+  kThirdMissing,  ///< There are only two routers, and their disks do not vouch for each other.
 };
 
 struct Opening {
   Ledger ledger;
   Doubt doubt = Doubt::kNone;
-  FrameNumber wound_back = 0;  ///< By how many ticks.
 };
 
 /// A schedule that is further ahead of the air than this was committed by clocks that were wrong.
 inline constexpr Duration kFurthestAhead = kMaxLead + 3s;
 
 /// The ledger has begun generation `fresh`, at `rate`, on tick `first` unless it was a little past that.
-Opening open_generation(const PerMember<Offer>& offers, const Generation& fresh, Rate rate,
+/// Its seats are left to the caller. `lacks_third` says that there are two offers, which may not start alone.
+Opening open_generation(std::span<const Offer> offers, bool lacks_third, const Generation& fresh, Rate rate,
                         FrameNumber first);
-
-/// How often it has been wound back. Each of its cuts is from after the last time.
-int count_wind_backs(const ScheduleState& state);
+/// The same for an era's first generation, which has been ordered and so has no doubts.
+Ledger open_era(std::span<const Offer> offers, bool is_fresh, const Generation& fresh, Rate rate,
+                FrameNumber first);
 
 /// Whether a sound level of that output is broken away in any of its cuts, or on preview.
 bool has_breakaway(const OutputState& output);

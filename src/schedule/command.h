@@ -9,7 +9,10 @@
 #include <variant>
 #include <vector>
 
+#include "catalogue/state.h"
+#include "schedule/adoption.h"
 #include "schedule/leases.h"
+#include "schedule/seats.h"
 #include "show/levels.h"
 #include "time/rate.h"
 
@@ -91,6 +94,7 @@ struct Command {
   Order order;
   /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
   Duration patience = kUsualPatience;
+  std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {
@@ -146,23 +150,25 @@ struct JudgedCommand {
   Held held;  ///< Only of a take.
   /// Where `cold` is for any camera of the production: the frames of those that it is expected to need.
   std::map<Id, FrameNumber> sooner;
-};
-
-/// The outputs in the owner's show file, with their initial cameras.
-struct Declaration {
-  Changes outputs;
-  FrameNumber cold = 0;
-  Rate rate;
+  bool is_leaving = false;  ///< It would use what a proposed show file takes away.
 };
 
 /// What an owner puts in its slot.
 struct CommandBatch {
-  std::optional<Declaration> declaration;
+  std::optional<Adopt> adopt;
   std::optional<Duration> lead;
   std::vector<JudgedCommand> commands;
   Holders holders;  ///< Changes to the list of lease holders.
+  std::optional<Review> review;
+  std::uint64_t version = 0;  ///< Of the show that judged the commands.
+  std::vector<catalogue::Entry> catalogue;
+  schedule::SeatChanges seats;
+  bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
 
-  bool empty() const { return !declaration && !lead && commands.empty() && holders.empty(); }
+  bool empty() const {
+    return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() &&
+           catalogue.empty() && !follows_another_log;
+  }
 };
 
 enum class Result : std::uint8_t { kAck, kRefused, kUnknown };
@@ -195,6 +201,7 @@ enum class Reason : std::uint8_t {
   // Of a refusal again, since stores hold these by their number.
   kNothingOnPreview,
   kHeldUp,  ///< It has expired.
+  kLeaving,
 };
 
 struct Answer {

@@ -4,10 +4,16 @@
 #include "wire/codec.h"
 
 namespace framelock::schedule {
+namespace {
+
+constexpr std::size_t kMostAncestors = 8;
+
+}  // namespace
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
   auto ledger = decode<Ledger>(bytes);
   if (ledger && (ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick ||
+                 ledger->age_at_first < 0ns || ledger->age_at_first > Duration::max() / 4 ||
                  !is_well_formed(ledger->state)))
     ledger.reset();
   return ledger;
@@ -40,11 +46,21 @@ bool Ledger::apply(const CommittedTick& committed) {
   return true;
 }
 
+bool Ledger::lacks(const Milestone& milestone) const {
+  if (milestone.generation == Generation{} || milestone.generation == generation) return false;
+  const auto found = std::ranges::find(ancestors, milestone.generation, &Milestone::generation);
+  if (found != ancestors.end()) return found->commands < milestone.commands;
+  return !ancestors.empty() && milestone.generation > ancestors.front().generation;
+}
+
 void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {
   if (origin == kNoOrigin || origin == kOriginOfOlderFormats) {
-    const Buffer tagged = encode(fresh);  // Its tags are random, and all three routers have it.
+    const Buffer tagged = encode(fresh);  // Its draw is random.
     origin = std::max<Origin>(XXH32(tagged.data(), tagged.size(), 0), kOriginOfOlderFormats + 1);
   }
+  if (generation != Generation{}) ancestors.push_back({generation, state.commands});
+  if (ancestors.size() > kMostAncestors) ancestors.erase(ancestors.begin());
+  age_at_first = point().age;
   generation = fresh;
   first = first_tick;
   next = first_tick;

@@ -18,11 +18,29 @@ struct Ledger {
   FrameNumber next = 0;   ///< The first uncommitted tick.
   ScheduleState state;
   Origin origin = kNoOrigin;
+  Duration age_at_first{};
+  /// Its founding issued every ticket anew. Nobody votes until all the founders have saved it.
+  bool has_new_tickets = false;
+  std::vector<Milestone> ancestors;  ///< Where the last few generations before it ended, oldest first.
 
   /// Empty unless `bytes` is a well-formed ledger.
   static std::optional<Ledger> read(Bytes bytes);
   /// What a disk holds. Empty if it makes no sense, which is damage. A new disk holds the default ledger.
   static std::optional<Ledger> restore(const Stored& stored);
+
+  bool has_run() const { return next > first; }
+  bool has_history() const { return has_run() || age_at_first > 0ns || state.commands > 0; }
+  /// Until then some founder's disk may still hold an earlier ticket, and could start from that.
+  bool do_tickets_count() const { return has_run() || !has_new_tickets; }
+  /// As it was before that tick of this generation.
+  Point point_at(FrameNumber tick) const {
+    return {generation.era, generation.number,
+            age_at_first + (state.rate.capture(tick) - state.rate.capture(first))};
+  }
+  Point point() const { return point_at(next); }
+  FrameNumber horizon() const { return horizon_of(state.seats, next, reach_of(state.rate, state.lead)); }
+  /// Whether its history is known to have left out some of those commands.
+  bool lacks(const Milestone& milestone) const;
 
   /// The ticks between `next` and this one were empty. If a batch does not decode, it changes nothing and
   /// returns false: a router that passed over it would differ from one that could read it.

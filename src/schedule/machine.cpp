@@ -44,69 +44,6 @@ void tidy(ScheduleState& state, FrameNumber tick) {
   }
 }
 
-std::size_t sound_levels_in(const Sources& initial) {
-  return static_cast<std::size_t>(std::ranges::count(initial, kFollow));
-}
-
-/// Sound that is added on air follows, in every cut so far.
-void add_sound_levels(OutputState& output, std::size_t wanted) {
-  for (; output.sound_levels < std::min(wanted, kMaxSoundLevels); ++output.sound_levels) {
-    for (auto& [frame, cut] : output.cuts) {
-      cut.kept.push_back(static_cast<Level>(cut.cameras.size()));
-      cut.cameras.push_back(kFollow);
-      if (!cut.lost.empty()) cut.lost.push_back(kNotNamed);
-    }
-  }
-}
-
-/// A member lists an output only with the layers that it has in the state.
-bool lists(const Changes& declared, Id id, const OutputState& output) {
-  const auto* initial = lookup(declared, id);
-  return initial != nullptr && initial->size() - sound_levels_in(*initial) == output.layers();
-}
-
-/// A member that has never had the output may only be waiting for its reload, and says nothing against it.
-bool drops(int member, const Changes& declared, Id id, const OutputState& output) {
-  return !lists(declared, id, output) &&
-         (output.listed.at(member) || output.dropped.at(member) || declared.contains(id));
-}
-
-void end_outputs(ScheduleState& state) {
-  std::erase_if(state.outputs, [&](const auto& entry) {
-    const OutputState& output = entry.second;
-    if (std::ranges::count(output.listed, true) > 0 && std::ranges::count(output.dropped, true) < 2)
-      return false;
-    for (std::size_t member = 0; member < output.listed.size(); ++member) {
-      if (output.listed.at(member)) state.outlived.emplace(member, entry.first);
-    }
-    return true;
-  });
-}
-
-void declare(ScheduleState& state, FrameNumber tick, int member, const Declaration& declaration) {
-  if (is_supported(declaration.rate)) state.rate = declaration.rate;
-  std::erase_if(state.outlived, [&](const auto& entry) {
-    return entry.first == member && !declaration.outputs.contains(entry.second);
-  });
-  for (auto& [id, output] : state.outputs) {
-    output.dropped.at(member) = drops(member, declaration.outputs, id, output);
-    output.listed.at(member) = lists(declaration.outputs, id, output);
-    if (output.listed.at(member)) state.outlived.erase({member, id});
-  }
-  end_outputs(state);
-  for (const auto& [id, initial] : declaration.outputs) {
-    if (state.outlived.contains({member, id})) continue;
-    const auto [entry, is_new] = state.outputs.try_emplace(id);
-    OutputState& output = entry->second;
-    if (is_new) std::ranges::remove_copy(initial, std::back_inserter(output.cuts[0].cameras), kFollow);
-    if (lists(declaration.outputs, id, output)) add_sound_levels(output, sound_levels_in(initial));
-    if (!is_new) continue;
-    output.warm_from = declaration.cold;
-    output.first_frame = first_unleased_frame(state.leases, state.rate, tick);
-    output.listed.at(member) = true;
-  }
-}
-
 bool is_sound(const OutputState& output) {
   if (output.cuts.empty() || output.sound_levels > output.levels()) return false;
   const auto is_level = [&](Level level) { return level < output.levels(); };
@@ -198,22 +135,32 @@ const Remembered* first_answer(const ScheduleState& state, const CommandKey& key
 
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
-         is_frame(state.leases.unlisted_at.value_or(0)) &&
+         is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
+         is_well_formed(state.log) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });
 }
 
-std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch) {
+std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*owner*/,
+                               const CommandBatch& batch) {
   if (batch.empty()) return {};
+  number_rows(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
-  if (batch.declaration) declare(state, tick, owner, *batch.declaration);
+  change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
+  if (batch.adopt) apply(state, tick, *batch.adopt);
+  if (batch.review) apply(state, tick, *batch.review);
+  for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
+  note_outputs(state, tick, batch.follows_another_log);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;
   answers.reserve(batch.commands.size());
-  for (const JudgedCommand& judged : batch.commands) answers.push_back(answer(state, tick, judged));
+  // Those that another version has judged leave no trace, and are offered again.
+  if (batch.version == state.adoption.version) {
+    for (const JudgedCommand& judged : batch.commands) answers.push_back(answer(state, tick, judged));
+  }
   change_holders(state.leases, tick, batch.holders);
   return answers;
 }
@@ -222,23 +169,9 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
   doubt_holders(state.leases, first_tick);
-}
-
-bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs) {
-  const auto is_new = [&](const auto& output) {
-    return !state.outputs.contains(output.first) && !state.outlived.contains({member, output.first});
-  };
-  return std::ranges::any_of(outputs, is_new) ||
-         std::ranges::any_of(
-             state.outlived,
-             [&](const auto& entry) { return entry.first == member && !outputs.contains(entry.second); }) ||
-         std::ranges::any_of(state.outputs, [&](const auto& output) {
-           const auto& [id, held] = output;
-           const bool is_listed = lists(outputs, id, held);
-           return held.listed.at(member) != is_listed ||
-                  held.dropped.at(member) != drops(member, outputs, id, held) ||
-                  (is_listed && outputs.at(id).size() > held.levels());
-         });
+  restart_adoption(state, first_tick);
+  state.catalogue.changed = std::min(state.catalogue.changed, first_tick - 1);
+  start_volume(state, first_tick);
 }
 
 }  // namespace framelock

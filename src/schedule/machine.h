@@ -6,6 +6,7 @@
 #include <set>
 
 #include "schedule/command.h"
+#include "schedule/log_numbers.h"
 
 namespace framelock {
 
@@ -75,12 +76,13 @@ struct OutputState {
   std::string locked_by;            ///< An operator's name, or empty.
   std::map<std::uint64_t, LastCommand> last_commands;  ///< By `hash_of_sender` and by Order::connection.
   FrameNumber warm_from = 0;                           ///< When its initial cameras began to arrive.
-  std::array<bool, 3> listed{};                        ///< By which members' show files.
   FrameNumber first_frame =
-      0;                   ///< Earlier ones may have been leased for an output of this name that has gone.
-  Level sound_levels = 0;  ///< The most that any member has declared.
-  /// By which members, or given other layers. It ends when two have dropped it, or none lists it.
-  std::array<bool, 3> dropped{};
+      0;  ///< Earlier ones may have been leased for an output of this name that has gone.
+  Level sound_levels = 0;
+  std::vector<LevelMark> marks;    ///< Of its sound levels.
+  std::uint64_t levels_since = 0;  ///< The last version that made one of those another level.
+  /// The frame of the last cut that a new version made. No take lands before it, to be undone by it.
+  FrameNumber swept = 0;
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
@@ -103,16 +105,18 @@ struct Remembered {
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
-  std::uint64_t commands = 0;  ///< How many it has ever answered. The high bits count wind-backs.
+  std::uint64_t commands = 0;  ///< How many it has ever answered.
   FrameNumber remembers = 0;  ///< It has the answer to every command that was pressed at or after this frame.
   Duration lead{};            ///< Zero until a router has set it.
   std::map<Id, OutputState> outputs;
   std::map<CommandKey, Remembered> answers;
-  Rate rate;  ///< As last declared. It turns the limits into numbers of frames.
+  Rate rate;  ///< As last adopted. It turns the limits into numbers of frames.
   Leases leases;
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
-  /// A member, and an output that ended while it still listed it. Its word does not bring that output back.
-  std::set<std::pair<std::uint8_t, Id>> outlived;
+  schedule::Seats seats;
+  Adoption adoption;
+  catalogue::State catalogue;
+  LogNumbers log;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.
@@ -128,9 +132,6 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner
 
 /// Begins a generation. Commands that were pressed before it, and are not in the state, become `unknown`.
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
-
-/// Whether declaring these outputs from this member would change the state.
-bool needs_declaring(const ScheduleState& state, int member, const Changes& outputs);
 
 /// Whether any output has a booking on a frame from `from` on, and before `until`.
 bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber until);

@@ -6,90 +6,168 @@ namespace framelock::schedule {
 
 Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored)
     : setup_(std::move(setup)),
-      self_(setup_.member),
       found_damage_(!restored),
-      membership_(self_, disk.roster, setup_.life),
-      archive_(self_, disk.roster, found_damage_ ? Custody::kLost : disk.custody),
+      papers_(disk.papers),
+      archive_(disk.papers, found_damage_ ? Custody::kLost : disk.custody),
       ledger_(std::move(restored).value_or(Ledger{})),
-      slots_(self_, ledger_.next) {}
+      life_{.process = setup_.draw()} {
+  if (found_damage_ || disk.is_copy) papers_.drop_tickets();
+  papers_.note = std::max(papers_.note, ledger_.point());
+}
 
-void Member::receive(MonoTime now, int from, const Report& report) {
-  if (report.from != from || report.to != self_ || from == self_ || report.rate != setup_.life.rate ||
-      !report.is_valid()) {
+void Member::draw_ticket(std::uint64_t era) {
+  if (era > papers_.drawn.era) papers_.drawn = {era, Ticket{setup_.draw()}};
+}
+
+std::optional<Ticket> Member::drawn_ticket() const {
+  const DrawnTicket& drawn = papers_.drawn;
+  return drawn.ticket != kNoTicket && drawn == archive_.on_disk().drawn ? std::optional(drawn.ticket)
+                                                                        : std::nullopt;
+}
+
+void Member::found(const Era& era) {
+  if (era.number < papers_.era) return;
+  papers_.era = era.number;
+  founding_.set_era(era);
+}
+
+Seating Member::seating() const {
+  return {ledger_.generation.era, ledger_.generation.number,
+          std::ranges::max(seats().places, {}, &Seat::first).first, seats().routers()};
+}
+
+void Member::receive(MonoTime now, Id from, const Report& report) {
+  if (report.to != setup_.node || from == setup_.node || report.rate != setup_.rate || !report.is_valid()) {
     ++counters_.bad_reports;
     return;
   }
-  const Roster before = membership_.roster();
-  const bool current = membership_.admit(report, ledger_.origin);
-  for (const int peer : peers_of(self_)) {
-    if (membership_.roster()[peer] == before[peer]) continue;
-    peers_[peer] = {};
-    slots_.forget_peer(peer);
-    cross_check_.forget(peer);
+  const Standing& theirs = report.standing;
+  take_note(theirs);
+  if (report.seats) check_seats(theirs.generation, *report.seats);
+  if (!joined()) return callers_.hear(now, from, report);
+
+  const int place = theirs.place;
+  if (!theirs.starting && theirs.generation == ledger_.generation && place != self_ &&
+      theirs.first >= peers_[place].first) {
+    if (theirs.first > peers_[place].first) track(now, place, from, theirs.life, theirs.first);
+    callers_.forget(from, theirs.life.process);
+    return learn(now, place, report);
   }
-  if (!current) return;
-  membership_.note(report);
-  peers_[from].standing = report.standing;
-  peers_[from].heard = now;
-  peers_[from].third_hop = {std::chrono::microseconds(report.third_delay_us), report.third_up};
-  if (joined() && is_member(from)) learn(from, report);
+  const auto has_since_joined = [&](const Peer& peer) {
+    return peer.life.process == theirs.life.process && theirs.life <= peer.life &&
+           peer.heard != MonoTime::min();
+  };
+  if (std::ranges::none_of(peers_, has_since_joined)) callers_.hear(now, from, report);
 }
 
-void Member::learn(int peer, const Report& report) {
-  ceiling_ = std::max(ceiling_, report.ceiling);
-  high_ = std::max(high_, report.ceiling);
-  peers_[peer].next = std::max(peers_[peer].next, report.standing.next);
-  if (!report.ledger.empty() && report.standing.next > ledger_.next) {
+/// Another show's routers count from elsewhere.
+void Member::take_note(const Standing& theirs) {
+  papers_.era = std::max(papers_.era, theirs.era);
+  if (theirs.origin == ledger_.origin) papers_.note = std::max(papers_.note, theirs.note);
+}
+
+/// The new life knows nothing of what the old one said or was told.
+void Member::track(MonoTime now, int peer, Id node, Life life, FrameNumber first) {
+  if (node != peers_[peer].node && peers_[peer].node != Id{}) hops_ = {};
+  peers_[peer] = {.node = node, .life = life, .first = first, .missed_since = now};
+  slots_.forget_peer(peer);
+  cross_check_.forget(peer);
+  archive_.forget(peer);
+}
+
+void Member::learn(MonoTime now, int peer, const Report& report) {
+  const Standing& theirs = report.standing;
+  Peer& other = peers_[peer];
+  other.standing = theirs;
+  other.heard = other.missed_since = now;
+  other.third_hop = {std::chrono::microseconds(report.third_delay_us), report.third_up};
+  other.next = std::max(other.next, theirs.next);
+  has_heard_a_vote_ |= theirs.closing.has_value();
+  if (!report.ledger.empty() && theirs.next > ledger_.next) {
     if (auto ahead = Ledger::read(report.ledger); ahead && ahead->next > ledger_.next) {
       ledger_ = *std::move(ahead);
       slots_.trim(ledger_.next, ledger_.next);
       archive_.need_snapshot();
       cross_check_ = CrossCheck(self_);
+      committed_at_ = now;
       ++counters_.ledgers_loaded;
     }
   }
   slots_.hear(peer, report);
-  commit();
-  cross_check_.hear(peer, report.standing.next - 1, report.checksum);
+  commit(now);
+  if (seats()[peer].first != theirs.first) return;
+  cross_check_.hear(peer, theirs.next - 1, report.checksum);
   // The peer's disk may be lost next. It counts only for ticks that this router could hand to its successor.
-  archive_.mark(peer, std::min(report.standing.saved, ledger_.next));
-  if (report.standing.closing) archive_.vouch();
+  archive_.mark(peer, std::min(theirs.saved, ledger_.next));
 }
 
-void Member::commit() {
+void Member::commit(MonoTime now) {
   const FrameNumber from = ledger_.next;
-  const bool had_run = from > ledger_.first;
+  const bool had_run = ledger_.has_run();
   const CommitResult committing = slots_.commit(ledger_);
-  // Even in a quiet show. It is how a cold start knows that a disk of an earlier generation was rolled back.
-  if (!had_run && ledger_.next > ledger_.first) archive_.need_snapshot();
+  if (ledger_.next > from) committed_at_ = now;
+  // From then on its tickets count, so a start must soon be able to see that.
+  if (!had_run && ledger_.has_run()) archive_.need_snapshot();
   for (const CommittedTick& committed : committing.filled) archive_.add(committed);
   // An empty tick tells the disk that a booking has aired. A start on an earlier time would air it again.
   const FrameNumber unnoted = committing.filled.empty() ? from : committing.filled.back().tick + 1;
   if (has_booking_in(ledger_.state, unnoted, ledger_.next)) archive_.add({.tick = ledger_.next - 1});
   stopped_ |= committing.unreadable;
   cross_check_.follow(ledger_);
+  for (const int peer : peers_of(self_)) {
+    const Seat& seat = seats()[peer];
+    if (seat.first > peers_[peer].first) track(now, peer, seat.node, seat.life, seat.first);
+  }
+  if (!is_seated()) check_seats(ledger_.generation, seats());
   const auto [one, other] = peers_of(self_);
   slots_.trim(std::min(peers_[one].next, peers_[other].next), ledger_.next);
 }
 
+void Member::note_progress() {
+  papers_.note = std::max(papers_.note, ledger_.point());
+  for (const int peer : peers_of(self_)) {
+    if (const FrameNumber saved = archive_.saved(peer); saved != kNoTick)
+      papers_.seen[peer] = {seats()[peer].ticket, ledger_.point_at(saved)};
+  }
+  const auto [tick, commands] = unanswered_;
+  if (durable() < tick) return;
+  const bool is_new = ledger_.ancestors.empty() || commands > ledger_.ancestors.back().commands;
+  if (commands > 0 && is_new) papers_.answered = {ledger_.generation, commands};
+  unanswered_ = {state().changed, state().commands};
+}
+
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
   Effects effects;
-  if (replaced() || stopped_) return effects;
-  measure(now, conditions);
-  join_or_freeze(now, conditions);
-  closing_.reset();
-  if (joined() && archive_.saved_by_all()) effects.wake = vote(now, conditions);
-  if (stopped_) return {};
-  in_dispute_ = finds_dispute(now, conditions);
-  effects.save = archive_.take_save(now, membership_.roster(), joined() ? &ledger_ : nullptr);
-  for (const int peer : peers_of(self_)) {
-    if (auto report = report_to(peer, now, conditions)) effects.reports.push_back(*std::move(report));
-    effects.wake = std::min(effects.wake, peers_[peer].report_due);
+  if (replaced_ || stopped_) return effects;
+  callers_.expire(now, silence());
+  if (is_in_generation_ && must_leave(now)) {
+    ++counters_.freezes;
+    begin_life();
   }
+  measure(now, conditions);
+  if (!is_in_generation_) start(now, conditions, effects);
+  if (is_in_generation_) {
+    closing_.reset();
+    nomination_ = nomination(now, conditions);
+    if (!awaits_founders_disks()) effects.wake = vote(now, conditions);
+    if (replaced_ || stopped_) return {};
+    in_dispute_ = finds_dispute(now);
+    note_progress();
+    if (!is_seated()) {
+      ++counters_.freezes;
+      begin_life();
+    }
+  }
+  effects.save = archive_.take_save(now, papers_, counters_.joins > 0 ? &ledger_ : nullptr);
+  send_reports(now, conditions, effects);
   return effects;
 }
 
 void Member::measure(MonoTime now, const Conditions& conditions) {
+  const auto* mine = std::ranges::find(conditions.wanted, setup_.node);
+  if (!joined() && mine != conditions.wanted.end())
+    self_ = static_cast<int>(mine - conditions.wanted.begin());
+  links_ = conditions.links;
   const auto [one, other] = peers_of(self_);
   PerMember<Hop> hops;
   hops[one] = conditions.links[other];
@@ -100,44 +178,10 @@ void Member::measure(MonoTime now, const Conditions& conditions) {
   if (hops_.is_troubled(one) && hops_.is_troubled(other)) troubled_at_ = now;
 }
 
-void Member::join_or_freeze(MonoTime now, const Conditions& conditions) {
-  const bool outvoted = joined() && cross_check_.is_outvoted();
-  counters_.divergences += outvoted ? 1 : 0;
-  if (outvoted || (joined() && membership_.must_freeze(standing()))) {
-    membership_.freeze();
-    archive_.reset();
-    slots_ = Slots(self_, ledger_.next);
-    ++counters_.freezes;
-  }
-  if (joined()) return;
-  // Until the last router has locked, its host may yet help to overrule a time that is only a guess.
-  const auto has_time = [&](int peer) { return conditions.links[peer].has_time; };
-  if (conditions.timebase.locked && conditions.may_cold_start &&
-      (conditions.is_time_confirmed || std::ranges::all_of(peers_of(self_), has_time)))
-    membership_.offer_first(conditions.closed_by(now) + 1);
-  auto entry = membership_.enter(standing(), ledger_);
-  if (!entry) return;
-  ledger_ = std::move(entry->ledger);
-  slots_ = Slots(self_, ledger_.next);
-  floor_ = entry->floor;
-  high_ = entry->floor;
-  ceiling_ = kNoTick;
-  contest_ = {};
-  cross_check_ = CrossCheck(self_);
-  cross_check_.follow(ledger_);
-  archive_.reset();
-  for (const int peer : peers_of(self_)) {
-    archive_.mark(peer, std::min(entry->saved[peer], ledger_.next));
-    peers_[peer].next = kNoTick;
-  }
-  ++counters_.joins;
-}
-
 /// While the third router is heard its word is on the way, and a router that is right must not leave the air.
-bool Member::finds_dispute(MonoTime now, const Conditions& conditions) const {
+bool Member::finds_dispute(MonoTime now) const {
   return std::ranges::any_of(peers_of(self_), [&](int peer) {
-    const int third = third_of(self_, peer);
-    return cross_check_.is_in_dispute_with(peer) && !(is_member(third) && is_heard(third, now, conditions));
+    return cross_check_.is_in_dispute_with(peer) && !is_heard(third_of(self_, peer), now);
   });
 }
 
@@ -154,48 +198,38 @@ Duration Member::time_to_tell(int member) const {
   return std::max(hops[third_of(self_, member)], hops[member] + hops[self_]);
 }
 
-/// A cold start needs the very roster on disk, since that orders the generations. A rejoin needs it only so
-/// that a process that has been replaced, and wakes later, is known for what it is. None can wake whose lock
-/// has passed on, so a router that restarts in place does not wait for its peers' disks.
-bool Member::is_firm() const {
-  const Roster& on_disk = archive_.roster_on_disk();
-  return on_disk == roster() ||
-         (joined() && std::ranges::equal(on_disk, roster(), {}, &Incarnation::lock, &Incarnation::lock));
-}
-
-Standing Member::standing() const {
-  Standing standing{.firm = is_firm(),
+Standing Member::standing(MonoTime now) const {
+  Standing standing{.life = life_,
+                    .era = papers_.era,
+                    .note = papers_.note,
+                    .is_disk_stuck = archive_.is_stuck(now),
                     .origin = ledger_.origin,
                     .generation = ledger_.generation,
                     .next = ledger_.next,
-                    .custody = archive_.custody()};
-  membership_.describe(standing);
-  if (!joined()) return standing;
-  standing.floor = floor_;
-  standing.high = high_;
-  standing.saved = archive_.saved();
-  standing.closing = closing_;
+                    .closing = closing_};
+  if (!is_in_generation_) {
+    standing.starting = offer();
+    return standing;
+  }
+  standing.place = static_cast<std::uint8_t>(self_);
+  standing.first = first_;
+  standing.saved = archive_.saved(self_);
+  if (nomination_) standing.nominee = {nomination_->node, static_cast<std::uint8_t>(nomination_->place)};
   return standing;
 }
 
-bool Member::is_member(int peer) const {
-  const Standing& theirs = peers_[peer].standing;
-  return !theirs.starting && theirs.generation == ledger_.generation;
+TickRange Member::voting_range() const {
+  return is_seated() ? TickRange{std::max(first_, ledger_.next), ledger_.horizon()} : TickRange{};
 }
 
-bool Member::is_heard(int peer, MonoTime now, const Conditions& conditions) const {
-  return peers_[peer].heard > now - 2 * conditions.rate.period() - kLeadMargin;
+FrameNumber Member::votes_from(int peer, MonoTime now) const {
+  return is_heard(peer, now) && peers_[peer].standing.closing ? peers_[peer].first : kForever;
 }
 
-FrameNumber Member::votes_from(int peer, MonoTime now, const Conditions& conditions) const {
-  const Standing& theirs = peers_[peer].standing;
-  return is_heard(peer, now, conditions) && is_member(peer) && theirs.closing ? theirs.floor + 1 : kForever;
-}
-
-Duration Member::nearest_voter(MonoTime now, const Conditions& conditions) const {
+Duration Member::nearest_voter(MonoTime now) const {
   std::optional<Duration> nearest;
   for (const int peer : peers_of(self_)) {
-    if (votes_from(peer, now, conditions) > ledger_.next) continue;
+    if (votes_from(peer, now) > ledger_.next) continue;
     nearest = std::min(nearest.value_or(kLongestHop), hops_.measured()[third_of(self_, peer)]);
   }
   return nearest.value_or(0ns);

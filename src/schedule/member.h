@@ -1,39 +1,35 @@
 // One router's part in one production's schedule. docs/schedule.md explains the protocol.
 #pragma once
 
+#include "schedule/applicant.h"
 #include "schedule/archive.h"
 #include "schedule/cross_check.h"
+#include "schedule/founding.h"
 #include "schedule/hop_budget.h"
-#include "schedule/membership.h"
+#include "schedule/horizons.h"
+#include "schedule/nomination.h"
 #include "schedule/peer.h"
 #include "schedule/slots.h"
-#include "schedule/timing.h"
 
 namespace framelock::schedule {
 
 /// A slot takes no batch while this much is uncommitted before it, since its frame would be long gone.
 inline constexpr Duration kMaxBacklog = 2s;
 
-struct MemberSetup {
-  Id production{};
-  int member = 0;
-  Life life;
-  /// Asked, from within `poll`, for the batch with which to close this router's slot. It is not asked for a
-  /// slot that has no chance. The batch may still lose: then the tick is committed without it.
-  std::function<CommandBatch(FrameNumber tick)> batch_for;
-};
-
 /// What the caller must do after a poll.
 struct Effects {
-  std::vector<Report> reports;  ///< To send, each to member `to`.
+  std::vector<Report> reports;  ///< To send, each to router `to`.
   std::optional<Save> save;     ///< To store. There is no other until `Member::saved` has been called.
+  /// An encoded ledger with acknowledged commands that the schedule which it has joined lacks. To keep, ahead
+  /// of `save`.
+  std::optional<Buffer> other_history;
   MonoTime wake = kNever;
 };
 
 struct MemberCounters {
-  std::uint64_t bad_reports = 0;  ///< Out of range, or from a router with another rate or order of the three.
+  std::uint64_t bad_reports = 0;  ///< Out of range, or from a router with another rate.
   std::uint64_t joins = 0;
-  std::uint64_t freezes = 0;
+  std::uint64_t freezes = 0;         ///< It has left a generation.
   std::uint64_t ledgers_loaded = 0;  ///< To catch up, when its peers no longer had the ticks.
   std::uint64_t divergences = 0;     ///< Its state differed from both peers', so it left to fetch theirs.
 };
@@ -42,20 +38,33 @@ class Member {
  public:
   Member(MemberSetup setup, const Stored& disk) : Member(std::move(setup), disk, Ledger::restore(disk)) {}
 
-  // Poll soon after each of these three.
+  // Poll soon after each of these.
 
-  /// `from` is the authenticated sender's place among the three.
-  void receive(MonoTime now, int from, const Report& report);
+  /// `from` is the authenticated sender, which may be any router.
+  void receive(MonoTime now, Id from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a cold start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
-  void give_order() { membership_.give_order(); }
-  void on_new_file() { membership_.on_new_file(); }
+  /// Lets a start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
+  void give_order();
+  void on_new_file() { founding_.judge_again(); }
+  /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
+  void draw_ticket(std::uint64_t era);
+  /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
+  /// joined.
+  void found(const Era& era);
 
   Effects poll(MonoTime now, const Conditions& conditions);
 
   /// In a generation. Otherwise `state()` is only an offer, and nothing may be aired or answered from it.
-  bool joined() const { return !membership_.starting() && !replaced() && !stopped_; }
+  bool joined() const { return is_in_generation_ && is_seated() && !replaced_ && !stopped_; }
+  /// Its seat among `routers()`, if it has joined.
+  int place() const { return self_; }
+  /// Those that `Conditions::links` must lead to: the seated ones if it has joined, or else `wanted`.
+  PerMember<Id> routers(const PerMember<Id>& wanted) const { return joined() ? seats().routers() : wanted; }
+  /// As of its ledger, which may be stale unless it has joined.
+  Seating seating() const;
+  /// The last that `draw_ticket` asked for, once it is on disk.
+  std::optional<Ticket> drawn_ticket() const;
   /// What its disk held made no sense, and counts as lost.
   bool found_damage() const { return found_damage_; }
   /// A decided batch did not decode. It does nothing more, as if it had crashed.
@@ -64,18 +73,20 @@ class Member {
   bool in_dispute() const { return joined() && in_dispute_; }
   /// Whether anything may be aired or answered from `state()`.
   bool trusted() const { return joined() && !in_dispute_ && !cross_check_.is_outvoted(); }
-  /// Another process has taken this member's place, and this one must exit.
-  bool replaced() const { return membership_.replaced(); }
-  /// Nothing starts until an engineer says so.
+  /// Another process with this router's name has taken its seat, and this one must exit.
+  bool replaced() const { return replaced_; }
+  /// Nothing starts until an engineer says so, or the third router comes.
   bool needs_order() const { return doubt() != Doubt::kNone; }
-  Doubt doubt() const { return membership_.doubt(); }
+  Doubt doubt() const;
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {
-    return joined() && closing_ && floor_ < std::min(*closing_, ledger_.next) && *closing_ <= ceiling_;
+    return joined() && closing_ && first_ <= std::min(*closing_, ledger_.next) &&
+           *closing_ <= ledger_.horizon();
   }
 
-  const Roster& roster() const { return membership_.roster(); }
+  const Papers& papers() const { return papers_; }
+  Life life() const { return life_; }
   const Ledger& ledger() const { return ledger_; }
   /// After every tick up to `committed()`.
   const ScheduleState& state() const { return ledger_.state; }
@@ -103,24 +114,44 @@ class Member {
  private:
   Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored);
 
-  bool is_firm() const;
-  Standing standing() const;
+  const Seats& seats() const { return ledger_.state.seats; }
+  /// It stops being so at the moment that it commits another's claim.
+  bool is_seated() const { return seats()[self_].first == first_; }
   /// The ticks on which it may close, give up, promise and vote.
-  TickRange voting_range() const { return {std::max(floor_ + 1, ledger_.next), ceiling_}; }
-  bool is_member(int peer) const;
-  bool is_heard(int peer, MonoTime now, const Conditions& conditions) const;
+  TickRange voting_range() const;
+  /// The longest gap between the reports of a router that is well.
+  Duration silence() const { return 2 * setup_.rate.period() + kLeadMargin; }
+  bool is_heard(int peer, MonoTime now) const { return peers_[peer].heard > now - silence(); }
   /// The first tick on which the peer can be expected to vote: kForever if it is silent or unfit.
-  FrameNumber votes_from(int peer, MonoTime now, const Conditions& conditions) const;
-
+  FrameNumber votes_from(int peer, MonoTime now) const;
   /// The measured hop to the nearest peer that can vote on the first uncommitted tick, or 0 if none can.
-  Duration nearest_voter(MonoTime now, const Conditions& conditions) const;
+  Duration nearest_voter(MonoTime now) const;
 
   // member.cpp
-  void join_or_freeze(MonoTime now, const Conditions& conditions);
-  void learn(int peer, const Report& report);
-  void commit();
-  bool finds_dispute(MonoTime now, const Conditions& conditions) const;
+  void take_note(const Standing& theirs);
+  void track(MonoTime now, int peer, Id node, Life life, FrameNumber first);
+  void learn(MonoTime now, int peer, const Report& report);
+  void commit(MonoTime now);
+  void note_progress();
+  bool finds_dispute(MonoTime now) const;
   void measure(MonoTime now, const Conditions& conditions);
+  Standing standing(MonoTime now) const;
+
+  // member_starts.cpp
+  Starting offer() const;
+  void begin_life();
+  void start(MonoTime now, const Conditions& conditions, Effects& effects);
+  bool may_found(MonoTime now, const Conditions& conditions) const;
+  void enter(MonoTime now, Ledger ledger, Effects& effects);
+  bool awaits_founders_disks() const;
+  void check_seats(const Generation& generation, const Seats& theirs);
+  bool must_leave(MonoTime now);
+  bool must_start_with(MonoTime now, const Standing& partner);
+
+  // member_claims.cpp
+  bool asks_for(const Caller* caller, int place) const;
+  std::optional<Nomination> nomination(MonoTime now, const Conditions& conditions) const;
+  std::optional<Claim> next_claim(MonoTime now) const;
 
   // member_votes.cpp
   struct SettlingLead {
@@ -131,34 +162,58 @@ class Member {
   MonoTime vote(MonoTime now, const Conditions& conditions);
   Conditions lenient_conditions(MonoTime now, Conditions conditions, SettlingLead& lead) const;
   void close(MonoTime now, FrameNumber closing, const Conditions& conditions);
+  void raise_horizon(MonoTime now, FrameNumber closing);
   MonoTime give_up(int owner, MonoTime now, const Conditions& conditions);
   MonoTime contest(MonoTime now, const Conditions& conditions);
 
-  // seat_reports.cpp
-  std::optional<Report> report_to(int peer, MonoTime now, const Conditions& conditions);
-  FrameNumber grant(int peer, const Conditions& conditions);
+  // member_reports.cpp
+  void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
+  std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
+  const Ledger* ledger_for(const Caller& caller) const;
+  bool needs_catching_up(int peer, MonoTime now) const;
+  void tell_peer(int peer, MonoTime now, bool is_behind, Report& report);
+  Duration round_trip_to(std::optional<int> peer) const;
+  std::optional<int> peer_at(Id router) const;
 
   MemberSetup setup_;
-  int self_;
   bool found_damage_;
-  Membership membership_;
+  Papers papers_;
   Archive archive_;
   Ledger ledger_;
-  Slots slots_;
-  PerMember<Peer> peers_;
+  Life life_;
+  Callers callers_;
+  std::map<Id, Told> told_;
+  std::uint64_t serial_ = 0;
+  std::optional<FrameNumber> closing_;  ///< As in Standing.
   HopBudget hops_;
+  PerMember<Hop> links_{};
   MonoTime troubled_at_ = MonoTime::min();
   MemberCounters counters_;
-  CrossCheck cross_check_{self_};
-  bool in_dispute_ = false;
+  bool replaced_ = false;
   bool stopped_ = false;
 
-  // As in Standing, and only in a generation.
-  FrameNumber floor_ = kNoTick;
-  FrameNumber ceiling_ = kNoTick;
-  FrameNumber high_ = kNoTick;
-  std::optional<FrameNumber> closing_;
+  // Only while starting.
+  Founding founding_;
+  Applicant applicant_;
+  std::optional<MonoTime> starting_since_;
 
+  // Only in a generation.
+  bool is_in_generation_ = false;
+  int self_ = 0;
+  FrameNumber first_ = 0;  ///< As in the seat that it took.
+  Slots slots_{self_, ledger_.next};
+  PerMember<Peer> peers_;
+  CrossCheck cross_check_{self_};
+  bool in_dispute_ = false;
+  bool has_heard_a_vote_ = false;
+  bool is_unseated_ = false;  ///< A report has shown that another life has its seat.
+  MonoTime committed_at_;
+  std::optional<Life> unfit_partner_;  ///< It is stalled beside this one, and they could not start alone.
+  bool is_ordered_to_leave_ = false;
+  std::optional<Nomination> nomination_;
+  FrameNumber claim_offered_ = kNoTick;
+  std::pair<FrameNumber, std::uint64_t> unanswered_{};  ///< A tick, and the count of commands after it.
+  Horizons horizons_;
   SettlingLead lead_for_giving_up_;
   SettlingLead lead_for_contests_;
 

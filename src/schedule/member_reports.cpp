@@ -1,75 +1,145 @@
-// When a member reports to a peer, and how much it says.
+// Whom a member reports to, when, and how much it says.
+#include <set>
+
 #include "schedule/member.h"
 #include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
 
-/// A ceiling is this far past the clock, plus the lead. A restarted router waits about that long for its
-/// vote.
-constexpr Duration kReach = 500ms;
 /// What a peer may take to confirm something, beyond the round trip.
 constexpr Duration kConfirmTime = 100ms;
 
-/// What a peer must hear at once. `closing` is among it, so there is a report each tick.
-auto urgent_part(const Standing& standing) {
-  return std::tie(standing.roster, standing.firm, standing.starting, standing.wants_ledger, standing.first,
-                  standing.saved, standing.closing);
+/// What a router must hear at once. `closing` is among it, so there is a report each tick. Nothing waits for
+/// the save of a tick past `changed`.
+bool is_news(const Standing& standing, const Standing& told, FrameNumber changed) {
+  const auto urgent_part = [&](const Standing& each) {
+    std::optional<Starting> starting = each.starting;
+    // Each report brings a new tick to quote. Two routers would answer each other without end.
+    if (starting && starting->request) starting->request->next = 0;
+    return std::tuple(each.life, each.era, each.closing, starting, std::min(each.saved, changed + 1),
+                      each.nominee);
+  };
+  return urgent_part(standing) != urgent_part(told);
 }
 
 }  // namespace
 
-FrameNumber Member::grant(int peer, const Conditions& conditions) {
-  // The slower of two clocks, so that one wrong clock cannot push a restarted router's floor out of reach.
-  const FrameNumber present =
-      std::min(closing_.value_or(kNoTick), peers_[peer].standing.closing.value_or(kNoTick));
-  const FrameNumber ceiling =
-      std::max(present, ledger_.next) + conditions.rate.frames_in(kReach + conditions.lead);
-  high_ = std::max(high_, ceiling);
-  return ceiling;
+void Member::send_reports(MonoTime now, const Conditions& conditions, Effects& effects) {
+  std::set<Id> routers;
+  for (const Caller* caller : callers_.current()) {
+    routers.insert(caller->node);
+    if (!joined() && caller->seats)
+      std::ranges::copy(caller->seats->routers(), std::inserter(routers, routers.end()));
+  }
+  if (joined()) {
+    for (const int peer : peers_of(self_)) routers.insert(peers_[peer].node);
+  } else {
+    routers.insert(conditions.wanted.begin(), conditions.wanted.end());
+    for (const Seat& seat : seats().places) routers.insert(seat.node);
+  }
+  routers.erase(setup_.node);
+  routers.erase(Id{});
+  std::erase_if(told_, [&](const auto& each) { return !routers.contains(each.first); });
+
+  const Standing mine = standing(now);
+  for (const Id router : routers) {
+    if (auto report = report_to(router, now, mine)) effects.reports.push_back(*std::move(report));
+    effects.wake = std::min(effects.wake, told_[router].report_due);
+  }
 }
 
-std::optional<Report> Member::report_to(int peer, MonoTime now, const Conditions& conditions) {
-  Peer& other = peers_[peer];
-  const Standing mine = standing();
-  const Duration round_trip = 2 * hops_.measured()[third_of(self_, peer)] + kConfirmTime;
-  const FrameNumber recent = ledger_.next - conditions.rate.frames_in(round_trip);
+std::optional<int> Member::peer_at(Id router) const {
+  for (const int peer : peers_of(self_)) {
+    if (joined() && peers_[peer].node == router) return peer;
+  }
+  return std::nullopt;
+}
 
-  const bool may_catch_up =
-      (now >= other.catch_up_due || other.next >= other.catch_up_to) && is_heard(peer, now, conditions);
-  const bool asked = may_catch_up && other.standing.wants_ledger && other.standing.roster == mine.roster &&
-                     mine.firm && (joined() || mine.first);
-  const bool behind = may_catch_up && joined() && is_member(peer) && other.next < recent;
-  if (!asked && !behind && !slots_.has_news_for(peer) && now < other.report_due &&
-      urgent_part(mine) == urgent_part(other.told)) {
+Duration Member::round_trip_to(std::optional<int> peer) const {
+  Duration hop{};
+  for (const int other : peers_of(self_)) {
+    if (peer ? other == peer : links_[other].up)
+      hop = std::max(hop, hops_.measured()[third_of(self_, other)]);
+  }
+  return 2 * hop + kConfirmTime;
+}
+
+/// A ledger is large, so it goes only to a life that could come in by it.
+const Ledger* Member::ledger_for(const Caller& caller) const {
+  if (!caller.is_starting()) return nullptr;
+  const Life life = caller.standing.life;
+  if (joined()) return caller.wants_ledger && seats().place_of(life) ? &ledger_ : nullptr;
+  const Proposal* proposal = founding_.proposal();
+  if (proposal == nullptr) return caller.wants_ledger ? &ledger_ : nullptr;
+  const bool is_named = std::ranges::count(proposal->lives, life) > 0;
+  const bool is_first_word = told_.at(caller.node).ledger_sent != std::pair(life, proposal->generation);
+  return is_named && (caller.wants_ledger || is_first_word) ? &founding_.opening() : nullptr;
+}
+
+std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing& mine) {
+  Told& told = told_[router];
+  const std::optional<int> peer = peer_at(router);
+  const Duration round_trip = round_trip_to(peer);
+  Report report{
+      .production = setup_.production, .to = router, .rate = setup_.rate, .heard = callers_.lives_of(router)};
+
+  const Ledger* ledger = nullptr;
+  for (const Caller* caller : callers_.current()) {
+    if (caller->node != router) continue;
+    if (!joined())
+      report.wants_ledger |= applicant_.wants_ledger(*caller) || founding_.wants_ledger(*caller, life_);
+    if (ledger != nullptr || !callers_.is_heard(*caller) || (ledger = ledger_for(*caller)) == nullptr)
+      continue;
+    const std::pair sent(caller->standing.life, ledger->generation);
+    if (std::exchange(told.ledger_sent, sent) == sent && now < told.ledger_due) continue;
+    report.ledger = encode(*ledger);
+    told.ledger_due = now + round_trip;
+  }
+
+  const bool is_behind = peer && needs_catching_up(*peer, now);
+  if (report.ledger.empty() && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
+      !is_news(mine, told.standing, state().changed) && report.heard == told.heard &&
+      report.wants_ledger == told.wants_ledger)
     return std::nullopt;
-  }
 
-  Report report{.production = setup_.production,
-                .from = static_cast<std::uint8_t>(self_),
-                .to = static_cast<std::uint8_t>(peer),
-                .rate = setup_.life.rate,
-                .third_delay_us = static_cast<std::uint32_t>(hops_.measured()[peer] / 1us),
-                .third_up = conditions.links[third_of(self_, peer)].up};
-  if (joined()) {
-    report.checksum = cross_check_.checksum();
-    report.ceiling = grant(peer, conditions);
-    if (behind || now >= other.repeat_due) {
-      slots_.repeat_batches(peer);
-      other.repeat_due = now + round_trip;
-    }
-    const bool needs_ledger = behind && other.next < slots_.first();
-    slots_.tell(peer, behind && !needs_ledger ? other.next : std::max(other.next, recent), report);
-    if (needs_ledger) report.ledger = encode(ledger_);
-  }
-  if (asked) report.ledger = encode(ledger_);
-  if (asked || behind) {
-    other.catch_up_due = now + round_trip;
-    other.catch_up_to = behind ? ledger_.next : kForever;
-  }
-  report.standing = other.told = standing();
-  other.report_due = now + conditions.rate.period() + kGiveUpAfter;
+  if (peer) tell_peer(*peer, now, is_behind, report);
+  if (joined() && (!peer || !report.heard.empty() || !is_heard(*peer, now))) report.seats = seats();
+  report.serial = ++serial_;
+  report.standing = told.standing = mine;
+  told.heard = report.heard;
+  told.wants_ledger = report.wants_ledger;
+  told.report_due = now + setup_.rate.period() + kGiveUpAfter;
   return report;
+}
+
+/// A peer that is only a little behind soon hears the rest, unless this router came in past those ticks and
+/// the two are all that can vote.
+bool Member::needs_catching_up(int peer, MonoTime now) const {
+  const Peer& other = peers_[peer];
+  const Duration round_trip = round_trip_to(peer);
+  if (!is_heard(peer, now) || (now < other.catch_up_due && other.next < other.catch_up_to)) return false;
+  return other.next < ledger_.next - setup_.rate.frames_in(round_trip) ||
+         (other.next < slots_.first() && now > committed_at_ + round_trip + silence());
+}
+
+void Member::tell_peer(int peer, MonoTime now, bool is_behind, Report& report) {
+  Peer& other = peers_[peer];
+  const Duration round_trip = round_trip_to(peer);
+  report.third_delay_us = static_cast<std::uint32_t>(hops_.measured()[peer] / 1us);
+  report.third_up = links_[third_of(self_, peer)].up;
+  report.checksum = cross_check_.checksum();
+  if (is_behind || now >= other.repeat_due) {
+    slots_.repeat_batches(peer);
+    other.repeat_due = now + round_trip;
+  }
+  const FrameNumber recent = ledger_.next - setup_.rate.frames_in(round_trip);
+  const bool needs_ledger = is_behind && other.next < slots_.first();
+  slots_.tell(peer, is_behind && !needs_ledger ? other.next : std::max(other.next, recent), report);
+  if (needs_ledger) report.ledger = encode(ledger_);
+  if (!is_behind) return;
+  other.catch_up_due = now + round_trip;
+  other.catch_up_to = ledger_.next;
 }
 
 }  // namespace framelock::schedule

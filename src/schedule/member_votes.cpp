@@ -11,6 +11,7 @@ constexpr int kMostDoublings = 4;
 
 MonoTime Member::vote(MonoTime now, const Conditions& conditions) {
   MonoTime wake = kNever;
+  horizons_.note(now, ledger_.horizon());
   // Following the others needs no clock, and may decide a slot that would otherwise be given up.
   slots_.follow(voting_range());
   if (conditions.timebase.locked) {
@@ -22,12 +23,14 @@ MonoTime Member::vote(MonoTime now, const Conditions& conditions) {
     wake = conditions.closes(closing + 1);
     for (const int owner : peers_of(self_)) wake = std::min(wake, give_up(owner, now, lenient));
     slots_.follow(voting_range());
-    commit();
+    commit(now);
     // Likewise many slots are given up at once, and a contest that began then would only get in the way.
     wake = std::min(wake, contest(now, lenient_conditions(now, lenient, lead_for_contests_)));
   }
-  commit();
-  return wake;
+  commit(now);
+  // Slots that are overdue have just come within the horizon.
+  const FrameNumber reached = horizons_.at(now);
+  return closing_ > reached && ledger_.horizon() > reached ? now + 1ns : wake;
 }
 
 /// When the lead rises, many slots close at once, but only as each owner commits the change. Until they have
@@ -43,7 +46,7 @@ Conditions Member::lenient_conditions(MonoTime now, Conditions conditions, Settl
 
 void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditions) {
   // While its slots are being given up, a batch would only be lost, and an empty slot needs no ballot.
-  const Duration hop = std::max(std::ranges::max(hops_.waits()), nearest_voter(now, conditions));
+  const Duration hop = std::max(std::ranges::max(hops_.waits()), nearest_voter(now));
   // The slow router of the three would also judge cameras by its own slow way to their venues.
   const auto [one, other] = peers_of(self_);
   const bool on_time = slots_.last_passed_over() < closing - conditions.rate.frames_in(2 * hop) &&
@@ -52,48 +55,65 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
   const auto waits = [&](int member) {
     return closing >= slots_.first() && slots_.is_open_at(member, closing);
   };
-  const auto would_vote = [&](int peer) {
-    return waits(peer) && votes_from(peer, now, conditions) <= closing;
-  };
+  const auto would_vote = [&](int peer) { return waits(peer) && votes_from(peer, now) <= closing; };
   const bool is_open = waits(self_) && ((waits(one) && waits(other)) || would_vote(one) || would_vote(other));
   if (voting_range().contains(closing) && on_time && is_open &&
       closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
-    if (const CommandBatch batch = setup_.batch_for(closing); !batch.empty()) {
-      slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));
-    }
+    CommandBatch batch = setup_.batch_for(closing);
+    batch.seats.claim = next_claim(now);
+    if (batch.seats.claim) claim_offered_ = closing;
+    if (!batch.empty()) slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));
   }
+  raise_horizon(now, closing);
   slots_.close(voting_range().up_to(closing), nullptr);
+}
+
+/// Otherwise a stall would be made up only half a second at a time.
+void Member::raise_horizon(MonoTime now, FrameNumber closing) {
+  FrameNumber peers_closing = kNoTick;
+  for (const int peer : peers_of(self_)) {
+    if (votes_from(peer, now) != kForever)
+      peers_closing = std::max(peers_closing, *peers_[peer].standing.closing);
+  }
+  // By the slower of two clocks, so that one wrong clock cannot put a restarted router's vote out of reach.
+  const FrameNumber present = std::min(closing, peers_closing);
+  const TickRange range = voting_range();
+  if (range.empty() || present <= range.last || !slots_.is_open_at(self_, range.last)) return;
+  const Duration time_to_agree = 4 * nearest_voter(now);
+  const CommandBatch batch{
+      .seats = {.horizon = present + reach_of(state().rate, state().lead + time_to_agree)}};
+  slots_.close({range.last, range.last}, std::make_shared<const Buffer>(encode(batch)));
 }
 
 MonoTime Member::give_up(int owner, MonoTime now, const Conditions& conditions) {
   // It takes both peers. Giving up alone, or with a slow one, would only refuse a late batch that could have
   // been decided sooner.
   const int third = third_of(self_, owner);
-  const TickRange useful = voting_range().from(votes_from(third, now, conditions));
+  const TickRange useful = voting_range().from(votes_from(third, now));
   const Duration wait = hops_.waits()[third] + kGiveUpAfter;
   const FrameNumber late = conditions.closed_by(now - wait);
+  const FrameNumber overdue = std::min(late, horizons_.at(now - wait));
   // An owner that is silent, or has no vote yet, has no batch coming, and is not waited for.
-  const FrameNumber absent = std::min(*closing_, votes_from(owner, now, conditions) - 1);
-  slots_.give_up(owner, useful.up_to(hops_.is_slow(owner) ? absent : std::max(late, absent)));
+  const FrameNumber absent = std::min(*closing_, votes_from(owner, now) - 1);
+  slots_.give_up(owner, useful.up_to(hops_.is_slow(owner) ? absent : std::max(overdue, absent)));
   return conditions.closes(std::max(late + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
 }
 
 MonoTime Member::contest(MonoTime now, const Conditions& conditions) {
   // A slot must be overdue by this router's own clock, so that a peer's fast clock cannot empty the future.
   // A router that is itself the slow one must still give its ballots time to go round.
-  const Duration wait =
-      std::max(decision_time(hops_.waits()), 3 * nearest_voter(now, conditions)) + 2 * kGiveUpAfter;
+  const Duration wait = std::max(decision_time(hops_.waits()), 3 * nearest_voter(now)) + 2 * kGiveUpAfter;
   const FrameNumber overdue = conditions.closed_by(now - wait);
   const MonoTime wake =
       conditions.closes(std::max(overdue + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
-  const TickRange ticks = voting_range().up_to(overdue);
+  const TickRange ticks = voting_range().up_to(std::min(overdue, horizons_.at(now - wait)));
   if (ticks.empty()) return wake;
 
   if (contest_.tick != ledger_.next) contest_ = {.tick = ledger_.next, .began = now};
   // The ballot's leader may have gone, or a majority come back, so earlier failures say nothing of the next
   // try.
   PerMember<bool> voters{};
-  for (const int peer : peers_of(self_)) voters[peer] = votes_from(peer, now, conditions) <= ledger_.next;
+  for (const int peer : peers_of(self_)) voters[peer] = votes_from(peer, now) <= ledger_.next;
   if (std::exchange(contest_.voters, voters) != voters) contest_.doublings = 0;
 
   // Each member waits a different time, so that they do not outbid each other for ever. It follows the delays

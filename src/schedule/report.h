@@ -5,36 +5,75 @@
 #include <optional>
 #include <vector>
 
+#include "schedule/papers.h"
 #include "schedule/slot_log.h"
-#include "wire/id.h"
 
 namespace framelock::schedule {
 
-inline constexpr FrameNumber kNoTick = -1;
-/// Past the year 2115 at the highest rate, and small enough that sums of ticks cannot overflow.
-inline constexpr FrameNumber kLastTick = FrameNumber{1} << 40;
+/// One try at founding a generation.
+struct Proposal {
+  Generation generation;
+  PerMember<Life> lives{};  ///< Each must promise, though one without a ticket is no founder.
+  bool is_ordered = false;
+
+  bool operator==(const Proposal&) const = default;
+};
+
+/// Asks a running generation for a seat. It quotes a recent report, so a stale request unseats nobody.
+struct SeatRequest {
+  Generation generation;
+  FrameNumber next = 0;
+
+  bool operator==(const SeatRequest&) const = default;
+};
+
+/// What a life says until it is in a generation.
+struct Starting {
+  // What it offers beside its ledger. None of this changes until it has taken up a proposal.
+  Ticket ticket{};
+  std::uint64_t number = 0;
+  Point point;
+  PerMember<SeenSave> seen{};
+  Custody custody = Custody::kKept;
+
+  DrawnTicket drawn;        ///< Once it is on disk.
+  bool objects = false;     ///< Its show file would lose something of the state that it would start from.
+  std::uint64_t order = 0;  ///< Names the processes that it has been ordered to start with.
+  std::optional<SeatRequest> request;
+  std::optional<Proposal> proposal;
+  bool has_promised = false;
+
+  bool operator==(const Starting&) const = default;
+};
+
+/// The router that a member would give a seat that is now another router's.
+struct Nominee {
+  Id node{};
+  std::uint8_t place = 0;
+
+  bool operator==(const Nominee&) const = default;
+};
 
 struct Standing {
-  Roster roster{};
-  /// The roster is on the sender's disk. In a generation, it is enough that the disk names the same locks.
-  bool firm = false;
-  bool starting = true;
+  Life life;
+  std::uint64_t era = 0;  ///< As in Papers.
+  Point note;
+  bool is_disk_stuck = false;
 
   // Of the sender's ledger: the one that it offers, if it is starting.
   Origin origin = kNoOrigin;
-  Generation generation{};
+  Generation generation;
   FrameNumber next = 0;
 
-  // Only while starting.
-  Custody custody = Custody::kKept;
-  bool wants_ledger = false;
-  std::optional<FrameNumber> first;  ///< The first tick that it offers. It is fixed for the roster.
+  /// The last tick to have closed by its clock, if it is fit to vote or to found a generation.
+  std::optional<FrameNumber> closing;
+  std::optional<Starting> starting;
 
   // Only in a generation.
-  FrameNumber floor = kNoTick;  ///< It votes only above this.
-  FrameNumber high = kNoTick;   ///< The highest ceiling that it has granted, been granted or inherited.
+  std::uint8_t place = 0;
+  FrameNumber first = 0;        ///< As in its seat.
   FrameNumber saved = kNoTick;  ///< Every tick of this generation before this one is on its disk.
-  std::optional<FrameNumber> closing;  ///< The last tick to have closed by its clock, if it is fit to vote.
+  std::optional<Nominee> nominee;
 };
 
 /// The sender's stance on neighbouring slots of one owner.
@@ -47,17 +86,22 @@ struct StanceRun {
 /// The body of Topic::kSchedule.
 struct Report {
   Id production{};
-  std::uint8_t from = 0;  ///< Places, so that routers whose show files order them differently do not talk.
-  std::uint8_t to = 0;
-  Rate rate;  ///< Nor do routers that count frames differently.
+  Id to{};
+  Rate rate;                 ///< Routers that count frames differently do not talk.
+  std::uint64_t serial = 0;  ///< Counts the reports of the sender's process.
   Standing standing;
-  FrameNumber ceiling = kNoTick;     ///< The recipient may vote up to here.
   std::uint32_t third_delay_us = 0;  ///< The sender's measure of the hop that the recipient cannot see.
   bool third_up = false;
   std::uint32_t checksum = 0;  ///< Of the sender's state before `standing.next`, if it is in a generation.
-  Buffer ledger;               ///< Encoded, for a recipient that is starting or far behind.
   FrameNumber first_slot = 0;  ///< Where each log's runs begin.
   PerMember<std::vector<StanceRun>> logs{};
+  /// Encoded, for a recipient that is starting or far behind. With a proposal, it is the one proposed.
+  Buffer ledger;
+
+  // Only between routers that are not in one generation.
+  std::vector<Life> heard;  ///< The recipient's lives that the sender has lately heard.
+  bool wants_ledger = false;
+  std::optional<Seats> seats;  ///< If the sender is in a generation.
 
   /// Whether every number is in range.
   bool is_valid() const;

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "schedule/roster.h"
+#include "schedule/seats.h"
 #include "wire/bytes.h"
 
 namespace framelock::schedule {

@@ -5,33 +5,41 @@
 #include <optional>
 #include <vector>
 
+#include "node/records.h"
 #include "node/status.h"
-#include "schedule/as_run.h"
-#include "schedule/roster.h"
+#include "schedule/papers.h"
 #include "schedule/view.h"
 #include "wire/bytes.h"
 #include "wire/id.h"
+
+namespace framelock {
+class AsRunDisk;
+}
 
 namespace framelock::schedule {
 
 /// One step on disk, which happens whole or not at all.
 struct Save {
-  Roster roster{};
+  Papers papers;
   std::optional<Buffer> snapshot;  ///< An encoded Ledger. It replaces the last, and all ticks before these.
   std::vector<Buffer> ticks;       ///< Encoded CommittedTicks, to go after those already there.
   Custody custody = Custody::kKept;
+  bool is_copy = false;  ///< Only a disk sets it.
 };
 
 /// All that the saves so far add up to. The default value is an empty disk.
 struct Stored {
-  Roster roster{};
+  Papers papers;
   Buffer snapshot;
   std::vector<Buffer> ticks;
   Custody custody = Custody::kKept;
+  /// The files were copied here from elsewhere, and no member has saved in this schedule since.
+  bool is_copy = false;
 
   void add(const Save& save) {
-    roster = save.roster;
+    papers = save.papers;
     custody = save.custody;
+    is_copy = save.is_copy;
     if (save.snapshot) {
       snapshot = *save.snapshot;
       ticks.clear();
@@ -41,19 +49,15 @@ struct Stored {
 
   /// The one save that an empty disk needs to hold this.
   Save whole() const {
-    return {roster, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody};
+    return {papers, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody, is_copy};
   }
 
   bool operator==(const Stored&) const = default;
 };
 
 /// One router's disk, for all its productions.
-class Store {
+class Store : public Records {
  public:
-  virtual ~Store() = default;
-
-  /// Empty if it cannot tell its lock from another's.
-  virtual std::optional<LockId> lock() const = 0;
   /// With the saves that still wait.
   virtual Stored load(Id production) = 0;
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
@@ -62,7 +66,7 @@ class Store {
   /// Notes what has become of a production's schedule, and changes nothing else.
   void set_custody(Id production, Custody custody) {
     if (const Stored stored = load(production); stored.custody != custody)
-      save(production, {.roster = stored.roster, .custody = custody}, [] {});
+      save(production, {.papers = stored.papers, .custody = custody, .is_copy = stored.is_copy}, [] {});
   }
   virtual AsRunDisk& as_run() = 0;
   virtual void add_status(Status& status) const = 0;

@@ -1,7 +1,9 @@
 // When slots close, and how long routers wait for each other. No promise about switches rests on any of it.
 #pragma once
 
-#include "schedule/roster.h"
+#include <span>
+
+#include "schedule/seats.h"
 #include "show/show.h"
 #include "time/timebase.h"
 
@@ -48,10 +50,14 @@ struct Conditions {
   Rate rate;
   const Production& production;
   Duration lead{};         ///< The one in force. Slots close the production's slack earlier still.
-  PerMember<Hop> links{};  ///< To each other member.
+  PerMember<Hop> links{};  ///< To each of `Member::routers`.
   Hops usual{};
   bool is_time_confirmed = true;  ///< Otherwise the timekeepers' hosts may yet overrule it.
   bool may_cold_start = true;     ///< Otherwise other routers may yet say that the production has been there.
+  PerMember<Id> wanted = production.routers;  ///< The seats move to these, one at a time.
+  std::span<const Id> spares;                 ///< In the order in which they take a dead router's seat.
+  std::span<const Id> ready;                  ///< Those of both kinds that may be seated now.
+  std::uint64_t least_generation = 0;         ///< See Generation::number.
 
   /// The last tick whose slots had closed by `time`. The clock must be locked.
   FrameNumber closed_by(MonoTime time) const;

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
+#include <openssl/rand.h>
 #include <openssl/sha.h>
+
+#include <charconv>
 
 #include "show/private_file.h"
 #include "show/setting.h"
@@ -10,8 +13,17 @@
 namespace framelock {
 namespace {
 
-/// Version 2 has no lineage. Version 1 also calls its key a circle.
-constexpr int kBundleVersion = 3;
+/// Version 3 names no show or node. Version 2 also has no lineage. Version 1 also calls its key a circle.
+constexpr int kBundleVersion = 4;
+
+}  // namespace
+
+Secret draw_secret() {
+  Secret secret;
+  if (RAND_priv_bytes(secret.data(), static_cast<int>(secret.size())) != 1)
+    throw std::runtime_error("the system gave no random bytes for a secret");
+  return secret;
+}
 
 Secret read_secret(const Setting& setting) {
   Secret secret;
@@ -22,7 +34,13 @@ Secret read_secret(const Setting& setting) {
   return secret;
 }
 
-}  // namespace
+ShowId read_show_id(const Setting& setting) {
+  const std::string text = setting.text();
+  std::uint64_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (id == 0 || to_string(ShowId{id}) != text) setting.fail("must be 16 hexadecimal digits");
+  return ShowId{id};
+}
 
 std::string mark_of(const Secret& secret) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
@@ -44,6 +62,10 @@ BundleFile read_bundle(const std::filesystem::path& file) {
   if (const Setting spare = text[bundle.spare_is_next ? "next" : "previous"])
     bundle.spare = read_secret(spare);
   for (const Setting& mark : text["lineage"].list()) read.lineage.push_back(mark.text());
+  if (version >= 4) {
+    read.show = {read_show_id(text["show"]), read_secret(text["show_key"])};
+    read.node = static_cast<Id>(text["node"].integer(0, UINT32_MAX));
+  }
   text.reject_unknown_keys();
   return read;
 }
@@ -54,11 +76,15 @@ void write_bundle(const std::filesystem::path& file, std::string_view node, cons
                                 ? fmt::format("{} = \"{:02x}\"\n", bundle.spare_is_next ? "next" : "previous",
                                               fmt::join(*bundle.spare, ""))
                                 : "";
+  const std::string lineage =
+      contents.lineage.empty() ? "" : fmt::format("\"{}\"", fmt::join(contents.lineage, "\", \""));
   write_secret_file(file,
                     fmt::format("# The secret of {}. Copy it to that node's machine, and to no other.\n"
-                                "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [\"{}\"]\n",
+                                "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [{}]\n"
+                                "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n",
                                 node, kBundleVersion, static_cast<std::uint32_t>(bundle.key),
-                                fmt::join(bundle.secret, ""), spare, fmt::join(contents.lineage, "\", \"")));
+                                fmt::join(bundle.secret, ""), spare, lineage, to_string(contents.show.id),
+                                fmt::join(contents.show.key, ""), static_cast<std::uint32_t>(contents.node)));
 }
 
 }  // namespace framelock

@@ -5,15 +5,26 @@
 #include <string>
 #include <vector>
 
+#include "show/show_key.h"
 #include "wire/keys.h"
 
 namespace framelock {
+
+class Setting;
 
 struct BundleFile {
   Bundle bundle;
   /// The marks of the root secrets that the show has had, oldest first. Empty in a file of version 1 or 2.
   std::vector<std::string> lineage;
+  /// These two are zero in a file from before version 4.
+  ShowIdentity show;
+  Id node{};
 };
+
+Secret draw_secret();
+/// These read hexadecimal digits.
+Secret read_secret(const Setting& setting);
+ShowId read_show_id(const Setting& setting);
 
 /// It tells one secret from another, and gives nothing of either away.
 std::string mark_of(const Secret& secret);

@@ -8,7 +8,7 @@ namespace {
 /// Every field, so that a new setting cannot be forgotten. A file's path is one machine's own.
 template <class T>
 void add(Buffer& out, const T& value) {
-  if constexpr (std::is_same_v<T, std::filesystem::path>) {
+  if constexpr (std::is_same_v<T, std::filesystem::path> || std::is_same_v<T, ShowPtr>) {
     return;
   } else if constexpr (codec::kIs<T, std::optional>) {
     add(out, value.has_value());
@@ -42,7 +42,12 @@ void keep_what_is_shared(NodeConfig& node) {
 
 std::uint64_t digest_of(const Show& show) {
   Show shared = show;
-  shared.digest = 0;
+  shared.digest = shared.version = 0;
+  shared.id = {};
+  shared.applied_by.clear();
+  shared.applied_at = {};
+  shared.is_proposed_off_air = false;
+  for (auto& [id, still] : shared.stills) still.bytes.clear();
   for (auto& [id, node] : shared.nodes) keep_what_is_shared(node);
   Buffer bytes;
   add(bytes, shared);

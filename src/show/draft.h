@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "show/pins.h"
 #include "show/sent_stream.h"
 #include "show/setting.h"
 #include "show/show.h"
@@ -29,6 +30,7 @@ std::vector<NamedEntry> read_entries(const std::string& owner, const Setting& li
 
 struct Draft {
   Show show;
+  Pins pins;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
   bool is_on_air_by_default = true;
@@ -74,6 +76,8 @@ void read_network(Draft& draft, const Setting& file);
 /// Gives a venue whose gateways stand in hubs the usual delays of those hubs: on each path, the longer.
 void borrow_usual_delays(Show& show, const Site& venue);
 void read_productions(Draft& draft, const Setting& file);
+/// Comes after the productions, since it prefers their routers.
+void read_catalogue(Draft& draft, const Setting& file);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output);

@@ -129,7 +129,8 @@ void lay_out_ports(Draft& draft, Sizing sizing) {
   for (const Id id : draft.show.node_order) {
     NodeConfig& node = draft.show.nodes.at(id);
     const Setting& table = draft.node_tables.at(id);
-    node.workers = table["workers"].count(1, kMaxWorkers, workers.at(id));
+    const int* const pinned = lookup(draft.pins.workers, id);
+    node.workers = table["workers"].count(1, kMaxWorkers, pinned != nullptr ? *pinned : workers.at(id));
     node.paths.clear();
     reader.read(node, table);
   }

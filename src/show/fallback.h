@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "time/time.h"
+#include "wire/bytes.h"
 #include "wire/id.h"
 
 namespace framelock {
@@ -23,6 +24,7 @@ struct Still {
   Id id{};
   std::string name;            ///< "still/black", "still/bars" or "still/slate.png".
   std::filesystem::path file;  ///< Empty for the first two.
+  Buffer bytes;                ///< Of the file, in a show that was read from a version.
 };
 
 struct Fallback {

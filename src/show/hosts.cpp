@@ -66,6 +66,14 @@ std::string Hosts::to_text() const {
   return text;
 }
 
+std::optional<Address> parse_address(std::string text, Hosts* hosts) {
+  if (const std::string host = text.substr(0, text.rfind(':')); hosts != nullptr && is_host_name(host)) {
+    const Address found = hosts->find(host);
+    text.replace(0, host.size(), found.v6 ? "[" + found.ip_string() + "]" : found.ip_string());
+  }
+  return Address::parse(text);
+}
+
 bool is_host_name(std::string_view text) {
   constexpr std::size_t kLongest = 253;
   static const std::regex kName(R"(([a-z0-9][-a-z0-9]*\.)*[a-z][-a-z0-9]*\.?)", std::regex::icase);

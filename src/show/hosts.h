@@ -38,6 +38,10 @@ class Hosts {
   std::map<std::string, Address> found_;
 };
 
+/// "192.0.2.1:7000" or "[2001:db8::1]:7000", or with `hosts` "r1.example.net:7000". Empty if it is none of
+/// these. Throws as `Hosts::find`.
+std::optional<Address> parse_address(std::string text, Hosts* hosts);
+
 /// Letters, digits, hyphens and dots (RFC 1123), and not what could be a mistyped IP address.
 bool is_host_name(std::string_view text);
 

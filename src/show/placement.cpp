@@ -29,6 +29,11 @@ std::uint32_t turn_of(std::string_view output) {
   return turn;
 }
 
+std::ptrdiff_t count_in_hub(const Show& show, const std::array<Id, 3>& routers, Id hub) {
+  return std::ranges::count_if(
+      routers, [&](Id router) { return router != Id{} && show.nodes.at(router).site == hub; });
+}
+
 }  // namespace
 
 std::vector<Id> RouterPlacement::hubs_for(Id home, const std::vector<Id>& delivery_hubs) const {
@@ -46,24 +51,66 @@ std::vector<Id> RouterPlacement::hubs_for(Id home, const std::vector<Id>& delive
 }
 
 std::optional<std::array<Id, 3>> RouterPlacement::choose(Survive survive, Id home,
-                                                         const std::vector<Id>& delivery_hubs) {
-  const std::vector<Id> hubs =
-      survive == Survive::kHub ? hubs_for(home, delivery_hubs) : std::vector(3, home);
-  std::array<Id, 3> routers{};
-  if (hubs.size() < routers.size()) return std::nullopt;
-  for (std::size_t member = 0; member < routers.size(); ++member) {
-    std::vector<Id> free = show_.sites.at(hubs[member]).routers;
-    std::erase_if(free, [&](Id router) { return std::ranges::count(routers, router) > 0; });
-    if (free.empty()) return std::nullopt;
-    routers[member] = std::ranges::min(free, {}, [&](Id router) { return work_[router]; });
+                                                         const std::vector<Id>& delivery_hubs,
+                                                         std::array<Id, 3> kept) {
+  std::vector<Id> hubs = survive == Survive::kHub ? hubs_for(home, delivery_hubs) : std::vector(3, home);
+  if (hubs.size() < kept.size()) return std::nullopt;
+  // `hubs` ends up with those that have yet to get a seat. The first seat is the home hub's.
+  for (std::size_t member = 0; member < kept.size(); ++member) {
+    const bool lacks_home = survive == Survive::kHub && member > 0 && kept[0] == Id{};
+    const Id hub = kept[member] == Id{} ? Id{} : show_.nodes.at(kept[member]).site;
+    const auto found = std::ranges::find(hubs, hub);
+    if (found == hubs.end() || (member == 0 && hub != home) || (lacks_home && hub == home)) {
+      kept[member] = Id{};
+    } else {
+      hubs.erase(found);
+    }
   }
-  return routers;
+  auto hub = hubs.begin();
+  for (Id& seat : kept) {
+    if (seat != Id{}) continue;
+    std::vector<Id> free = show_.sites.at(*hub++).routers;
+    std::erase_if(free, [&](Id router) { return std::ranges::count(kept, router) > 0; });
+    if (free.empty()) return std::nullopt;
+    seat = std::ranges::min(free, {}, [&](Id router) { return work_[router]; });
+  }
+  return kept;
 }
 
 void RouterPlacement::member(Survive survive, const std::array<Id, 3>& routers) {
   // In sixths of a production's outputs. A member that only votes counts a little, to spread those too.
   const auto shares = survive == Survive::kHub ? std::array{6, 6, 1} : std::array{4, 4, 4};
   for (std::size_t member = 0; member < routers.size(); ++member) work_[routers[member]] += shares[member];
+}
+
+std::array<Id, 3> still_routers(const Show& show, const std::array<Id, 3>* pinned) {
+  std::array<Id, 3> routers = pinned != nullptr ? *pinned : std::array<Id, 3>{};
+  for (Id& router : routers) {
+    const NodeConfig* node = lookup(show.nodes, router);
+    if (node == nullptr || node->role != Role::kRouter) router = Id{};
+  }
+  return routers;
+}
+
+bool share_a_hub(const Show& show, const std::array<Id, 3>& routers) {
+  return std::ranges::any_of(routers, [&](Id router) {
+    return router != Id{} && count_in_hub(show, routers, show.nodes.at(router).site) > 1;
+  });
+}
+
+std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept) {
+  std::vector<Id> routers;
+  for (const Id production : show.production_order)
+    std::ranges::copy(show.productions.at(production).routers, std::back_inserter(routers));
+  for (const Id hub : show.hub_order)
+    std::ranges::copy(show.sites.at(hub).routers, std::back_inserter(routers));
+  for (Id& seat : kept) {
+    if (seat != Id{}) continue;
+    std::erase_if(routers, [&](Id router) { return std::ranges::count(kept, router) > 0; });
+    seat = std::ranges::min(routers, {},
+                            [&](Id router) { return count_in_hub(show, kept, show.nodes.at(router).site); });
+  }
+  return kept;
 }
 
 std::array<Id, 2> choose_replicas(Survive survive, const Production& production, std::string_view output) {

@@ -19,8 +19,9 @@ class RouterPlacement {
   explicit RouterPlacement(const Show& show) : show_(show) {}
 
   /// The home hub, a delivery hub and the nearest other, or the home hub three times. Empty if the show has
-  /// too few routers or hubs.
-  std::optional<std::array<Id, 3>> choose(Survive survive, Id home, const std::vector<Id>& delivery_hubs);
+  /// too few routers or hubs. Each of `kept` stays in its seat, if it stands where that seat may.
+  std::optional<std::array<Id, 3>> choose(Survive survive, Id home, const std::vector<Id>& delivery_hubs,
+                                          std::array<Id, 3> kept);
   void member(Survive survive, const std::array<Id, 3>& routers);
 
  private:
@@ -29,6 +30,15 @@ class RouterPlacement {
   const Show& show_;
   std::map<Id, int> work_;
 };
+
+/// The routers of an earlier version, with Id{} for each that the show has lost. `pinned` may be null.
+std::array<Id, 3> still_routers(const Show& show, const std::array<Id, 3>* pinned);
+/// Whether two of them stand in one hub.
+bool share_a_hub(const Show& show, const std::array<Id, 3>& routers);
+
+/// Fills each seat that `kept` leaves empty: in a hub that has the fewest, and by choice with a router that
+/// holds a production, since a spare may be switched off.
+std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept);
 
 /// Across hubs the first two routers make every output. Inside one, outputs take turns by their names.
 std::array<Id, 2> choose_replicas(Survive survive, const Production& production, std::string_view output);

@@ -79,26 +79,46 @@ std::vector<Id> read_carried(const Draft& draft, const Production& production, c
   return carried;
 }
 
+Id read_router(const Show& show, const Setting& name) {
+  const NodeConfig& node = named(show.nodes, name, "router");
+  if (node.role != Role::kRouter)
+    name.fail(fmt::format("\"{}\" is a {}, not a router", node.name, role_name(node.role)));
+  return node.id;
+}
+
 template <std::size_t kCount>
 std::array<Id, kCount> read_routers(const Show& show, const Setting& names) {
   const auto items = names.list();
   if (items.size() != kCount) names.fail(fmt::format("must name {} routers", kCount));
   std::array<Id, kCount> routers{};
   for (std::size_t i = 0; i < kCount; ++i) {
-    const NodeConfig& node = named(show.nodes, items[i], "router");
-    if (node.role != Role::kRouter)
-      items[i].fail(fmt::format("\"{}\" is a {}, not a router", node.name, role_name(node.role)));
-    if (std::ranges::count(routers, node.id) > 0)
-      items[i].fail(fmt::format("\"{}\" is named twice", node.name));
-    routers[i] = node.id;
+    const Id router = read_router(show, items[i]);
+    if (std::ranges::count(routers, router) > 0)
+      items[i].fail(fmt::format("\"{}\" is named twice", show.name_of(router)));
+    routers[i] = router;
   }
   return routers;
 }
 
+/// By default, the other routers of the seats' hubs.
+std::vector<Id> read_spares(const Show& show, const Setting& names, const std::array<Id, 3>& seated) {
+  std::vector<Id> spares;
+  for (const Setting& name : names.list()) add_once(spares, read_router(show, name));
+  if (!names) {
+    for (const Id seat : seated) {
+      for (const Id router : show.sites.at(show.nodes.at(seat).site).routers) add_once(spares, router);
+    }
+  }
+  std::erase_if(spares, [&](Id router) { return std::ranges::count(seated, router) > 0; });
+  return spares;
+}
+
 /// Fills `production.routers`, and returns what they survive.
-Survive read_placement(const Show& show, const Setting& table, const std::vector<Id>& receivers,
+Survive read_placement(const Draft& draft, const Setting& table, const std::vector<Id>& receivers,
                        RouterPlacement& placement, Production& production) {
+  const Show& show = draft.show;
   const Setting given = table["routers"];
+  const std::array<Id, 3> kept = still_routers(show, lookup(draft.pins.routers, production.id));
   std::set<Id> hubs;
   if (given) {
     production.routers = read_routers<3>(show, given);
@@ -108,16 +128,17 @@ Survive read_placement(const Show& show, const Setting& table, const std::vector
       if (!show.sites.at(hub).routers.empty()) hubs.insert(hub);
     }
   }
-  const auto survive =
-      table["survive"].choice<Survive>({{"hub", Survive::kHub}, {"router", Survive::kRouter}},
-                                       hubs.size() >= 3 ? Survive::kHub : Survive::kRouter);
+  // A third hub does not move a production that was placed in one.
+  const bool spreads = hubs.size() >= 3 && (given || !share_a_hub(show, kept));
+  const auto survive = table["survive"].choice<Survive>(
+      {{"hub", Survive::kHub}, {"router", Survive::kRouter}}, spreads ? Survive::kHub : Survive::kRouter);
   if (survive == Survive::kHub && hubs.size() < 3) {
     table["survive"].fail(fmt::format("surviving a hub needs routers in three hubs, not {}", hubs.size()));
   }
   if (!given) {
     std::vector<Id> delivery_hubs;
     for (const Id receiver : receivers) add_once(delivery_hubs, show.nodes.at(receiver).site);
-    const auto routers = placement.choose(survive, production.hub, delivery_hubs);
+    const auto routers = placement.choose(survive, production.hub, delivery_hubs, kept);
     if (!routers) {
       table["hub"].fail(fmt::format("{} needs {} in its home hub, {}", production.name,
                                     survive == Survive::kHub ? "a router" : "three routers",
@@ -126,6 +147,7 @@ Survive read_placement(const Show& show, const Setting& table, const std::vector
     production.routers = *routers;
   }
   placement.member(survive, production.routers);
+  production.spares = read_spares(show, table["spares"], production.routers);
   return survive;
 }
 
@@ -213,7 +235,7 @@ Placed place_production(Draft& draft, const Setting& table, RouterPlacement& pla
                                .delay = change["delay_ms"].milliseconds(kLeastDelay, kMaxDelay)};
   }
   Placed placed{.production = production.id, .receivers = read_deliver(draft, table["deliver"], home)};
-  placed.survive = read_placement(show, table, placed.receivers, placement, production);
+  placed.survive = read_placement(draft, table, placed.receivers, placement, production);
   show.production_order.push_back(production.id);
   show.productions.emplace(placed.production, std::move(production));
   return placed;
@@ -265,6 +287,14 @@ void read_productions(Draft& draft, const Setting& file) {
   for (const Setting& table : tables) placed.push_back(place_production(draft, table, placement));
   for (const std::size_t place : upstream_first(tables)) fill_production(draft, tables[place], placed[place]);
   choose_initial_cameras(draft.show);
+}
+
+void read_catalogue(Draft& draft, const Setting& file) {
+  Show& show = draft.show;
+  const Setting table = file["catalogue"];
+  show.catalogue = table["routers"] ? read_routers<3>(show, table["routers"])
+                                    : choose_catalogue(show, still_routers(show, &draft.pins.catalogue));
+  show.catalogue_spares = read_spares(show, table["spares"], show.catalogue);
 }
 
 }  // namespace framelock

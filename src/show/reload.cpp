@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "show/input_error.h"
+#include "show/output_shape.h"
 #include "show/secrets.h"
 
 namespace framelock {
@@ -15,10 +16,6 @@ void require(bool holds, std::string_view cause) {
 }
 
 bool is_source(const Show& show, Id id) { return show.cameras.contains(id) || show.sounds.contains(id); }
-
-bool may_use(const Show& show, const Production& production, Id source) {
-  return is_source(show, source) && std::ranges::count(production.venues, show.flows.at(source).site) > 0;
-}
 
 void check_fabric(const Show& running, const Show& next) {
   const auto same = [](bool holds, std::string_view key) {
@@ -90,51 +87,8 @@ void check_delay(Rate rate, const Production& was, const Production& production,
   }
 }
 
-/// Whether the level in that place is sent to an address that it had before.
-bool keeps_an_address(const Output& was, const Output& output, std::size_t place) {
-  const auto addresses = [&](const Output& of) {
-    std::vector<decltype(RtpOutput::layers)> all;
-    for (const Delivery& delivery : of.deliveries) {
-      for (const RtpOutput& rtp : delivery.rtp) {
-        if (rtp.flow == of.sound[place].flow && !rtp.layers.empty()) all.push_back(rtp.layers);
-      }
-    }
-    return all;
-  };
-  const auto before = addresses(was);
-  return std::ranges::find_first_of(before, addresses(output)) != before.end();
-}
-
-/// A level that keeps no address is known only by its settings. If those change, it may have moved to any
-/// other such place that changes or is added, and it has moved if they turn up in a place that keeps one.
-void check_edited_levels(const Output& was, const Output& output) {
-  const auto settings = [](const SoundLevel& each) {
-    return std::tie(each.format, each.follow, each.layer, each.mix, each.initial, each.fallback);
-  };
-  std::vector<std::size_t> unknown;
-  for (std::size_t place = 0; place < output.sound.size(); ++place) {
-    if (place >= was.sound.size() || (settings(was.sound[place]) != settings(output.sound[place]) &&
-                                      !keeps_an_address(was, output, place)))
-      unknown.push_back(place);
-  }
-  for (std::size_t to = 0; !unknown.empty() && unknown[0] < was.sound.size() && to < was.sound.size(); ++to) {
-    const auto now_there = settings(output.sound[to]);
-    if (now_there != settings(was.sound[to]) && now_there == settings(was.sound[unknown[0]]) &&
-        keeps_an_address(was, output, to))
-      unknown.push_back(to);
-  }
-  if (unknown.size() < 2 || unknown[0] >= was.sound.size()) return;
-  throw InputError(fmt::format(
-      "sound level {} of {} changes, and perhaps would become level {}; on air, add sound levels "
-      "only at the end, and change one that has no `rtp`, or gets another, in a reload of its own",
-      unknown[0] + 1, was.name, unknown[1] + 1));
-}
-
-/// The schedule knows a sound level by its number. If another took that, it would air the first one's sound.
+/// Replicas change a level's sound on a frame, but a receiver changes its addresses when it gets the version.
 void check_sound_levels(const Output& was, const Output& output) {
-  require(
-      output.sound.size() >= was.sound.size(),
-      fmt::format("{} cannot lose a sound level on air; to stop sending one, take away its `rtp`", was.name));
   const auto is_level = [&](const RtpOutput& rtp) { return std::holds_alternative<SoundFormat>(rtp.format); };
   for (const Delivery& delivery : output.deliveries) {
     const Delivery* before = was.delivery_to(delivery.receiver);
@@ -142,11 +96,11 @@ void check_sound_levels(const Output& was, const Output& output) {
     for (const RtpOutput& rtp : delivery.rtp) {
       const auto old = std::ranges::find(before->rtp, rtp.layers, &RtpOutput::layers);
       if (old == before->rtp.end() || old->flow == rtp.flow || !is_level(*old)) continue;
-      throw InputError(fmt::format("{} would move from {} to {}; on air, add sound levels only at the end",
-                                   rtp.layers.front().to_string(), old->name, rtp.name));
+      throw InputError(fmt::format(
+          "{} would move from {} to {}; on air, a sound level keeps its place if it keeps its address",
+          rtp.layers.front().to_string(), old->name, rtp.name));
     }
   }
-  check_edited_levels(was, output);
 }
 
 void check_output(const Output& was, const Output& output) {
@@ -255,46 +209,36 @@ void check_name_is_free(const Show& running, const Show& next, const NodeConfig&
   throw InputError(fmt::format("{} cannot pass its name to another node on air", node.name));
 }
 
-/// The cameras and sounds that stay in the show, and whose format would no longer be the output's.
-std::set<Id> sources_unfit(const Show& running, const Show& next, const Output& was, const Output& output,
-                           const std::set<Id>& reformatted) {
-  const auto is_unfit = [&](Id id) {
-    if (const Camera* camera = lookup(next.cameras, id); camera != nullptr && running.cameras.contains(id))
-      return can_show(was, running.cameras.at(id)) && !can_show(output, *camera);
-    if (!next.sounds.contains(id) || !running.sounds.contains(id)) return false;
-    for (std::size_t level = 0; level < std::min(was.sound.size(), output.sound.size()); ++level) {
-      if (was.sound[level].format == running.sounds.at(id).format &&
-          output.sound[level].format != next.sounds.at(id).format)
-        return true;
-    }
-    return false;
+/// Whether a source that the output could be cut to, or could follow, no longer fits it.
+bool loses_source(const Show& running, const Show& next, const Output& was, const Output& output) {
+  const Production& production = running.productions.at(was.production);
+  const auto loses_camera = [&](Id id) {
+    const Camera* camera = lookup(next.cameras, id);
+    return can_show(was, running.cameras.at(id)) && (camera == nullptr || !can_show(output, *camera));
   };
-  std::set<Id> unfit;
-  const auto judge = [&](Id id) {
-    if (is_unfit(id) && may_use(running, running.productions.at(was.production), id)) unfit.insert(id);
+  const auto loses_sound = [&](Id id) {
+    const Sound* sound = lookup(next.sounds, id);
+    return !was.sound.empty() && (sound == nullptr || sound->format != running.sounds.at(id).format);
   };
-  const auto same_format = [](const SoundLevel& one, const SoundLevel& other) {
-    return one.format == other.format;
+  const auto loses_venue = [&](Id id) {
+    const Site& venue = running.sites.at(id);
+    return std::ranges::count(next.productions.at(was.production).venues, id) == 0 ||
+           std::ranges::any_of(venue.cameras, loses_camera) || std::ranges::any_of(venue.sounds, loses_sound);
   };
-  if (was.format == output.format && std::ranges::equal(was.sound, output.sound, same_format)) {
-    std::ranges::for_each(reformatted, judge);
-  } else {
-    for (const auto& [id, flow] : running.flows) judge(id);
-  }
-  return unfit;
+  const auto loses_still = [&](Id id) {
+    return running.stills.contains(id) && std::ranges::count(output.fallback.sources, id) == 0;
+  };
+  return std::ranges::any_of(production.venues, loses_venue) ||
+         std::ranges::any_of(was.fallback.sources, loses_still);
 }
 
-std::set<Id> sources_reformatted(const Show& running, const Show& next) {
-  std::set<Id> sources;
-  for (const auto& [id, camera] : next.cameras) {
-    const Camera* was = lookup(running.cameras, id);
-    if (was != nullptr && format_of(*was) != format_of(camera)) sources.insert(id);
+bool loses_level(const Output& was, const Output& output) {
+  const std::vector<LevelMark> before = shape_of(was).sound;
+  const std::vector<LevelMark> after = shape_of(output).sound;
+  for (std::size_t place = 0; place < before.size(); ++place) {
+    if (!is_same_level(before, after, place)) return true;
   }
-  for (const auto& [id, sound] : next.sounds) {
-    const Sound* was = lookup(running.sounds, id);
-    if (was != nullptr && was->format != sound.format) sources.insert(id);
-  }
-  return sources;
+  return false;
 }
 
 }  // namespace
@@ -335,51 +279,40 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
   if (const auto cause = restart_cause(running, *self, next)) throw InputError(*cause);
 }
 
-DroppedSources sources_dropped(const Show& running, const Show& next) {
-  DroppedSources sources;
-  for (const auto& [production, was] : running.productions) {
-    const Production* successor = lookup(next.productions, production);
-    if (successor == nullptr) continue;
-    for (const auto& [id, flow] : running.flows) {
-      if (may_use(running, was, id) && !may_use(next, *successor, id)) sources[production].insert(id);
-    }
-  }
-  const std::set<Id> reformatted = sources_reformatted(running, next);
-  for (const auto& [id, was] : running.outputs) {
-    const Output* output = lookup(next.outputs, id);
-    if (output == nullptr) continue;
-    std::set<Id> lost = sources_unfit(running, next, was, *output, reformatted);
-    for (const Id source : was.fallback.sources) {
-      if (running.stills.contains(source) && std::ranges::count(output->fallback.sources, source) == 0)
-        lost.insert(source);
-    }
-    if (!lost.empty()) sources[id] = std::move(lost);
-  }
-  return sources;
+bool may_use(const Show& show, const Production& production, Id source) {
+  return is_source(show, source) && std::ranges::count(production.venues, show.flows.at(source).site) > 0;
 }
 
-std::set<Id> productions_losing(const Show& running, const DroppedSources& dropped) {
+const Output* successor_of(const Output& output, const Show& next) {
+  const Output* same = lookup(next.outputs, output.id);
+  return same != nullptr && same->production == output.production &&
+                 same->initial.size() == output.initial.size()
+             ? same
+             : nullptr;
+}
+
+std::set<Id> productions_to_ask(const Show& running, const Show& next) {
   std::set<Id> productions;
-  for (const auto& [id, sources] : dropped) {
-    const Output* output = lookup(running.outputs, id);
-    productions.insert(output != nullptr ? output->production : id);
+  for (const auto& [id, was] : running.outputs) {
+    if (productions.contains(was.production)) continue;
+    const Output* output = successor_of(was, next);
+    if (output == nullptr || loses_level(was, *output) || loses_source(running, next, was, *output))
+      productions.insert(was.production);
   }
   return productions;
 }
 
-std::optional<std::string> removal_refusal(const Show& running, const DroppedSources& dropped, Id production,
-                                           Id output, Id source, std::string_view how) {
-  const auto loses = [&](Id loser) { return dropped.contains(loser) && dropped.at(loser).contains(source); };
-  const bool is_still = running.stills.contains(source);
-  if ((!loses(production) && !loses(output)) || (!is_still && !running.flows.contains(source)))
-    return std::nullopt;
+std::string removal_refusal(const Show& running, const Show& next, const Output& output, Id source,
+                            std::string_view how) {
   const std::string name = running.name_of(source);
-  const std::string use = fmt::format("{} is {} on {}", name, how, running.name_of(output));
-  if (!is_still && !loses(production)) return use + ", so their formats cannot differ yet";
+  const std::string use = fmt::format("{} is {} on {}", name, how, output.name);
+  if (may_use(next, next.productions.at(output.production), source))
+    return use + ", so their formats cannot differ yet";
   const std::string refusal = use + ", so it cannot be removed yet";
-  if (is_still || running.flows.at(source).is_cascaded) return refusal;
+  const Flow* flow = lookup(running.flows, source);
   const Sound* sound = lookup(running.sounds, source);
-  if (sound != nullptr && sound->camera != Id{}) return refusal;  // It is named after its camera.
+  // A camera's sound is named after its camera.
+  if (flow == nullptr || flow->is_cascaded || (sound != nullptr && sound->camera != Id{})) return refusal;
   return fmt::format("{}; to rename it instead, give it {}", refusal, id_line(name, source));
 }
 

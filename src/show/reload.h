@@ -21,27 +21,14 @@ void check_secrets(const Show& running, const Show& next, const NodeConfig& node
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
 std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
 
-/// The cameras, sounds and stills that could be cut to, and cannot in the next show. They are by production,
-/// or by output where its format or its fallbacks are the cause.
-using DroppedSources = std::map<Id, std::set<Id>>;
-DroppedSources sources_dropped(const Show& running, const Show& next);
-/// The productions that lose any.
-std::set<Id> productions_losing(const Show& running, const DroppedSources& dropped);
-/// Says why `source` must stay as it is, if that output would lose it. `how` is such as "on air".
-std::optional<std::string> removal_refusal(const Show& running, const DroppedSources& dropped, Id production,
-                                           Id output, Id source, std::string_view how);
-
-/// What the routers say of a new show file. If they are silent, both flags are false.
-struct RoutersWord {
-  std::string refusal;    ///< Why the sources that it drops must stay for now. Empty if they may go.
-  bool is_taken = false;  ///< They run it, so any node may.
-  bool is_old_on_air =
-      false;  ///< They are on air on the asker's file, or on a source that the new one drops.
-};
-
-enum class Patience : std::uint8_t {
-  kBrief,       ///< Two seconds at most.
-  kUntilTaken,  ///< Until the routers run the file, which may be never.
-};
+/// Whether it is a camera or sound of one of the production's venues.
+bool may_use(const Show& show, const Production& production, Id source);
+/// The output in `next` that keeps this one's cuts, bookings and lock. Null if there is none.
+const Output* successor_of(const Output& output, const Show& next);
+/// Those from which `next` takes something that they could be using.
+std::set<Id> productions_to_ask(const Show& running, const Show& next);
+/// Says why `source`, which `next` takes from the output, must stay as it is. `how` is such as "on air".
+std::string removal_refusal(const Show& running, const Show& next, const Output& output, Id source,
+                            std::string_view how);
 
 }  // namespace framelock

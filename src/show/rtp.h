@@ -98,8 +98,8 @@ struct RtpOutput {
   int dscp = 34;              ///< AF41, which AES67 gives to media.
   Stamping stamp = Stamping::kCapture;
   std::vector<Address> switched_off;  ///< Those of `layers` that a control system has stopped.
-  int number = 1;          ///< Among the receiver's destinations for the level. DestinationNumbers keeps it.
-  bool names_sdp = false;  ///< Otherwise `sdp` is named for `number`.
+  int number = 1;                     ///< Among the receiver's destinations for the level. Pins keep it.
+  bool names_sdp = false;             ///< Otherwise `sdp` is named for `number`.
 
   void set_number(int given);
   /// Whether the two differ in nothing but their names and what is switched off, which are not in packets.

@@ -1,7 +1,6 @@
 #include "show/secrets.h"
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
 #include <algorithm>
 
@@ -39,13 +38,6 @@ Folder read_folder(const Show& show) {
     }
   }
   return folder;
-}
-
-Secret draw_secret() {
-  Secret secret;
-  if (RAND_priv_bytes(secret.data(), static_cast<int>(secret.size())) != 1)
-    throw std::runtime_error("the system gave no random bytes for a secret");
-  return secret;
 }
 
 /// The last step of a replacement that it has taken. Any bundle with one secret is past the third.
@@ -119,7 +111,7 @@ std::optional<BundleFile> find_root(const Show& show, const Folder& folder) {
   for (const BundleFile& root : best) {
     if (std::ranges::all_of(best,
                             [&](const BundleFile& other) { return stems_from(other.bundle, root.bundle); }))
-      return BundleFile{root.bundle, lineage_of(root)};
+      return BundleFile{root.bundle, lineage_of(root), root.show};
   }
   throw InputError(
       fmt::format("{}: has bundles of different secrets, and as many nodes have one as another; delete the "
@@ -162,9 +154,21 @@ std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConf
   std::vector<fs::path> written;
   for (const NodeConfig* node : nodes) {
     written.push_back(bundle_file(show, *node));
-    write_bundle(written.back(), node->name, {root.bundle.derive(node->key()).value(), root.lineage});
+    write_bundle(written.back(), node->name,
+                 {root.bundle.derive(node->key()).value(), root.lineage, root.show, node->id});
   }
   return written;
+}
+
+/// The key's, or where there is no key, the one that the bundles have. Empty if there is neither.
+std::optional<ShowIdentity> find_identity(const Show& show, const Folder& folder) {
+  if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return key->identity();
+  for (const Id id : show.node_order) {
+    const BundleFile* own = lookup(folder.bundles, bundle_file(show, show.nodes.at(id)));
+    if (own != nullptr && own->show.id != ShowId{}) return own->show;
+  }
+  const std::optional<BundleFile> root = find_root(show, folder);
+  return root && root->show.id != ShowId{} ? std::optional(root->show) : std::nullopt;
 }
 
 /// What stays of a bundle's path when its venue is renamed.
@@ -198,13 +202,16 @@ fs::path find_bundle(const Show& show, const NodeConfig& node) {
   return best;
 }
 
-Bundle load_bundle(const Show& show, const NodeConfig& node) try {
+Bundle load_bundle(const Show& show, const NodeConfig& node) { return load_bundle_file(show, node).bundle; }
+
+BundleFile load_bundle_file(const Show& show, const NodeConfig& node) try {
   const fs::path file = find_bundle(show, node);
   if (!fs::exists(file)) {
     throw InputError(fmt::format(
         "{}: is missing; `framelock secrets SHOW` writes it, where a router's bundle is", file.string()));
   }
-  const Bundle bundle = read_bundle(file).bundle;
+  BundleFile contents = read_bundle(file);
+  const Bundle& bundle = contents.bundle;
   if (bundle.key == kRetiredKey) {
     throw InputError(fmt::format(
         "{}: is out of date, since each receiver now has a secret of its own; run `framelock secrets "
@@ -216,9 +223,20 @@ Bundle load_bundle(const Show& show, const NodeConfig& node) try {
         "{}: was not made for {}{}", file.string(), node.name,
         is_outdated(bundle, node) ? " as this show has it; `framelock secrets SHOW` makes a new one" : ""));
   }
-  return bundle;
+  return contents;
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("{}: {}", error.path1().string(), error.code().message()));
+}
+
+ShowIdentity load_identity(const Show& show, const NodeConfig& node) {
+  const ShowIdentity identity = load_bundle_file(show, node).show;
+  if (identity.id == ShowId{}) {
+    throw InputError(fmt::format(
+        "{}: is from before release 4.0.0, and names no show; run `framelock secrets SHOW` where the "
+        "engineers keep the bundles, and copy the new file here",
+        find_bundle(show, node).string()));
+  }
+  return identity;
 }
 
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
@@ -261,24 +279,41 @@ std::vector<fs::path> find_retired_bundles(const Show& show) {
 std::vector<fs::path> write_missing_bundles(const Show& show) {
   const Folder folder = read_folder(show);
   const std::optional<BundleFile> known = find_root(show, folder);
+  const std::optional<ShowIdentity> identity = find_identity(show, folder);
   std::vector<const NodeConfig*> missing;
+  std::vector<std::pair<const NodeConfig*, BundleFile>> of_no_show_or_another;
   for (const Id id : show.node_order) {
     const NodeConfig& node = show.nodes.at(id);
     const fs::path file = bundle_file(show, node);
-    const auto bundle = fs::exists(file) ? std::optional(read_bundle(file).bundle) : std::nullopt;
-    if (!bundle || is_outdated(*bundle, node) || (known && is_known_retired(folder, *bundle, known->bundle)))
+    const auto own = fs::exists(file) ? std::optional(read_bundle(file)) : std::nullopt;
+    if (!own || is_outdated(own->bundle, node) ||
+        (known && is_known_retired(folder, own->bundle, known->bundle))) {
       missing.push_back(&node);
+    } else if (own->show != identity) {
+      of_no_show_or_another.emplace_back(&node, *own);
+    }
   }
-  if (missing.empty()) return {};
-  const std::optional<BundleFile> root = require_root(show, folder);
+  if (missing.empty() && of_no_show_or_another.empty()) return {};
+  // It also keeps a venue's machine, which has no root, from drawing a key for the show.
   const Secret fresh = draw_secret();
-  return write_bundles(show, missing, root.value_or(BundleFile{{.secret = fresh}, {mark_of(fresh)}}));
+  BundleFile root = require_root(show, folder).value_or(BundleFile{{.secret = fresh}, {mark_of(fresh)}});
+  root.show = identity ? *identity : draw_show_key(show.secrets).identity();
+  std::vector<fs::path> written = write_bundles(show, missing, root);
+  for (const auto& [node, own] : of_no_show_or_another) {
+    written.push_back(bundle_file(show, *node));
+    write_bundle(written.back(), node->name, {own.bundle, own.lineage, root.show, node->id});
+  }
+  return written;
 }
 
 void replace_secrets(const Show& show, int step) {
   const Folder folder = read_folder(show);
   std::optional<BundleFile> root = require_root(show, folder);
   if (!root) throw InputError(fmt::format("{}: has no secrets to replace", show.secrets.string()));
+  const std::optional<ShowIdentity> identity = find_identity(show, folder);
+  if (!identity)
+    throw InputError("the bundles are from before release 4.0.0; run `framelock secrets SHOW` first");
+  root->show = *identity;
   std::vector<const NodeConfig*> nodes;
   int next = step_of(root->bundle) % 3 + 1;
   for (const Id id : show.node_order) {

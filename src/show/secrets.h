@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "show/bundle_file.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -16,6 +17,9 @@ std::filesystem::path find_bundle(const Show& show, const NodeConfig& node);
 /// Throws an InputError if the bundle is missing, damaged, out of date, another node's, or open to other
 /// users.
 Bundle load_bundle(const Show& show, const NodeConfig& node);
+BundleFile load_bundle_file(const Show& show, const NodeConfig& node);
+/// The show that the node's bundle names. It also throws if that is none.
+ShowIdentity load_identity(const Show& show, const NodeConfig& node);
 
 /// For a node that is running on `in_use`. It also throws if the two have no secret in common.
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use);
@@ -27,7 +31,8 @@ std::set<std::string> root_marks(const Show& show, const NodeConfig& node);
 std::vector<std::filesystem::path> find_retired_bundles(const Show& show);
 
 /// Writes a bundle for each node that has none, or one that is out of date or retired, and returns the new
-/// files. Only a folder without any bundle gets a new secret.
+/// files. Only a folder without any bundle gets a new secret, and only one that has neither a key nor a
+/// bundle that names a show gets a new key and show id.
 std::vector<std::filesystem::path> write_missing_bundles(const Show& show);
 
 /// Rewrites every bundle for step 1, 2 or 3 of replacing the secrets: to take a new one too, to send under

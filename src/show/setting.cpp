@@ -90,7 +90,40 @@ std::optional<std::string> with_counters(std::string_view text, int turn) {
   return filled.append(text);
 }
 
+std::string as_written(const toml::node& node) {
+  if (!node.is_array()) return describe(node);
+  std::vector<std::string> items;
+  for (const toml::node& item : *node.as_array()) items.push_back(as_written(item));
+  return fmt::format("[{}]", fmt::join(items, ", "));
+}
+
+void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings& flat) {
+  const auto is_table = [](const toml::node& item) { return item.is_table(); };
+  if (const auto* table = node.as_table()) {
+    for (key.emplace_back(); const auto& [word, value] : *table) {
+      key.back() = word.str();
+      flatten(value, key, flat);
+    }
+  } else if (const auto* items = node.as_array();
+             items != nullptr && std::any_of(items->begin(), items->end(), is_table)) {
+    const std::string kind = key.back();
+    for (int place = 1; const toml::node& item : *items) {
+      const toml::node_view entry(item);
+      key.back() = kind + " " + entry["id"].value_or(entry["name"].value_or(std::to_string(place++)));
+      flatten(item, key, flat);
+    }
+  } else {
+    flat[key] = as_written(node);
+  }
+}
+
 }  // namespace
+
+FlatSettings flatten_settings(std::string_view text) {
+  FlatSettings flat;
+  flatten(toml::parse(text), {}, flat);
+  return flat;
+}
 
 std::string read_text_file(const std::filesystem::path& file) {
   std::error_code error;
@@ -225,17 +258,12 @@ Duration Setting::seconds(Duration least, Duration most, std::optional<Duration>
 
 Address Setting::address(std::optional<Address> fallback) const {
   if (!*this && fallback) return *fallback;
-  std::string written = is_text() ? text() : "";
-  if (const std::string host = written.substr(0, written.rfind(':'));
-      file_->hosts != nullptr && is_host_name(host)) {
-    try {
-      const Address found = file_->hosts->find(host);
-      written.replace(0, host.size(), found.v6 ? "[" + found.ip_string() + "]" : found.ip_string());
-    } catch (const std::invalid_argument& error) {
-      fail(error.what());
-    }
+  std::optional<Address> address;
+  try {
+    address = parse_address(is_text() ? text() : "", file_->hosts);
+  } catch (const std::invalid_argument& error) {
+    fail(error.what());
   }
-  const auto address = Address::parse(written);
   if (!address)
     fail_as_not(R"(an IP address or host name and a port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
   return *address;

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <initializer_list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,6 +21,11 @@ class Hosts;
 
 /// A user's whole file, which must be a regular file of a sane size.
 std::string read_text_file(const std::filesystem::path& file);
+
+/// Each value as it would be written, under the tables that lead to it, as in {"venue wembley", "cameras"}.
+using FlatSettings = std::map<std::vector<std::string>, std::string>;
+/// A table in a list goes by its `id` or `name`, or else by its place. The text must be TOML.
+FlatSettings flatten_settings(std::string_view text);
 
 /// A place in a TOML file: a table, a list, a value, or a key that the file leaves out.
 ///

@@ -46,6 +46,9 @@ inline constexpr int kMaxHubs = 64;
 inline constexpr int kMaxNodes = 2000;
 inline constexpr int kMaxTimekeepers = 5;
 
+/// Drawn at random with a show's key. Its bundles, links and stores carry it.
+enum class ShowId : std::uint64_t {};
+
 enum class Role : std::uint8_t { kVenue, kRouter, kReceiver, kDesk };
 enum class ClockSource : std::uint8_t { kProbes, kHost };
 enum class Protection : std::uint8_t { kDuplicate, kCoded };
@@ -209,6 +212,10 @@ struct Production {
   /// If its routers share a hub, receivers there may play frames that are not committed.
   bool leases = false;
   std::vector<Salvo> salvos;
+  /// Routers that may take the seat of a dead one, the best first.
+  std::vector<Id> spares;
+  /// Counts the files that have added productions, up to its own. One that is added again is another.
+  std::uint64_t added = 1;
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
   Duration delay_at(Rate rate, FrameNumber frame) const;
@@ -222,6 +229,10 @@ struct Production {
 };
 
 struct Show {
+  ShowId id{};
+  std::uint64_t version = 0;  ///< Zero for a file that is read by itself (show/version.h).
+  std::string applied_by;
+  ShowTime applied_at{};
   std::string name;
   std::filesystem::path secrets;  ///< The folder of the nodes' bundles.
   Rate rate;
@@ -243,6 +254,8 @@ struct Show {
   std::map<Id, Output> outputs;
   std::map<Id, OutputFlow> output_flows;
   std::map<Id, Production> productions;
+  std::array<Id, 3> catalogue{};  ///< The routers that agree on which version is in force.
+  std::vector<Id> catalogue_spares;
   /// What panels call a venue, camera, sound, production or output, by its full name, where the file says.
   /// Longest first.
   std::map<std::string, std::vector<std::string>> labels;
@@ -252,8 +265,11 @@ struct Show {
   std::map<std::pair<Id, Id>, std::vector<Duration>> usual_delays;
   /// In Mbit/s, where the file states it. Id{} at one end stands for all other sites together.
   std::map<std::pair<Id, Id>, std::map<Path, double>> capacities;
-  /// Of all that nodes must agree on.
+  /// Of all that nodes must agree on. Two versions of one file have the same.
   std::uint64_t digest = 0;
+  /// The show that this version proposes, with the number that it would get. Null if there is none.
+  std::shared_ptr<const Show> proposed;
+  bool is_proposed_off_air = false;  ///< As Approval::is_off_air.
 
   /// The largest UDP payload, which leaves room for IPv6.
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }

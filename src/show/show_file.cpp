@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "show/destination_numbers.h"
 #include "show/digest.h"
 #include "show/draft.h"
 #include "show/hosts.h"
@@ -9,8 +10,14 @@
 namespace framelock {
 
 ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, Hosts* hosts) {
+  return std::make_shared<const Show>(parse_pinned_show(text, origin, hosts, {}));
+}
+
+Show parse_pinned_show(std::string_view text, const std::filesystem::path& origin, Hosts* hosts,
+                       const Pins& pins) {
   const Setting file = Setting::parse(text, origin, hosts);
   Draft draft;
+  draft.pins = pins;
   draft.show.name = file["name"].text();
   draft.show.secrets = file["secrets"].path("secrets");
   draft.show.rate = file["video"]["fps"].rate(Rate{});
@@ -21,6 +28,8 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   read_venue_hubs(draft, file);
   read_network(draft, file);
   read_productions(draft, file);
+  read_catalogue(draft, file);
+  number_destinations(draft.show, pins);
   read_apis(draft, file);
   read_nmos(draft, file);
   read_endpoints(draft);
@@ -28,7 +37,7 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);
-  return std::make_shared<const Show>(std::move(draft.show));
+  return std::move(draft.show);
 }
 
 ShowPtr load_show(const std::filesystem::path& file) {

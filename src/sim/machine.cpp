@@ -14,6 +14,11 @@ constexpr Duration kTurn = 500us;
 
 MonoTime draw_uptime(std::uint64_t seed) { return MonoTime(1h + from_ms(Chance(~seed).share() * 1e9)); }
 
+ShowPtr numbered(Show show, std::uint64_t version) {
+  show.version = version;
+  return std::make_shared<const Show>(std::move(show));
+}
+
 }  // namespace
 
 Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
@@ -30,8 +35,16 @@ Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
 }
 
 NodeSetup Machine::setup(ShowPtr show) {
-  return {std::move(show), config_.id, *Bundle{}.derive(config_.key()), *this};
+  if (records == nullptr && config_.role == Role::kRouter) show = numbered(*show, reloads_ + 1);
+  return {std::move(show),
+          config_.id,
+          *Bundle{}.derive(config_.key()),
+          *this,
+          records != nullptr ? *records : no_disk_,
+          show_key};
 }
+
+void Machine::reload(const Show& show) { node_->reload(numbered(show, ++reloads_ + 1)); }
 
 void Machine::run(std::unique_ptr<Node> node) {
   node_ = std::move(node);

@@ -38,6 +38,8 @@ class Machine final : public Host {
   }
   NodeSetup setup(ShowPtr show);
   void run(std::unique_ptr<Node> node);
+  /// For a node that is tried without a catalogue: makes that file its next version.
+  void reload(const Show& show);
   /// Destroys the node, so it must not be called from the node's own code.
   void kill();
   /// Packets wait in its sockets, as far as there is room.
@@ -57,6 +59,9 @@ class Machine final : public Host {
   /// Changes the address at which others see it on one path, as a NAT does. The old one goes dead.
   void rebind(Path path, const Address& address);
 
+  /// Its disk. Without one there is no catalogue, and a router takes the show that it is given for version 1.
+  Records* records = nullptr;
+  PublicKey show_key{};
   /// Gets each line of the node's record. Without it, the node keeps none.
   std::function<void(std::string_view line)> on_record;
   /// Hears of an exception that has ended the node. Without it, the exception ends the simulation.
@@ -112,6 +117,8 @@ class Machine final : public Host {
   std::vector<Address> addresses_;  ///< Indexed by Path.
   std::deque<Thread> threads_;
   bool paused_ = false;
+  VolatileRecords no_disk_;
+  std::uint64_t reloads_ = 0;
   std::unique_ptr<Node> node_;
 };
 

@@ -4,7 +4,7 @@
 #include "media/encryptor.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -29,7 +29,8 @@ class TwoReceivers : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const Role role = each.config().role;
       if (role == Role::kVenue) each.start<Venue>(show);
-      if (role == Role::kRouter) each.start<Router>(show, disks_.emplace_back(world, 1));
+      if (role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (role == Role::kReceiver) each.start<Receiver>(show);
     }
     world.run_for(4s);

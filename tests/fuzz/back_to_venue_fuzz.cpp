@@ -7,7 +7,7 @@
 #include "media/keepalive.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock {
@@ -59,7 +59,8 @@ void fuzz(Draws draws) {
   for (sim::Machine& each : rig.world.machines()) {
     const Role role = each.config().role;
     if (role == Role::kVenue) each.start<Venue>(rig.show).connect(listener);
-    if (role == Role::kRouter) each.start<Router>(rig.show, disks.emplace_back(rig.world, 1));
+    if (role == Role::kRouter)
+      each.start<Router>(rig.show, found_eras(disks.emplace_back(rig.world, 1), *rig.show, each.config().id));
     if (role == Role::kReceiver) each.start<Receiver>(rig.show);
   }
   rig.world.run_for(1500ms);

@@ -9,7 +9,7 @@ namespace framelock {
 namespace {
 
 constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,       Topic::kFacts, Topic::kHistory,
-                                 Topic::kCameraUse,    Topic::kTallyRequest, Topic::kReach};
+                                 Topic::kPart,         Topic::kTallyRequest, Topic::kReach};
 
 /// Takes its length from the first byte.
 Bytes take_piece(Bytes& input) {

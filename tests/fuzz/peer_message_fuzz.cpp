@@ -2,18 +2,18 @@
 // sense. Subscriptions and reports have media_message_fuzz.cpp, and the schedule schedule_report_fuzz.cpp.
 #include "access/pages.h"
 #include "access/token_sync.h"
+#include "as_run/message.h"
+#include "catalogue/messages.h"
 #include "fuzz/inventor.h"
 #include "fuzz/tiny_show.h"
 #include "media/allowance.h"
 #include "media/receipt.h"
 #include "media/subscription.h"
 #include "node/air.h"
-#include "node/camera_use.h"
 #include "node/heard.h"
 #include "node/reach.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
-#include "schedule/as_run.h"
 #include "schedule/lease_messages.h"
 #include "schedule/view.h"
 #include "show/worker_placement.h"
@@ -36,17 +36,35 @@ void fuzz(Draws draws) {
   Inventor inventor(draws, *air.show, air.world.now());
   for (int left = 100; !draws.empty() && left > 0 && air.cluster.exits.empty(); --left) {
     const auto [topic, invent] = draws.one_of({
-        form<TwinNews>(Topic::kTwinNews),          form<AsRunMessage>(Topic::kAsRun),
-        form<TokenMessage>(Topic::kTokens),        form<LeaseMessage>(Topic::kLease),
-        form<HolderMessage>(Topic::kHolder),       form<Id>(Topic::kSilentLeg),
-        form<WorkerPlacement>(Topic::kPlacement),  form<std::vector<Receipt>>(Topic::kReceipts),
-        form<Allowances>(Topic::kAllowances),      form<SightingsMessage>(Topic::kSightings),
-        form<CameraUseMessage>(Topic::kCameraUse), form<InHandMessage>(Topic::kInHand),
-        form<MonoTime>(Topic::kAirRequest),        form<AirReport>(Topic::kAir),
-        form<ReachRequest>(Topic::kReachRequest),  form<Reach>(Topic::kReach),
-        form<SoundRequest>(Topic::kSoundRequest),  form<SoundReport>(Topic::kSound),
-        form<PageMessage>(Topic::kPages),          form<Submission>(Topic::kCommand),
-        form<std::vector<Answer>>(Topic::kAnswer), form<ViewRequest>(Topic::kWatch),
+        form<TwinNews>(Topic::kTwinNews),
+        form<AsRunMessage>(Topic::kAsRun),
+        form<TokenMessage>(Topic::kTokens),
+        form<LeaseMessage>(Topic::kLease),
+        form<HolderMessage>(Topic::kHolder),
+        form<Id>(Topic::kSilentLeg),
+        form<WorkerPlacement>(Topic::kPlacement),
+        form<std::vector<Receipt>>(Topic::kReceipts),
+        form<Allowances>(Topic::kAllowances),
+        form<SightingsMessage>(Topic::kSightings),
+        form<VersionRequest>(Topic::kVersionRequest),
+        form<VersionListing>(Topic::kVersion),
+        form<PartRequest>(Topic::kPartRequest),
+        form<PartPiece>(Topic::kPart),
+        form<ApplyRequest>(Topic::kApply),
+        form<ApplyReply>(Topic::kApplyAnswer),
+        form<AdoptionRequest>(Topic::kAdoptionRequest),
+        form<AdoptionReply>(Topic::kAdoption),
+        form<InHandMessage>(Topic::kInHand),
+        form<MonoTime>(Topic::kAirRequest),
+        form<AirReport>(Topic::kAir),
+        form<ReachRequest>(Topic::kReachRequest),
+        form<Reach>(Topic::kReach),
+        form<SoundRequest>(Topic::kSoundRequest),
+        form<SoundReport>(Topic::kSound),
+        form<PageMessage>(Topic::kPages),
+        form<Submission>(Topic::kCommand),
+        form<std::vector<Answer>>(Topic::kAnswer),
+        form<ViewRequest>(Topic::kWatch),
         form<ViewMessage>(Topic::kView),
     });
     const Buffer body = invent(inventor);

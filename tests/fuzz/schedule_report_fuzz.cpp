@@ -15,19 +15,27 @@ class Subject {
  public:
   Subject() {
     poll();
-    for (const std::uint8_t peer : {1, 2}) {
-      hear({.from = peer, .standing = {.firm = true, .first = 0}, .ledger = encode(Ledger{})}, true);
-    }
+    // It takes up a proposal, and hears that the other two have opened the generation.
+    Ledger opening;
+    opening.begin({.number = 1}, 0);
+    const Proposal proposal{opening.generation, {member_.life(), Life{2}, Life{3}}};
+    for (int place = 0; place < kMembers; ++place)
+      opening.state.seats.places[place] = {production_.routers[place], Ticket{1}, proposal.lives[place]};
+    hear({.standing = {.life = {2}, .starting = Starting{.proposal = proposal}}, .ledger = encode(opening)},
+         false);
+    poll();
+    hear({.standing = {.life = {2}, .generation = opening.generation, .place = 1}}, false);
     poll();
     if (!member_.joined()) std::abort();
   }
 
   void hear(Report report, bool current) {
-    report.from = report.from % 2 == 1 ? 1 : 2;
-    report.to = 0;
-    if (current) report.standing.roster = member_.roster();
-    if (current && !report.standing.starting) report.standing.generation = member_.ledger().generation;
-    member_.receive(now_, report.from, report);
+    report.to = Id{1};
+    if (current) {
+      report.rate = {};
+      report.standing.generation = member_.ledger().generation;
+    }
+    member_.receive(now_, report.standing.place % 2 == 0 ? Id{3} : Id{2}, report);
   }
 
   void poll() {
@@ -40,8 +48,9 @@ class Subject {
  private:
   MonoTime now_;
   Timebase timebase_{.locked = true};
-  Production production_{.delay = 100ms};
-  Member member_{{.life = {.random = [] { return 1; }},
+  Production production_{.routers = {Id{1}, Id{2}, Id{3}}, .delay = 100ms};
+  Member member_{{.node = Id{1},
+                  .random = [] { return 1; },
                   .batch_for = [](FrameNumber) { return CommandBatch{.lead = 1ms}; }},
                  {}};
 };

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from show import DESKS, METRICS_PORT, NODES, ROLES, ROUTERS, Show
@@ -24,6 +25,8 @@ class Cluster:
         (folder / "show.toml").write_text(show.text())
         self.command("secrets", "show.toml")
         self.command("check", "show.toml")
+        (folder / "secrets" / "engineer.token").write_text(
+            self.command("token", "add", "engineer", "--production=*", "--supervisor"))
 
     def command(self, *arguments: str, at: str = "") -> str:
         """On a node's machine, or else on the one that makes the secrets."""
@@ -65,7 +68,21 @@ class Cluster:
         for node in nodes:
             self._running[node].send_signal(number)
 
+    def found(self) -> None:
+        """The desk may have yet to start."""
+        deadline = time.monotonic() + 20
+        while subprocess.run([self._program, "apply", "--new", "show.toml"], cwd=self._folder,
+                             stdout=self._set_up_log, stderr=self._set_up_log).returncode != 0:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the show was not founded within 20 s\n{self.last_words()}")
+            time.sleep(0.1)
+
+    def apply(self, text: str) -> None:
+        (self._folder / "show.toml").write_text(text)
+        self.command("apply", "show.toml")
+
     def reload(self, text: str) -> None:
+        """Each machine's own copy, which changes nothing that is on air."""
         for node in NODES:
             (self._machine(node) / "show.toml").write_text(text)
         self.signal(list(self._running), signal.SIGHUP)

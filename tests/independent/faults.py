@@ -179,6 +179,8 @@ class Gremlin:
         show = self._gallery.show
         with self._fault("an output added, a bad file, and the output removed", [], 0):
             for text, listed in ((show.text(spare_output=True), True), ("not a show", True), (show.text(), False)):
+                if text != "not a show":
+                    self._cluster.apply(text)
                 self._cluster.reload(text)
                 time.sleep(0.5)
                 self._wait_for_spare_output(listed)

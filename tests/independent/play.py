@@ -52,6 +52,7 @@ def play(program: Path, folder: Path, seed: int, short: bool) -> Record:
     doorman = Doorman(cluster, gallery)
     try:
         cluster.start(NODES)
+        cluster.found()
         if not monitors.poll(30):
             raise TimeoutError(f"the show was not on air within 30 s\n{cluster.last_words()}")
         monitors.recv()

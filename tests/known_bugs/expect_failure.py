@@ -3,7 +3,7 @@
 
 It passes if the case fails for its bug. Many are races, and some need root. So one that comes out right, or says that
 it could not be set up, counts as skipped, and says which. One that crashes, hangs or gives no verdict fails.
-`--control` leaves the trigger out, and must then come out right.
+`--control` leaves the trigger out, and must then come out right. So must a case that has `--mended`.
 """
 
 import os
@@ -37,6 +37,8 @@ def main(program: str, first_port: str, case: str, *flags: str) -> int:
                          env=os.environ | settings, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                          stderr=subprocess.STDOUT, text=True, errors="replace")
     print(run.stdout, end="")
+    if "--mended" in flags:
+        return SKIPPED if run.returncode == NOT_SET_UP else run.returncode
     if "--control" in flags:
         return run.returncode
     status, words = verdict(run.returncode, run.stdout)

@@ -336,8 +336,8 @@ TEST(Paths, NodesWithDifferentShowFilesSaySoUntilBothHaveReloaded) {
   Pair pair(Attention::kIdle);
   const ShowPtr next = parse_show(replaced(rig_show(), "outputs = 3", "outputs = 4"));
   pair.node("v1").reload(next);
-  pair.world.run_for(3s);
-  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 is running a different show file"));
+  pair.world.run_for(6s);
+  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 runs another file as version 0"));
   EXPECT_THAT(pair.alarms("v1", "show_differs"), HasSubstr(kRouter));
   pair.node(kRouter).reload(next);
   pair.world.run_for(3s);

@@ -105,11 +105,10 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   rig.world.run_for(1s);
   std::vector<Topic> heard;
   for (const auto& message : rig.node(kRouter).inbox) heard.push_back(message.topic);
-  EXPECT_THAT(heard, testing::UnorderedElementsAre(Topic::kStatus, Topic::kReceiverReport, Topic::kNack,
-                                                   Topic::kHolder, Topic::kReceipts, Topic::kSilentLeg,
-                                                   Topic::kPlacement, Topic::kAllowances, Topic::kAir,
-                                                   Topic::kFacts, Topic::kHistory, Topic::kSound,
-                                                   Topic::kSourceStatus, Topic::kCameraUse));
+  EXPECT_THAT(heard, testing::UnorderedElementsAre(
+                         Topic::kStatus, Topic::kReceiverReport, Topic::kNack, Topic::kHolder,
+                         Topic::kReceipts, Topic::kSilentLeg, Topic::kPlacement, Topic::kAllowances,
+                         Topic::kAir, Topic::kFacts, Topic::kHistory, Topic::kSound, Topic::kSourceStatus));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {

@@ -11,7 +11,7 @@ constexpr int kSpare = 9;
 
 /// Output 1 is a split screen of cameras 1 and 2. The spare camera is carried.
 struct Fallbacks : testing::Test, Machine {
-  Fallbacks() { declare(0, {{kOut1, {camera(1), camera(2)}}, {kOut3, {camera(3)}}}, kStart - 100); }
+  Fallbacks() { adopt({{kOut1, {camera(1), camera(2)}}, {kOut3, {camera(3)}}}, kStart - 100); }
 
   static Take left(int number) { return {{{kOut1, only(0, camera(number), 2)}}}; }
   static Take right(int number) { return {{{kOut1, only(1, camera(number), 2)}}}; }
@@ -30,7 +30,7 @@ struct Fallbacks : testing::Test, Machine {
 
 TEST_F(Fallbacks, HoldASoundOnlyWhileItsLayerStandsOnThem) {
   const Id mix = id_of("v1/mix");
-  declare(0, {{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
+  adopt({{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
   const FrameNumber booking = tick + 100;
   press("anna", booked(right(5), booking));
   const FrameNumber fallen = fall_back({{{kOut1, {kNotNamed, camera(kSpare), mix}}}}, 0).frame;
@@ -45,7 +45,7 @@ TEST_F(Fallbacks, HoldASoundOnlyWhileItsLayerStandsOnThem) {
 
 TEST_F(Fallbacks, HoldASoundForItsOwnLayerThoughBothHaveLostOneCamera) {
   const Id mix = id_of("v1/mix");
-  declare(0, {{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
+  adopt({{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
   const Take first{{{kOut1, {camera(kSpare), kNotNamed, kNotNamed}}}};
   const Take second{{{kOut1, {kNotNamed, camera(kSpare), mix}}}};
   for (const auto& [one, other] : {std::pair(first, second), {second, first}}) {

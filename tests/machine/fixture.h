@@ -2,6 +2,7 @@
 #pragma once
 
 #include "schedule/machine.h"
+#include "support/adopt.h"
 
 namespace framelock {
 
@@ -33,17 +34,18 @@ struct Machine {
   /// Output n starts on camera n, which has long been warm.
   Machine() {
     apply_cold_start(state, kStart - 100);
-    declare(0, {{kOut1, {camera(1)}}, {kOut2, {camera(2)}}, {kOut3, {camera(3)}}}, kStart - 100);
+    adopt({{kOut1, {camera(1)}}, {kOut2, {camera(2)}}, {kOut3, {camera(3)}}}, kStart - 100);
   }
 
-  void declare(int member, Changes outputs, FrameNumber cold) {
-    apply_slot(state, tick, member, {.declaration = Declaration{std::move(outputs), cold}});
+  void adopt(const Changes& outputs, FrameNumber cold) {
+    const std::uint64_t version = state.adoption.files.empty() ? 0 : state.adoption.version + 1;
+    apply_slot(state, tick, 0, {.adopt = adopt_of(outputs, cold, version)});
   }
   JudgedCommand judged(const std::string& sender, Action action) {
     return {{{sender, ++sequence}, sender, tick - 2, std::move(action)}, tick + kColdFrames};
   }
   Answer apply(const JudgedCommand& command) {
-    return apply_slot(state, tick, 0, {.commands = {command}}).at(0);
+    return apply_slot(state, tick, 0, {.commands = {command}, .version = state.adoption.version}).at(0);
   }
   Answer press(const std::string& sender, Action action) { return apply(judged(sender, std::move(action))); }
   Id on_air(Id output, FrameNumber frame) const {

@@ -18,7 +18,7 @@ Take booked(int first, int second, FrameNumber frame) {
 }
 
 struct SplitScreen : Machine {
-  SplitScreen() { declare(0, {{kOut1, both(1, 2)}, {kOut3, {camera(3)}}}, kStart - 100); }
+  SplitScreen() { adopt({{kOut1, both(1, 2)}, {kOut3, {camera(3)}}}, kStart - 100); }
 
   const Sources& shown(FrameNumber frame) const {
     return cut_in_force(state.outputs.at(kOut1).cuts, frame)->second.cameras;
@@ -126,8 +126,7 @@ TEST_F(DistantTake, CountsAgainstTheBookingsAndLeavesLiveTakesAllTheirRoom) {
 
 TEST(Limits, AreTheSameTimesAtAnyRate) {
   Machine machine;
-  apply_slot(machine.state, machine.tick, 0,
-             {.declaration = Declaration{{{kOut1, {camera(1)}}}, 0, Rate{100}}});
+  machine.state.rate = Rate{100};
   EXPECT_EQ(machine.press("anna", exact(kOut1, 2, kStart + 100 * 3600 * 48)).result, Result::kAck);
   machine.press("anna", preview(kOut1, 8));
   machine.press("ben", preview(kOut1, 9));

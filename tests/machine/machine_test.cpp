@@ -194,24 +194,5 @@ TEST_F(MachineTest, LimitsRefuseAndMemoryStaysBounded) {
   EXPECT_TRUE(state.outputs.at(kOut2).last_commands.empty());
 }
 
-TEST_F(MachineTest, RoutersWhoseShowFilesDifferDoNotFightOverAnOutput) {
-  const Changes fewer{{kOut1, {camera(5)}}};
-  declare(1, fewer, tick);
-  EXPECT_FALSE(needs_declaring(state, 1, fewer));
-  EXPECT_EQ(state.outputs.size(), 3);
-  EXPECT_EQ(on_air(kOut1, tick), camera(1));
-  EXPECT_TRUE(needs_declaring(state, 0, fewer));
-  declare(0, fewer, tick);
-  EXPECT_EQ(state.outputs.size(), 1);
-
-  const Changes split{{kOut1, {camera(5), camera(6)}}};
-  declare(0, split, tick);
-  EXPECT_FALSE(needs_declaring(state, 0, split));
-  declare(1, split, tick + kColdFrames);
-  EXPECT_EQ(state.outputs.at(kOut1).levels(), 2);
-  EXPECT_TRUE(needs_declaring(state, 0, split));
-  EXPECT_EQ(press("anna", Take{{{kOut1, {camera(6), camera(5)}}}}).frame, tick + kColdFrames);
-}
-
 }  // namespace
 }  // namespace framelock

@@ -63,7 +63,7 @@ TEST(TakeOfPreview, NeverAirsItsSendersNextPreview) {
 
 TEST(TakeOfPreview, LeavesTheLevelsThatHaveNone) {
   Machine machine;
-  machine.declare(0, {{Id{104}, {camera(1), camera(2), kFollow}}}, kStart);
+  machine.adopt({{Id{104}, {camera(1), camera(2), kFollow}}}, kStart);
   machine.press("anna", Preview{{{Id{104}, {kNotNamed, camera(7), camera(9)}}}});
   const Answer answer = machine.press("anna", take_preview({Id{104}}));
   EXPECT_THAT(machine.state.outputs.at(Id{104}).cuts.at(answer.frame).cameras,

@@ -1,8 +1,9 @@
-#include "show/destination_numbers.h"
-
+#include "migration/notes.h"
 #include "nmos/plant.h"
 #include "show/shows.h"
+#include "show/version.h"
 #include "support/command.h"
+#include "wire/codec.h"
 
 namespace framelock::nmos {
 namespace {
@@ -15,8 +16,9 @@ class Numbers : public testing::Test {
   ShowPtr apply(const std::vector<int>& ports) {
     std::string entries;
     for (const int port : ports) entries += fmt::format(R"({{ to = "239.20.1.1:{}" }},)", port);
-    return numbers_.apply(
-        parse_show(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", "rtp = [" + entries + "]")));
+    file_ =
+        pack_show_text(replaced(kPlant, R"(rtp.to = "239.20.1.1:5004")", "rtp = [" + entries + "]"), &file_);
+    return read_show({.file = file_});
   }
   std::vector<std::string> files(const std::vector<int>& ports) {
     const ShowPtr show = apply(ports);
@@ -26,19 +28,28 @@ class Numbers : public testing::Test {
     }
     return files;
   }
-  DestinationNumbers start() const { return {id_of("h/receiver"), folder_ / "notes"}; }
 
-  Scratch folder_;
-  DestinationNumbers numbers_ = start();
+  ShowFile file_;
 };
 
 TEST_F(Numbers, EachDestinationKeepsItsSdpFileThroughReloadsAndRestarts) {
   EXPECT_THAT(files({10, 20, 30}), ElementsAre("out1.sdp", "out1.2.sdp", "out1.3.sdp"));
   EXPECT_THAT(files({20, 30}), ElementsAre("out1.2.sdp", "out1.3.sdp"));
-  numbers_ = start();
+  file_ = decode<ShowFile>(encode(file_)).value();
   EXPECT_THAT(files({30, 20}), ElementsAre("out1.3.sdp", "out1.2.sdp"));
   EXPECT_THAT(files({40, 20}), ElementsAre("out1.3.sdp", "out1.2.sdp")) << "an edited address";
   EXPECT_THAT(files({40, 20, 50}), ElementsAre("out1.3.sdp", "out1.2.sdp", "out1.sdp"));
+}
+
+TEST_F(Numbers, ThoseThatAnEarlierReleaseNotedStay) {
+  const Scratch state;
+  const ShowPtr show = apply({20});
+  std::filesystem::create_directory(state / ".last-good");
+  const auto number = [](std::string_view name) { return static_cast<std::uint32_t>(id_of(name)); };
+  state.write(fmt::format(".last-good/{:08x}-{:08x}.destinations", number(show->name), number("h/receiver")),
+              fmt::format("{} 239.20.1.1:20 any 2\n", number("world/out1")));
+  file_.pins = migration::read_old_pins(state.path(), *show);
+  EXPECT_THAT(files({20}), ElementsAre("out1.2.sdp"));
 }
 
 TEST_F(Numbers, ASenderKeepsItsIdWhenAnEarlierDestinationGoes) {

@@ -26,9 +26,10 @@ class CheckedShow extends Show {
     const { schema } = (described.$ref ? description.components.responses.Error : described).content[
       response.type
     ];
-    if (schema.$ref) assertFits(schema.$ref, response.body);
+    if (schema?.$ref) assertFits(schema.$ref, response.body);
     if (response.status >= 300) return response;
-    if (body) assertFits(operation.requestBody.content["application/json"].schema.$ref, body);
+    const json = operation.requestBody?.content["application/json"];
+    if (body && json) assertFits(json.schema.$ref, body);
     exercised.add(path);
     return response;
   }
@@ -264,6 +265,20 @@ describe("the desk's API", () => {
     for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
     await eventually(() => events.findLast(({ type }) => type === "show")?.cameras.length === 5);
     await eventually(async () => (await show.take("world/out3", ["v1/cam5"])).result === "ack");
+  });
+
+  test("it gives the version in force, and carries no file that the show's key has not signed", async () => {
+    const { version, nodes } = (await show.call("/v1/status")).body;
+    assert.match(version.applied_by, /^reload on /);
+    assert.equal(nodes.find((/** @type {any} */ { role }) => role === "desk").version, version.number);
+    assert.match((await show.call("/v1/version")).body, /count = 5/);
+    // In Protobuf, a text of one letter, and an approval that follows this version.
+    const unsigned = `\x0a\x01x\x32\x02\x08${String.fromCharCode(version.number)}`;
+    const { result, objections } = (await show.call("/v1/versions", unsigned)).body;
+    assert.deepEqual([result, objections], ["refused", ["the file is not signed with this show's key"]]);
+    assert.equal((await show.call("/v1/versions", "not a file")).status, 400);
+    const operator = await show.admit("olga", "--production", "*");
+    assert.equal((await show.call("/v1/versions", unsigned, operator)).status, 403);
   });
 
   test("a retry is no mistake, though a reload has removed the camera that it names", async () => {

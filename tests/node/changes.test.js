@@ -55,7 +55,7 @@ describe("a camera that is on air", () => {
     assert.match(stdout, /Mistake: v1\/goal is on air on world\/out1/);
     await show.stop("v1");
     show.start("v1");
-    await eventually(async () => (await raising("show_refused")).includes("v1"));
+    await eventually(async () => (await raising("show_differs")).includes("v1"));
     reload();
     await eventually(async () => (await raising("show_refused")).length === show.roles.size);
     await pictureMoves();
@@ -65,7 +65,7 @@ describe("a camera that is on air", () => {
     const ends = [...show.processes.values()].map((child) => child.kill("SIGKILL") && once(child, "exit"));
     await Promise.all(ends);
     await show.up();
-    await eventually(async () => (await raising("show_refused")).length === show.roles.size);
+    await eventually(async () => (await raising("show_differs")).length === show.roles.size);
     await pictureMoves();
   });
 
@@ -88,7 +88,7 @@ describe("an output that is locked or booked", () => {
   before(() => write(4).up());
   after(() => show.down());
 
-  test("is named by check, before a reload removes it", async () => {
+  test("is named by check, and kept by apply", async () => {
     const lock = { output: "world/out2", locked: true };
     await eventually(async () => (await show.call("/v1/locks", lock)).body.result === "ack");
     await eventually(async () => (await show.output("world/out2")).locked_by);
@@ -100,9 +100,13 @@ describe("an output that is locked or booked", () => {
     fs.copyFileSync(show.file, `${show.folder}/running.toml`);
     write(1);
     const { status, stdout } = show.run("check", "show.toml", "--from", "running.toml");
-    assert.match(stdout, /world\/out2 has a lock or bookings, which go with it/);
-    assert.match(stdout, /world\/out3 has a lock or bookings, which go with it/);
+    assert.match(stdout, /world\/out2 has a lock or bookings, so it cannot be removed yet/);
+    assert.match(stdout, /world\/out3 has a lock or bookings, so it cannot be removed yet/);
     assert.doesNotMatch(stdout, /world\/out4 has a lock/);
-    assert.equal(status, 0);
+    assert.equal(status, 1);
+    const applied = show.run("apply", "show.toml");
+    assert.match(applied.stdout, /Refused.*world\/out2/s);
+    assert.match(applied.stdout, /Refused.*world\/out3/s);
+    assert.equal(applied.status, 1);
   });
 });

@@ -356,6 +356,10 @@ describe("the engineer's page", () => {
     await screenshot("all");
   });
 
+  test("it names the version in force, who applied it, and the nodes that may lack it", async () => {
+    await tab.says("#version", /1\s*first start.*(all \d+ have it|Silent: )/s);
+  });
+
   test("a refused show file is one incident, and the page fits a tablet", async () => {
     const good = fs.readFileSync(show.file, "utf8");
     fs.writeFileSync(show.file, `${good}\n[[nonsense`);

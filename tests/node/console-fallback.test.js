@@ -73,8 +73,8 @@ test("a still reaches playout in the output's format, from a camera that never s
   await eventually(() => seen).finally(() => socket.close());
 });
 
-test("routers that were given different files say so", async () => {
-  assert.ok(!(await alarms()).includes("stills_differ"));
+test("a new slate reaches every router, though only one is reloaded", async () => {
+  const before = (await show.call("/v1/status")).body.version.number;
   // Two pixels: white, and then transparent.
   fs.writeFileSync(
     slate,
@@ -84,7 +84,11 @@ test("routers that were given different files say so", async () => {
     ),
   );
   show.signal(ROUTERS[1], "SIGHUP");
-  await eventually(async () => (await alarms()).includes("stills_differ"));
+  await eventually(async () => {
+    const { nodes } = (await show.call("/v1/status")).body;
+    return nodes.every((/** @type {{version: number | null}} */ { version }) => version === null || version > before);
+  });
+  await eventually(async () => !(await alarms()).includes("stills_differ"));
 });
 
 test("a bad file is a mistake to check, and an alarm after a reload", async () => {

@@ -31,7 +31,9 @@ function writeShow({ hasSpare = true, names = ["a", "b"], hasSecondDesk = false 
   const secondDesk = `[[hub]]
     name = "paris"
     desk = { address = "${show.ip}:9900", listen = "${show.ip}:9910", tally = { to = "${show.ip}:8900" } }`;
-  const productions = `[[production]]
+  const productions = `[catalogue]
+    routers = ${JSON.stringify(ROUTERS)}
+    [[production]]
     name = "news"
     routers = ${JSON.stringify(NEWS_ROUTERS)}
     output = { name = "out", initial = "v1/d", on_air = true }
@@ -203,14 +205,21 @@ describe("panels and lamps are told the truth", () => {
 
   test("a desk on a fast host that reloads before it locks reads later commands by the new file", async () => {
     await show.stop("london/desk");
-    for (const name of ROUTERS) show.signal(name, "SIGSTOP");
+    // The last router keeps no time, but can give the desk a version.
+    const giver = NEWS_ROUTERS[2];
+    const before = await show.metric(ROUTERS[0], "show_version");
+    show.start(giver);
+    writeShow({});
+    show.signal(ROUTERS[0], "SIGHUP");
+    await eventually(async () => (await show.metric(giver, "show_version").catch(() => 0)) > before);
+    for (const name of [...ROUTERS, giver]) show.signal(name, "SIGSTOP");
     const faults = Buffer.alloc(4096);
     faults.writeBigInt64LE(3600_000_000_000n, CLOCK_STEP_AT);
     fs.writeFileSync(`${show.folder}/faults`, faults);
     show.start("london/desk", ["--faults", `${show.folder}/faults`]);
     const firstCamera = async () => (await show.call("/v1/show").catch(() => {}))?.body.cameras[0].name;
     await eventually(async () => (await firstCamera()) === "v1/b");
-    reload({});
+    show.signal(giver, "SIGCONT");
     await eventually(async () => (await firstCamera()) === "v1/a");
     for (const name of ROUTERS) show.signal(name, "SIGCONT");
     await eventually(async () => (await show.take("world/spare", ["v1/c"])).result === "ack");

@@ -38,7 +38,8 @@ describe("a token for one production", () => {
 
   test("reads its own on every route, and no word of the others", async () => {
     const { paths } = (await show.call("/openapi.json")).body;
-    const nameless = ["/v1/clock", "/v1/history"];
+    assert.equal((await show.call("/v1/version", undefined, nina)).status, 403);
+    const nameless = ["/v1/clock", "/v1/history", "/v1/version"];
     const routes = Object.keys(paths).filter(
       (path) => path.startsWith("/v1/") && !nameless.includes(path) && paths[path].get?.responses[200],
     );
@@ -121,11 +122,8 @@ describe("a token for one production", () => {
 
     const more = `[[production]]\nname = "cricket"\noutputs = 1\nvenues = ["wembley"]\n`;
     fs.writeFileSync(show.file, good + more);
-    for (const name of ROUTERS) show.signal(name, "SIGHUP");
-    await eventually(
-      async () => (await status()).match(/"london\/desk is running a different/g)?.length === 3,
-    );
-    assert.match(await status(), /cricket/);
+    for (const name of [...ROUTERS, "london/desk"]) show.signal(name, "SIGHUP");
+    await eventually(async () => /cricket/.test(await status()));
     assert.doesNotMatch(await status(nina), /cricket/);
   });
 

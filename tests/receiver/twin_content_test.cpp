@@ -7,7 +7,7 @@
 #include "link/rig.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "sim/show/play.h"
 #include "venue/venue.h"
 
@@ -71,7 +71,8 @@ struct Pair : Rig {
     if (!earlier.empty()) show = parse_show(earlier);
     for (Machine& each : world.machines()) {
       if (each.config().role == Role::kVenue) each.start<Venue>(show);
-      if (each.config().role == Role::kRouter) each.start<Router>(show, disks.emplace_back(world, 1));
+      if (each.config().role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks.emplace_back(world, 1), *show, each.config().id));
     }
     for (const int side : {0, 1}) start_twin(side);
     world.run_for(4s);

@@ -8,7 +8,7 @@
 #include "receiver/receiver.h"
 #include "router/router.h"
 #include "rtp/streams.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -63,7 +63,8 @@ class TwinLegs : public testing::TestWithParam<VideoFormat>, public Rig {
           deliver = ["madrid"])") {
     for (Machine& each : world.machines()) {
       if (each.config().role == Role::kVenue) each.start<Venue>(show);
-      if (each.config().role == Role::kRouter) each.start<Router>(show, disks_.emplace_back(world, 1));
+      if (each.config().role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
     }
     start_twin(0);
     start_twin(1);

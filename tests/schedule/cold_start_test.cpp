@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "schedule/membership.h"
 #include "wire/codec.h"
 
 namespace framelock::schedule {
@@ -12,14 +11,14 @@ namespace {
 constexpr FrameNumber kNow = 90'000'000'000;
 constexpr FrameNumber kHour = FrameNumber{50} * 3600;
 const Id kOutput = id_of("p/out");
-const Generation kFresh{{{500, 1, 0}, {500, 2, 0}, {500, 3, 0}}};
+const Generation kFresh{.number = 500};
 
 Id camera(int number) { return id_of("v/cam" + std::to_string(number)); }
 
 /// A show that began at `first`, cut to that camera at once, and has a lock.
 Ledger show_of(Origin origin, std::uint64_t starts, FrameNumber first, int on_air) {
   Ledger ledger{.origin = origin};
-  ledger.begin({{{starts, 1, 0}}}, first);
+  ledger.begin({.number = starts}, first);
   OutputState& output = ledger.state.outputs[kOutput];
   output.cuts = {{0, {{camera(1)}}}, {first + 5, {{camera(on_air)}, {"anna", 1}}}};
   output.locked_by = "anna";
@@ -33,17 +32,30 @@ Ledger with_booking(Ledger ledger, FrameNumber frame) {
   return ledger;
 }
 
-Offer as_migrated(Ledger ledger) {
+/// It has no ticket, as after an upgrade. founding_test.cpp has those that do.
+struct Disk {
+  Ledger ledger;
+  Custody custody = Custody::kKept;
+};
+
+Opening open_as(const PerMember<Disk>& disks, const Generation& fresh, Rate rate, FrameNumber first) {
+  std::vector<Offer> offers;
+  for (const Disk& disk : disks)
+    offers.push_back({.terms = {.custody = disk.custody}, .ledger = &disk.ledger});
+  return open_generation(offers, false, fresh, rate, first);
+}
+
+Disk as_migrated(Ledger ledger) {
   ledger.origin = kOriginOfOlderFormats;
   return {std::move(ledger)};
 }
 
 /// The order of the disks never matters.
-Opening open(PerMember<Offer> offers, Rate rate = {}, FrameNumber first = kNow) {
-  Opening opening = open_generation(offers, kFresh, rate, first);
+Opening open(PerMember<Disk> offers, Rate rate = {}, FrameNumber first = kNow) {
+  Opening opening = open_as(offers, kFresh, rate, first);
   for (int turns = 1; turns < kMembers; ++turns) {
     std::rotate(offers.begin(), offers.begin() + 1, offers.end());
-    const Opening turned = open_generation(offers, kFresh, rate, first);
+    const Opening turned = open_as(offers, kFresh, rate, first);
     EXPECT_EQ(turned.doubt, opening.doubt);
     EXPECT_EQ(turned.ledger.origin, opening.ledger.origin);
   }
@@ -66,22 +78,6 @@ TEST(ColdStart, AnotherShowsDiskLosesToTwoThatAgree) {
   }
 }
 
-TEST(ColdStart, ADropFromBeforeItDoesNotHelpToEndAnOutput) {
-  const auto drop = [](ScheduleState& state, int member) {
-    CommandBatch batch;
-    batch.declaration.emplace();
-    apply_slot(state, kNow, member, batch);
-  };
-  Ledger stored = kShow;
-  stored.state.outputs.at(kOutput).listed = {true, true, true};
-  drop(stored.state, 2);
-  ScheduleState state = open({{{stored}, {stored}, {stored}}}).ledger.state;
-  drop(state, 0);
-  EXPECT_TRUE(state.outputs.contains(kOutput));
-  drop(state, 2);
-  EXPECT_FALSE(state.outputs.contains(kOutput));
-}
-
 TEST(ColdStart, TwoDisksOfAnEarlierShowNeedAnOrder) {
   const Ledger rehearsal = show_of(8, 99, kNow - 2 * kHour, 4);
   EXPECT_EQ(open({{{kShow}, {rehearsal}, {rehearsal}}}).doubt, Doubt::kLaterShow);
@@ -90,7 +86,7 @@ TEST(ColdStart, TwoDisksOfAnEarlierShowNeedAnOrder) {
 
 TEST(ColdStart, ALoneNewerDiskNeedsAnOrderOnlyIfItsGenerationRan) {
   Ledger newer = kShow;
-  newer.begin({{{3, 1, 0}}}, kNow - 1000);
+  newer.begin({.number = 3}, kNow - 1000);
   EXPECT_EQ(open({{{kShow}, {kShow}, {newer}}}).doubt, Doubt::kNone);
   ++newer.next;
   EXPECT_EQ(open({{{kShow}, {kShow}, {newer}}}).doubt, Doubt::kDisksLost);
@@ -98,13 +94,13 @@ TEST(ColdStart, ALoneNewerDiskNeedsAnOrderOnlyIfItsGenerationRan) {
 }
 
 TEST(ColdStart, EachUpgradedShowDrawsItsOwnOrigin) {
-  const Offer migrated = as_migrated(kShow);
-  Ledger show = open_generation({migrated, migrated, migrated}, kFresh, {}, kNow - 100).ledger;
-  Ledger rehearsal = open_generation({migrated, migrated, migrated}, {{{600, 4, 0}}}, {}, kNow - 200).ledger;
+  const Disk migrated = as_migrated(kShow);
+  Ledger show = open_as({migrated, migrated, migrated}, kFresh, {}, kNow - 100).ledger;
+  Ledger rehearsal = open_as({migrated, migrated, migrated}, {.number = 600}, {}, kNow - 200).ledger;
   ++show.next;
   ++rehearsal.next;
   EXPECT_NE(show.origin, rehearsal.origin);
-  for (const Offer& odd : {Offer{rehearsal}, migrated}) {
+  for (const Disk& odd : {Disk{rehearsal}, migrated}) {
     const Opening opening = open({{{show}, {show}, odd}});
     EXPECT_EQ(opening.doubt, Doubt::kNone);
     EXPECT_EQ(opening.ledger.origin, show.origin);
@@ -112,16 +108,16 @@ TEST(ColdStart, EachUpgradedShowDrawsItsOwnOrigin) {
 }
 
 TEST(ColdStart, AnUpgradeNeedsNoOrderAfterStartsThatWereCutShort) {
-  const Offer old = as_migrated(kShow);
+  const Disk old = as_migrated(kShow);
   const auto begun = [&](std::uint64_t starts) {
-    return Offer{open_generation({old, old, old}, {{{starts, 1, 0}}}, {}, kNow - 100).ledger};
+    return Disk{open_as({old, old, old}, {.number = starts}, {}, kNow - 100).ledger};
   };
-  for (const PerMember<Offer>& offers : {PerMember<Offer>{old, old, as_migrated(begun(3).ledger)},
-                                         {old, old, as_migrated(show_of(7, 1, kNow - 2 * kHour, 4))},
-                                         {old, old, begun(3)},
-                                         {old, begun(3), begun(3)},
-                                         {old, begun(3), begun(4)},
-                                         {old, begun(3), {}}}) {
+  for (const PerMember<Disk>& offers : {PerMember<Disk>{old, old, as_migrated(begun(3).ledger)},
+                                        {old, old, as_migrated(show_of(7, 1, kNow - 2 * kHour, 4))},
+                                        {old, old, begun(3)},
+                                        {old, begun(3), begun(3)},
+                                        {old, begun(3), begun(4)},
+                                        {old, begun(3), {}}}) {
     const Opening opening = open(offers);
     EXPECT_EQ(opening.doubt, Doubt::kNone);
     EXPECT_EQ(on_air(opening), camera(2));
@@ -140,7 +136,7 @@ TEST(ColdStart, EmptyDisksAreAFirstStartOnlyIfNoneKnowsBetter) {
 }
 
 TEST(ColdStart, AProductionThatWasRemovedBeginsAfresh) {
-  Offer removed{with_booking(kShow, kNow - 100), Custody::kRemoved};
+  Disk removed{with_booking(kShow, kNow - 100), Custody::kRemoved};
   EXPECT_EQ(open({removed, removed, {removed.ledger}}).doubt, Doubt::kRemoved) << "it has a lock";
   removed.ledger.state.outputs.at(kOutput).locked_by.clear();
   const Opening opening = open({removed, removed, {removed.ledger}});
@@ -192,14 +188,14 @@ TEST(ColdStart, AScheduleThatIsFarAheadIsWoundBackOnlyByAnOrder) {
 }
 
 TEST(ColdStart, ASuccessorWakesItsOwnOldScheduleOnlyByAnOrderThatSaysSo) {
-  const Offer locked{kShow, Custody::kSuccessor};
+  const Disk locked{kShow, Custody::kSuccessor};
   EXPECT_EQ(open({locked, locked, locked}).doubt, Doubt::kRemoved);
-  Offer ended = locked;
+  Disk ended = locked;
   ended.ledger.state.outputs.at(kOutput).locked_by.clear();
   const Opening afresh = open({ended, ended, ended});
   EXPECT_EQ(afresh.doubt, Doubt::kRenamed);
   EXPECT_TRUE(afresh.ledger.state.outputs.empty());
-  EXPECT_EQ(on_air(open({Offer{ended.ledger}, ended, {}})), camera(2)) << "one disk has run it since";
+  EXPECT_EQ(on_air(open({Disk{ended.ledger}, ended, {}})), camera(2)) << "one disk has run it since";
 }
 
 // Expected to fail: journal/bug-upgraded-shows-share-an-origin.md shows why.
@@ -208,75 +204,6 @@ TEST(KnownBug, ARehearsalThatBeganOnACopyOfTheStoresLosesToTwoOfTheShowsDisks) {
   const Opening opening = open({{{kShow}, {kShow}, {rehearsal}}});
   EXPECT_EQ(opening.doubt, Doubt::kDisksLost);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air(opening), camera(2)), "on_air");
-}
-
-/// Three memberships that hear each other at once, on disks that hold `kShow`.
-class NewLayers : public testing::Test {
- protected:
-  void start(PerMember<bool> has_new_layers) {
-    for (int self = 0; self < kMembers; ++self) {
-      const bool loses = has_new_layers[self];
-      routers.emplace_back(self, kShow.generation,
-                           Life{.random = [] { return 1; },
-                                .would_lose = [loses](const ScheduleState& /*state*/) { return loses; }});
-    }
-    talk();
-  }
-
-  Standing standing(int self) const {
-    Standing standing{.firm = true,
-                      .origin = ledgers[self].origin,
-                      .generation = ledgers[self].generation,
-                      .next = ledgers[self].next};
-    routers[self].describe(standing);
-    return standing;
-  }
-
-  void talk() {
-    for (int turn = 0; turn < 10 * kMembers; ++turn) {
-      const int self = turn % kMembers;
-      Membership& router = routers[self];
-      for (const int peer : peers_of(self)) {
-        const Report report{.from = static_cast<std::uint8_t>(peer),
-                            .standing = standing(peer),
-                            .ledger = encode(ledgers[peer])};
-        if (router.admit(report, ledgers[self].origin)) router.note(report);
-      }
-      if (!router.starting() && router.must_freeze(standing(self))) router.freeze();
-      if (!router.starting()) continue;
-      router.offer_first(kNow);
-      if (const auto entry = router.enter(standing(self), ledgers[self])) ledgers[self] = entry->ledger;
-    }
-  }
-
-  bool have_all_begun() const { return std::ranges::none_of(routers, &Membership::starting); }
-
-  std::vector<Membership> routers;
-  PerMember<Ledger> ledgers{kShow, kShow, kShow};
-};
-
-TEST_F(NewLayers, OneRouterOnTheOldFileIsNoOrder) {
-  start({true, true, false});
-  for (const int self : {0, 1}) {
-    EXPECT_TRUE(routers[self].starting());
-    EXPECT_EQ(routers[self].doubt(), Doubt::kFileLoses);
-  }
-  routers[0].give_order();
-  talk();
-  EXPECT_TRUE(have_all_begun());
-}
-
-TEST_F(NewLayers, AnOrderToOneRouterStartsAll) {
-  start({true, true, true});
-  EXPECT_TRUE(std::ranges::all_of(routers, &Membership::starting));
-  routers[1].give_order();
-  talk();
-  EXPECT_TRUE(have_all_begun());
-}
-
-TEST_F(NewLayers, OneRouterOnTheNewFileHoldsNobodyUp) {
-  start({true, false, false});
-  EXPECT_TRUE(have_all_begun());
 }
 
 }  // namespace

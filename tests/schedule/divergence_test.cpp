@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "schedule/member.h"
+#include "support/adopt.h"
 #include "wire/codec.h"
 
 namespace framelock::schedule {
@@ -26,8 +27,10 @@ class Divergence : public testing::Test {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
       return member == owner() ? std::exchange(next_batch, {}) : CommandBatch{};
     };
-    members[member].emplace(MemberSetup{.member = member, .life = {[] { return 1; }}, .batch_for = batch_for},
-                            Stored{});
+    members[member].emplace(
+        MemberSetup{
+            .node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
+        Stored{});
   }
 
   void take() {
@@ -37,21 +40,22 @@ class Divergence : public testing::Test {
   void run(Duration span) {
     for (const MonoTime end = now + span; now < end;) {
       now += 2ms;
-      std::vector<Report> reports;
+      std::vector<std::pair<int, Report>> reports;
       for (int member = 0; member < kMembers; ++member) {
         if (cut_off[member]) continue;
         Effects effects =
             members[member]->poll(now, {timebase, rate, production, kLeastLead, {kLink, kLink, kLink}});
         if (effects.save) members[member]->saved();
-        std::ranges::move(effects.reports, std::back_inserter(reports));
+        for (Report& report : effects.reports) reports.emplace_back(member, std::move(report));
       }
-      for (Report& report : reports) {
+      for (auto& [from, report] : reports) {
+        const int to = static_cast<int>(report.to) - 1;
         for (StanceRun& run : report.logs[owner()]) {
-          if (!run.batch.empty() && report.to == spoiled && spoil) spoil(run.batch);
+          if (!run.batch.empty() && to == spoiled && spoil) spoil(run.batch);
         }
         // To member 1, it seems to be several ticks behind, so its checksums say nothing of the take.
-        if (is_third_late && report.from == 2 && report.to == 1) report.standing.next -= 20;
-        if (!cut_off[report.to]) members[report.to]->receive(now, report.from, report);
+        if (is_third_late && from == 2 && to == 1) report.standing.next -= 20;
+        if (!cut_off[to]) members[to]->receive(now, production.routers[from], report);
       }
       for (int member = 0; member < kMembers; ++member) {
         const bool airs = members[member]->airable().contains(due());
@@ -65,6 +69,7 @@ class Divergence : public testing::Test {
 
   static void change_camera(Buffer& bytes) {
     auto batch = decode<CommandBatch>(bytes).value();
+    if (batch.commands.empty()) return;
     std::get<Take>(batch.commands.at(0).command.action).changes[kOutput] = {kWrong};
     bytes = encode(batch);
   }
@@ -89,12 +94,13 @@ class Divergence : public testing::Test {
   }
 
   Rate rate;
-  Production production{.delay = 200ms};
+  Production production{.routers = {Id{1}, Id{2}, Id{3}}, .delay = 200ms};
   MonoTime now{1h};
   Timebase timebase{.locked = true, .mono_origin = now, .show_origin = ShowTime(1'800'000'000s)};
   PerMember<std::optional<Member>> members;
-  CommandBatch next_batch{.declaration = Declaration{{{kOutput, {Id{10}}}}}};
+  CommandBatch next_batch{.adopt = adopt_of({{kOutput, {Id{10}}}})};
   std::uint64_t sequence = 0;
+  std::uint64_t draws = 0;
   std::function<void(Buffer&)> spoil;
   int spoiled = 1;
   PerMember<bool> cut_off{};
@@ -199,7 +205,7 @@ TEST_F(Divergence, ABatchThatDoesNotDecodeStopsOnlyTheRouterThatCannotReadIt) {
 
 TEST(Ledger, ADiskWithABatchThatDoesNotDecodeIsDamagedAndNotEmpty) {
   Ledger ledger;
-  ledger.begin({{{1, 1, 0}}}, 100);
+  ledger.begin({.number = 1}, 100);
   const CommittedTick tick{100, {Buffer{0xff}}};
   EXPECT_FALSE(Ledger::restore({.snapshot = encode(ledger), .ticks = {encode(tick)}}));
   EXPECT_TRUE(Ledger::restore({}));

@@ -1,76 +1,34 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "sim/schedule/fault_injector.h"
+#include "schedule/member_rig.h"
 #include "wire/codec.h"
 
 namespace framelock::schedule::sim {
 namespace {
 
-class MemberTest : public testing::Test {
+class MemberTest : public MemberRig {
  protected:
-  MemberTest() { run(200ms); }
-
-  ProcessPtr process(int member) const {
-    return *std::ranges::find(cluster.processes(), member, &Process::member);
-  }
-  Member& logic(int member) const { return *process(member)->logic; }
-
-  /// These members run and talk, with a turn each every 2 ms, and the rest are cut off.
-  void run(Duration span, std::initializer_list<int> members = {0, 1, 2}) {
-    std::vector<ProcessPtr> group;
-    for (const int member : members) group.push_back(process(member));
-    for (; span > 0ns; span -= 2ms) {
-      cluster.pass(2ms);
-      injector.converse(group);
-    }
-  }
-
-  /// Only member 0's saves finish.
-  void run_with_one_disk(Duration span) {
-    for (; span > 0ns; span -= 2ms) {
-      cluster.pass(2ms);
-      cluster.finish_save(*process(0));
-      for (const ProcessPtr& sender : cluster.processes()) {
-        for (const Packet& packet : cluster.poll(*sender)) cluster.deliver(packet, *process(packet.to));
-      }
-    }
-  }
-
-  std::uint64_t press() {
-    const std::uint64_t sequence = cluster.press();
-    for (const ProcessPtr& each : cluster.processes()) Cluster::submit(sequence, *each);
-    return sequence;
-  }
-
-  void replace(int member, const Stored& disk) {
-    cluster.kill(process(member));
-    cluster.start(member, std::make_shared<Stored>(disk));
-  }
-
-  bool on_time(int member) const { return logic(member).airable().contains(cluster.next_due()); }
-
   /// From a peer in the same generation that has nothing to say.
   Report report_from(int member) const {
-    return {.from = static_cast<std::uint8_t>(member),
-            .standing = {.roster = logic(0).roster(),
-                         .starting = false,
+    const Seat& seat = logic(0).state().seats[member];
+    return {.to = node_of(0),
+            .standing = {.life = seat.life,
                          .origin = logic(0).ledger().origin,
-                         .generation = logic(0).ledger().generation}};
+                         .generation = logic(0).ledger().generation,
+                         .place = static_cast<std::uint8_t>(member),
+                         .first = seat.first}};
   }
-
-  Chance chance{1};
-  Cluster cluster{{}, chance};
-  FaultInjector injector{cluster, chance, false};
 };
 
-TEST_F(MemberTest, AQuietProductionSendsOneSmallReportATickAndSavesNothing) {
+TEST_F(MemberTest, AQuietProductionSendsOneSmallReportATickAndSavesANoteASecond) {
   const Traffic before = cluster.traffic();
   run(2s);
   const std::size_t reports = cluster.traffic().reports - before.reports;
   EXPECT_EQ(reports, 100 * kMembers * 2);
-  EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 190);
-  EXPECT_EQ(cluster.traffic().saved_bytes, before.saved_bytes);
+  EXPECT_LT((cluster.traffic().report_bytes - before.report_bytes) / reports, 150);
+  EXPECT_EQ(cluster.traffic().saves - before.saves, 2 * kMembers);
+  EXPECT_LT(cluster.traffic().saved_bytes - before.saved_bytes, 2 * kMembers * 150);
 }
 
 TEST_F(MemberTest, ALongBurstKeepsTheStoreAndItsWritesSmall) {
@@ -106,7 +64,7 @@ TEST_F(MemberTest, ADayWithoutAMajorityIsCommittedAtOnce) {
   EXPECT_TRUE(on_time(0) && on_time(1));
 }
 
-TEST_F(MemberTest, ANewcomerAirsAtOnceAndVotesAboveItsFloor) {
+TEST_F(MemberTest, ANewcomerAirsAtOnceAndVotesPastTheHorizon) {
   replace(2, {});
   run(60ms);
   EXPECT_TRUE(on_time(2));
@@ -154,10 +112,9 @@ TEST_F(MemberTest, DisksThatMakeNoSenseWaitForAnOrderThroughRestarts) {
 TEST_F(MemberTest, ADiskFromAnotherShowPutsNobodyOut) {
   const std::uint64_t take = press();
   run(100ms);
-  const Roster restarted_often{{{50, 1, 0}, {50, 2, 0}, {50, 3, 0}}};
   Ledger rehearsal;
-  rehearsal.begin(restarted_often, 100);
-  replace(2, {restarted_often, encode(rehearsal)});
+  rehearsal.begin({.number = 50}, 100);
+  replace(2, {{.number = 50}, encode(rehearsal)});
   for (int turns = 0; turns < 500; ++turns) {
     run(2ms);
     ASSERT_TRUE(logic(0).counters().joins == 1 && logic(1).counters().joins == 1 && on_time(0) && on_time(1));
@@ -191,9 +148,9 @@ TEST_F(MemberTest, AHungDiskHoldsUpOnlyARouterThatMayHaveReplacedAnother) {
     EXPECT_TRUE(cluster.pressed(take).answered);
   }
   // Known bug, and expected to fail: see journal/bug-hung-disk-keeps-a-router-out.md.
-  replace(0, *process(0)->disk);
-  const bool a_copy_votes = votes_while_disk_2_hangs();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_copy_votes), "a_copy_votes");
+  replace(0, {});
+  const bool a_new_store_votes = votes_while_disk_2_hangs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_new_store_votes), "a_new_store_votes");
   run(1s);
   EXPECT_TRUE(logic(0).votes());
 }
@@ -237,7 +194,7 @@ TEST_F(MemberTest, AnAnswerWaitsForASecondDisk) {
 TEST_F(MemberTest, APeersDiskCountsOnlyForTicksCommittedWhenItsReportCame) {
   Report early = report_from(2);
   early.standing.saved = logic(0).committed() + 1000;
-  logic(0).receive(cluster.now(), 2, early);
+  logic(0).receive(cluster.now(), node_of(2), early);
   const std::uint64_t take = press();
   run_with_one_disk(200ms);
   EXPECT_TRUE(logic(0).state().answers.contains(cluster.pressed(take).key));
@@ -257,37 +214,19 @@ TEST_F(MemberTest, AReplacedRouterStopsAtOnce) {
   EXPECT_TRUE(fresh->logic->joined());
 }
 
-// Expected to fail: journal/two-disks-cannot-start.md shows why.
-TEST_F(MemberTest, KnownBugOneDeadMachineKeepsAShowDarkAfterAPowerCut) {
-  for (const int member : {0, 1}) replace(member, Stored(*process(member)->disk));
-  run(10s, {0, 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(on_time(0)), "on_time");
-}
-
 // Expected to fail: journal/bug-two-bad-disks.md shows why.
 TEST_F(MemberTest, KnownBugTwoDisksRolledBackWithinAGenerationLoseATake) {
   const std::array backups{*process(0)->disk, *process(1)->disk};
   const std::uint64_t take = press();
   run(200ms, {0, 1});
   ASSERT_TRUE(cluster.pressed(take).answered);
-  const PerMember<Offer> offers{{{Ledger::restore(backups[0]).value()},
-                                 {Ledger::restore(backups[1]).value()},
-                                 {Ledger::restore(*process(2)->disk).value()}}};
-  const Opening opening = open_generation(offers, logic(0).roster(), {}, cluster.next_due());
-  const bool is_safe =
-      opening.doubt != Doubt::kNone || opening.ledger.state.answers.contains(cluster.pressed(take).key);
+  cluster.checker().forgive_losses();
+  replace(0, backups[0]);
+  replace(1, backups[1]);
+  restart(2);
+  run(1s);
+  const bool is_safe = logic(0).needs_order() || has(0, take);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_safe), "is_safe");
-}
-
-TEST(Membership, ARestoredShowOutranksWhatFollowedItsBackup) {
-  const auto life_at = [](std::uint64_t seconds) {
-    return Life{.random = [] { return 1; }, .began = seconds};
-  };
-  const Roster backup = Membership(0, {}, life_at(1000)).roster();
-  Roster abandoned = backup;
-  for (std::uint64_t start = 2000; start < 2005; ++start)
-    abandoned = Membership(0, abandoned, life_at(start)).roster();
-  EXPECT_GT(Membership(0, backup, life_at(3000)).roster(), abandoned);
 }
 
 TEST_F(MemberTest, ReportsThatMakeNoSenseAreCounted) {
@@ -295,14 +234,14 @@ TEST_F(MemberTest, ReportsThatMakeNoSenseAreCounted) {
     Report report = report_from(1);
     spoil(report);
     const std::uint64_t before = logic(0).counters().bad_reports;
-    logic(0).receive(cluster.now(), 1, report);
+    logic(0).receive(cluster.now(), node_of(1), report);
     return logic(0).counters().bad_reports > before;
   };
   EXPECT_FALSE(rejected([](Report&) {}));
-  EXPECT_TRUE(rejected([](Report& report) { report.from = 2; }));
-  EXPECT_TRUE(rejected([](Report& report) { report.to = 2; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.standing.place = 3; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.to = node_of(2); }));
   EXPECT_TRUE(rejected([](Report& report) { report.rate = {25, 1}; }));
-  EXPECT_TRUE(rejected([](Report& report) { report.ceiling = kForever; }));
+  EXPECT_TRUE(rejected([](Report& report) { report.standing.first = kForever; }));
   EXPECT_TRUE(rejected([](Report& report) { report.logs[0].push_back({.ticks = 0}); }));
   EXPECT_TRUE(rejected([](Report& report) { report.logs[0].push_back({.stance = {.voted = 3}}); }));
 }

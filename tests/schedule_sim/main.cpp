@@ -1,4 +1,4 @@
-// schedule_sim storm|story|match|odd|leases RUNS [FIRST_SEED]
+// schedule_sim storm|moves|story|match|odd|leases RUNS [FIRST_SEED]
 // Runs that many seeds of the schedule's simulator, and stops at the first that fails.
 #include <fmt/core.h>
 
@@ -12,13 +12,11 @@ using namespace framelock::schedule::sim;
 
 int main(int count, char** words) {
   const std::vector<std::string> arguments(words + 1, words + count);
-  const std::map<std::string, RunCounts (*)(std::uint64_t)> kinds{{"storm", run_storm},
-                                                                  {"story", run_story},
-                                                                  {"match", run_match},
-                                                                  {"odd", run_odd_match},
-                                                                  {"leases", run_lease_storm}};
+  const std::map<std::string, RunCounts (*)(std::uint64_t)> kinds{
+      {"storm", run_storm}, {"moves", run_moves},   {"story", run_story},
+      {"match", run_match}, {"odd", run_odd_match}, {"leases", run_lease_storm}};
   if (arguments.size() < 2 || !kinds.contains(arguments[0])) {
-    fmt::print(stderr, "usage: schedule_sim storm|story|match|odd|leases RUNS [FIRST_SEED]\n");
+    fmt::print(stderr, "usage: schedule_sim storm|moves|story|match|odd|leases RUNS [FIRST_SEED]\n");
     return 2;
   }
   const std::string& kind = arguments[0];
@@ -39,8 +37,11 @@ int main(int count, char** words) {
                counts.leased_frames, counts.quick_cuts);
     return counts.leased_frames > 0 && counts.quick_cuts > 0 ? 0 : 1;
   }
-  fmt::print("{} {} runs pass: {} answers, {} joins, {} freezes, {} catch-ups by ledger\n", runs, kind,
-             counts.answers, counts.joins, counts.freezes, counts.ledgers_loaded);
+  fmt::print(
+      "{} {} runs pass: {} answers, {} joins, {} freezes, {} catch-ups by ledger, {} starts on two, {} "
+      "moves\n",
+      runs, kind, counts.answers, counts.joins, counts.freezes, counts.ledgers_loaded, counts.starts_on_two,
+      counts.moves);
   if (kind == "match" || kind == "odd") {
     fmt::print(
         "worst: committed {:.1f} ms before due, answered {:.0f} ms after due, voting again after {:.0f} ms\n",

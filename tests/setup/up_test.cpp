@@ -1,11 +1,14 @@
 #include <fcntl.h>
+#include <sys/ptrace.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "io/descriptor.h"
-#include "show/running_show.h"
+#include "setup/home.h"
+#include "show/show_key.h"
 #include "show/shows.h"
 #include "support/command.h"
 
@@ -42,20 +45,18 @@ class LiveUp : public testing::Test {
     run_command({program, "secrets", show});
     up->signal(SIGHUP);
   }
-  /// Where the nodes keep those notes, once all have started.
-  std::vector<std::filesystem::path> notes(const std::string& ending) const {
-    std::vector<std::filesystem::path> files;
-    for (const std::filesystem::path& file :
-         std::filesystem::directory_iterator(RunningShow::notes_folder(show))) {
-      if (file.extension() == ending) files.push_back(file);
-    }
-    return files;
+  Home home_of(std::string_view node) const {
+    return {show, read_show_key(scratch / "secrets").value().id, id_of(node)};
+  }
+  std::filesystem::path version_file(std::string_view node) const {
+    return home_of(node).folder() / "show.version.record";
   }
   bool have_all_started() const {
     const ShowPtr nodes = load_show(show);
-    return std::ranges::all_of(nodes->node_order,
-                               [&](Id id) { return logs(nodes->name_of(id) + " has started"); }) &&
-           eventually([&] { return notes(".running").size() == nodes->nodes.size(); });
+    return std::ranges::all_of(nodes->node_order, [&](Id id) {
+      const std::string name = nodes->name_of(id);
+      return logs(name + " has started") && eventually([&] { return home_of(name).version().has_value(); });
+    });
   }
   bool has_alarm(std::string_view kind) const {
     return run_command({program, "status", "--show", show}).output.find(kind) != std::string::npos;
@@ -143,17 +144,8 @@ TEST_F(LiveUp, TellsOfAHungDiskWhileNobodyCuts) {
   EXPECT_TRUE(eventually([&] { return !has_alarm("store_failing"); })) << log();
 }
 
-TEST_F(LiveUp, TakesAReloadAfterItHasRefusedOneOnAHungDisk) {
+TEST_F(LiveUp, TakesAReloadAfterItHasRefusedOne) {
   ASSERT_TRUE(have_all_started());
-  // Whoever opens the gateway's note of a refusal waits, for up to 45 s.
-  Descriptor lease;
-  for (const auto& note : notes(".running")) {
-    if (!RunningShow::has_started(show, "v1", std::stoi(read_text_file(note)))) continue;
-    const auto refusal = std::filesystem::path(note).replace_extension(".refused");
-    lease = Descriptor(open(refusal.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    fcntl(lease.get(), F_SETSIG, SIGURG);  // Which is ignored.
-    ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
-  }
   const std::string first = read_text_file(show);
   reload(first + "[[venue");
   ASSERT_TRUE(logs("the old one stays")) << log();
@@ -234,38 +226,27 @@ TEST_F(LiveUp, StopsTheGatewayOfADroppedVenueOnlyOnceTheRoutersAgree) {
 
 TEST_F(LiveUp, SavesAReloadOnceTheDiskLetsItAndHasAnAlarmUntilThen) {
   ASSERT_TRUE(have_all_started());
-  const auto copies = notes(".toml");
-  for (const auto& copy : copies) {
-    std::filesystem::remove(copy);
-    std::filesystem::create_directory(copy);
-  }
-  const std::string next = read_text_file(show) + "# Edited.\n";
-  reload(next);
+  std::filesystem::remove(version_file("v1"));
+  std::filesystem::create_directory(version_file("v1"));
+  reload(replaced(read_text_file(show), "outputs = 2", "outputs = 3"));
   EXPECT_TRUE(eventually([&] { return has_alarm("show_unsaved"); }));
-  for (const auto& copy : copies) std::filesystem::remove(copy);
-  EXPECT_TRUE(eventually([&] { return RunningShow::has_copy(show, "v1", next); }));
+  EXPECT_TRUE(logs("[v1] [info] the new show file is in use")) << log();
+  std::filesystem::remove(version_file("v1"));
+  EXPECT_TRUE(eventually([&] { return home_of("v1").version().value_or(Version{}).number == 2; }));
   EXPECT_TRUE(eventually([&] { return !has_alarm("show_unsaved"); }));
 }
 
-TEST_F(LiveUp, ReloadsOnAHungDiskAndTakesCtrlCThereForNoCrash) {
+TEST_F(LiveUp, TakesCtrlCForNoCrashThoughANodeIsTooSlowToEnd) {
   ASSERT_TRUE(have_all_started());
-  // The gateway's save hangs, since nobody else can open a file that this process has leased.
-  Descriptor lease;
-  for (const auto& note : notes(".running")) {
-    if (!RunningShow::has_started(show, "v1", std::stoi(read_text_file(note)))) continue;
-    const auto copy = std::filesystem::path(note).replace_extension(".toml");
-    lease = Descriptor(open(copy.c_str(), O_RDWR | O_CLOEXEC));
-    fcntl(lease.get(), F_SETSIG, SIGURG);  // Which is ignored.
-    ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
-  }
-  reload(read_text_file(show) + "# Edited.\n");
-  // The kernel ends a lease after 45 s.
-  EXPECT_TRUE(eventually(
-      [&] { return log().find("[v1] [info] the new show file is in use") != std::string::npos; }, 30s))
-      << log();
+  pid_t gateway = 0;
+  std::ifstream(fmt::format("/proc/{0}/task/{0}/children", up->pid())) >> gateway;
+  // `up` wakes a node that is merely stopped, but not one that is being traced.
+  ASSERT_EQ(ptrace(PTRACE_ATTACH, gateway, nullptr, nullptr), 0);
   up->signal(SIGINT);
+  for (int status = 0; waitpid(gateway, &status, __WALL) == gateway && !WIFSIGNALED(status);) {
+  }
   EXPECT_EQ(up->wait(60s), 0);
-  EXPECT_FALSE(RunningShow::has_crashed(show, "v1"));
+  EXPECT_TRUE(home_of("v1").is_stopped());
 }
 
 TEST_F(LiveUp, StartsTheNodesOfTheLastGoodFileAfterAPowerCut) {

@@ -82,8 +82,7 @@ TEST(Cascade, MayComeFromLaterInTheFileAndMovesNoRouter) {
       parse_show(replaced(without, "outputs = 3", "outputs = 3\ncascade = [\"early/out1\"]"), "s");
   EXPECT_THAT(names(*with, with->production_order), ElementsAre("world", "early"));
   EXPECT_NO_THROW(check_reload(*parse_show(without, "s"), *with, nullptr, std::nullopt));
-  EXPECT_THAT(sources_dropped(*with, *parse_show(without, "s")),
-              ElementsAre(testing::Pair(id_of("world"), ElementsAre(id_of("early/out1")))));
+  EXPECT_THAT(productions_to_ask(*with, *parse_show(without, "s")), ElementsAre(id_of("world")));
 }
 
 TEST(Cascade, ComesThroughTwoReceiversWhereThereAreTwo) {

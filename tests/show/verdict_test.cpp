@@ -1,6 +1,7 @@
 // Changes that would cost a picture, a booking or a breakaway, though they remove nothing by name.
 #include <gtest/gtest-spi.h>
 
+#include "show/output_shape.h"
 #include "show/reload.h"
 #include "show/shows.h"
 
@@ -10,7 +11,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Pair;
 
 constexpr std::string_view kAccepted = "nothing was refused";
 
@@ -18,8 +18,22 @@ std::string verdict(const std::string& from, const std::string& to) {
   return refusal([&] { check_reload(*parse_show(from), *parse_show(to), nullptr, std::nullopt); });
 }
 
-DroppedSources dropped(const std::string& from, const std::string& to) {
-  return sources_dropped(*parse_show(from), *parse_show(to));
+bool is_asked(const std::string& from, const std::string& to) {
+  return productions_to_ask(*parse_show(from), *parse_show(to)).contains(id_of("world"));
+}
+
+/// The sound levels, from 1, whose breakaways the change would end on the last output.
+std::vector<std::size_t> levels_ended(const std::string& from, const std::string& to) {
+  const auto marks = [](const std::string& text) {
+    const ShowPtr show = parse_show(text);
+    return shape_of(show->outputs.at(show->productions.at(id_of("world")).outputs.back())).sound;
+  };
+  std::vector<std::size_t> ended;
+  for (std::size_t place = 0; place < marks(from).size(); ++place) {
+    if (!is_same_level(marks(from), marks(to), place)) ended.push_back(place + 1);
+  }
+  EXPECT_EQ(is_asked(from, to), !ended.empty());
+  return ended;
 }
 
 /// With two real cameras at v1, and an output that has these keys beside one that has none.
@@ -44,82 +58,56 @@ TEST(Verdict, AnOutputLosesACameraWhoseFormatIsNoLongerItsOwn) {
   const std::string first = with_output(kSent);
   const std::string larger =
       replaced(first, R"(2:5004", format = "jpeg 640x360)", R"(2:5004", format = "jpeg 1280x720)");
-  EXPECT_THAT(dropped(first, larger), ElementsAre(Pair(id_of("world/main"), ElementsAre(id_of("v1/b")))));
-  EXPECT_THAT(dropped(larger, first), IsEmpty());
-  EXPECT_THAT(dropped(first, replaced(replaced(larger, "640x360", "1280x720"), "640x360", "1280x720")),
-              IsEmpty());
+  EXPECT_TRUE(is_asked(first, larger));
+  EXPECT_FALSE(is_asked(larger, first));
+  EXPECT_FALSE(is_asked(first, replaced(replaced(larger, "640x360", "1280x720"), "640x360", "1280x720")));
 }
 
 TEST(Verdict, AnOutputLosesAStillThatLeavesItsFallbacks) {
   const std::string bars = with_output(kSent + R"(, fallback = "bars")");
-  EXPECT_THAT(dropped(bars, with_output(kSent)),
-              ElementsAre(Pair(id_of("world/main"), ElementsAre(id_of("still/bars")))));
-  EXPECT_THAT(dropped(bars, with_output(kSent + R"(, fallback = ["black", "bars"])")), IsEmpty());
+  EXPECT_TRUE(is_asked(bars, with_output(kSent)));
+  EXPECT_FALSE(is_asked(bars, with_output(kSent + R"(, fallback = ["black", "bars"])")));
 }
 
-TEST(Verdict, ASoundLevelWithNoAddressKeepsItsNumber) {
-  const auto with = [](const std::string& levels) { return small_show() + "sound = [" + levels + "]"; };
-  const std::string stereo = R"({ format = "L24/48000/2" },)";
-  const std::string mono = R"({ format = "L24/48000/1" },)";
-  EXPECT_THAT(verdict(with(stereo + mono), with(mono + stereo)), HasSubstr("level 1 of world/out"));
-  EXPECT_THAT(verdict(with(stereo), with(mono + stereo)), HasSubstr("would become level 2"));
-  EXPECT_EQ(verdict(with(stereo), with(stereo + mono + stereo)), kAccepted);
-  EXPECT_EQ(verdict(with(stereo + mono), with(mono + mono)), kAccepted);
+std::string level(const std::string& format, int port = 0) {
+  const std::string rtp = port == 0 ? "" : fmt::format(R"(, rtp = {{ to = "239.2.2.2:{}" }})", port);
+  return fmt::format(R"({{ format = "{}"{} }},)", format, rtp);
 }
 
-TEST(Verdict, SoundLevelsThatAreSwappedAndEditedAreRefused) {
-  const auto with = [](const std::string& first, const std::string& second) {
-    return small_show() + fmt::format(R"(sound = [{{ format = "{}" }}, {{ format = "{}" }}])", first, second);
-  };
-  const std::string before = with("L24/48000/2", "L24/48000/1");
-  ASSERT_NE(verdict(before, with("L24/48000/1", "L24/48000/2")), kAccepted);
-  EXPECT_NE(verdict(before, with("L16/48000/1", "L16/48000/2")), kAccepted);
+std::string with_levels(const std::string& levels) {
+  return with_output(kSent + ", sound = [" + levels + "]");
 }
 
-TEST(Verdict, ASoundLevelWithNoAddressDoesNotSwapWithOneThatGetsANewAddress) {
-  const auto sent = [](int port) {
-    return fmt::format(R"({{ format = "L24/48000/2", rtp = {{ to = "239.2.2.2:{}" }} }},)", port);
+const std::string kMono = "L24/48000/1";
+const std::string kStereo = "L24/48000/2";
+
+TEST(Verdict, ASoundLevelWhoseSettingsChangeOrMoveIsAnotherLevel) {
+  const std::string stereo = level(kStereo);
+  const std::string mono = level(kMono);
+  const auto ended = [](const std::string& from, const std::string& to) {
+    EXPECT_EQ(verdict(with_levels(from), with_levels(to)), kAccepted);
+    return levels_ended(with_levels(from), with_levels(to));
   };
-  const auto with = [](const std::string& levels) {
-    return with_output(kSent + ", sound = [" + levels + "]");
-  };
-  const std::string unsent = R"({ format = "L24/48000/1" },)";
-  EXPECT_EQ(verdict(with(unsent + sent(5004)), with(unsent + sent(5006))), kAccepted);
-  EXPECT_THAT(verdict(with(unsent + sent(5004)), with(sent(5006) + unsent)),
-              HasSubstr("would become level 2"));
+  EXPECT_THAT(ended(stereo, stereo + mono + stereo), IsEmpty());
+  EXPECT_THAT(ended(stereo + mono, mono + stereo), ElementsAre(1, 2));
+  EXPECT_THAT(ended(stereo, mono + stereo), ElementsAre(1));
+  EXPECT_THAT(ended(stereo + mono, mono + mono), ElementsAre(1));
+  EXPECT_THAT(ended(stereo + mono, stereo), ElementsAre(2));
+  EXPECT_THAT(ended(stereo + mono, level("L16/48000/1") + level("L16/48000/2")), ElementsAre(1, 2));
+  EXPECT_THAT(ended(mono + level(kStereo, 5004), level(kStereo, 5006) + mono), ElementsAre(1, 2));
+  EXPECT_THAT(ended(level(kMono, 5004) + level(kStereo, 5006), level(kStereo, 5008) + level(kMono, 5010)),
+              ElementsAre(1, 2));
 }
 
-TEST(Verdict, SoundLevelsDoNotSwapAsBothGetNewAddresses) {
-  const auto with = [](int first_channels, int second_channels, int port) {
-    constexpr auto kLevel = R"({{ format = "L24/48000/{}", rtp = {{ to = "239.2.2.2:{}" }} }})";
-    return with_output(fmt::format("{}, sound = [{}, {}]", kSent, fmt::format(kLevel, first_channels, port),
-                                   fmt::format(kLevel, second_channels, port + 2)));
-  };
-  ASSERT_EQ(verdict(with(1, 2, 5004), with(1, 2, 5008)), kAccepted);
-  EXPECT_THAT(verdict(with(1, 2, 5004), with(2, 1, 5008)), HasSubstr("would become level 2"));
-}
-
-TEST(Verdict, ASoundLevelThatIsEditedKeepsAnAddressOrChangesAlone) {
-  const auto level = [](const std::string& format, int port) {
-    const std::string rtp = port == 0 ? "" : fmt::format(R"(, rtp = {{ to = "239.2.2.2:{}" }})", port);
-    return fmt::format(R"({{ format = "{}"{} }},)", format, rtp);
-  };
-  const auto from_two = [&](int first_port, const std::string& levels) {
-    const std::string before = level("L24/48000/1", first_port) + level("L24/48000/2", 5006);
-    return verdict(with_output(kSent + ", sound = [" + before + "]"),
-                   with_output(kSent + ", sound = [" + levels + "]"));
-  };
-  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5004) + level("L16/48000/2", 5006)), kAccepted);
-  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5008) + level("L16/48000/2", 5006)), kAccepted);
-  EXPECT_EQ(from_two(5004, level("L16/48000/1", 5008) + level("L24/48000/2", 5010)), kAccepted);
-  for (const int first_port : {0, 5004}) {
-    for (const std::string& levels :
-         {level("L16/48000/2", 5008) + level("L16/48000/1", 0),
-          level("L16/48000/2", 0) + level("L16/48000/1", 0),
-          level("L24/48000/2", 5008) + level("L24/48000/1", 5006),
-          level("L24/48000/1", 0) + level("L16/48000/8", 5008) + level("L24/48000/2", 5010)})
-      EXPECT_THAT(from_two(first_port, levels), HasSubstr("would become level")) << first_port << levels;
-  }
+TEST(Verdict, ASoundLevelMayGetANewAddressButOneThatTakesAnothersIsAnotherLevel) {
+  const std::string before = with_levels(level(kStereo, 5004) + level(kStereo, 5006) + level(kStereo));
+  EXPECT_THAT(levels_ended(before, with_levels(level(kStereo, 5008) + level(kStereo) + level(kStereo, 5010))),
+              IsEmpty());
+  const std::string swapped = with_levels(level(kStereo, 5006) + level(kStereo, 5004) + level(kStereo));
+  EXPECT_THAT(levels_ended(before, swapped), ElementsAre(1, 2));
+  EXPECT_THAT(verdict(before, swapped), HasSubstr("would move from"));
+  EXPECT_THAT(levels_ended(before, with_levels(level(kStereo, 5004) + level(kStereo) + level(kStereo, 5006))),
+              ElementsAre(2, 3));
 }
 
 /// The hub has two receivers.

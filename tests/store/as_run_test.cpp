@@ -7,8 +7,9 @@
 #include <future>
 #include <random>
 
+#include "as_run/waiting_rows.h"
 #include "io/as_run_store.h"
-#include "router/as_run_parking.h"
+#include "io/record_folder.h"
 #include "support/scratch.h"
 
 namespace framelock {
@@ -35,10 +36,23 @@ std::vector<AsRun> read_all(AsRunQuery query, const Read& read) {
 class AsRunFolderTest : public testing::Test {
  protected:
   std::vector<AsRun> read(const AsRunQuery& query = {.newest_first = false}) {
+    return without_numbers(read_numbered(query));
+  }
+  std::vector<AsRun> read_numbered(const AsRunQuery& query = {.newest_first = false}) {
     return read_all(query, [&](const AsRunQuery& page) { return folder->read(page); });
+  }
+  /// Numbers those that have no number.
+  void add(std::vector<AsRun> rows) {
+    for (AsRun& row : rows) {
+      if (row.number != 0) continue;
+      row.volume = VolumeId{1};
+      row.number = ++last_number;
+    }
+    folder->add(std::move(rows));
   }
   void reopen() { folder.emplace(scratch.path()); }
 
+  RowNumber last_number = 0;
   Scratch scratch;
   std::optional<AsRunFolder> folder{scratch.path()};
 };
@@ -47,7 +61,7 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
   std::minstd_rand dice(1);
   const auto pick = [&](const std::string& stem) { return stem + std::to_string(dice() % 12); };
   const auto some_time = [&] { return kMidnight + dice() % 200 * 30min; };
-  std::map<AsRunPlace, AsRun> model;
+  MemoryLog in_memory;
   for (int batch = 0; batch < 10; ++batch) {
     std::vector<AsRun> entries;
     for (int count = 0; count < 100; ++count) {
@@ -55,13 +69,16 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
           cut_at(some_time(), pick(dice() % 2 == 0 ? "home/out" : "away/out"), pick("v1/cam"), pick("op"));
       if (dice() % 3 == 0) entry.sources.push_back(name_of_the_day(pick("v1/cam")));
       if (dice() % 5 == 0) entry.sources.front().name = dice() % 2 == 0 ? "" : "v1/it's renamed";
-      entry.is_rebuilt = entry.has_names() && entry.time.time_since_epoch() / 30min % 10 == batch;
+      entry.is_guess = dice() % 10 == 0;
+      entry.is_off_air = dice() % 10 == 0;
       if (entry.production.name == "away") entry.production.rate = {30'000, 1001};
       entry.id.sequence = ~std::uint64_t{dice()};
       if (std::ranges::count(entries, entry.place(), &AsRun::place) == 0) entries.push_back(entry);
     }
-    for (const AsRun& entry : entries) add_entry(model, entry);
-    folder->add(entries);
+    std::ranges::sort(entries, std::less(), &AsRun::place);
+    entries = numbered(entries, batch + 1);
+    for (const AsRun& entry : entries) in_memory.add(entry);
+    add(entries);
     reopen();
   }
   for (int round = 0; round < 300; ++round) {
@@ -76,28 +93,31 @@ TEST_F(AsRunFolderTest, EverySearchGivesWhatAPlainFilterGives) {
     if (dice() % 3 == 0)
       query.search.sources = {name_of_the_day(pick("v1/cam")), name_of_the_day("v1/it's renamed")};
     if (dice() % 3 == 0) query.search.operators = {pick("op"), pick("op")};
-    std::vector<AsRun> expected;
-    for (const auto& [place, entry] : model) {
-      if (query.search.matches(entry)) expected.push_back(entry);
+    std::map<AsRunPlace, AsRun> best;
+    for (const auto& [key, entry] : in_memory.rows()) {
+      if (query.search.matches(entry)) add_entry(best, entry);
     }
+    std::vector<AsRun> expected;
+    expected.reserve(best.size());
+    for (const auto& [place, entry] : best) expected.push_back(entry);
     if (query.newest_first) std::ranges::reverse(expected);
-    ASSERT_EQ(read(query), expected) << round;
-    ASSERT_EQ(read_all(query, [&](const AsRunQuery& page) { return read_page(model, page); }), expected);
+    ASSERT_EQ(read_numbered(query), expected) << round;
+    ASSERT_EQ(read_all(query, [&](const AsRunQuery& page) { return in_memory.read(page); }), expected);
   }
-  const ShowTime until = kMidnight + 30h + 10min;
-  HourSummaries expected;
-  for (const auto& [place, entry] : model) {
-    if (entry.time >= day_of(until) && entry.time < until)
-      expected[{hour_of(entry.time), entry.production.name}].count(entry);
+  for (int round = 0; round < 50; ++round) {
+    const RowRange range{VolumeId{1 + dice() % 10}, 1 + dice() % 50, 50 + dice() % 60};
+    ASSERT_THAT(folder->read_range(range), testing::SizeIs(testing::Gt(0)));
+    ASSERT_EQ(folder->read_range(range), in_memory.read_range(range));
   }
-  EXPECT_EQ(folder->summarize(until), expected);
+  EXPECT_TRUE(folder->holdings().holdings.has_the_rows_of(in_memory.holdings()));
+  EXPECT_TRUE(in_memory.holdings().has_the_rows_of(folder->holdings().holdings));
   for (int hour = 0; hour < 5 * 24; ++hour) folder->scrub();
 }
 
 TEST_F(AsRunFolderTest, ACutIsFoundByTheFrameThatItHadAtItsOwnRate) {
   std::vector<AsRun> cuts{cut_at(kMidnight), cut_at(kMidnight + 1s)};
   cuts[1].production.rate = {25, 1};
-  folder->add(cuts);
+  add(cuts);
   for (const AsRun& cut : cuts)
     EXPECT_THAT(read({{.first_frame = cut.frame(), .last_frame = cut.frame()}}), ElementsAre(cut));
 }
@@ -107,39 +127,108 @@ TEST_F(AsRunFolderTest, TheSurerOfTwoRestartNoticesIsKept) {
   notice.cause = AsRun::Cause::kRestart;
   for (const std::uint64_t unsure_from : {5, 9, 7}) {
     notice.id.sequence = unsure_from;
-    folder->add({notice});
+    add(numbered({notice}, 100 - unsure_from));
   }
   EXPECT_EQ(read().at(0).unsure_from(), 9);
   for (int hour = 0; hour < 24; ++hour) folder->scrub();
 }
 
-TEST(ParkedRows, FiftyThousandWithManySoundLevelsFitTheirRoomAndAreReadBack) {
+TEST(WaitingRows, FiftyThousandWithManySoundLevelsFitTheirRoomAndAreReadBack) {
   std::vector<AsRun> rows;
-  schedule::Stored parked;
-  RowPacker packer;
-  std::size_t bytes = 0;
   for (int cut = 0; cut < 50'000; ++cut) {
     AsRun row = cut_at(kMidnight + cut * 20ms, "home/out" + std::to_string(cut % 30));
     for (; row.sound_levels < 16; ++row.sound_levels)
       row.sources.push_back(
           name_of_the_day("wembley/commentary-language-" + std::to_string(row.sound_levels)));
     row.id.sequence = 1'800'000'000'000'000 + cut;
-    row.is_rebuilt = cut % 7 == 0;
-    bytes += parked.ticks.emplace_back(packer.pack(std::array{&std::as_const(row)})).size();
+    row.is_guess = cut % 7 == 0;
     rows.push_back(std::move(row));
   }
-  EXPECT_LT(bytes / rows.size(), 50);
-  EXPECT_TRUE(unpack_rows(parked) == rows);
+  rows = numbered(rows, ~std::uint64_t{0});
+  const Scratch scratch;
+  RecordFolder records(scratch.path());
+  std::size_t bytes = 0;
+  for (const auto& [name, record] : waiting_records(rows)) {
+    bytes += record.size();
+    records.put(name, record, {});
+  }
+  EXPECT_LT(bytes, 6 << 20) << "of the 8 MiB that they may take";
+  EXPECT_TRUE(waiting_rows(records) == rows);
+}
+
+TEST_F(AsRunFolderTest, AGuessGivesWayToTheRowAsItAiredAndNeverTheOtherWay) {
+  const AsRun aired = numbered({cut_at(kMidnight)}).front();
+  AsRun guess = aired;
+  guess.sources = {name_of_the_day("v1/cam2")};
+  guess.is_guess = true;
+  add({guess});
+  EXPECT_FALSE(folder->holdings().holdings.has(aired));
+  add({aired});
+  add({guess});
+  EXPECT_THAT(read_numbered(), ElementsAre(aired));
+  EXPECT_TRUE(folder->holdings().holdings.has(aired));
+}
+
+TEST_F(AsRunFolderTest, RowsThatAreDatedAheadAreFiledBeforeTheWindBackInTheirOrder) {
+  const WindBack wind_back{kMidnight + 10min, kMidnight + 10min - 1ms};
+  std::vector<AsRun> rows{cut_at(kMidnight), cut_at(kMidnight + 20min)};
+  for (int cut = 0; cut < 2500; ++cut) rows.push_back(cut_at(kMidnight + 47h + cut * 2s));
+  add(rows);
+  add(numbered({cut_at(kMidnight + 15min)}, 2));
+  folder->refile(VolumeId{1}, wind_back);
+  EXPECT_GT(folder->holdings().losses, 0);
+  reopen();
+  const std::vector<AsRun> filed = read();
+  ASSERT_EQ(filed.size(), rows.size() + 1);
+  for (std::size_t at = 0; at < rows.size(); ++at) ASSERT_EQ(filed[at].frame(), rows[at].frame()) << at;
+  EXPECT_EQ(filed.back(), cut_at(kMidnight + 15min));
+  const RowRun whole{1, rows.size(), kMidnight, wind_back.filed_at + Duration(rows.size())};
+  EXPECT_THAT(folder->holdings().holdings.of(VolumeId{1}).rows, ElementsAre(whole));
+  for (int hour = 0; hour < 3 * 24; ++hour) folder->scrub();
+}
+
+TEST_F(AsRunFolderTest, ADayThatIsDeletedWhileTheRouterRunsCountsAsLost) {
+  add({cut_at(kMidnight - 24h), cut_at(kMidnight - 1s), cut_at(kMidnight)});
+  reopen();
+  folder->survey();
+  ASSERT_TRUE(fs::remove(scratch.path() / "2030-03-26.db"));
+  EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight)));
+  EXPECT_EQ(folder->holdings().losses, 1);
+  EXPECT_THAT(folder->holdings().holdings.of(VolumeId{1}).rows,
+              ElementsAre(RowRun{3, 3, kMidnight, kMidnight}));
+}
+
+TEST_F(AsRunFolderTest, RoutersThatStoredTheSameDayInAnOlderFormatNumberItAlike) {
+  const fs::path old = SOURCE_DIR "/tests/store/fixtures/rich-show-d0140889/as-run/2027-01-08.db";
+  const auto migrated = [&](const std::string& router, const char* change) {
+    fs::create_directory(scratch.path() / router);
+    fs::copy(old, scratch.path() / router);
+    Database(scratch.path() / router / old.filename()).execute(change);
+    AsRunFolder(scratch.path() / router).survey();
+    return AsRunFolder(scratch.path() / router).read({.newest_first = false}).entries;
+  };
+  const std::vector<AsRun> rows = migrated("r1", "");
+  ASSERT_GT(rows.size(), 5);
+  EXPECT_EQ(migrated("r2", ""), rows);
+  const std::vector<AsRun> fewer = migrated("r3", "DELETE FROM cuts WHERE at = (SELECT min(at) FROM cuts)");
+  EXPECT_NE(fewer.back().volume, rows.back().volume);
+
+  // Once that router has copied the others' volume, it gives each row once.
+  AsRunFolder third(scratch.path() / "r3");
+  third.add(rows);
+  EXPECT_EQ(without_numbers(third.read({.newest_first = false}).entries), without_numbers(rows));
+  EXPECT_THROW(migrated("r4", "UPDATE cuts SET sequence = 7"), std::runtime_error);
+  EXPECT_TRUE(fs::exists(scratch.path() / "r4/2027-01-08.db.corrupt"));
 }
 
 TEST_F(AsRunFolderTest, ASearchThatFindsLittleStopsEarlyAndCanGoOn) {
   const AsRun wanted = cut_at(kMidnight - 1s, "home/out2", "v1/cam2");
   std::vector<AsRun> entries{wanted, cut_at(kMidnight + 1s, "home/out2"),
                              cut_at(kMidnight + 2s, "home/out1", "v1/cam2")};
-  folder->add(entries);
+  add(entries);
   entries.clear();
   for (int count = 0; count < 300'000; ++count) entries.push_back(cut_at(kMidnight + 1h + count * 20ms));
-  folder->add(std::move(entries));
+  add(std::move(entries));
   const AsRunQuery query{{.outputs = {wanted.output}, .sources = wanted.sources}};
   EXPECT_THAT(folder->read(query).entries, IsEmpty());
   EXPECT_THAT(read(query), ElementsAre(wanted));
@@ -151,22 +240,22 @@ TEST_F(AsRunFolderTest, KeepsEveryCutOfALongBusyMatch) {
   std::vector<AsRun> match;
   match.reserve(40'000);
   for (int cut = 0; cut < 40'000; ++cut) match.push_back(cut_at(kMidnight + cut * 160ms));
-  folder->add(match);
+  add(match);
   reopen();
   EXPECT_TRUE(read() == match);
 }
 
 TEST_F(AsRunFolderTest, OnlyAWholeDayExpiresAndItsSpaceIsGivenBack) {
-  folder->add({cut_at(kMidnight - 1s), cut_at(kMidnight), cut_at(kMidnight + 24h)});
+  add({cut_at(kMidnight - 1s), cut_at(kMidnight), cut_at(kMidnight + 24h)});
   for (int times = 0; times < 3; ++times) folder->expire_a_day(kMidnight + 23h, Inherited::kStays);
   EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight), cut_at(kMidnight + 24h)));
   EXPECT_FALSE(fs::exists(scratch.path() / "2030-03-26.db"));
 }
 
 TEST_F(AsRunFolderTest, ScrubbingFindsCutsThatAreWrongOrMissingAndThatCostsOneDay) {
-  for (const char* damage : {"UPDATE cuts SET at = at + 1", "DELETE FROM cuts",
-                             "UPDATE names SET id = id + 1", "DROP TABLE hours"}) {
-    folder->add({cut_at(kMidnight + 23h), cut_at(kMidnight - 1h)});
+  for (const char* damage : {"UPDATE rows SET at = at + 1", "DELETE FROM rows",
+                             "UPDATE names SET id = id + 1", "DROP TABLE held"}) {
+    add(numbered({cut_at(kMidnight - 1h), cut_at(kMidnight + 23h)}));
     reopen();
     Database(scratch.path() / "2030-03-27.db").execute(damage);
     EXPECT_THROW(folder->scrub(), std::runtime_error) << damage;
@@ -181,7 +270,7 @@ TEST_F(AsRunFolderTest, ASearchMayMatchAnyNumberOfNames) {
     cuts.push_back(cut_at(kMidnight + cut * 1s, "home/out1", "v1/cam1", "op" + std::to_string(cut)));
     cuts.back().sources = {{id_of("v1/cam1"), "v1/name" + std::to_string(cut)}, {Id{}, "silence"}};
   }
-  folder->add(cuts);
+  add(cuts);
   EXPECT_THAT(read({{.sources = std::vector(kMaxSearchedNames, NameOfTheDay{Id{}, "nobody"})}}), IsEmpty());
   EXPECT_TRUE(read({{.sources = {name_of_the_day("v1/cam1")}}, false}) == cuts);
 }
@@ -192,7 +281,7 @@ int statements_to_refuse = 0;
 /// that is beyond its limits.
 int refuse_statements(sqlite3* database, char** /*error*/, const sqlite3_api_routines* /*routines*/) {
   const auto judge = [](void*, int action, const char* table, const char*, const char*, const char*) {
-    return action == SQLITE_READ && table == std::string_view("cuts") && statements_to_refuse-- > 0
+    return action == SQLITE_READ && table == std::string_view("rows") && statements_to_refuse-- > 0
                ? -1
                : SQLITE_OK;
   };
@@ -201,7 +290,7 @@ int refuse_statements(sqlite3* database, char** /*error*/, const sqlite3_api_rou
 
 TEST_F(AsRunFolderTest, ASearchThatFailsSetsADayAsideOnlyIfItIsDamaged) {
   const fs::path day = scratch.path() / "2030-03-27.db";
-  folder->add({cut_at(kMidnight)});
+  add({cut_at(kMidnight)});
   reopen();
   statements_to_refuse = 1;
   sqlite3_auto_extension(reinterpret_cast<void (*)()>(refuse_statements));
@@ -209,7 +298,7 @@ TEST_F(AsRunFolderTest, ASearchThatFailsSetsADayAsideOnlyIfItIsDamaged) {
   sqlite3_reset_auto_extension();
   EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight)));
   reopen();
-  Database(day).execute("UPDATE cuts SET sequence = 7");
+  Database(day).execute("UPDATE rows SET sequence = 7");
   EXPECT_THROW(read(), std::runtime_error);
   EXPECT_FALSE(fs::exists(day));
 }
@@ -224,15 +313,15 @@ std::vector<Alarm> await_alarms(const AsRunStore& store) {
 
 std::vector<AsRun> newest(AsRunStore& store) {
   std::promise<AsRunPage> page;
-  store.read({}, [&](AsRunPage found) { page.set_value(std::move(found)); });
-  return page.get_future().get().entries;
+  store.read(AsRunQuery(), [&](AsRunPage found) { page.set_value(std::move(found)); });
+  return without_numbers(page.get_future().get().entries);
 }
 
 TEST_F(AsRunFolderTest, TheLogLeavesTheLastOfTheDiskToTheSchedulesAndIsStillRead) {
-  folder->add({cut_at(kMidnight)});
+  add({cut_at(kMidnight)});
   folder.reset();
   AsRunStore store(scratch.path(), real_platform(), 2 * fs::space(scratch.path()).available);
-  store.add({cut_at(kMidnight + 1s)}, [] { ADD_FAILURE(); });
+  store.add(numbered({cut_at(kMidnight + 1s)}, 2), [] { ADD_FAILURE(); });
   EXPECT_THAT(await_alarms(store), ElementsAre(Field(&Alarm::kind, "as_run_failing")));
   EXPECT_THAT(newest(store), ElementsAre(cut_at(kMidnight)));
 }
@@ -241,11 +330,11 @@ TEST_F(AsRunFolderTest, ACorruptDayRaisesAnAlarmAndIsWrittenAfresh) {
   std::ofstream(scratch.path() / "2030-03-27.db") << std::string(5000, 'x');
   std::promise<void> added;
   AsRunStore store(scratch.path(), real_platform());
-  store.add({cut_at(kMidnight)}, [&] { added.set_value(); });
+  store.add(numbered({cut_at(kMidnight)}), [&] { added.set_value(); });
   added.get_future().get();
   EXPECT_THAT(newest(store), ElementsAre(cut_at(kMidnight)));
   EXPECT_THAT(await_alarms(store), ElementsAre(Field(&Alarm::kind, "store_corrupt")));
-  EXPECT_EQ(store.days_lost(), 1);
+  EXPECT_EQ(store.holdings()->losses, 1);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "io/store.h"
 #include "schedule/ledger.h"
+#include "support/adopt.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
@@ -19,7 +20,8 @@ const Id kProduction = id_of("world");
 const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
 const Id kThird = id_of("world/out3");
-const Roster kRoster{{{4, 111, 0}, {2, 222, 1}, {7, 333, 0}}};
+/// What the older fixtures' roster comes to.
+const Generation kGeneration{.number = 1'300'001, .draw = 113'886};
 constexpr FrameNumber kFirst = 90'000'000'000;
 
 Id camera(int number) { return id_of("v1/cam" + std::to_string(number)); }
@@ -70,14 +72,14 @@ Show show_of_the_day() {
 
 CommittedTick tick_of(FrameNumber tick, const std::vector<Command>& list, Duration lead) {
   CommandBatch batch{
-      Declaration{{{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}, {kThird, {camera(1)}}}}, lead};
+      adopt_of({{kOutput, {camera(1)}}, {kSplit, {camera(1), camera(2)}}, {kThird, {camera(1)}}}), lead};
   for (const Command& each : list) batch.commands.push_back({each});
   return {tick, {Buffer(), encode(batch), Buffer()}};
 }
 
 TEST(StoreFixture, DISABLED_Write) {
   Ledger ledger;
-  ledger.begin(kRoster, kFirst);
+  ledger.begin(kGeneration, kFirst);
   ledger.apply(tick_of(kFirst + 5, kInSnapshot, 30ms));
   const auto folder = kFixtures / ("version-" + std::to_string(kStoreVersion));
   std::filesystem::remove_all(folder);
@@ -87,10 +89,12 @@ TEST(StoreFixture, DISABLED_Write) {
     in_ticks.insert(in_ticks.end(), kSinceVersion3.begin(), kSinceVersion3.end());
     StoreFile file(folder / "schedule.db");
     file.begin();
-    file.add(kProduction, {kRoster, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
+    file.add(
+        kProduction,
+        {{.number = kGeneration.number}, encode(ledger), {encode(tick_of(kFirst + 9, in_ticks, 277ms))}});
     file.commit();
   }
-  AsRunFolder(folder / "as-run").add(kAsRun);
+  AsRunFolder(folder / "as-run").add(migration::number_old_rows(kAsRun));
   // The rest is space that has yet to be used.
   std::filesystem::resize_file(folder / "schedule.db", 16 << 10);
 }
@@ -115,8 +119,8 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
                           std::filesystem::copy_options::recursive);
     const Stored stored = SqliteStore(scratch.path(), real_platform(), show_of_the_day()).load(kProduction);
     const Ledger ledger = Ledger::restore(stored).value();
-    EXPECT_EQ(stored.roster, kRoster);
-    ASSERT_EQ(ledger.generation, kRoster);
+    EXPECT_EQ(stored.papers, Papers{.number = kGeneration.number});
+    ASSERT_EQ(ledger.generation, kGeneration);
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);
@@ -132,7 +136,7 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     auto log = AsRunFolder(scratch.path() / "as-run").read({}).entries;
     // That fixture's key is not of any name and rate.
     for (AsRun& cut : log) cut.production.name = version == 1 ? "world" : cut.production.name;
-    EXPECT_EQ(log, kAsRun);
+    EXPECT_EQ(without_numbers(log), kAsRun);
   }
 }
 

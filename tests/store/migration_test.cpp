@@ -12,6 +12,7 @@
 #include "schedule/ledger.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "support/adopt.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
 
@@ -59,9 +60,7 @@ TEST(Migration, SoundCanBeAddedToAnOldSchedule) {
   for (const auto& [id, output] : before.outputs)
     (declared[id] = show->outputs.at(id).initial).push_back(kFollow);
   ScheduleState state = before;
-  ASSERT_TRUE(needs_declaring(state, 0, declared));
-  apply_slot(state, state.changed, 0, {.declaration = Declaration{declared}});
-  EXPECT_FALSE(needs_declaring(state, 0, declared));
+  apply_slot(state, state.changed, 0, {.adopt = adopt_of(declared)});
   EXPECT_TRUE(is_well_formed(state));
   for (const auto& [id, output] : before.outputs) {
     for (auto [frame, cut] : output.cuts) {
@@ -92,10 +91,10 @@ TEST(Migration, TheOldLogStaysUntilItIsGivenALife) {
   SqliteStore(store.path(), real_platform(), *load_show(kFixture / "show.toml")).load({});
   const std::vector<AsRun> old = log_in(store);
   AsRunFolder log(store.path() / "as-run");
-  log.add({cut_at(old.back().time + 24h)});
+  log.add(numbered({cut_at(old.back().time + 24h)}));
   for (int times = 0; times < 3; ++times) log.expire_a_day(kEndOfTime, Inherited::kStays);
   EXPECT_EQ(log.read({.newest_first = false}).entries, old);
-  EXPECT_TRUE(log.summarize(kEndOfTime).begin()->second.is_inherited);
+  EXPECT_TRUE(log.holdings().holdings.of(old.front().volume).is_inherited);
   log.expire_a_day(kEndOfTime, Inherited::kExpires);
   EXPECT_TRUE(std::filesystem::is_empty(log.path()));
 }

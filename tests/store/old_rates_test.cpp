@@ -5,6 +5,7 @@
 #include "io/store_keys.h"
 #include "schedule/ledger.h"
 #include "show/show_file.h"
+#include "support/as_run.h"
 #include "support/scratch.h"
 
 namespace framelock::schedule {
@@ -44,7 +45,8 @@ Upgraded upgrade(Rate was, Rate rate) {
   Show show = *load_show(kFixtures / "release-1.0.0/show.toml");
   show.rate = rate;
   const Stored stored = SqliteStore(store.path(), real_platform(), show).load(id_of("world"));
-  return {Ledger::restore(stored).value(), AsRunFolder(store.path() / "as-run").read({}).entries};
+  return {Ledger::restore(stored).value(),
+          without_numbers(AsRunFolder(store.path() / "as-run").read({}).entries)};
 }
 
 void expect_log_at(Rate rate, const std::vector<AsRun>& log) {

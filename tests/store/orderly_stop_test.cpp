@@ -1,30 +1,27 @@
 #include <gtest/gtest.h>
 
-#include "show/running_show.h"
-#include "show/shows.h"
+#include "setup/home.h"
 #include "store/volatile_disk.h"
 
 namespace framelock {
 namespace {
 
-TEST(OrderlyStop, IsNotTurnedIntoACrashByAPowerCut) {
+TEST(OrderlyStop, IsNotTurnedIntoACrashByAPowerCutNorTheReverse) {
   VolatileDisk disk;
   const std::filesystem::path file = disk.path() / "show.toml";
-  write_private_file(file, three_hub_show());
-  RunningShow running(file, "v1", ShowTime(),
-                      [](const ShowPtr&, Id, const ShowPtr&) { return RoutersWord{}; });
-  running.note_started();
-  disk.confirm();
-  running.note_stopped();
-  disk.confirm();
-
-  std::map<int, std::set<bool>> is_marked_after;
-  for (const VolatileDisk::Remains& remains : disk.power_cuts()) {
-    is_marked_after[remains.confirmed].insert(std::ranges::any_of(
-        remains.files, [](const auto& each) { return each.first.extension() == ".running"; }));
+  const Home home(file, ShowId{7}, Id{8});
+  for (const bool is_stopped : {true, false, true}) {
+    home.set_stopped(is_stopped);
+    disk.confirm();
   }
-  EXPECT_TRUE(is_marked_after[1].contains(true));
-  EXPECT_EQ(is_marked_after[2], std::set{false});
+
+  const auto cuts = disk.power_cuts();
+  const auto is_marked = [](const auto& each) { return each.first.filename() == "stopped"; };
+  for (int confirmed = 1; confirmed <= 3; ++confirmed) {
+    // The first cut after a confirmation drops all that was not synced.
+    const auto cut = std::ranges::find(cuts, confirmed, &VolatileDisk::Remains::confirmed);
+    EXPECT_EQ(std::ranges::any_of(cut->files, is_marked), confirmed != 2);
+  }
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
   for (std::uint8_t mark = 1; mark <= 14; ++mark) {
     // The log starts again within the first ten, and closing the store empties it.
     if (mark == 1 || mark == 11) store.emplace(disk.path() / kStore, real_platform(), Show());
-    schedule::Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(3000, mark), Buffer{mark}}};
+    schedule::Save save{.papers = {.number = mark}, .ticks = {Buffer(3000, mark), Buffer{mark}}};
     if (mark % 2 == 1) save.snapshot = Buffer(300'000, mark);
     history.push_back(history.back());
     history.back().add(save);
@@ -56,6 +56,7 @@ TEST(PowerCut, LeavesAWholeScheduleNoOlderThanTheLastConfirmed) {
   expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
     schedule::Stored found = SqliteStore(folder, real_platform(), Show()).load(kWorld);
     EXPECT_FALSE(fs::exists(folder / "schedule.db.corrupt"));
+    found.is_copy = false;  // What is left has been copied out to be read.
     return found;
   });
 }
@@ -67,7 +68,7 @@ TEST(PowerCut, LeavesEveryConfirmedRowOfTheAsRunLog) {
   {
     AsRunFolder log(disk.path() / kStore / "as-run");
     for (int batch = 0; batch < 6; ++batch) {
-      const std::vector rows{cut_at(kNoon + batch * 8h), cut_at(kNoon + batch * 8h + 1s)};
+      const auto rows = numbered({cut_at(kNoon + batch * 8h), cut_at(kNoon + batch * 8h + 1s)}, batch + 1);
       history.push_back(history.back());
       std::ranges::copy(rows, std::back_inserter(history.back()));
       log.add(rows);

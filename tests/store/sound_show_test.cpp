@@ -10,10 +10,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "as_run/waiting_rows.h"
 #include "desk/api/as_run_text.h"
 #include "desk/api/json_text.h"
 #include "io/store.h"
-#include "router/as_run_parking.h"
 #include "schedule/fallback.h"
 #include "schedule/ledger.h"
 #include "support/scratch.h"
@@ -58,10 +58,10 @@ class SoundShow : public testing::TestWithParam<SoundFixture> {
     SqliteStore(scratch.path(), real_platform(), show_at(GetParam().rate)).load({});
     SqliteStore migrated(scratch.path(), real_platform(), Show());
     ledger = Ledger::restore(migrated.load(id_of("p"))).value();
-    parked = migrated.load(id_of("unsaved as-run rows"));
+    parked = waiting_rows(migrated);
   }
 
-  Stored parked;
+  std::vector<AsRun> parked;
   Scratch scratch;
   Ledger ledger;
   json told = json::parse(std::ifstream(folder_of(GetParam().commit) / "as-told.json"));
@@ -100,13 +100,13 @@ TEST_P(SoundShow, HasEveryCutPreviewLockAndFallbackThatWasShown) {
 }
 
 TEST_P(SoundShow, HasTheLogThatWasGiven) {
-  std::map<AsRunPlace, AsRun> rows;
+  MemoryLog rows;
   for (AsRun& row : AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries) {
-    EXPECT_TRUE(rows.empty() || rows.rbegin()->first < row.place());
-    add_entry(rows, std::move(row));
+    EXPECT_TRUE(rows.rows().empty() || rows.rows().rbegin()->second.place() < row.place());
+    rows.add(std::move(row));
   }
-  for (AsRun& row : unpack_rows(parked)) add_entry(rows, std::move(row));
-  json cuts = json::parse(as_run_json(read_page(rows, {.newest_first = false}).entries, ""))["cuts"];
+  for (const AsRun& row : parked) rows.add(row);
+  json cuts = json::parse(as_run_json(rows.read({.newest_first = false}).entries, ""))["cuts"];
   for (json& cut : cuts) {
     EXPECT_EQ(cut.at("output_id"), id_text(id_of(cut.at("output").get<std::string>())));
     if (!told["cuts"][0].contains("output_id")) cut.erase("output_id");
@@ -119,6 +119,20 @@ INSTANTIATE_TEST_SUITE_P(Formats, SoundShow,
                                          SoundFixture{"d6471da", {25, 1}, 26},
                                          SoundFixture{"d0140889", {50, 1}, 25}),
                          [](const auto& each) { return each.param.commit; });
+
+/// That release was run on a disk with 14 MiB free, after six cuts, and made five more.
+TEST(Migration, CutsThatWaitedForRoomInTheLogStillWait) {
+  const std::filesystem::path fixture = SOURCE_DIR "/tests/store/fixtures/parked-cuts-d0140889";
+  const Scratch scratch;
+  std::filesystem::copy(fixture, scratch.path(), std::filesystem::copy_options::recursive);
+  SqliteStore(scratch.path(), real_platform(), show_at({50, 1})).load({});
+  const std::vector<AsRun> waiting = waiting_rows(SqliteStore(scratch.path(), real_platform(), Show()));
+  EXPECT_EQ(waiting.size(), 5);
+  std::vector<AsRun> rows = AsRunFolder(scratch.path() / "as-run").read({.newest_first = false}).entries;
+  rows.insert(rows.end(), waiting.begin(), waiting.end());
+  EXPECT_EQ(json::parse(as_run_json(rows, ""))["cuts"],
+            json::parse(std::ifstream(fixture / "as-told.json"))["cuts"]);
+}
 
 TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {
   const Scratch scratch;

@@ -29,7 +29,7 @@ constexpr Id kWorld{0xfffffff0};
 constexpr Id kOther{7};
 
 Save save_of(std::uint8_t mark, bool snapshot) {
-  Save save{.roster = {{{mark, 2, 3}}}, .ticks = {Buffer(100, mark), Buffer{mark}}};
+  Save save{.papers = {.number = mark}, .ticks = {Buffer(100, mark), Buffer{mark}}};
   if (snapshot) save.snapshot = Buffer(20'000, mark);
   return save;
 }
@@ -105,7 +105,7 @@ class StoreTest : public testing::Test {
 
 TEST_F(StoreTest, KeepsEachProductionsSavesOverARestart) {
   EXPECT_EQ(store->load(kWorld), Stored{});
-  save(kWorld, {.roster = {{{1, 1, 0}}}});
+  save(kWorld, {.papers = {.number = 1}});
   save(kOther, save_of(1, true));
   for (std::uint8_t mark = 2; mark < 9; ++mark) save(kWorld, save_of(mark, mark % 4 == 2));
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
@@ -174,6 +174,11 @@ TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {
   whole.resize((whole.find_last_not_of('\0') / kPageBytes + 1) * kPageBytes);  // The rest is yet to be used.
   constexpr std::size_t kHeaderBytes = 100;
   constexpr std::size_t kVersionField = 60;
+  const auto load_put_back = [&] {
+    Stored stored = store->load(kWorld);
+    stored.is_copy = false;  // The file is older than the last marker.
+    return stored;
+  };
   int set_aside = 0;
   spdlog::set_level(spdlog::level::off);
   for (std::size_t at = 0; at < whole.size(); at += at < kHeaderBytes ? 1 : at / 512 == 7 ? 7 : 149) {
@@ -185,14 +190,14 @@ TEST_F(StoreTest, DamageAnywhereNeverGivesWrongContents) {
       std::ofstream(file, std::ios::binary) << damaged;
       if (!truncated) std::filesystem::resize_file(file, kStoreStepBytes);
       reopen();
-      const Stored loaded = store->load(kWorld);
+      const Stored loaded = load_put_back();
       ASSERT_TRUE(loaded == Stored{} || loaded == expected[kWorld]) << "at byte " << at;
       set_aside += alarms().empty() ? 0 : 1;
       if (at >= kHeaderBytes) continue;
       // Some damage shows only when it is written to.
       save(kOther, {});
       reopen();
-      ASSERT_EQ(store->load(kWorld), loaded) << "at byte " << at;
+      ASSERT_EQ(load_put_back(), loaded) << "at byte " << at;
     }
   }
   EXPECT_GT(set_aside, 400);
@@ -275,10 +280,9 @@ TEST_F(StoreTest, AKillAtAnyMomentLeavesAWholeSaveNoOlderThanTheLastConfirmed) {
     waitpid(child, nullptr, 0);
 
     const Stored found = SqliteStore(directory, faults, Show()).load(kWorld);
-    ASSERT_GE(found.roster[0].number, confirmed);
+    ASSERT_GE(found.papers.number, confirmed);
     Stored whole;
-    for (std::uint8_t mark = 1; mark <= found.roster[0].number; ++mark)
-      whole.add(save_of(mark, mark % 3 == 1));
+    for (std::uint8_t mark = 1; mark <= found.papers.number; ++mark) whole.add(save_of(mark, mark % 3 == 1));
     ASSERT_EQ(found, whole);
   }
 }

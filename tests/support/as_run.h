@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schedule/as_run.h"
+#include "migration/as_run.h"
 
 namespace framelock {
 
@@ -17,6 +17,23 @@ inline AsRun cut_at(ShowTime time, const std::string& output = "home/out1",
           .sources = {name_of_the_day(camera)},
           .operator_name = operator_name,
           .id = {operator_name + "/console", 1}};
+}
+
+/// Those cuts as one volume, in the order given.
+inline std::vector<AsRun> numbered(std::vector<AsRun> cuts, std::uint64_t volume = 1) {
+  for (RowNumber number = 0; AsRun & cut : cuts) {
+    cut.volume = VolumeId{volume};
+    cut.number = ++number;
+  }
+  return cuts;
+}
+
+inline std::vector<AsRun> without_numbers(std::vector<AsRun> rows) {
+  for (AsRun& row : rows) {
+    row.volume = {};
+    row.number = 0;
+  }
+  return rows;
 }
 
 }  // namespace framelock

@@ -1,10 +1,9 @@
 // An answer from the as-run log has every cut, or says that it may not.
 #include <gtest/gtest-spi.h>
 
+#include "as_run/waiting_rows.h"
+#include "as_run/witness.h"
 #include "as_run_rig.h"
-#include "desk/lineups.h"
-#include "router/as_run_parking.h"
-#include "wire/packed.h"
 
 namespace framelock::sim {
 namespace {
@@ -32,31 +31,38 @@ void expect_doubted(Studio& studio, const std::string& production = "home") {
 }
 
 void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, bool keeps_its_store) {
-  const Lineups seen = keeps_its_store ? *studio.desk(hub).lineups().seen().get() : Lineups{};
-  Machine& desk = studio.cluster.machine(id_of(hub + "/desk"));
-  desk.kill();
-  desk.start<Desk>(show).lineups().learn(seen);
+  const Volumes seen = keeps_its_store ? studio.desk(hub).log_witness().seen() : Volumes{};
+  Disk& store = disk_of(studio, hub + "/desk");
+  store.crash();
+  store.contents.records.put("as-run/seen", encode(seen));
+  studio.cluster.machine(id_of(hub + "/desk"))
+      .start<Desk>(studio.as_version(show))
+      .log_witness()
+      .keep_in(store);
 }
 
 TEST(AsRunDoubts, TwoRoutersThatWaitAfterAPowerCutGiveTheLastCutsButDoNotVouchForThem) {
   Studio studio;
   cut(studio, 3);
-  kill(studio, "a/r3");
-  restart(studio, std::span(kRouters).first(2), studio.show);
+  for (const std::string& router : kRouters) kill(studio, router);
+  disk_of(studio, "a/r1").holds_up_schedules = true;  // So the two cannot start.
+  for (const std::string& router : std::span(kRouters).first(2)) start(studio, router, studio.show);
+  studio.world.run_for(5s);
   expect_doubted(studio);
   EXPECT_THAT(fetch(studio, {}, true).cuts, SizeIs(3));
-  start(studio, "a/r3", studio.show);
+  disk_of(studio, "a/r1").holds_up_schedules = false;
+  restart(studio, kRouters, studio.show);
   studio.world.run_for(3s);
   expect_whole(studio, 3, {{.operators = {"anna"}}});
 }
 
-/// Three cuts have been made, and all three routers have said that their logs are whole.
-class SealedLog : public testing::Test {
+/// Three cuts have been made, and only the routers' logs have them.
+class KeptLog : public testing::Test {
  protected:
-  SealedLog() {
+  KeptLog() {
     studio.world.run_for(5s);
     cut(studio, 3);
-    studio.world.run_for(7s);
+    let_schedule_forget(studio);
   }
   void start_all() {
     for (const std::string& router : kRouters) start(studio, router, studio.show);
@@ -66,13 +72,18 @@ class SealedLog : public testing::Test {
     for (const std::string& router : two) start(studio, router, studio.show);
     studio.world.run_for(10s);
   }
+  /// One can save nothing, so they cannot start the schedule.
+  void start_two_that_wait() {
+    disk_of(studio, two.front()).holds_up_schedules = true;
+    start_two();
+  }
 
   Studio studio;
   const std::span<const std::string> two = std::span(kRouters).first(2);
   const AsRunQuery annas{{.operators = {"anna"}}};
 };
 
-TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
+TEST_F(KeptLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
   for (int night = 0; night < 2; ++night) {
     stop_in_order(studio, kRouters);
     start_two();
@@ -85,34 +96,34 @@ TEST_F(SealedLog, TwoRoutersVouchForAllOfItAfterAnOrderlyStop) {
   }
 }
 
-TEST_F(SealedLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
+TEST_F(KeptLog, TwoRoutersVouchUpToTheLastCutAfterAPowerCut) {
   stop_in_order(studio, kRouters);
   start_all();
   cut(studio, 1);
   const ShowTime last = fetch(studio, annas).cuts.at(3).time;
   studio.world.run_for(3s);
   for (const std::string& router : kRouters) kill(studio, router);
-  start_two();
+  start_two_that_wait();
   expect_whole(studio, 3, {{.until = last, .operators = {"anna"}}});
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, KnownBugTwoRoutersVouchForAllOfItAfterAPowerCut) {
+TEST_F(KeptLog, TwoRoutersVouchForAllOfItAfterAPowerCut) {
   for (const std::string& router : kRouters) kill(studio, router);
   start_two();
   ASSERT_THAT(fetch(studio, annas, true).cuts, SizeIs(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch(studio, annas).failure, ""), "home");
+  EXPECT_EQ(fetch(studio, annas).failure, "");
 }
 
-TEST_F(SealedLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
+TEST_F(KeptLog, ARouterThatStoppedBeforeTheLastCutDoesNotVouchForIt) {
   stop_in_order(studio, two.first(1));
   cut(studio, 1);
   stop_in_order(studio, std::span(kRouters).last(2));
-  start_two();
+  start_two_that_wait();
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
+TEST_F(KeptLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
   stop_in_order(studio, two.last(1));
   const auto copy = disk_of(studio, "a/r2").contents;
   start(studio, "a/r2", studio.show);
@@ -125,9 +136,9 @@ TEST_F(SealedLog, ADiskThatIsPutBackToAnEarlierStopDoesNotVouchForLaterCuts) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   stop_in_order(studio, kRouters);
-  for (const std::string& router : two) log_of(studio, router).clear();
+  for (const std::string& router : two) log_of(studio, router) = {};
   start_two();
   expect_doubted(studio);
   disk_of(studio, "a/r3").holds_up_reads = true;
@@ -136,29 +147,33 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenDeletedDoNotVouch) {
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenPutBackWithinTheHourDoNotVouch) {
   const auto copy = log_of(studio, "a/r1");
   cut(studio, 1);
-  studio.world.run_for(7s);
-  ASSERT_EQ(hour_of(copy.rbegin()->first.first), hour_of(studio.world.now()));
+  let_schedule_forget(studio);
+  ASSERT_EQ(hour_of(copy.rows().rbegin()->second.time), hour_of(studio.world.now()));
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) log_of(studio, router) = copy;
   start_two();
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
+TEST_F(KeptLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   // One finds the day on its disk, and the other copies it.
   stop_in_order(studio, kRouters);
-  const AsRun earlier = cut_at(studio.world.now() - 2 * kDay);
-  for (const std::string router : {"a/r1", "a/r3"}) add_entry(log_of(studio, router), earlier);
+  const AsRun earlier =
+      give_rows(studio, std::array{kRouters[0], kRouters[2]}, {cut_at(studio.world.now() - 2 * kDay)})
+          .front();
   start_all();
   stop_in_order(studio, kRouters);
   start_two();
   expect_whole(studio, 4, annas);
 
   stop_in_order(studio, two);
-  for (const std::string& router : two) ASSERT_EQ(log_of(studio, router).erase(earlier.place()), 1);
+  for (const std::string& router : two) {
+    ASSERT_THAT(rows_of(studio, router), testing::Contains(earlier));
+    log_of(studio, router).erase(earlier);
+  }
   for (int starts = 0; starts < 2; ++starts) {
     start_two();
     expect_doubted(studio);
@@ -170,10 +185,10 @@ TEST_F(SealedLog, DisksThatHaveLostAnEarlierDayDoNotVouch) {
   expect_whole(studio, 4, annas);
 }
 
-TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWaits) {
+TEST_F(KeptLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWaits) {
   const auto copy = log_of(studio, "a/r1");
   cut(studio, 1);
-  studio.world.run_for(7s);
+  let_schedule_forget(studio);
   for (const std::string& router : kRouters) disk_of(studio, router).holds_up_log = true;
   cut(studio, 2);
   studio.world.run_for(15s);
@@ -183,7 +198,7 @@ TEST_F(SealedLog, DisksWhoseLogsHaveBeenPutBackDoNotVouchThoughTheLastCutStillWa
   expect_doubted(studio);
 }
 
-TEST_F(SealedLog, TwoNewDisksDoNotVouch) {
+TEST_F(KeptLog, TwoNewDisksDoNotVouch) {
   stop_in_order(studio, kRouters);
   for (const std::string& router : two) disk_of(studio, router).contents = {};
   for (int starts = 0; starts < 2; ++starts) {
@@ -193,7 +208,7 @@ TEST_F(SealedLog, TwoNewDisksDoNotVouch) {
   }
 }
 
-TEST_F(SealedLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
+TEST_F(KeptLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
   for (const std::string& router : kRouters) kill(studio, router);
   disk_of(studio, "a/r3").holds_up_reads = true;
   start_all();
@@ -205,21 +220,21 @@ TEST_F(SealedLog, OneLogThatCannotBeReadAfterAColdStartHoldsUpNothing) {
   for (const std::string& router : two) EXPECT_EQ(metric(studio, router, "as_run_copying"), 0) << router;
 }
 
-TEST_F(SealedLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
+TEST_F(KeptLog, AProductionThatIsAddedWhileARouterIsDownHasNoCutsToMiss) {
   kill(studio, "a/r3");
   const Studio larger("", R"(, { name = "late", outputs = 1 })");
   for (const auto& [id, config] : studio.show->nodes) {
-    if (Node* node = studio.cluster.machine(id).node()) node->reload(larger.show);
+    if (Node* node = studio.cluster.machine(id).node()) node->reload(studio.as_version(larger.show));
   }
   studio.world.run_for(3s);
   expect_whole(studio, 3, annas);
 }
 
-TEST_F(SealedLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
+TEST_F(KeptLog, ADeskThatHasNoShowTimeYetGoesByTheRouters) {
   kill(studio, "a/r3");
   Machine& desk = studio.cluster.machine(id_of("b/desk"));
   desk.kill();
-  desk.start<Desk>(studio.show);
+  desk.start<Desk>(studio.as_version(studio.show));
   ASSERT_FALSE(desk.node()->timebase().locked);
   expect_whole(studio, 3, annas);
 }
@@ -251,7 +266,7 @@ TEST(AsRunDoubts, ARouterThatIsLeftAloneAnswersForTheTimeThatItFollowed) {
 TEST(AsRunDoubts, ANewDiskDoesNotAnswerForTwoSlowOnes) {
   Studio studio;
   cut(studio, 5);
-  studio.world.run_for(7s);
+  let_schedule_forget(studio);
   kill(studio, "a/r1");
   disk_of(studio, "a/r1").contents = {};
   disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
@@ -268,7 +283,7 @@ TEST(AsRunDoubts, OneRouterThatBreaksOffCostsASecond) {
   const std::size_t cuts = give_history(studio).size();
   studio.world.after(100ms, [&] { disk_of(studio, "a/r3").holds_up_reads = true; });
   const ShowTime began = studio.world.now();
-  expect_whole(studio, cuts, {.most = 10'000});
+  expect_whole(studio, cuts, {.search = {.operators = {"anna"}}, .most = 10'000});
   EXPECT_LT(studio.world.now() - began, 2s);
 }
 
@@ -277,13 +292,13 @@ TEST(AsRunDoubts, ARouterThatLosesADayVouchesAgainOnceItHasCopiedIt) {
   const auto history = give_history(studio);
   studio.world.run_for(20s);
   disk_of(studio, "a/r2").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = true;
-  expect_whole(studio, history.size(), {.most = 10'000});
+  expect_whole(studio, history.size(), {.search = {.operators = {"anna"}}, .most = 10'000});
   disk_of(studio, "a/r1").lose_day(day_of(studio.world.now() - 5 * kDay));
   EXPECT_THAT(fetch(studio, {}).failure, HasSubstr("home"));
   disk_of(studio, "a/r2").holds_up_reads = false;
   studio.world.run_for(10s);
   disk_of(studio, "a/r2").holds_up_reads = true;
-  expect_whole(studio, history.size(), {.most = 10'000});
+  expect_whole(studio, history.size(), {.search = {.operators = {"anna"}}, .most = 10'000});
 }
 
 TEST(AsRunDoubts, ARouterThatWasPausedPastTheSchedulesHistoryMustCopyFirst) {
@@ -302,13 +317,11 @@ std::vector<AsRun> leave_no_room(Studio& studio, std::span<const std::string> ro
   std::vector<AsRun> waiting;
   waiting.reserve(50'000);
   for (int row = 0; row < 50'000; ++row) waiting.push_back(cut_at(studio.world.now() - 1h + row * 20ms));
-  std::vector<const AsRun*> rows;
-  std::ranges::transform(waiting, std::back_inserter(rows), [](const AsRun& row) { return &row; });
+  const auto records = waiting_records(migration::number_old_rows(waiting));
   for (const std::string& router : routers) {
     kill(studio, router);
     disk_of(studio, router).holds_up_log = true;
-    disk_of(studio, router).contents.schedules[id_of("unsaved as-run rows")] = {.snapshot =
-                                                                                    RowPacker().pack(rows)};
+    for (const auto& [name, record] : records) disk_of(studio, router).contents.records.put(name, record);
     start(studio, router, studio.show);
   }
   studio.world.run_for(5s);
@@ -391,25 +404,23 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   expect_whole(studio, 0, {{.productions = {"home"}}});
 }
 
-TEST_F(PastProduction, IsMissedWhereAllItsRoutersHadNoRoom) {
-  const TimeSpans gaps{{"early", {studio.world.now() - 2s, studio.world.now() - 1s}}};
+TEST_F(PastProduction, IsMissedWhereAllItsRoutersHaveLostRows) {
+  const ShowTime lost = fetch(studio, {}).cuts.at(0).time;
   reload(studio, without);
   kill_its_routers();
   for (const Id router : early.routers) {
-    studio.cluster.disk(router).contents.schedules[id_of("as-run gaps")] = {.snapshot = pack(gaps)};
-    // A seal never passes a gap.
-    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run seals"));
+    studio.cluster.disk(router).contents.log = {};
     start(studio, without->name_of(router), without);
   }
   studio.world.run_for(10s);
   expect_doubted(studio, "early");
-  expect_whole(studio, 0, {{.from = gaps.at("early").last + 1ms, .productions = {"early"}}});
+  expect_whole(studio, 0, {{.from = lost + 1ms, .productions = {"early"}}});
 }
 
 TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
   studio.world.run_for(5s);
-  studio.cluster.machine(early.routers[0]).node()->reload(without);
-  studio.desk("b").reload(without);
+  studio.cluster.machine(early.routers[0]).node()->reload(studio.as_version(without));
+  studio.desk("b").reload(studio.as_version(without));
   studio.world.run_for(8s);
   ASSERT_EQ(studio
                 .submit({.operator_name = "anna",
@@ -419,6 +430,7 @@ TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
                 .result,
             Result::kAck);
   for (const Id router : std::span(early.routers).last(2)) studio.cluster.disk(router).holds_up_reads = true;
+  studio.world.run_for(3s);
   expect_doubted(studio, "early");
   for (const Id router : early.routers) studio.cluster.disk(router).holds_up_reads = false;
   reload(studio, without);
@@ -436,14 +448,14 @@ TEST_F(PastProduction, IsCopiedToNewDisksOfRoutersThatNoLongerHoldAny) {
     start(studio, name, without);
     studio.world.run_for(1ms);
     studio.world.run_until([&] { return metric(studio, name, "as_run_copying") == 0; }, 1min);
-    EXPECT_THAT(log_of(studio, name), SizeIs(1)) << name;
+    EXPECT_THAT(rows_of(studio, name), SizeIs(1)) << name;
   }
 }
 
-TEST_F(PastProduction, FromBeforeAnyRouterKeptItsLineUpIsFoundInTheLog) {
+TEST_F(PastProduction, ThatNoRouterHasARecordOfIsFoundInTheLog) {
   for (const Id router : studio.show->sites.at(id_of("a")).routers) {
     kill(studio, studio.show->name_of(router));
-    studio.cluster.disk(router).contents.schedules.erase(id_of("as-run productions"));
+    studio.cluster.disk(router).contents.records = {};
   }
   for (const Id router : studio.show->sites.at(id_of("a")).routers)
     start(studio, studio.show->name_of(router), without);
@@ -463,7 +475,7 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   };
   each_old_router([&](const std::string& router) {
     kill(studio, router);
-    add_entry(log_of(studio, router), row);
+    give_rows(studio, {&router, 1}, {row});
     start(studio, router, studio.show);
   });
   // Long enough to learn of their own logs, but not to be copied from.
@@ -474,14 +486,15 @@ TEST(AsRunDoubts, TheLogOfAProductionThatHasMovedIsMissedUntilItsNewRoutersHaveC
   each_old_router([&](const std::string& router) { disk_of(studio, router).holds_up_reads = false; });
   studio.world.run_for(20s);
   each_old_router([&](const std::string& router) { kill(studio, router); });
-  expect_whole(studio, 1);
+  expect_whole(studio, 1, {{.operators = {"anna"}}});
 }
 
 TEST_F(PastProduction, ThatIsAddedAgainIsNotMissedWhileTheOtherRoutersAreOff) {
   for (const Id router : studio.show->productions.at(kHome).routers)
     kill(studio, studio.show->name_of(router));
   for (const ShowPtr& show : {without, studio.show}) {
-    for (const Id router : early.routers) studio.cluster.machine(router).node()->reload(show);
+    for (const Id router : early.routers)
+      studio.cluster.machine(router).node()->reload(studio.as_version(show));
     studio.world.run_for(5s);
   }
   const AsRunResult log = fetch(studio, {{.productions = {"early"}}}, true);
@@ -513,7 +526,7 @@ class MovedProduction : public PastProduction {
     for (const auto& [id, node] : show->nodes) {
       if (node.role != Role::kDesk) continue;
       studio.cluster.machine(id).kill();
-      studio.cluster.machine(id).start<Desk>(show);
+      studio.cluster.machine(id).start<Desk>(studio.as_version(show));
     }
     studio.world.run_for(20s);
   }
@@ -532,8 +545,14 @@ class MovedProduction : public PastProduction {
 TEST_F(MovedProduction, ThatEndsIsNotMissedWhileItsLastRoutersAnswer) {
   restart_on(without, false);
   EXPECT_THAT(missing(), IsEmpty());
-  kill(studio, studio.show->name_of(moved->productions.at(early.id).routers[0]));
-  EXPECT_THAT(missing(), ElementsAre("early"));
+  // Each of them has all of it.
+  for (const Id router : moved->productions.at(early.id).routers) {
+    EXPECT_THAT(fetch(studio, {{.productions = {"early"}, .operators = {"anna"}}}).cuts, SizeIs(1));
+    kill(studio, studio.show->name_of(router));
+  }
+  for (const Id router : early.routers) start(studio, without->name_of(router), without);
+  studio.world.run_for(5s);
+  EXPECT_THAT(missing(), ElementsAre("early")) << "its first routers lack what its last ones logged";
 }
 
 TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
@@ -541,7 +560,7 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   restart_on(moved, false);
   EXPECT_THAT(missing(), ElementsAre("early"));
   restart_on(moved);
-  restart_on(moved, false);
+  kill_its_routers();
   EXPECT_THAT(missing(), IsEmpty());
 }
 
@@ -589,7 +608,6 @@ class MoveToNewMachines : public testing::Test {
     }
     return std::make_shared<const Show>(std::move(show));
   }
-  /// Only the desk in its own hub has seen it on air.
   void start_on(const ShowPtr& show, bool desks_keep_their_stores = true) {
     for (const std::string& router : new_routers) start(studio, router, show);
     start_desks(show, desks_keep_their_stores);
@@ -639,7 +657,13 @@ TEST_F(MoveToNewMachines, TheLogIsMissedThoughTheDesksAreNewToo) {
   ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
   expect_doubted(studio);
   restart(studio, new_routers, moved(true));
-  for (const std::string& router : new_routers) replace_disk(studio, router, moved(true));
+  for (const std::string& router : new_routers) {
+    kill(studio, router);
+    disk_of(studio, router).contents = {};
+    start(studio, router, moved(true));
+    studio.world.run_for(10s);
+    EXPECT_EQ(metric(studio, router, "as_run_copying"), 1);
+  }
   expect_doubted(studio);
 
   for (const std::string& router : kRouters) start(studio, router, moved(true));
@@ -655,15 +679,18 @@ TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewAndTheOldRou
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
 }
 
-TEST_F(MoveToNewMachines, KnownBugAGapIsHandedOnWithTheLog) {
-  const TimeSpans gaps{{"home", {studio.world.now() - 5s, studio.world.now() - 4s}}};
+TEST_F(MoveToNewMachines, AGapIsHandedOnWithTheLog) {
   start_on(moved(true));
   for (const std::string& router : kRouters) {
-    disk_of(studio, router).contents.schedules[id_of("as-run gaps")] = {.snapshot = pack(gaps)};
+    log_of(studio, router) = {};
     start(studio, router, moved(true));
   }
   studio.world.run_for(70s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
+  expect_doubted(studio);
+  for (const Id router : studio.show->sites.at(id_of("a")).routers)
+    kill(studio, studio.show->name_of(router));
+  start_on(moved(false), false);
+  expect_doubted(studio);
 }
 
 TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {
@@ -701,17 +728,10 @@ TEST_F(MoveToNewMachines, StoresUnderNewNamesDoNotStandForALogThatTheyNeverHad) 
   expect_doubted(studio);
 }
 
-TEST_F(MoveToNewMachines, TheDoubtEndsIfTheOldRoutersArePutBackOnEmptyStores) {
+TEST_F(MoveToNewMachines, TheDoubtEndsIfTheDesksStoresAreEmptied) {
   start_on(moved(false));
-  for (const std::string& router : new_routers) kill(studio, router);
-  for (const std::string& router : kRouters) {
-    disk_of(studio, router).contents = {};
-    start(studio, router, moved(true));
-  }
-  start_on(moved(true));
-  for (const Id router : studio.show->sites.at(id_of("a")).routers)
-    kill(studio, studio.show->name_of(router));
-  start_on(moved(false));
+  expect_doubted(studio);
+  start_desks(moved(false), false);
   expect_whole(studio, 0, annas);
 }
 

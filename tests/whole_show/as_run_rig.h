@@ -11,8 +11,38 @@ namespace framelock::sim {
 inline constexpr Duration kDay = 24h;
 inline const std::array<std::string, 3> kRouters{"a/r1", "a/r2", "a/r3"};
 
-inline std::map<AsRunPlace, AsRun>& log_of(Studio& studio, const std::string& router) {
+inline MemoryLog& log_of(Studio& studio, const std::string& router) {
   return studio.cluster.disk(id_of(router)).contents.log;
+}
+
+/// What a search of that router's disk alone would give.
+inline std::vector<AsRun> rows_of(Studio& studio, const std::string& router) {
+  return log_of(studio, router).read({.newest_first = false, .most = 1'000'000}).entries;
+}
+
+/// Rows from before a schedule began give its outputs a notice, which this leaves out.
+inline std::vector<AsRun> cuts_of(Studio& studio, const std::string& router) {
+  std::vector<AsRun> cuts = rows_of(studio, router);
+  std::erase_if(cuts, std::mem_fn(&AsRun::is_notice));
+  return cuts;
+}
+
+/// The schedule keeps its last rows until it has changed twice, some seconds apart.
+inline void let_schedule_forget(Studio& studio) {
+  for (const bool locked : {true, false}) {
+    studio.press(Lock{kOutput, locked});
+    studio.world.run_for(3500ms);
+  }
+}
+
+/// As an older release stored them.
+inline std::vector<AsRun> give_rows(Studio& studio, std::span<const std::string> routers,
+                                    std::vector<AsRun> rows) {
+  rows = migration::number_old_rows(std::move(rows));
+  for (const std::string& router : routers) {
+    for (const AsRun& row : rows) log_of(studio, router).add(row);
+  }
+  return rows;
 }
 
 inline AsRunResult fetch(Studio& studio, const AsRunQuery& query, bool partial = false) {
@@ -22,16 +52,28 @@ inline AsRunResult fetch(Studio& studio, const AsRunQuery& query, bool partial =
 }
 
 /// 30 days, with a busy hour and a production that has left the show.
-inline std::map<AsRunPlace, AsRun> give_history(Studio& studio) {
+inline std::vector<AsRun> give_history(Studio& studio) {
   const ShowTime now = studio.world.now();
-  std::map<AsRunPlace, AsRun> history;
-  for (int day = 0; day < 30; ++day) add_entry(history, cut_at(now - 1min - day * kDay));
-  for (int cut = 0; cut < 2500; ++cut) add_entry(history, cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
-  for (const std::string& router : kRouters) log_of(studio, router) = history;
-  return history;
+  std::vector<AsRun> history;
+  history.reserve(2530);
+  for (int day = 0; day < 30; ++day) history.push_back(cut_at(now - 1min - day * kDay));
+  for (int cut = 0; cut < 2500; ++cut) history.push_back(cut_at(now - 3 * kDay + cut * 20ms, "gone/out1"));
+  return give_rows(studio, kRouters, std::move(history));
 }
 
 inline Disk& disk_of(Studio& studio, const std::string& router) { return studio.cluster.disk(id_of(router)); }
+
+/// As when schedule.db is deleted.
+inline void keep_only_the_log(Disk::Contents& disk) { disk = {.log = disk.log}; }
+
+/// A schedule that none of its routers has begins afresh, as if by an order.
+inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
+  const ShowPtr& version = studio.as_version(show);
+  Disk& disk = found_eras(disk_of(studio, router), *version, id_of(router));
+  disk.contents.records.put(std::string(kVersionRecord), encode(studio.cluster.engineer().first_version()));
+  if (version->version == 1) return studio.cluster.start(id_of(router));
+  studio.cluster.machine(id_of(router)).start<Router>(version, disk);
+}
 
 /// They lose power together, and come back on healthy disks.
 inline void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
@@ -42,13 +84,13 @@ inline void restart(Studio& studio, std::span<const std::string> routers, const 
     disk.holds_up_log = disk.holds_up_reads = disk.holds_up_schedules = false;
   }
   studio.world.run_for(1s);
-  for (const std::string& router : routers)
-    studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
+  for (const std::string& router : routers) start(studio, router, show);
   studio.world.run_for(5s);
 }
 
 inline void reload(Studio& studio, const ShowPtr& show) {
-  for (const auto& [id, node] : show->nodes) studio.cluster.machine(id).node()->reload(show);
+  for (const auto& [id, node] : show->nodes)
+    studio.cluster.machine(id).node()->reload(studio.as_version(show));
   studio.world.run_for(3s);
 }
 
@@ -59,16 +101,13 @@ inline ShowPtr with_text_changed(const Studio& studio, std::string_view from, st
 inline double metric(Studio& studio, const std::string& router, std::string_view name) {
   Machine& machine = studio.cluster.machine(id_of(router));
   const Status status = machine.node()->status(machine.now());
-  return std::ranges::find(status.metrics, name, &Metric::name)->value;
+  const auto found = std::ranges::find(status.metrics, name, &Metric::name);
+  return found != status.metrics.end() ? found->value : -1;
 }
 
 inline void kill(Studio& studio, const std::string& router) {
   studio.cluster.machine(id_of(router)).kill();
   disk_of(studio, router).crash();
-}
-
-inline void start(Studio& studio, const std::string& router, const ShowPtr& show) {
-  studio.cluster.machine(id_of(router)).start<Router>(show, disk_of(studio, router));
 }
 
 inline void stop_in_order(Studio& studio, std::span<const std::string> routers) {

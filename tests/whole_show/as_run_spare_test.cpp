@@ -85,21 +85,34 @@ TEST_F(SpareDisk, ACopyFromBeforeTheScheduleBeganAfreshIsOneOfTheShowsOwn) {
   cut("anna", 2);
   Disks logs = swap_in({});
   const Disk::Contents copy = logs[2];
-  for (Disk::Contents& disk : logs) disk.schedules.clear();
+  for (Disk::Contents& disk : logs) keep_only_the_log(disk);
   swap_in(logs);
   cut("carla", 3);
   restart_third_on(copy);
   EXPECT_FALSE(is_alarmed("a/r3"));
   kill(studio, "a/r1");
   kill(studio, "a/r2");
-  EXPECT_THAT(fetch(studio, {}, true).cuts, testing::SizeIs(log_of(studio, "a/r1").size()));
+  EXPECT_THAT(fetch(studio, {}, true).cuts, testing::SizeIs(rows_of(studio, "a/r1").size()));
+}
+
+TEST_F(SpareDisk, SoIsOneFromBeforeTheFirstCut) {
+  const Disk::Contents copy = disk_of(studio, "a/r3").contents;
+  for (const std::string& router : kRouters) {
+    kill(studio, router);
+    disk_of(studio, router).contents.schedules.clear();
+  }
+  restart(studio, kRouters, studio.show);
+  cut("carla", 3);
+  restart_third_on(copy);
+  EXPECT_FALSE(is_alarmed("a/r3"));
+  EXPECT_THAT(operators(), ElementsAre("carla"));
 }
 
 TEST_F(SpareDisk, ALogThatIsHeldBackIsKeptAndJoinsTheOthersOnceItsSchedulesAreDeleted) {
   restart_third_on(rehearse()[2]);
   ASSERT_THAT(operators(), ElementsAre("bob"));
   Disk::Contents disk = disk_of(studio, "a/r3").contents;
-  disk.schedules.clear();
+  keep_only_the_log(disk);
   restart_third_on(disk);
   EXPECT_THAT(operators(), ElementsAre("anna", "bob"));
 }

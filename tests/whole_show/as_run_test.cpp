@@ -1,8 +1,8 @@
 #include <gtest/gtest-spi.h>
 
+#include "as_run/log.h"
 #include "as_run_rig.h"
 #include "desk/api/as_run_text.h"
-#include "router/as_run_log.h"
 
 namespace framelock::sim {
 namespace {
@@ -21,8 +21,8 @@ TEST_P(AsRunAfterAnOutage, TheRouterGetsAllOfItBack) {
     studio.world.run_for(3s);
   }
   studio.world.run_for(20s);
-  EXPECT_THAT(log_of(studio, "a/r1"), SizeIs(before + 12));
-  EXPECT_TRUE(log_of(studio, "a/r2") == log_of(studio, "a/r1"));
+  EXPECT_THAT(rows_of(studio, "a/r1"), SizeIs(before + 12));
+  EXPECT_TRUE(rows_of(studio, "a/r2") == rows_of(studio, "a/r1"));
   const drill::Stream& stream = studio.record.streams.at({kOutput, id_of("a/receiver")});
   EXPECT_TRUE(
       std::all_of(stream.rows.begin() + 100, stream.rows.end(), [](const auto& row) { return row.picture; }));
@@ -32,12 +32,16 @@ INSTANTIATE_TEST_SUITE_P(Disks, AsRunAfterAnOutage, testing::Values("kept", "old
 TEST(AsRunLog, RoutersThatEachLackSomethingComeToAgreeAndThenCopyNoMore) {
   Studio studio;
   const auto history = give_history(studio);
-  for (std::size_t turn = 0; const auto& [place, entry] : history) {
-    log_of(studio, kRouters.at(++turn % 3)).erase(place);
-    log_of(studio, kRouters.at((turn + 1) % 3)).at(place).output.name = "";
+  for (std::size_t turn = 0; AsRun row : history) {
+    log_of(studio, kRouters.at(++turn % 3)).erase(row);
+    MemoryLog& guesser = log_of(studio, kRouters.at((turn + 1) % 3));
+    guesser.erase(row);
+    row.output.name = "";
+    row.is_guess = true;
+    guesser.add(row);
   }
   studio.world.run_for(150s);
-  for (const std::string& router : kRouters) EXPECT_TRUE(log_of(studio, router) == history) << router;
+  for (const std::string& router : kRouters) EXPECT_TRUE(cuts_of(studio, router) == history) << router;
   const auto copied = [&] { return metric(studio, "a/r1", "as_run_cuts_copied_total"); };
   const double before = copied();
   studio.world.run_for(60s);
@@ -52,25 +56,25 @@ TEST(AsRunLog, FullDisksLoseNoCutAndGiveEachOnce) {
     studio.press(Take{to(2), frames.back(), frames.back(), true});
   }
   studio.world.run_for(11s);
-  ASSERT_THAT(log_of(studio, "a/r1"), SizeIs(1));
+  ASSERT_THAT(rows_of(studio, "a/r1"), SizeIs(1));
   std::vector<FrameNumber> logged;
   for (const AsRun& cut : fetch(studio, {}).cuts) logged.push_back(cut.frame());
   EXPECT_EQ(logged, frames);
   studio.world.run_for(6s);
-  EXPECT_THAT(log_of(studio, "a/r1"), SizeIs(3));
+  EXPECT_THAT(rows_of(studio, "a/r1"), SizeIs(3));
 }
 
 TEST(AsRunLog, PagesSayThatThereIsMoreAndJoinUpInBothDirections) {
   Studio studio;
   const auto history = give_history(studio);
   for (const bool newest_first : {true, false}) {
-    std::map<AsRunPlace, AsRun> whole;
-    AsRunQuery query{.newest_first = newest_first, .most = history.size() / 2};
+    std::vector<AsRun> whole;
+    AsRunQuery query{{.operators = {"anna"}}, newest_first, {}, history.size() / 2};
     for (const bool more : {true, false}) {
       const AsRunResult page = fetch(studio, query);
       ASSERT_THAT(page.cuts, SizeIs(query.most));
       EXPECT_EQ(page.more, more);
-      for (const AsRun& cut : page.cuts) add_entry(whole, cut);
+      whole.insert(newest_first ? whole.begin() : whole.end(), page.cuts.begin(), page.cuts.end());
       query.after = (newest_first ? page.cuts.front() : page.cuts.back()).place();
     }
     EXPECT_TRUE(whole == history);
@@ -81,35 +85,39 @@ TEST(AsRunLog, PagesSayThatThereIsMoreAndJoinUpInBothDirections) {
 TEST(AsRunLog, ADayGoesEachHourOnceItIsOlderThanTheShowKeeps) {
   Studio studio;
   Disk disk(studio.world, 1);
-  for (const int days : {29, 31, 32}) add_entry(disk.contents.log, cut_at(studio.world.now() - days * kDay));
-  AsRunLog log(studio.desk(), disk);
+  const ShowTime now = studio.world.now();
+  for (const AsRun& row :
+       numbered({cut_at(now - 32 * kDay), cut_at(now - 31 * kDay), cut_at(now - 29 * kDay)}))
+    disk.contents.log.add(row);
+  AsRunLog log(studio.desk(), disk, disk);
   log.on_show();
   std::vector<std::size_t> sizes;
   for (const Duration uptime : {0min, 59min, 60min, 61min, 120min, 180min}) {
     log.poll(MonoTime(uptime));
-    sizes.push_back(disk.contents.log.size());
+    sizes.push_back(disk.contents.log.rows().size());
   }
   EXPECT_THAT(sizes, ElementsAre(3, 3, 2, 2, 1, 1));
 }
 
 TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
   Studio studio;
-  const AsRun inherited = cut_at(studio.world.now() - 400 * kDay);
-  add_entry(log_of(studio, "a/r1"), inherited);
-  add_entry(log_of(studio, "a/r1"), cut_at(studio.world.now() - 40 * kDay));
+  const ShowTime now = studio.world.now();
+  const AsRun inherited =
+      give_rows(studio, std::span(kRouters).first(1), {cut_at(now - 400 * kDay), cut_at(now - 40 * kDay)})
+          .front();
   disk_of(studio, "a/r1").mark_inherited(day_of(inherited.time));
   studio.world.run_for(10s);
   Disk& copy = disk_of(studio, "a/r2");
   const auto expire = [&] {
-    AsRunLog log(studio.desk(), copy);
+    AsRunLog log(studio.desk(), copy, copy);
     log.on_show();
     for (const Duration uptime : {0h, 1h}) log.poll(MonoTime(uptime));
   };
   expire();
-  EXPECT_THAT(copy.contents.log, ElementsAre(testing::Pair(inherited.place(), inherited)));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), ElementsAre(inherited));
   reload(studio, parse_show("as_run_days = 30\n" + studio.staging.show_text(studio.staging.opening())));
   expire();
-  EXPECT_THAT(copy.contents.log, SizeIs(0));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), SizeIs(0));
 }
 
 TEST(AsRunLog, CutsThatNoRouterCanLogOutlastAPowerCut) {
@@ -123,13 +131,11 @@ TEST(AsRunLog, CutsThatNoRouterCanLogOutlastAPowerCut) {
   restart(studio, kRouters, studio.show);
   for (const std::string& router : kRouters) {
     std::vector<FrameNumber> logged;
-    for (const auto& [place, row] : log_of(studio, router)) {
+    for (const AsRun& row : rows_of(studio, router)) {
       if (!row.is_notice()) logged.push_back(row.frame());
     }
     EXPECT_EQ(logged, frames) << router;
-    const schedule::Stored parked = disk_of(studio, router).load(id_of("unsaved as-run rows"));
-    EXPECT_THAT(unpack_rows(parked), SizeIs(0)) << "its room is given back";
-    EXPECT_THAT(parked.ticks, SizeIs(0));
+    EXPECT_THAT(disk_of(studio, router).names("as-run/waiting/"), SizeIs(0)) << "its room is given back";
   }
 }
 
@@ -143,7 +149,7 @@ TEST(AsRunLog, TheLastCutsBeforeAStopDoNotDependOnTheSchedule) {
   restart(studio, kRouters, with_text_changed(studio, "\"home\"", "\"away\""));
   for (const std::string& router : kRouters) {
     std::vector<FrameNumber> logged;
-    for (const auto& [place, row] : log_of(studio, router)) logged.push_back(row.frame());
+    for (const AsRun& row : rows_of(studio, router)) logged.push_back(row.frame());
     EXPECT_EQ(logged, frames) << router;
   }
 }
@@ -167,21 +173,20 @@ TEST(AsRunLog, ANewDiskOnALossyLinkHasEverythingWhenItSaysThatItHasCopied) {
   studio.world.impair(
       {.kind = NetworkEvent::Kind::kLoss, .site = id_of("a"), .share = 0.05, .nodes = {id_of("a/r2")}});
   replace_disk(studio, "a/r2", studio.show);
-  EXPECT_TRUE(log_of(studio, "a/r2") == history);
+  EXPECT_TRUE(cuts_of(studio, "a/r2") == history);
 }
 
 TEST(AsRunLog, ACopyGoesOnFromWhereItWasWhenItsPeersFallSilentForAWhile) {
   Studio studio;
-  std::map<AsRunPlace, AsRun> hour;
-  const ShowTime start = hour_of(studio.world.now() - kDay);
-  for (int cut = 0; cut < 20'000; ++cut) add_entry(hour, cut_at(start + cut * 20ms));
-  log_of(studio, "a/r1") = log_of(studio, "a/r3") = hour;
+  std::vector<AsRun> hour(20'000);
+  for (ShowTime time = hour_of(studio.world.now() - kDay); AsRun & cut : hour) cut = cut_at(time += 20ms);
+  hour = give_rows(studio, std::array{kRouters[0], kRouters[2]}, hour);
   for (int turn = 0; turn < 60; ++turn) {
     const bool is_held_up = turn % 2 == 1;
     disk_of(studio, "a/r1").holds_up_reads = disk_of(studio, "a/r3").holds_up_reads = is_held_up;
     studio.world.run_for(is_held_up ? 4500ms : 1200ms);
   }
-  EXPECT_TRUE(log_of(studio, "a/r2") == hour);
+  EXPECT_TRUE(cuts_of(studio, "a/r2") == hour);
 }
 
 TEST(AsRunLog, APastProductionWhoseRoutersAreUnknownOrGoneIsCopiedToo) {
@@ -190,9 +195,9 @@ TEST(AsRunLog, APastProductionWhoseRoutersAreUnknownOrGoneIsCopiedToo) {
   unknown.production.routers = {};
   AsRun gone = cut_at(studio.world.now() - kDay, "second/out1");
   gone.production.routers = {id_of("a/r1"), id_of("a/old"), id_of("a/older")};
-  for (const AsRun& row : {unknown, gone}) add_entry(log_of(studio, "a/r1"), row);
+  give_rows(studio, std::span(kRouters).first(1), {unknown, gone});
   replace_disk(studio, "a/r2", studio.show);
-  EXPECT_THAT(log_of(studio, "a/r2"), SizeIs(2));
+  EXPECT_THAT(cuts_of(studio, "a/r2"), SizeIs(2));
 }
 
 TEST(AsRunLog, APowerCutThatUndoesACutIsLoggedWithWhatAirsAfterIt) {
@@ -240,7 +245,7 @@ TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
   Studio studio;
   studio.press(Take{to(2)});
   studio.world.run_for(3s);
-  for (const std::string& router : kRouters) disk_of(studio, router).contents.schedules.clear();
+  for (const std::string& router : kRouters) keep_only_the_log(disk_of(studio, router).contents);
   restart(studio, kRouters, studio.show);
   ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");
   EXPECT_THAT(fetch(studio, {}).cuts.back().sources, ElementsAre(name_of_the_day("v1/cam1")));
@@ -255,7 +260,18 @@ ShowPtr with_initial_sound(const Studio& studio, const std::string& camera) {
   SoundLevel& level = show.outputs.at(kOutput).sound.at(0);
   level.follow = Follow::kNothing;
   level.initial = id_of(camera + "/sound");
+  show.digest += static_cast<std::uint32_t>(level.initial);
   return std::make_shared<const Show>(std::move(show));
+}
+
+/// What the receiver has handed on as that frame of the first sound level.
+NameOfTheDay heard_at(const Studio& studio, FrameNumber frame) {
+  const Id flow = studio.handed->outputs.at(kOutput).sound.at(0).flow;
+  const drill::Stream& stream = studio.record.streams.at({flow, id_of("a/receiver")});
+  const auto row = std::ranges::find(stream.rows, frame, &drill::Row::frame);
+  const bool has_sound = row != stream.rows.end() && row->picture;
+  return name_of_the_day(has_sound ? studio.handed->name_of(stream.layers_of(*row).front().camera)
+                                   : "nothing");
 }
 
 TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
@@ -269,10 +285,11 @@ TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
   reload(studio, with_initial_sound(studio, "v1/cam3"));
   EXPECT_EQ(fetch(studio, {}).cuts, before);
 
-  const FrameNumber frame = studio.leaving_in(0s);
   reload(studio, with_initial_sound(studio, "v1/cam4"));
   EXPECT_EQ(last_heard(), "v1/cam4/sound");
-  EXPECT_THAT(fetch(studio, {}).cuts.back().frame() - frame, testing::AllOf(testing::Ge(0), testing::Le(2)));
+  const FrameNumber frame = fetch(studio, {}).cuts.back().frame();
+  EXPECT_EQ(heard_at(studio, frame - 1).name, "v1/cam3/sound");
+  EXPECT_EQ(heard_at(studio, frame).name, "v1/cam4/sound");
 
   const ShowPtr next = with_initial_sound(studio, "v1/cam1");
   for (const std::string& router : kRouters) restart(studio, {&router, 1}, next);
@@ -282,19 +299,17 @@ TEST(AsRunLog, AShowFileThatChangesTheSoundOnAirIsLogged) {
 TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
   Studio studio;
   reload(studio, with_initial_sound(studio, "v1/cam3"));
-  Show edited = *with_initial_sound(studio, "v1/cam4");
-  ++edited.digest;
-  const ShowPtr next = std::make_shared<const Show>(std::move(edited));
+  const ShowPtr next = with_initial_sound(studio, "v1/cam4");
   for (const Id replica : next->outputs.at(kOutput).replicas)
-    studio.cluster.machine(replica).node()->reload(next);
-  studio.world.run_for(1s);
+    studio.cluster.machine(replica).node()->reload(studio.as_version(next));
+  studio.world.run_for(4s);  // They wait for the third.
   studio.press(Take{to(2)});
   studio.world.run_for(1s);
   EXPECT_EQ(fetch(studio, {}).cuts.back().sounds().back().name, "v1/cam4/sound");
   reload(studio, next);
   studio.world.run_for(40s);
   for (const std::string& router : kRouters)
-    EXPECT_EQ(log_of(studio, router).rbegin()->second.sounds().back().name, "v1/cam4/sound") << router;
+    EXPECT_EQ(rows_of(studio, router).back().sounds().back().name, "v1/cam4/sound") << router;
 }
 
 TEST(AsRunCsv, ANameThatReadsAsADateOrATimeOfDayStaysText) {
@@ -305,38 +320,72 @@ TEST(AsRunCsv, ANameThatReadsAsADateOrATimeOfDayStaysText) {
     EXPECT_EQ(csv_cell(name), '"' + name + '"');
 }
 
-/// The sounds that the routers log for a cut, if the replicas reload so long before it leaves.
-std::set<std::string> sounds_logged_after_a_reload(Duration before) {
+/// The replicas reload so long before a cut leaves, and the third router a second later.
+class AsRunAtAReload : public testing::TestWithParam<int> {};
+
+TEST_P(AsRunAtAReload, AllThreeRoutersWriteTheSameRows) {
   Studio studio;
   reload(studio, with_initial_sound(studio, "v1/cam3"));
-  Show edited = *with_initial_sound(studio, "v1/cam4");
-  ++edited.digest;
-  const ShowPtr next = std::make_shared<const Show>(std::move(edited));
+  const ShowPtr next = with_initial_sound(studio, "v1/cam4");
   const FrameNumber frame = studio.leaving_in(2s);
   studio.press(Take{to(2), frame, frame, true});
-  studio.world.run_until(next->productions.at(kHome).due(next->rate, frame) - before);
+  studio.world.run_until(next->productions.at(kHome).due(next->rate, frame) - GetParam() * 1ms);
   for (const Id replica : next->outputs.at(kOutput).replicas)
-    studio.cluster.machine(replica).node()->reload(next);
+    studio.cluster.machine(replica).node()->reload(studio.as_version(next));
   studio.world.run_for(1s);
   reload(studio, next);
   studio.world.run_for(40s);
-  std::set<std::string> sounds;
-  for (const std::string& router : kRouters) {
-    for (const auto& [place, row] : log_of(studio, router)) {
-      if (row.frame() == frame && !row.is_notice()) sounds.insert(row.sounds().back().name);
-    }
+
+  const std::vector<AsRun> rows = rows_of(studio, "a/r1");
+  for (const std::string& router : kRouters) EXPECT_EQ(rows_of(studio, router), rows) << router;
+  EXPECT_THAT(rows, testing::Each(testing::Field(&AsRun::is_guess, false)));
+  for (const FrameNumber last : {frame, frame + 25, frame + 250}) {
+    const AsRun on_air = fetch(studio, {.search = {.last_frame = last}, .most = 1}).cuts.at(0);
+    EXPECT_THAT(on_air.sources, ElementsAre(name_of_the_day("v1/cam2"), heard_at(studio, last)));
   }
-  return sounds;
+  EXPECT_EQ(heard_at(studio, frame + 250).name, "v1/cam4/sound");
+}
+INSTANTIATE_TEST_SUITE_P(Milliseconds, AsRunAtAReload, testing::Values(1000, 44, 40, 36, 32, 28, 10));
+
+TEST(AsRunLog, ABookingThatFellDueOffAirSaysSo) {
+  Studio studio;
+  const std::array frames{studio.leaving_in(1s), studio.leaving_in(4s), studio.leaving_in(12s)};
+  for (int camera = 1; const FrameNumber frame : frames) studio.press(Take{to(++camera), frame, frame, true});
+  studio.shown(frames[0]);
+  for (const std::string& router : kRouters) kill(studio, router);
+  studio.world.run_for(3s);
+  restart(studio, kRouters, studio.show);
+  studio.shown(frames[2]);
+
+  const std::vector<AsRun> cuts = fetch(studio, {{.operators = {"anna"}}}).cuts;
+  ASSERT_THAT(cuts, SizeIs(3));
+  for (const AsRun& cut : cuts) {
+    const bool was_dark = studio.shown(cut.frame()) == "nothing";
+    EXPECT_EQ(was_dark, cut.frame() == frames[1]);
+    EXPECT_EQ(as_run_json({cut}, "").find(R"("off_air":true)") != std::string::npos, was_dark);
+    EXPECT_EQ(as_run_csv_rows({cut}).find(R"("","off_air",0,0,)") != std::string::npos, was_dark);
+  }
 }
 
-TEST(AsRunLog, KnownBugTheThirdRouterLogsWhatWasHeardJustAfterTheReplicasReload) {
-  ASSERT_THAT(sounds_logged_after_a_reload(1s), testing::ElementsAre("v1/cam4/sound"));
-  // The cut must be decided after the reload, and before the next probe.
-  std::set<std::string> sounds;
-  for (Duration before = 44ms; before > 24ms && sounds.size() < 2; before -= 4ms)
-    sounds = sounds_logged_after_a_reload(before);
-  ASSERT_THAT(sounds, testing::Not(testing::IsEmpty()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sounds, testing::SizeIs(1)), "v1/cam3/sound");
+TEST(AsRunLog, ABookingThatAiredWhileTheSchedulesDisksHungIsGivenOnceAndAsAired) {
+  Studio studio;
+  const FrameNumber frame = studio.leaving_in(2s);
+  studio.press(Take{to(2), frame, frame, true});
+  for (const std::string& router : kRouters) disk_of(studio, router).holds_up_schedules = true;
+  studio.world.run_for(5s);
+  restart(studio, kRouters, studio.show);
+  ASSERT_THAT(log_of(studio, "a/r1").rows(), SizeIs(3)) << "both generations have numbered it";
+  EXPECT_THAT(fetch(studio, {{.operators = {"anna"}}}).cuts,
+              ElementsAre(testing::Field(&AsRun::is_off_air, false)));
+}
+
+TEST(AsRunLog, ACameraThatIsAddedOnAirGivesNoNotice) {
+  Studio studio("", "", 0.1, 2);
+  auto lineup = studio.staging.opening();
+  std::erase(lineup.cameras, "v1/cam4");
+  reload(studio, parse_show(studio.staging.show_text(lineup)));
+  reload(studio, studio.show);
+  EXPECT_THAT(fetch(studio, {}).cuts, SizeIs(0));
 }
 
 TEST(AsRunLog, AnOutputThatWasNeverCutGetsANoticeOfARestartOnAnotherSound) {
@@ -362,7 +411,7 @@ TEST(AsRunLog, NewDisksKeepTheSoundThatAnOldCutCarried) {
   for (const std::string& router : kRouters) {
     replace_disk(studio, router, next);
     studio.world.run_for(3s);
-    EXPECT_EQ(log_of(studio, router).at(before[0].place()), before[0]) << router;
+    EXPECT_THAT(rows_of(studio, router), testing::Contains(before[0])) << router;
     EXPECT_EQ(fetch(studio, annas).cuts, before);
   }
 }

@@ -1,8 +1,8 @@
 // The as-run log of a schedule that ran on clocks which were ahead, and has been wound back.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "as_run_rig.h"
+#include "desk/api/as_run_text.h"
 
 namespace framelock::sim {
 namespace {
@@ -67,7 +67,7 @@ TEST_F(WoundBackLog, ACutOnTheFrameOfOneThatIsDatedAheadIsLoggedAfterIt) {
   EXPECT_EQ(fetch(studio, annas).cuts, cuts);
 }
 
-TEST_F(WoundBackLog, ARowThatIsDatedAheadIsPutRightAsTimePassesIt) {
+TEST_F(WoundBackLog, ARowThatIsDatedAheadNeverPassesForWhatIsOnAir) {
   studio.shown(studio.press(Take{to(3)}).frame);
   studio.world.run_for(kAhead);
   for (const FrameNumber frame : {ahead, kForever}) {
@@ -87,10 +87,15 @@ TEST_F(WoundBackLog, TwoRoutersVouchForItAfterAnOrderlyStop) {
   EXPECT_THAT(fetch(studio, annas).cuts, SizeIs(2));
 }
 
-TEST_F(WoundBackLog, KnownBugTheLastRowIsOneThatIsDatedAhead) {
+TEST_F(WoundBackLog, ARowThatIsDatedAheadKeepsItsFrameButComesBeforeThoseThatAiredAfterIt) {
   const FrameNumber last = studio.press(Take{to(3)}).frame;
   studio.shown(last);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch(studio, {}).cuts.back().frame(), last), "last");
+  EXPECT_EQ(fetch(studio, {}).cuts.back().frame(), last);
+  const std::vector<AsRun> cuts = fetch(studio, annas).cuts;
+  ASSERT_THAT(cuts, testing::ElementsAre(testing::Property(&AsRun::frame, ahead),
+                                         testing::Property(&AsRun::frame, last)));
+  EXPECT_THAT(as_run_json({cuts[0]}, ""), testing::HasSubstr(R"("dated_ahead":true)"));
+  EXPECT_THAT(as_run_json({cuts[1]}, ""), testing::Not(testing::HasSubstr("dated_ahead")));
 }
 
 }  // namespace

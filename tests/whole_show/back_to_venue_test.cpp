@@ -9,7 +9,7 @@
 #include "receiver/receiver.h"
 #include "router/router.h"
 #include "show/setting.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "sim/show/play.h"
 #include "tally/venue_share.h"
 #include "venue/venue.h"
@@ -91,7 +91,8 @@ class BackToTheVenue : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
       if (config.role == Role::kVenue) each.start<Venue>(show).connect(panel);
-      if (config.role == Role::kRouter) each.start<Router>(show, disks_.emplace_back(world, 1));
+      if (config.role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (config.role == Role::kDesk) each.start<Desk>(show);
       if (config.role == Role::kReceiver) each.start<Receiver>(show).connect(monitors[config.name]);
     }

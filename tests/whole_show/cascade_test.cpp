@@ -98,7 +98,7 @@ TEST(Cascade, KnownBugFadesACutUpstreamAsItIsFadedThere) {
   Studio studio("", kNational, 0.1, 2);
   Machine& receiver = studio.cluster.machine(id_of("a/receiver"));
   receiver.kill();
-  receiver.start<Receiver>(studio.show).connect(tape);
+  receiver.start<Receiver>(studio.as_version(studio.show)).connect(tape);
   studio.world.run_for(3s);
   const FrameNumber cut = studio.press(Take{to(3)}).frame;
   studio.world.run_for(1s);

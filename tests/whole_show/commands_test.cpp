@@ -171,8 +171,10 @@ TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   EXPECT_EQ(studio.shown(studio.leaving_in(8s)), "nothing");
   EXPECT_THAT(decode<Status>(studio.statuses().at(id_of("a/r3"))).value().alarms,
               testing::Contains(testing::Field(&Alarm::kind, "start_needs_order")));
+  studio.cluster.apply(id_of("a/desk"), studio.desk().version()->file.text, Insistence::kOrderCatalogue,
+                       [](const ApplyAnswer& /*answer*/) {});
   studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
-  EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
+  EXPECT_EQ(studio.shown(studio.leaving_in(3s)), "v1/cam2");
 }
 
 TEST(Commands, ScheduleThatWrongClocksLeftInTheFutureRaisesAnAlarm) {

@@ -1,25 +1,21 @@
 // One router runs another show file than every other node. That must cost no more than its death.
-#include "studio.h"
+#include "whole_show/changes.h"
 
 namespace framelock::sim {
 namespace {
-
-void reload_all_but(Studio& studio, const std::string& odd, const ShowPtr& next) {
-  for (const auto& [id, node] : studio.show->nodes) {
-    if (node.name != odd) studio.cluster.machine(id).node()->reload(next);
-  }
-  studio.show = next;
-}
 
 TEST(OddRouter, ThatMissesAChangeOfDelayCostsNoTakeAndNoFrame) {
   for (const std::string odd : {"a/r1", "a/r2", "a/r3"}) {
     for (const Duration delay : {150ms, 260ms, 400ms, 1000ms}) {
       SCOPED_TRACE(fmt::format("{}, {} ms", odd, to_ms(delay)));
       Studio studio("", "", 2);
-      const auto next = std::make_shared<Show>(*studio.show);
       const FrameNumber first = studio.leaving_in(1s);
-      next->productions.at(kHome).delay_change = {first, delay};
-      reload_all_but(studio, odd, next);
+      machine_of(studio, odd).node()->set_on_version([](const VersionPtr& /*version*/) {});
+      begin_apply(studio, replaced(text_at(studio), "output = [",
+                                   fmt::format("delay_change = {{ frame = {}, delay_ms = {} }}\noutput = [",
+                                               first, to_ms(delay))));
+      studio.world.run_until([&] { return version_at(studio, "a/desk") == 2; }, 1s);
+      studio.show = studio.desk().shared_show();
       for (int take = 1; take <= 30; ++take) {
         studio.world.run_for(410ms);
         const Answer answer = studio.press(Take{to(take % 4 + 1)});

@@ -199,8 +199,11 @@ TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
   lineup.apply(drill, drill.events.front(), {});
   World world(staging.network());
   drill::Record record;
-  const SimCluster cluster(drill, staging, world, record);
+  SimCluster cluster(drill, staging, world, record);
   world.run_for(3s);
+  Version next = cluster.engineer().first_version();
+  next.file = cluster.engineer().approve(next, staging.show_text(lineup), Insistence::kForce);
+  ++next.number;
 
   std::optional<FrameNumber> leaving;
   world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
@@ -210,9 +213,7 @@ TEST(RareFaults, PictureThatLeavesAsItsOutputIsRemovedIsRecorded) {
     std::memcpy(&header, batch.bytes.data(), sizeof header);
     if (header.kind != PacketKind::kOutput || header.flow != output) return true;
     leaving = header.frame();
-    world.after(0s, [&] {
-      world.machine(replica).node()->reload(parse_show(staging.show_text(lineup), "the show"));
-    });
+    world.after(0s, [&] { world.machine(replica).node()->reload(read_show(next)); });
     return true;
   };
   world.run_for(1s);

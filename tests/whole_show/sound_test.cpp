@@ -6,8 +6,9 @@
 #include "media/test_tone.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
+#include "schedule/ledger.h"
 #include "schedule/sound_levels.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -76,7 +77,8 @@ class SoundLevels : public testing::Test, public Rig {
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
       if (config.role == Role::kVenue) each.start<Venue>(show);
-      if (config.role == Role::kRouter) each.start<Router>(show, disks_.emplace_back(world, 1));
+      if (config.role == Role::kRouter)
+        each.start<Router>(show, found_eras(disks_.emplace_back(world, 1), *show, each.config().id));
       if (config.role == Role::kDesk) each.start<Desk>(show);
       if (config.role == Role::kReceiver) start_receiver(config.name);
     }
@@ -143,8 +145,6 @@ class SoundLevels : public testing::Test, public Rig {
   }
 
   std::map<std::string, Tape> tapes;
-
- private:
   std::deque<Disk> disks_;
 };
 
@@ -266,31 +266,33 @@ TEST_F(SoundLevels, DataAirsOnceWhateverBecomesOfItsPicture) {
 }
 
 TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
-  const auto verdict = [&](const std::string& node, const std::string& sound) {
-    const auto next = std::make_shared<Show>(*show);
-    next->sounds.erase(id_of(sound));
-    ++next->digest;
-    std::optional<std::string> refusal;
-    machine(node).node()->ask_routers(next, Patience::kBrief,
-                                      [&](const RoutersWord& word) { refusal = word.refusal; });
-    world.run_until([&] { return refusal.has_value(); }, 5s);
-    return refusal.value();
+  // What the production has against a file that lacks the sound.
+  const auto verdict = [&](const std::string& sound) {
+    Show next = *show;
+    next.sounds.erase(id_of(sound));
+    Show proposing = *show;
+    proposing.proposed = std::make_shared<const Show>(std::move(next));
+    for (const Id router : show->productions.at(id_of("world")).routers)
+      world.machine(router).reload(proposing);
+    world.run_for(500ms);
+    const auto ledger = schedule::Ledger::restore(disks_.front().load(id_of("world")));
+    return fmt::to_string(fmt::join(ledger.value().state.adoption.objections, "\n"));
   };
   take({kNotNamed, id_of("v2/cam1/sound"), kNotNamed, id_of("v2/voice")});
-  for (const std::string node : {"v2", "london/r1", "london/desk"}) {
-    EXPECT_THAT(verdict(node, "v2/voice"), HasSubstr("v2/voice is on air on world/out1")) << node;
-    EXPECT_THAT(verdict(node, "v2/cam1/sound"), HasSubstr("v2/cam1/sound is on air on world/out1")) << node;
-  }
+  EXPECT_THAT(verdict("v2/voice"), HasSubstr("v2/voice is on air on world/out1"));
+  EXPECT_THAT(verdict("v2/cam1/sound"), HasSubstr("v2/cam1/sound is on air on world/out1"));
   take({kNotNamed, kNotNamed, kNotNamed, kFollow});
-  EXPECT_EQ(verdict("london/r1", "v2/voice"), "");
+  world.run_for(500ms);
+  EXPECT_EQ(verdict("v2/voice"), "");
 
   // Nor can one that a level follows.
-  EXPECT_THAT(verdict("london/r1", "v1/mix"), HasSubstr("v1/mix is on air on world/out1"));
-  EXPECT_THAT(verdict("london/r1", "v1/voice"), HasSubstr("v1/voice is on air on world/out1"));
-  EXPECT_EQ(verdict("london/r1", "v1/cam1/sound"), "");
+  EXPECT_THAT(verdict("v1/mix"), HasSubstr("v1/mix is on air on world/out1"));
+  EXPECT_THAT(verdict("v1/voice"), HasSubstr("v1/voice is on air on world/out1"));
+  EXPECT_EQ(verdict("v1/cam1/sound"), "");
   take({kNotNamed, kFollow, id_of("v2/mix"), kNotNamed});
-  EXPECT_THAT(verdict("london/r1", "v1/cam1/sound"), HasSubstr("v1/cam1/sound is on air on world/out1"));
-  EXPECT_EQ(verdict("london/r1", "v1/mix"), "");
+  world.run_for(500ms);
+  EXPECT_THAT(verdict("v1/cam1/sound"), HasSubstr("v1/cam1/sound is on air on world/out1"));
+  EXPECT_EQ(verdict("v1/mix"), "");
 }
 
 class WithAFallback : public SoundLevels {
@@ -426,7 +428,7 @@ TEST_F(WithoutSound, AnOutputGainsItOnAirAndKeepsItsCuts) {
   press(Take{{{kOutput, {id_of("v2/cam1")}}}, booked, booked, true});
   show = parse_show(show_text(kLevels));
   for (Machine& each : world.machines()) {
-    each.node()->reload(show);
+    each.reload(*show);
     world.run_for(50ms);
   }
   world.run_until(show->rate.capture(booked) + 400ms);

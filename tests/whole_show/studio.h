@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "drill/file/drill_file.h"
+#include "sim/show/founding.h"
 #include "sim/show/sim_cluster.h"
 
 namespace framelock::sim {
@@ -20,11 +21,14 @@ struct Studio {
   ShowPtr show = staging.whole_show(staging.opening());
   World world{staging.network()};
   drill::Record record;
-  SimCluster cluster{drill, staging, world, record};
+  bool is_founded = true;
+  SimCluster cluster{drill, staging, world, record, is_founded};
+  ShowPtr handed = cluster.engineer().read(cluster.engineer().first_version());
+  std::uint64_t handed_file = show->digest;
 
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
                   int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "",
-                  int routers = 3)
+                  int routers = 3, bool founded = true)
       : drill(drill::parse_drill(
             fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
           venue = [{ name = "v1", cameras = 4 })" +
@@ -33,10 +37,25 @@ struct Studio {
             std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")) {
+            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")),
+        is_founded(founded) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();
+  }
+
+  /// For a test that hands nodes a file itself, with no catalogue: the file as a version, which is a new one
+  /// unless it is the last that was handed out. A production that no disk has begins afresh, as if by an
+  /// order.
+  const ShowPtr& as_version(const ShowPtr& file) {
+    if (std::exchange(handed_file, file->digest) == file->digest) return handed;
+    Show next = *file;
+    next.id = handed->id;
+    next.version = handed->version + 1;
+    for (const auto& [id, node] : show->nodes) {
+      if (node.role == Role::kRouter) found_eras(cluster.disk(id), next, id);
+    }
+    return handed = std::make_shared<const Show>(std::move(next));
   }
 
   Desk& desk(const std::string& hub = "a") const { return *cluster.desk(id_of(hub + "/desk")); }

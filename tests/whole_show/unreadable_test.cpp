@@ -50,7 +50,7 @@ TEST(UnreadableBatch, StopsThatRouterUnderAnAlarmWhileTheOthersCut) {
   Studio studio;
   const Id id = id_of("a/r3");
   Machine& machine = studio.cluster.machine(id);
-  auto& router = machine.start<Misreader>(studio.show, studio.cluster.disk(id));
+  auto& router = machine.start<Misreader>(studio.as_version(studio.show), studio.cluster.disk(id));
   const auto alarms = [&] { return router.status(machine.now()).alarms; };
   const auto is_raised = testing::Contains(testing::Field(&Alarm::kind, "schedule_unreadable"));
   studio.world.run_for(3s);
@@ -69,7 +69,7 @@ TEST(MisreadBatch, LeavesNoWrongRowInAnyLog) {
     Studio studio;
     const Id id = id_of(name);
     Machine& machine = studio.cluster.machine(id);
-    auto& router = machine.start<Misreader>(studio.show, studio.cluster.disk(id));
+    auto& router = machine.start<Misreader>(studio.as_version(studio.show), studio.cluster.disk(id));
     studio.world.run_for(3s);
     router.misreads = [](Buffer& bytes) {
       auto batch = decode<CommandBatch>(bytes).value();
@@ -86,7 +86,7 @@ TEST(MisreadBatch, LeavesNoWrongRowInAnyLog) {
     const auto alarms = router.status(machine.now()).alarms;
     EXPECT_THAT(alarms, testing::Contains(testing::Field(&Alarm::kind, "schedule_diverged"))) << name;
     std::vector<std::string> operators;
-    for (const auto& [place, row] : studio.cluster.disk(id).contents.log) {
+    for (const auto& [place, row] : studio.cluster.disk(id).contents.log.rows()) {
       if (!row.operator_name.empty()) operators.push_back(row.operator_name);
     }
     EXPECT_THAT(operators, testing::ElementsAre("anna")) << name;

@@ -14,11 +14,12 @@ http::Response json_text_response(std::string text) {
 
 }  // namespace
 
-Api::Api(ApiContext& context, Streams& streams, Historian& historian)
+Api::Api(ApiContext& context, Streams& streams, Historian& historian, Node& desk)
     : context_(context),
       streams_(streams),
       as_run_(context, std::bind_front(&Api::render, this)),
-      engineer_(context, historian, std::bind_front(&Api::render, this)) {
+      engineer_(context, historian, std::bind_front(&Api::render, this)),
+      versions_(context, desk, std::bind_front(&Api::render, this)) {
   clerk_.start();
 }
 
@@ -46,24 +47,23 @@ bool Api::knows(const http::Request& request) const try {
   return false;
 }
 
+std::size_t Api::body_limit(const http::Request& request) const {
+  const bool is_file = request.path() == "/v1/versions" && knows(request) &&
+                       VersionsApi::may_post(*context_.authorizer.grant(Authorizer::token_hash(request)));
+  return is_file ? VersionsApi::kMaxBodyBytes : http::kMaxBodyBytes;
+}
+
 void Api::route(const http::Request& request, const http::Reply& reply) {
   static constexpr auto kRoutes = std::to_array<Route>({
-      {"POST", "/v1/takes", 1, &Api::post_command},
-      {"POST", "/v1/previews", 1, &Api::post_command},
-      {"POST", "/v1/cancels", 1, &Api::post_command},
-      {"POST", "/v1/locks", 1, &Api::post_command},
-      {"POST", "/v1/starts", 10, &Api::post_start},
-      {"POST", "/v1/page-edits", 50, &Api::serve_pages},
-      {"GET", "/v1/pages", 10, &Api::serve_pages},
-      {"GET", "/v1/clock", 1, &Api::get_clock},
-      {"GET", "/v1/show", 10, &Api::get_show},
-      {"GET", "/v1/outputs", 10, &Api::get_outputs},
-      {"GET", "/v1/status", 20, &Api::get_status},
-      {"GET", "/v1/incidents", 20, &Api::get_incidents},
-      {"GET", "/v1/history", 5, &Api::get_history},
-      {"GET", "/v1/as-run", 50, &Api::get_as_run},
-      {"GET", "/v1/as-run.csv", 50, &Api::get_as_run},
-      {"GET", "/v1/commands", 10, &Api::open_socket},
+      {"POST", "/v1/takes", 1, &Api::post_command},      {"POST", "/v1/previews", 1, &Api::post_command},
+      {"POST", "/v1/cancels", 1, &Api::post_command},    {"POST", "/v1/locks", 1, &Api::post_command},
+      {"POST", "/v1/starts", 10, &Api::post_start},      {"POST", "/v1/versions", 50, &Api::post_version},
+      {"POST", "/v1/page-edits", 50, &Api::serve_pages}, {"GET", "/v1/pages", 10, &Api::serve_pages},
+      {"GET", "/v1/clock", 1, &Api::get_clock},          {"GET", "/v1/show", 10, &Api::get_show},
+      {"GET", "/v1/version", 50, &Api::get_version},     {"GET", "/v1/outputs", 10, &Api::get_outputs},
+      {"GET", "/v1/status", 20, &Api::get_status},       {"GET", "/v1/incidents", 20, &Api::get_incidents},
+      {"GET", "/v1/history", 5, &Api::get_history},      {"GET", "/v1/as-run", 50, &Api::get_as_run},
+      {"GET", "/v1/as-run.csv", 50, &Api::get_as_run},   {"GET", "/v1/commands", 10, &Api::open_socket},
       {"GET", "/v1/events", 10, &Api::open_socket},
   });
   const std::string path = request.path();
@@ -85,7 +85,9 @@ void Api::route(const http::Request& request, const http::Reply& reply) {
   }
   (this->*route->serve)(
       {request, hash,
-       context_.authorizer.admit(context_.desk_handle.now(), hash, route->cost + cost_of_size(request.body)),
+       context_.authorizer.admit(
+           context_.desk_handle.now(), hash,
+           route->cost + cost_of_size(std::string_view(request.body).substr(0, http::kMaxBodyBytes))),
        reply});
 }
 

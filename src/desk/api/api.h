@@ -4,13 +4,14 @@
 #include "desk/api/engineer_api.h"
 #include "desk/api/status_report.h"
 #include "desk/api/streams.h"
+#include "desk/api/versions_api.h"
 
 namespace framelock {
 
 /// The routes of docs/api.md.
 class Api final : public http::Handler {
  public:
-  Api(ApiContext& context, Streams& streams, Historian& historian);
+  Api(ApiContext& context, Streams& streams, Historian& historian, Node& desk);
 
   /// Until this is called, requests that need a token wait. A desk that has just started may hold tokens that
   /// were withdrawn while it was down, and lack new ones.
@@ -18,6 +19,7 @@ class Api final : public http::Handler {
 
   void handle(const http::Request& request, http::Reply reply) override;
   bool knows(const http::Request& request) const override;
+  std::size_t body_limit(const http::Request& request) const override;
   void count_refusal(std::string_view cause) override { context_.count_refusal(cause); }
 
  private:
@@ -45,6 +47,8 @@ class Api final : public http::Handler {
   void gather_status();
   void get_incidents(const Call& call) { engineer_.get_incidents(call.request, call.grant, call.reply); }
   void get_history(const Call& call) { engineer_.get_history(call.request, call.grant, call.reply); }
+  void get_version(const Call& call) { versions_.get(call.grant, call.reply); }
+  void post_version(const Call& call) { versions_.post(call.request, call.grant, call.reply); }
   void get_as_run(const Call& call);
   void open_socket(const Call& call);
   /// Makes a large response on the clerk's thread, so that no take waits for it.
@@ -58,6 +62,7 @@ class Api final : public http::Handler {
   bool is_gathering_status_ = false;
   AsRunApi as_run_;
   EngineerApi engineer_;
+  VersionsApi versions_;
   ServiceThread clerk_;
 };
 

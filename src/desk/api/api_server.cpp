@@ -32,7 +32,7 @@ struct ApiServer::Parts {
         tokens(desk.tokens()),
         viewers(context, desk),
         listeners(context, desk),
-        api(context, streams, historian),
+        api(context, streams, historian, desk),
         tally(context, desk) {
     follow_admissions();
     const ApiConfig& config = desk.self().api;

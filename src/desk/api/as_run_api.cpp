@@ -6,7 +6,6 @@
 
 #include "desk/api/as_run_text.h"
 #include "desk/api/token_scope.h"
-#include "desk/as_run_doubts.h"
 #include "schedule/fallback.h"
 
 namespace framelock {

@@ -33,7 +33,9 @@ std::string json_origin(const AsRun& row) {
                      row.unsure_from() > 0 ? fmt::format(R"(,"unsure_from":{})", row.unsure_from()) : "");
 }
 
-Duration since_1970_utc(const AsRun& cut) { return cut.time.time_since_epoch() - tai_ahead_of_utc(); }
+Duration since_1970_utc(const AsRun& cut) {
+  return (cut.time + cut.dated_ahead).time_since_epoch() - tai_ahead_of_utc();
+}
 
 /// A month, whole or cut short, or a half of the day.
 bool is_word_of_a_date(std::string_view word) {
@@ -76,6 +78,16 @@ std::string csv_list(std::span<const NameOfTheDay> sources) {
   return csv_cell(list);
 }
 
+std::string csv_row(const AsRun& cut, std::string_view operator_name, std::string_view sender,
+                    std::uint64_t sequence, bool exact) {
+  const std::string number = std::to_string(sequence);
+  const Timecode time = timecode_of(cut.production.rate, cut.frame());
+  return fmt::format("{},{},{},{},{},{},{},{},{:d},{},{}\r\n", cut.frame(), time.date(), time.label(),
+                     csv_cell(cut.output.text()), csv_list(cut.cameras()), csv_cell(operator_name),
+                     csv_cell(sender), sequence < kLeastRoundedNumber ? number : csv_cell(number), exact,
+                     csv_cell(cut.production.name), csv_list(cut.sounds()));
+}
+
 }  // namespace
 
 std::string csv_cell(std::string_view text) {
@@ -95,11 +107,13 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
     add_item(
         text,
         fmt::format(R"({{"output":{},"output_id":"{}","production":{},"frame":{},"time":"{:%FT%T}.{:03}Z",)"
-                    R"("timecode":"{}","cameras":[{}]{},{},"exact":{},"fallback":{}}})",
+                    R"("timecode":"{}","cameras":[{}]{},{},"exact":{},"fallback":{}{}{}}})",
                     json_string(cut.output.text()), id_text(cut.output.id), json_string(cut.production.name),
                     cut.frame(), fmt::gmtime(utc / 1s), utc / 1ms % 1000,
                     timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
-                    json_origin(cut), is_exact(cut), is_fallback(cut)));
+                    json_origin(cut), is_exact(cut), is_fallback(cut),
+                    cut.is_off_air ? R"(,"off_air":true)" : "",
+                    cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)" : ""));
   }
   text += R"(],"missing":[)";
   for (const std::string& production : missing) add_item(text, json_string(production));
@@ -111,13 +125,13 @@ std::string as_run_csv_rows(const std::vector<AsRun>& cuts) {
   std::string text;
   text.reserve(kRoomForCutBytes * cuts.size());
   for (const AsRun& cut : cuts) {
-    const std::string sequence = std::to_string(cut.id.sequence);
-    const Timecode time = timecode_of(cut.production.rate, cut.frame());
-    text += fmt::format("{},{},{},{},{},{},{},{},{:d},{},{}\r\n", cut.frame(), time.date(), time.label(),
-                        csv_cell(cut.output.text()), csv_list(cut.cameras()), csv_cell(cut.operator_name),
-                        csv_cell(cut.is_notice() ? cause_of(cut) : cut.id.sender),
-                        cut.id.sequence < kLeastRoundedNumber ? sequence : csv_cell(sequence), is_exact(cut),
-                        csv_cell(cut.production.name), csv_list(cut.sounds()));
+    if (cut.is_notice()) {
+      text += csv_row(cut, "", cause_of(cut), cut.id.sequence, false);
+      continue;
+    }
+    text += csv_row(cut, cut.operator_name, cut.id.sender, cut.id.sequence, is_exact(cut));
+    // The columns are fixed, so a cut's mark is a notice after it.
+    if (cut.is_off_air) text += csv_row(cut, "", "off_air", 0, false);
   }
   return text;
 }

@@ -1,10 +1,9 @@
 #include "desk/api/engineer_api.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "desk/api/json_text.h"
-#include "desk/api/requests.h"
+#include "desk/api/reports.h"
 #include "incident/wording.h"
 
 namespace framelock {
@@ -13,11 +12,6 @@ namespace {
 constexpr std::int64_t kUsualIncidents = 100;
 constexpr std::int64_t kMaxIncidents = 5000;
 constexpr std::size_t kMaxAlarmRows = 20;
-
-std::string utc_text(ShowTime time) {
-  const Duration since = time.time_since_epoch() - tai_ahead_of_utc();
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(since / 1s), since % 1s / 1ms);
-}
 
 /// One row for all the nodes that raised the same alarm.
 Json report_alarms(const Incident& incident, const TokenScope& scope) {

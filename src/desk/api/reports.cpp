@@ -1,5 +1,6 @@
 #include "desk/api/reports.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "desk/api/json_text.h"
@@ -183,6 +184,11 @@ Json report_pages(const Show& show, const TokenScope& scope, const PageBook& boo
   return {{"pages", std::move(names)},
           {"ids", std::move(ids)},
           {"version", fmt::format("{:016x}", book.digest())}};
+}
+
+std::string utc_text(ShowTime time) {
+  const Duration since = time.time_since_epoch() - tai_ahead_of_utc();
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(since / 1s), since % 1s / 1ms);
 }
 
 Json report_grant(const Grant& grant) {

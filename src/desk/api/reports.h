@@ -12,6 +12,8 @@ Json report_answer(const Show& show, bool is_take, const Answer& answer);
 /// A camera that has left the show, or the token's sight, is null. Only an answer that `is_versioned` has
 /// ids and the version.
 Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool is_versioned);
+/// As RFC 3339 has it.
+std::string utc_text(ShowTime time);
 Json report_grant(const Grant& grant);
 Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& scope);
 

@@ -7,6 +7,7 @@
 #include "desk/api/json_text.h"
 #include "desk/api/reports.h"
 #include "incident/path_history.h"
+#include "show/show_key.h"
 
 namespace framelock {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 struct Figures {
   bool clock_locked = false;
   std::string clock_error_ms = "null";
+  std::string version = "null";
   std::map<Labels, PathFigures> paths;
   std::string others;
 };
@@ -32,6 +34,7 @@ Figures figures_of(const Status& status, const MetricNames& wanted) {
   for (const Metric& metric : status.metrics) {
     const auto& [name, labels, value] = metric;
     if (!std::isfinite(value * 1000)) continue;  // JSON has no such numbers.
+    if (name == "show_version") figures.version = fmt::format("{:.0f}", value);
     if (name == "clock_locked") {
       figures.clock_locked = value != 0;
     } else if (name == "clock_error_seconds") {
@@ -65,6 +68,13 @@ void cut_down(Status& status, const TokenScope& scope) {
   for (Alarm& alarm : status.alarms) alarm.text = scope.cause_to_show(alarm.kind, alarm.text);
 }
 
+std::string report_version(const Show& show) {
+  if (show.version == 0) return R"("version":null)";
+  return fmt::format(R"("version":{{"number":{},"show":"{}","applied_by":{},"applied_at":"{}"}})",
+                     show.version, to_string(show.id), json_string(show.applied_by),
+                     utc_text(show.applied_at));
+}
+
 std::string report_path(std::string_view node, Labels labels, const PathFigures& path) {
   return fmt::format(R"({{"node":{},"peer":{},"path":{},"up":{},"delay_ms":{},"jitter_ms":{},"loss":{}}})",
                      node, json_string(labels["peer"]), std::strtol(labels["path"].c_str(), nullptr, 10),
@@ -76,7 +86,8 @@ std::string report_path(std::string_view node, Labels labels, const PathFigures&
 std::string report_status(const Snapshot& snapshot, const Statuses& statuses, const StatusQuery& query) {
   const Show& show = *snapshot.show;
   const TokenScope scope(show, query.productions);
-  std::string text = '{' + outputs_fields(snapshot, scope.productions()) + R"(,"nodes":[)";
+  std::string text =
+      '{' + outputs_fields(snapshot, scope.productions()) + ',' + report_version(show) + R"(,"nodes":[)";
   // Room that is not written to costs nothing, and a text that outgrew its room would be held twice.
   std::size_t encoded_bytes = 0;
   for (const auto& [id, bytes] : statuses) encoded_bytes += bytes.size();
@@ -97,8 +108,9 @@ std::string report_status(const Snapshot& snapshot, const Statuses& statuses, co
     add_item(
         text,
         fmt::format(
-            R"({{"name":{},"role":"{}","up":{},"clock":{{"locked":{},"error_ms":{}}},"metrics":[{}]}})", name,
-            role_name(node.role), up, figures.clock_locked, figures.clock_error_ms, figures.others));
+            R"({{"name":{},"role":"{}","up":{},"version":{},"clock":{{"locked":{},"error_ms":{}}},"metrics":[{}]}})",
+            name, role_name(node.role), up, figures.version, figures.clock_locked, figures.clock_error_ms,
+            figures.others));
     for (const auto& [labels, path] : figures.paths) add_item(paths, report_path(name, labels, path));
     for (const Alarm& alarm : status->alarms) {
       add_item(alarms,

@@ -91,7 +91,8 @@ bool TokenScope::sees_name(std::string_view name) const {
 
 std::string TokenScope::cause_to_show(std::string_view kind, const std::string& text) const {
   // These quote a file that was not accepted, so the desk cannot know whose names are in them.
-  if (!sees_all_ && (kind == "show_refused" || kind == "bundle_refused" || kind == "tokens_unreadable"))
+  if (!sees_all_ && (kind == "show_refused" || kind == "no_version" || kind == "bundle_refused" ||
+                     kind == "tokens_unreadable"))
     return "Its cause quotes a file, which only a token for the whole show may read.";
   return hides_text(text) ? "Its cause names a part of the show that this token does not see." : text;
 }

@@ -104,8 +104,8 @@ void Cluster::start_twin(const Event& event) {
   const std::string& name = event.nodes.front();
   Lineup lineup = lineup_;
   const int machine = lineup.machines[name] = lineup.spare_machine(drill_, event);
-  const auto file = folder_.cluster() / fmt::format("twin{}.toml", machine);
-  write_private_file(file, fmt::format("stores = \"twin{}\"\n{}", machine, staging_.show_text(lineup)));
+  const auto file = folder_.cluster() / fmt::format("twin{}", machine) / "show.toml";
+  write_private_file(file, "secrets = \"../secrets\"\n" + staging_.show_text(lineup));
   const NodeConfig node = load_show(file)->nodes.at(id_of(name));
   machines_.at(name).disk_as(event.disk).restore(node.store);
   twins_.try_emplace(&event, folder_, node, file).first->second.add_rivals(1);

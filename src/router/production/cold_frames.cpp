@@ -42,6 +42,15 @@ bool was_slow_itself(const schedule::Member& member, MonoTime now) {
   return member.troubled_at() > now - kMeasuresLast;
 }
 
+Changes any_cameras(const Show& show, const Production& production) {
+  Changes cameras;
+  for (const Id venue : production.venues) {
+    const std::vector<Id>& there = show.sites.at(venue).cameras;
+    if (!there.empty()) cameras[venue] = {there.front()};
+  }
+  return cameras;
+}
+
 const Flow* usable_source(const Show& show, const Production& production, Id id) {
   const Flow* flow = lookup(show.flows, id);
   const bool is_source =

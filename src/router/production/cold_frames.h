@@ -34,6 +34,9 @@ Duration time_to_fetch(Node& node, MonoTime now, const Production& production, c
 
 Duration quickest_round_trip(Node& node, MonoTime now, Id venue);
 
+/// A camera from each venue, standing for whichever the schedule finds when it decides an entry.
+Changes any_cameras(const Show& show, const Production& production);
+
 /// Null unless the production may show it.
 const Flow* usable_source(const Show& show, const Production& production, Id id);
 

@@ -20,16 +20,6 @@ constexpr std::size_t kMostPreviewsSought = 16;
 
 bool has(const std::vector<Id>& ids, Id id) { return std::ranges::find(ids, id) != ids.end(); }
 
-/// A camera from each venue, standing for whichever the schedule finds when it decides a command.
-Changes any_cameras(const Show& show, const Production& production) {
-  Changes cameras;
-  for (const Id venue : production.venues) {
-    const std::vector<Id>& there = show.sites.at(venue).cameras;
-    if (!there.empty()) cameras[venue] = {there.front()};
-  }
-  return cameras;
-}
-
 /// A cancel leaves earlier cameras on air, and a preview may change before its take is decided.
 bool needs_unnamed_cameras(const Command& command) { return is_cancel(command) || takes_preview(command); }
 

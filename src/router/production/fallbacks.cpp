@@ -47,6 +47,7 @@ void Fallbacks::review(MonoTime now, const Production& production, std::span<con
   for (Command& command : watch_.decide(scene)) {
     // From the frame's number, so that a restart uses none twice.
     sequence_ = std::max<std::uint64_t>(sequence_ + 1, scene.leaving * kMaxProductionOutputs);
+    command.version = show.version;
     command.id = {node_.self().name, sequence_};
     commands.add(now, production, node_.self().id, {production.id, {command}});
   }

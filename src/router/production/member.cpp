@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "router/production/cold_frames.h"
-#include "router/removed_schedule.h"
-#include "schedule/sound_levels.h"
+#include "router/production/uses.h"
 
 namespace framelock {
 namespace {
@@ -20,38 +18,19 @@ constexpr Duration kMendedAlarmLasts = 10min;
 
 /// What is in doubt, the way to lose nothing, and what an order would do.
 std::string explain(schedule::Doubt doubt) {
-  switch (doubt) {
-    case schedule::Doubt::kNone:
-    case schedule::Doubt::kDisksLost:
-      break;
-    case schedule::Doubt::kLaterShow:
-      return "Two routers have disks from one show, and the third from another that ran later. Restore the "
-             "right disks, or order a start from the two, which drops the third's switches, bookings and "
-             "locks.";
-    case schedule::Doubt::kMoved:
-      return "The production has been on other routers or stores, perhaps under another name, so its "
-             "switches, bookings and locks may be there. Give it those again, or order a start from whatever "
-             "these three last held. An as-run log and pages that are only in the other stores stay behind.";
-    case schedule::Doubt::kRenamed:
-      return "It came in the show file that removed a production with bookings, cuts or locks. Put that name "
-             "back, or order a start on the initial cameras, without them.";
-    case schedule::Doubt::kRemoved:
-      return "A production of this name left the show, and has bookings still to come, cuts or locks. Use "
-             "another name, or order a start, which brings back its cameras, bookings and locks. "
-             "Initial cameras replace those that it no longer has, and if that is all of them its locks end.";
-    case schedule::Doubt::kLevelsMoved:
-      return "Sound levels have been removed or reordered on an output that has a breakaway. Put them back, "
-             "or order a start, which ends all of this production's breakaways, booked ones too.";
-    case schedule::Doubt::kAhead:
-      return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
-             "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
-             "twice.";
-    case schedule::Doubt::kFileLoses:
-    case schedule::Doubt::kRejoinLoses:
-      return "The show file would cost acknowledged work. Put it back, or order a start without that work.";
+  if (doubt == schedule::Doubt::kAhead) {
+    return "The stored schedule is ahead of show time, after clocks that were wrong. Wait, or order a "
+           "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
+           "twice.";
   }
-  return "Two routers have empty, damaged or old disks, so acknowledged switches may be missing. Restore a "
-         "disk, or order a start from what is left.";
+  if (doubt == schedule::Doubt::kThirdMissing) {
+    return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
+           "switches, bookings and locks may be only on the third. Start that router, or order a start from "
+           "what these two hold.";
+  }
+  return "Two routers have empty, damaged, copied or old disks, or are new to the production, so "
+         "acknowledged "
+         "switches may be missing. Restore a disk, or order a start from what is left.";
 }
 
 }  // namespace
@@ -63,77 +42,32 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       place_(place),
       began_(now),
-      member_({production, place, life_of(store, now), [this](FrameNumber tick) { return batch_for(tick); }},
-              as_offered(store.load(production), node.show(), node.show().productions.at(production),
-                         node.host().wall(now))),
+      added_(node.show().productions.at(production).added),
+      member_(setup_of_member(node, production, node.show().rate,
+                              [this](FrameNumber tick) { return batch_for(tick); }),
+              load_schedule(store, node.show().productions.at(production))),
+      store_(store),
       saver_(store, node.host().port(kControlThread)),
-      losses_(store, production, place),
       cold_takes_(node, outlook, member_, place),
       commands_(node, outlook, member_, leasing_, cold_takes_),
       fallbacks_(node, outlook, member_, place),
       watchers_(node, production),
       log_(log) {}
 
-schedule::Life ProductionMember::life_of(const schedule::Store& store, MonoTime now) {
-  Host& host = node_.host();
-  const auto lock = store.lock();
-  return {.random = [&host] { return host.random(); },
-          .lock = lock ? *lock : static_cast<schedule::LockId>(host.random() % schedule::kLockIds),
-          .began = static_cast<std::uint64_t>(std::max(host.wall(now), ShowTime{}).time_since_epoch() / 1s),
-          .rate = node_.show().rate,
-          .would_lose =
-              [this](const ScheduleState& state) {
-                loss_ = losses_.at_cold_start(node_.show(), state, to_come(state));
-                return !loss_.empty();
-              },
-          .would_end =
-              [this](const ScheduleState& state) {
-                loss_ = losses_.at_rejoin(node_.show(), state, to_come(state));
-                return !loss_.empty();
-              }};
-}
-
-FrameNumber ProductionMember::to_come(const ScheduleState& state) const {
-  return node_.timebase().locked ? leaving(now_) : state.changed;
-}
-
-void ProductionMember::on_show() {
+void ProductionMember::on_show(MonoTime now) {
   const Show& show = node_.show();
   production_ = &show.productions.at(id_);
   usual_hops_ = schedule::usual_hops(show, *production_);
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
-  leaving_sources_.on_show();
+  adopter_.on_show(now);
   cut_list_expires_ = 0;
-  has_accepted_losses_ = false;
-  member_.on_new_file();
-  log_removed_outputs();
-  outputs_.clear();
-  output_names_.clear();
-  for (const Id output : production_->outputs) {
-    outputs_[output] = initial_sources(show.outputs.at(output));
-    output_names_[output] = show.name_of(output);
-  }
-}
-
-/// A reload may remove any output, so nothing else tells of the work that goes with it.
-void ProductionMember::log_removed_outputs() const {
-  if (!member_.joined()) return;
-  for (const auto& [id, name] : output_names_) {
-    const OutputState* held = lookup(member_.state().outputs, id);
-    if (held == nullptr || std::ranges::count(production_->outputs, id) > 0) continue;
-    if (const std::string work = lost_with(*held, to_come(member_.state())); !work.empty())
-      spdlog::warn("{} has left the show file, and loses {}", name, work);
-  }
 }
 
 bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  for (const int peer : schedule::peers_of(place_)) {
-    if (production_->routers.at(peer) != from) continue;
-    member_.receive(now, peer, report);
-    return true;
-  }
-  return false;
+  if (std::ranges::count(production_->routers, from) == 0) return false;
+  member_.receive(now, from, report);
+  return true;
 }
 
 bool ProductionMember::on_in_hand(Id from, InHandMessage message) {
@@ -154,51 +88,59 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
     watchers_.on_watch(now, desk, *watch);
   } else {
-    member_.give_order();
+    era_asker_.order(now);
   }
 }
 
-MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes, bool may_cold_start) {
+MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
   slot_bytes_ = slot_bytes;
   measure_delays(now);
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
-  const schedule::Conditions conditions{
-      node_.timebase(), node_.show().rate,         *production_,  lead(), links_,
-      usual_hops_,      node_.is_time_confirmed(), may_cold_start};
+  schedule::Conditions conditions = conditions_of(node_, now, *production_, node_.show().rate);
+  conditions.lead = lead();
+  conditions.links = links_;
+  conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
   for (const auto& report : effects.reports) {
-    node_.send(now, production_->routers.at(report.to), Topic::kSchedule, report);
+    if (std::ranges::count(production_->routers, report.to) > 0)
+      node_.send(now, report.to, Topic::kSchedule, report);
   }
+  if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
+  log_.follow(*production_, member_.state(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
-  if (!std::exchange(has_accepted_losses_, member_.joined()) && member_.joined())
-    losses_.accept(node_.show(), member_.state(), to_come(member_.state()));
+  adopter_.follow();
 
   update_cut_list(commands_.settle(now));
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
-  log_.follow(now, *production_, member_.ledger(), member_.joined(), member_.confirmed());
   if (on_time(now)) {
     node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
-  return std::min(effects.wake, now + 100ms);
+  return std::min({effects.wake, era_asker_.poll(now), now + 100ms});
 }
 
-/// A link that is down gives a cautious guess. Waiting that long for a dead or restarting peer would overrun
-/// the lead, which was set by the measure.
+/// It is rare, and someone must look at it, so the log says what it held.
+void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
+  forked_alarm_until_ = now + kMendedAlarmLasts;
+  spdlog::error("{}: this router held acknowledged commands that the running schedule lacks",
+                production_->name);
+  const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
+  for (const std::string& work : find_work(node_.show(), state)) spdlog::error("there, {}", work);
+  store_.put("other-history/" + production_->name, std::move(ledger), {});
+}
+
 void ProductionMember::measure_delays(MonoTime now) {
   for (const int peer : schedule::peers_of(place_)) {
     const Id router = production_->routers.at(peer);
     node_.keep(now, router, Attention::kActive);
-    const LinkHealth& link = node_.link(now, router);
-    links_.at(peer) = {link.up ? link.delay : std::min(links_.at(peer).delay, link.delay), link.up,
-                       link.has_time};
+    links_.at(peer) = measure_hop(links_.at(peer), node_.link(now, router));
   }
 }
 
@@ -224,22 +166,13 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
-    if (needs_declaring(member_.state(), place_, outputs_)) {
-      batch.declaration = {
-          outputs_,
-          first_cold_frame(node_, now_, *production_, outputs_, {node_.timebase().show(now_ + lead())}),
-          node_.show().rate};
-    }
+    batch.follows_another_log = log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
     if (!batch.empty()) settings_offered_ = tick;
   }
+  adopter_.offer(now_, lead(), leaving(now_), tick, batch);
+  if (batch.adopt) batch.adopt->sounds = log_.sounds_of(*production_, member_.state());
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
-  leaving_sources_.forget_up_to(member_.committed());
-  // Once both peers run another file, the other nodes will follow it, however late this one reloads.
-  const auto has_moved_on = [&](Id router) {
-    return router == node_.self().id || node_.link(now_, router).has_other_show;
-  };
-  if (!std::ranges::all_of(production_->routers, has_moved_on)) leaving_sources_.expire(now_);
-  leaving_sources_.judge(node_.show(), id_, tick, batch);
+  adopter_.judge(batch);
   return batch;
 }
 
@@ -276,9 +209,7 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     if (own != nullptr && own->initial.size() != output.layers()) continue;
     OutputCuts& cut_list = outputs[id];
     cut_list.first_frame = output.first_frame;
-    for (auto cut = cut_in_force(output.cuts, cut_list_.first); cut != output.cuts.end(); ++cut) {
-      cut_list.cuts.push_back({cut->first, cut->second.cameras});
-    }
+    cut_list.cuts = adopter_.cuts_of(id, output, cut_list_.first);
     for (const Previewed& preview : output.previews) {
       if (preview.until <= airable.last) continue;
       cut_list_expires_ = std::min(cut_list_expires_, preview.until);
@@ -287,15 +218,6 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   }
   commands_.add_standby(outputs);
   cut_list_.outputs = std::make_shared<const std::map<Id, OutputCuts>>(std::move(outputs));
-}
-
-void ProductionMember::add_camera_use(MonoTime now, const CameraUseQuery& query, CameraUses& uses) const {
-  if (!on_time(now) && query.sources.empty()) return;
-  const ScheduleState& state = member_.state();
-  std::string& use = uses[on_time(now) ? id_ : off_air_key(id_)];
-  use = find_camera_use(node_.show(), id_, view_of(state, member_.committed()),
-                        (on_time(now) ? leaving(now) : to_come(state)) - 1, query);
-  if (use.empty()) use = leaving_sources_.find_use(node_.show(), id_, member_.committed(), query);
 }
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
@@ -316,7 +238,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   commands_.add_status(status, labels);
   leasing_.add_status(now, status, labels);
   if (on_time(now)) fallbacks_.add_status(now, *production_, status);
-  if (on_time(now)) add_camera_alarms(node_.show(), *production_, member_.state(), leaving(now), status);
+  if (on_time(now)) add_source_alarms(node_.show(), member_.state(), leaving(now), status);
   for (const int peer : schedule::peers_of(place_)) {
     if (!links_.at(peer).up || !member_.hops().is_beyond_limit(schedule::third_of(place_, peer))) continue;
     status.alarm("router_slow", node_.show().name_of(production_->routers.at(peer)),
@@ -326,6 +248,13 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
+  }
+  if (now < forked_alarm_until_) {
+    status.alarm(
+        "schedule_forked", name,
+        "This router held acknowledged commands that the running schedule lacks, as after a start on "
+        "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+        "against its log.");
   }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(
@@ -340,12 +269,15 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm("schedule_disputed", name,
                  "This router's schedule differs from a peer's, so it sends no pictures until the third "
                  "router is back.");
-  } else if (member_.needs_order()) {
-    status.alarm(member_.doubt() == schedule::Doubt::kAhead ? "schedule_ahead" : "start_needs_order", name,
-                 explain(member_.doubt()) + (loss_.empty() ? "" : " ") + loss_);
+  } else if (member_.doubt() == schedule::Doubt::kAhead) {
+    status.alarm("schedule_ahead", name, explain(member_.doubt()));
+  } else if (era_asker_.needs_order(now)) {
+    status.alarm(
+        "start_needs_order", name,
+        explain(member_.doubt()) +
+            (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
   } else if (!member_.joined()) {
-    status.alarm("schedule_not_joined", name,
-                 "This router is waiting for both of the production's other routers.");
+    status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {
     status.alarm(
         "schedule_ahead", name,

@@ -71,22 +71,34 @@ bool Checker::released(const Ledger& ledger, const Command& command, const Comma
     throw Violation(fmt::format("honest answers: command {} got frame {}", key.id.sequence, answer.frame));
   }
   answers_.push_back({ledger.generation, key, take.changes, answer});
+  if (opening_ && ledger.generation < opening_->generation) require_answer(*opening_, answers_.back());
   return true;
 }
 
+void Checker::joined(const Ledger& ledger) {
+  const PerMember<Id> routers = ledger.state.seats.routers();
+  const std::set<Id> before = std::exchange(seated_, {routers.begin(), routers.end()});
+  moves_ += !before.empty() && before != seated_ ? 1 : 0;
+  if (opening_ && ledger.generation <= opening_->generation) return;
+  starts_on_two_ += std::ranges::count(ledger.state.seats.places, kNoLife, &Seat::life);
+  opening_ = ledger;
+  require_answers(ledger, answers_.size());
+}
+
+void Checker::require_answer(const Ledger& ledger, const Released& owed) {
+  if (owed.answer.pressed < ledger.state.changed - ledger.state.rate.frames_in(kAnswerLife)) return;
+  const Remembered* held = lookup(ledger.state.answers, owed.key);
+  if (held == nullptr || !same(*held, owed.answer))
+    throw Violation(fmt::format("durability: the answer in tick {} is lost", owed.answer.tick));
+}
+
 void Checker::require_answers(const Ledger& ledger, std::size_t count) const {
-  for (const Released& owed : std::span(answers_).first(count)) {
-    if (owed.answer.pressed < ledger.state.changed - ledger.state.rate.frames_in(kAnswerLife)) continue;
-    const Remembered* held = lookup(ledger.state.answers, owed.key);
-    if (held == nullptr || !same(*held, owed.answer)) {
-      throw Violation(fmt::format("durability: the answer in tick {} is lost", owed.answer.tick));
-    }
-  }
+  for (std::size_t index = forgiven_; index < count; ++index) require_answer(ledger, answers_[index]);
 }
 
 void Checker::require_honest_airings() const {
   std::map<std::pair<Id, FrameNumber>, const Released*> acknowledged;
-  for (const Released& each : answers_) {
+  for (const Released& each : std::span(answers_).subspan(forgiven_)) {
     if (each.answer.result != Result::kAck) continue;
     for (const auto& change : each.changes) acknowledged[{change.first, each.answer.frame}] = &each;
   }

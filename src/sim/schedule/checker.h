@@ -23,13 +23,19 @@ class Checker {
   void sent(const Report& report);
   /// Agreement: so has the state after each tick. `changed` says whether it differs from this router's last.
   void committed(const Ledger& ledger, bool changed);
+  /// Durability: a generation begins with every answer that an earlier one has released, or will release.
+  void joined(const Ledger& ledger);
   void aired(const Ledger& ledger, FrameNumber frame);
   /// Promise 4: a command has one answer, and an acknowledged frame is one that it allowed.
   /// Returns whether the answer is new.
   bool released(const Ledger& ledger, const Command& command, const CommandKey& key,
                 const Remembered& answer);
 
+  /// After an order, or a fault that is not covered: the answers so far need not last.
+  void forgive_losses() { forgiven_ = answers_.size(); }
   std::size_t answers() const { return answers_.size(); }
+  std::uint64_t starts_on_two() const { return starts_on_two_; }
+  std::uint64_t moves() const { return moves_; }
   /// Durability: the ledger has the first `count` answers to have been released.
   void require_answers(const Ledger& ledger, std::size_t count) const;
   /// Promise 3: every frame aired so far shows what the answers say.
@@ -65,11 +71,18 @@ class Checker {
     auto operator<=>(const Airing&) const = default;
   };
 
+  static void require_answer(const Ledger& ledger, const Released& owed);
+
   bool clocks_mostly_true_;
   std::map<Generation, Histories> generations_;
   std::vector<Released> answers_;
+  std::size_t forgiven_ = 0;
   std::map<std::uint64_t, std::size_t> answer_index_;  ///< By sequence number.
   std::set<Airing> airings_;
+  std::uint64_t starts_on_two_ = 0;
+  std::uint64_t moves_ = 0;
+  std::set<Id> seated_;            ///< As the last router to join saw them.
+  std::optional<Ledger> opening_;  ///< Of the latest generation.
 };
 
 }  // namespace framelock::schedule::sim

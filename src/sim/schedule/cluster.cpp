@@ -12,10 +12,10 @@ constexpr std::size_t kPastDisks = 24;
 /// After a leap, the last frames stand for all.
 constexpr FrameNumber kFramesAired = 4;
 
-const Changes& declared_outputs() {
-  static const Changes outputs = [] {
-    Changes made;
-    for (std::uint32_t output = 0; output < kOutputs; ++output) made[Id{output}] = {Id{0}};
+const Adopt& first_adoption() {
+  static const Adopt outputs = [] {
+    Adopt made;
+    for (std::uint32_t output = 0; output < kOutputs; ++output) made.outputs[Id{output}] = {{Id{0}}};
     return made;
   }();
   return outputs;
@@ -32,7 +32,8 @@ void add(MemberCounters& sum, const MemberCounters& more) {
 
 Cluster::Cluster(const ClusterSetup& setup, Chance& chance)
     : setup_(setup), chance_(chance), checker_(setup.clocks_mostly_true) {
-  for (int member = 0; member < kMembers; ++member) {
+  for (int member = 0; member < setup.routers; ++member) {
+    routers_.push_back(node_of(member));
     homes_[member].disk = start(member, std::make_shared<Stored>())->disk;
     past_disks_[member].emplace_back();
   }
@@ -43,29 +44,28 @@ void Cluster::pass(Duration span, bool show_time_too) {
   if (show_time_too) show_time_ += span;
 }
 
-Life Cluster::life_on(const Disk& disk) {
-  if (std::ranges::count(disks_, disk) == 0) disks_.push_back(disk);
-  const auto index = static_cast<LockId>(std::ranges::find(disks_, disk) - disks_.begin());
-  constexpr LockId kScatter = 2'654'435'761;  // Odd, so that no two meet. A later disk may sort either way.
-  Life life{.random = [this] { return chance_.below(UINT32_MAX); },
-            .lock = (index + 1) * kScatter % kLockIds};
-  if (const auto error = setup_.host_clock_error) {
-    const ShowTime wall = show_time_ + std::chrono::round<Duration>(*error * (2 * chance_.share() - 1));
-    life.began = static_cast<std::uint64_t>(wall.time_since_epoch() / 1s);
-  }
-  return life;
-}
-
 ProcessPtr Cluster::start(int member, Disk disk) {
   const ProcessPtr& process = processes_.emplace_back(std::make_shared<Process>());
   process->member = member;
   process->disk = std::move(disk);
   process->owed = checker_.answers();
-  process->logic.emplace(MemberSetup{.member = member,
-                                     .life = life_on(process->disk),
-                                     .batch_for = [this, self = process.get()](
-                                                      FrameNumber tick) { return batch_for(*self, tick); }},
+  process->life_began = ++step_;
+  process->wanted = wanted;
+  process->host_clock_error =
+      std::chrono::round<Duration>(setup_.host_clock_error.value_or(0s) * (2 * chance_.share() - 1));
+  const auto batch = [this, self = process.get()](FrameNumber tick) { return batch_for(*self, tick); };
+  process->logic.emplace(MemberSetup{.node = node_of(member),
+                                     .rate = setup_.rate,
+                                     .random = [this] { return chance_.below(UINT64_MAX); },
+                                     .batch_for = batch,
+                                     .has_eras = setup_.routers > kMembers,
+                                     .would_lose =
+                                         [this, member](const ScheduleState& /*state*/) {
+                                           return member < kMembers && has_harmful_file.at(member);
+                                         }},
                          *process->disk);
+  process->life = process->logic->life();
+  if (rolled_back_.contains(process->disk)) misled_processes_.insert(process->life.process);
   ++milestones_;
   return process;
 }
@@ -77,18 +77,27 @@ void Cluster::kill(const ProcessPtr& process) {
 }
 
 std::vector<Packet> Cluster::poll(Process& process) {
-  const auto [one, other] = peers_of(process.member);
+  const auto [one, other] = peers_of(process.member % kMembers);
   const Timebase timebase{
       .locked = process.clock_locked, .mono_origin = now_, .show_origin = show_time_ + process.clock_error};
   Conditions conditions{timebase, setup_.rate, production_, setup_.lead + process.extra_lead};
+  conditions.wanted = process.wanted;
+  conditions.spares = spares;
+  conditions.ready = routers_;
+  conditions.links.fill({setup_.hops[0], true});
   conditions.links[one] = {setup_.hops[other], true};
   conditions.links[other] = {setup_.hops[one], true};
   conditions.usual = setup_.hops;
+  if (setup_.host_clock_error)
+    conditions.least_generation =
+        static_cast<std::uint64_t>((show_time_ + process.host_clock_error).time_since_epoch() / 1us);
   Effects effects = process.logic->poll(now_, conditions);
   if (effects.wake <= now_) throw Violation("progress: a router asks to be woken in the past");
   process.wake = effects.wake;
+  forks_ += effects.other_history ? 1 : 0;
   observe(process);
   if (effects.save) {
+    ++traffic_.saves;
     traffic_.saved_bytes += encode(*effects.save).size();
     process.saving_joined = effects.save->snapshot ? process.joined : std::nullopt;
     process.saving = std::move(effects.save);
@@ -96,20 +105,32 @@ std::vector<Packet> Cluster::poll(Process& process) {
   std::vector<Packet> packets;
   for (const Report& report : effects.reports) {
     checker_.sent(report);
-    packets.push_back({process.member, report.to, ++step_, encode(report)});
+    packets.push_back({process.member, member_of(report.to), ++step_, encode(report), is_misled(report)});
+    if (report.standing.starting) last_asked_[process.member][process.disk] = step_;
     ++traffic_.reports;
     traffic_.report_bytes += packets.back().bytes.size();
   }
   return packets;
 }
 
+bool Cluster::is_misled(const Report& report) const {
+  if (!report.standing.starting || !report.standing.starting->proposal) return false;
+  const PerMember<Life>& lives = report.standing.starting->proposal->lives;
+  return std::ranges::count(lives, kNoLife) > 0 && std::ranges::any_of(lives, [&](const Life& life) {
+           return misled_processes_.contains(life.process);
+         });
+}
+
+bool Cluster::is_challenged(int member) const {
+  return std::ranges::any_of(last_asked_[member], [&](const auto& asked) {
+    return asked.first != homes_[member].disk && asked.second > homes_[member].joined;
+  });
+}
+
 void Cluster::deliver(const Packet& packet, Process& process) {
   const Report report = decode<Report>(packet.bytes).value();
-  process.logic->receive(now_, packet.from, report);
+  process.logic->receive(now_, node_of(packet.from), report);
   if (process.logic->counters().bad_reports > 0) throw Violation("progress: a true report was taken for bad");
-  if (!report.ledger.empty() && report.standing.firm && report.standing.roster == process.logic->roster()) {
-    process.replied[packet.from] = packet.sent;
-  }
   observe(process);
 }
 
@@ -123,6 +144,8 @@ void Cluster::finish_save(Process& process) {
 }
 
 void Cluster::settle(const Process& process, Step joined) {
+  rolled_back_.erase(process.disk);
+  misled_processes_.erase(process.life.process);
   if (joined <= homes_[process.member].joined) return;
   homes_[process.member] = {joined, process.disk};
   ++milestones_;
@@ -132,10 +155,12 @@ void Cluster::observe(Process& process) {
   const Member& logic = *process.logic;
   if (logic.in_dispute() || logic.counters().divergences > 0)
     throw Violation("progress: routers that agree think that they differ");
+  if (std::exchange(process.life, logic.life()) != process.life) process.life_began = ++step_;
   if (std::exchange(process.joins, logic.counters().joins) != process.joins) {
-    process.joined = std::ranges::max(process.replied);
+    process.joined = process.life_began;
     process.seen_changed = process.seen_committed = process.seen_durable = kNoTick;
     checker_.require_answers(logic.ledger(), process.owed);
+    checker_.joined(logic.ledger());
     ++milestones_;
   }
   if (logic.joined() && process.seen_committed != logic.committed()) {
@@ -181,7 +206,7 @@ std::uint64_t Cluster::press() {
 CommandBatch Cluster::batch_for(Process& process, FrameNumber tick) const {
   const ScheduleState& state = process.logic->state();
   CommandBatch batch;
-  if (state.outputs.empty()) batch.declaration = {declared_outputs()};
+  if (state.outputs.empty()) batch.adopt.emplace(first_adoption()).rate = setup_.rate;
   std::erase_if(process.inbox, [&](Process::Pending& pending) {
     const Press& press = pressed(pending.sequence);
     if (state.answers.contains(press.key)) return true;
@@ -194,20 +219,20 @@ CommandBatch Cluster::batch_for(Process& process, FrameNumber tick) const {
 }
 
 std::string Cluster::describe() const {
-  const auto name = [](const Roster& roster) {
-    std::string text;
-    for (const Incarnation& life : roster)
-      text += fmt::format(" {}.{}.{}", life.number, life.tag % 100, life.freezes);
-    return text;
-  };
   std::string text;
   for (const ProcessPtr& process : processes_) {
     const Member& logic = *process->logic;
     text += fmt::format(
-        "\n  member {}: joined {}, votes {}, needs an order {}, committed {:+} from now, roster{}, "
-        "generation{}",
-        process->member, logic.joined(), logic.votes(), logic.needs_order(), logic.committed() - next_due(),
-        name(logic.roster()), name(logic.ledger().generation));
+        "\n  member {}: life {}.{}, ticket {}, joined {}, votes {}, doubt {}, committed {:+} from now, "
+        "generation {}, seats",
+        process->member, logic.life().process % 1000, logic.life().count,
+        static_cast<std::uint64_t>(process->disk->papers.ticket) % 1000, logic.joined(), logic.votes(),
+        static_cast<int>(logic.doubt()), logic.committed() - next_due(), logic.ledger().generation.number);
+    for (const Seat& seat : logic.state().seats.places) {
+      text +=
+          fmt::format(" [{} {}.{} {} {:+}]", member_of(seat.node), seat.life.process % 1000, seat.life.count,
+                      static_cast<std::uint64_t>(seat.ticket) % 1000, seat.first - next_due());
+    }
   }
   return text;
 }

@@ -10,14 +10,25 @@ using Disk = std::shared_ptr<Stored>;
 /// Orders what happens in a run, whatever the clocks say.
 using Step = std::int64_t;
 
+/// Each is a `member` here, whether or not it has a seat.
+inline constexpr int kMostRouters = 5;
+template <class T>
+using PerRouter = std::array<T, kMostRouters>;
+
+inline Id node_of(int member) { return Id{static_cast<std::uint32_t>(member + 1)}; }
+inline int member_of(Id node) { return static_cast<int>(node) - 1; }
+
 struct Packet {
   int from = 0;
   int to = 0;
   Step sent = 0;
   Buffer bytes;
+  /// It proposes that two routers start alone, one of them on a disk that has been rolled back unseen. That
+  /// is the limit of the promise, so it is never delivered.
+  bool is_misled = false;
 };
 
-/// One life of one router: the production's member, and the least of a router around it.
+/// One process of one router: the production's member, and the least of a router around it.
 struct Process {
   struct Pending {
     std::uint64_t sequence = 0;
@@ -33,13 +44,16 @@ struct Process {
   Duration extra_lead{};  ///< As when it has learned of a new lead, and the others have not.
   std::optional<Save> saving;
   std::vector<Pending> inbox;
+  Duration host_clock_error{};
+  PerMember<Id> wanted{};  ///< As it last learnt them.
   MonoTime wake;
 
   // For the checker.
   std::size_t owed = 0;        ///< The answers that had been released when it started.
-  std::optional<Step> joined;  ///< When the replies that let it in were sent.
+  std::optional<Step> joined;  ///< When the life began in which it last joined.
   std::optional<Step> saving_joined;
-  PerMember<Step> replied{};
+  Life life;
+  Step life_began = 0;
   std::uint64_t joins = 0;
   FrameNumber seen_changed = kNoTick;
   FrameNumber seen_committed = kNoTick;
@@ -53,6 +67,7 @@ struct ClusterSetup {
   Duration lead = kLeastLead;
   bool clocks_mostly_true = true;
   std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
+  int routers = kMembers;  ///< With more, only an era starts the production, and any router may be a spare.
 };
 
 struct Press {
@@ -67,12 +82,13 @@ struct Press {
 struct Traffic {
   std::size_t reports = 0;
   std::size_t report_bytes = 0;
+  std::size_t saves = 0;
   std::size_t saved_bytes = 0;
 };
 
 class Cluster {
  public:
-  /// Three routers start on empty disks.
+  /// The routers start on empty disks.
   Cluster(const ClusterSetup& setup, Chance& chance);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
@@ -87,6 +103,8 @@ class Cluster {
 
   const std::vector<ProcessPtr>& processes() const { return processes_; }
   ProcessPtr start(int member, Disk disk);
+  /// Nothing on it shows that it has been put back. It counts as such until it has saved a generation.
+  void note_rollback(const Disk& disk) { rolled_back_.insert(disk); }
   /// A save that was under way is lost.
   void kill(const ProcessPtr& process);
   std::vector<Packet> poll(Process& process);
@@ -105,20 +123,29 @@ class Cluster {
     Disk disk;
   };
   const Home& home(int member) const { return homes_[member]; }
+  /// Whether a process on another of its disks has asked for its seat since then, and so may yet get it.
+  bool is_challenged(int member) const;
   /// Some of what the member's disks have held, from empty on.
   const std::vector<Stored>& past_disks(int member) const { return past_disks_[member]; }
   /// Counts starts, joins, first saves and answers: the moments at which a fault does the most harm.
   std::uint64_t milestones() const { return milestones_; }
   const Checker& checker() const { return checker_; }
+  Checker& checker() { return checker_; }
+  /// How often a router has found that the schedule which it joined lacks acknowledged commands.
+  std::uint64_t forks() const { return forks_; }
   const Traffic& traffic() const { return traffic_; }
   /// Over every process so far.
   MemberCounters counters() const;
   /// A line for each process, to go with a failure.
   std::string describe() const;
 
+  PerMember<bool> has_harmful_file{};  ///< Its show file would lose something of any state.
+  PerMember<Id> wanted{node_of(0), node_of(1), node_of(2)};  ///< For a process that starts now.
+  std::vector<Id> spares;
+
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
-  Life life_on(const Disk& disk);
+  bool is_misled(const Report& report) const;
   void observe(Process& process);
   void release_answers(Process& process);
   void settle(const Process& process, Step joined);
@@ -126,17 +153,21 @@ class Cluster {
   ClusterSetup setup_;
   Chance& chance_;
   Production production_{.delay = 200ms};
+  std::vector<Id> routers_;
   Checker checker_;
   MonoTime now_{1h};
   ShowTime show_time_{1'800'000'000s};
   Step step_ = 0;
   std::uint64_t milestones_ = 0;
+  std::uint64_t forks_ = 0;
   std::vector<ProcessPtr> processes_;
   MemberCounters of_the_dead_;
   Traffic traffic_;
-  std::vector<Disk> disks_;  ///< Each has a lock of its own.
-  PerMember<Home> homes_;
-  PerMember<std::vector<Stored>> past_disks_;
+  std::set<Disk> rolled_back_;
+  std::set<std::uint64_t> misled_processes_;
+  PerRouter<std::map<Disk, Step>> last_asked_;
+  PerRouter<Home> homes_;
+  PerRouter<std::vector<Stored>> past_disks_;
   std::vector<Press> presses_;
 };
 

@@ -5,8 +5,6 @@
 namespace framelock::schedule::sim {
 namespace {
 
-constexpr int kRecoveryTicks = 150;
-
 void lose_ledger(Packet& packet) {
   Report report = decode<Report>(packet.bytes).value();
   report.ledger.clear();
@@ -28,9 +26,9 @@ std::vector<ProcessPtr> FaultInjector::contenders(int member) const {
 bool FaultInjector::may_spoil(int member) const {
   return std::ranges::all_of(peers_of(member), [&](int peer) {
     const std::vector<ProcessPtr> rivals = contenders(peer);
-    return !rivals.empty() && std::ranges::all_of(rivals, [&](const ProcessPtr& rival) {
-      return rival->disk == cluster_.home(peer).disk;
-    });
+    return !rivals.empty() && !cluster_.is_challenged(peer) &&
+           std::ranges::all_of(
+               rivals, [&](const ProcessPtr& rival) { return rival->disk == cluster_.home(peer).disk; });
   });
 }
 
@@ -47,23 +45,27 @@ void FaultInjector::crash(const ProcessPtr& victim, bool restart) {
 /// restarts.
 Stored FaultInjector::disk_of_another_show() {
   if (!other_shows_.empty() && chance_.happens(0.7)) return pick(chance_, other_shows_);
-  Roster roster = pick(chance_, cluster_.processes())->logic->roster();
-  for (Incarnation& life : roster) {
-    life = {.number = (chance_.happens(0.8) ? life.number : 0) +
-                      chance_.below(pick<std::uint64_t>(chance_, {3, 1000})),
-            .tag = chance_.below(UINT32_MAX)};
-  }
-  Ledger ledger;
-  ledger.begin(roster, cluster_.next_due() + pick<FrameNumber>(chance_, {-1'000'000, 0, 1'000'000'000}));
+  const std::uint64_t number =
+      (chance_.happens(0.8) ? pick(chance_, cluster_.processes())->disk->papers.number : 0) + 1 +
+      chance_.below(pick<std::uint64_t>(chance_, {3, 1000}));
+  Ledger ledger{.state = {.rate = cluster_.setup().rate}};
+  ledger.begin({.number = number, .draw = chance_.below(UINT64_MAX)},
+               cluster_.next_due() + pick<FrameNumber>(chance_, {-1'000'000, 0, 1'000'000'000}));
   ++ledger.next;
   ++ledger.state.commands;
-  return other_shows_.emplace_back(Stored{roster, encode(ledger)});
+  for (int member = 0; member < kMembers; ++member)
+    ledger.state.seats.places[member] = {.node = node_of(member),
+                                         .ticket = Ticket{chance_.below(UINT64_MAX)}};
+  return other_shows_.emplace_back(Stored{{.number = number, .note = ledger.point()}, encode(ledger)});
 }
 
 Disk FaultInjector::spoiled_disk(int member) {
   // Beside two disks that have never run, it would rightly be taken for the only one left.
-  if (cluster_.checker().answers() > 0 && chance_.happens(0.3))
-    return std::make_shared<Stored>(disk_of_another_show());
+  if (cluster_.checker().answers() > 0 && chance_.happens(0.3)) {
+    const Disk disk = std::make_shared<Stored>(disk_of_another_show());
+    disk->papers.ticket = Ledger::restore(*disk).value().state.seats[member].ticket;
+    return disk;
+  }
   const std::vector<Stored>& past = cluster_.past_disks(member);
   if (chance_.happens(1.0 / 3)) return std::make_shared<Stored>();
   if (chance_.happens(0.5)) return std::make_shared<Stored>(pick(chance_, past));
@@ -73,17 +75,28 @@ Disk FaultInjector::spoiled_disk(int member) {
   }));
 }
 
-/// Tells it that both its peers are starting, as stale reports can. A needless freeze must be safe.
+/// A store that is put back in place may show no sign of it. One that runs beside its original is a copy.
+void FaultInjector::start_spoiled(int member, bool is_in_place) {
+  const Disk disk = spoiled_disk(member);
+  const auto is_twin = [&](const ProcessPtr& process) { return process->member == member; };
+  if (is_in_place && std::ranges::none_of(cluster_.processes(), is_twin) && chance_.happens(0.7)) {
+    cluster_.note_rollback(disk);
+  } else {
+    disk->papers.drop_tickets();
+  }
+  cluster_.start(member, disk);
+}
+
+/// Tells it of a later generation that nobody runs. To leave without need must be safe.
 void FaultInjector::alarm(Process& victim) {
   if (!victim.logic->joined()) return;
-  for (const int peer : peers_of(victim.member)) {
-    const Report report{
-        .from = static_cast<std::uint8_t>(peer),
-        .to = static_cast<std::uint8_t>(victim.member),
-        .standing = {
-            .roster = victim.logic->roster(), .firm = true, .origin = victim.logic->ledger().origin}};
-    victim.logic->receive(cluster_.now(), peer, report);
-  }
+  Generation later = victim.logic->ledger().generation;
+  ++later.number;
+  const Report report{
+      .to = node_of(victim.member),
+      .rate = cluster_.setup().rate,
+      .standing = {.life = {1}, .origin = victim.logic->ledger().origin, .generation = later}};
+  victim.logic->receive(cluster_.now(), node_of((victim.member + 1) % kMembers), report);
 }
 
 void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {
@@ -92,7 +105,7 @@ void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {
   if (mishap != Mishap::kBlackout) {
     if (!may_spoil(victim->member) || cluster_.processes().size() >= kMostProcesses) return;
     if (mishap != Mishap::kZombie) cluster_.kill(victim);
-    cluster_.start(victim->member, spoiled_disk(victim->member));
+    start_spoiled(victim->member, mishap != Mishap::kZombie && contenders(victim->member).empty());
     if (mishap != Mishap::kBadBlackout) return;
   }
   for (int member = 0; member < kMembers; ++member) {
@@ -101,7 +114,7 @@ void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {
 }
 
 void FaultInjector::deliver(const Packet& packet, const ProcessPtr& process) {
-  if (!process->alive || process->member != packet.to) return;
+  if (!process->alive || process->member != packet.to || packet.is_misled) return;
   cluster_.deliver(packet, *process);
   if (process->logic->replaced()) crash(process, restarts_replaced_);
 }
@@ -113,7 +126,9 @@ void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) 
         hitch == Hitch::kDisksStalled || (hitch == Hitch::kLastsDiskStalled && sender == group.back());
     if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
-      if (hitch == Hitch::kFirstsLedgersLost && sender == group.front()) lose_ledger(packet);
+      if (packet.is_misled && sender->alive) crash(sender, true);
+      if (hitch == Hitch::kLedgersLost || (hitch == Hitch::kFirstsLedgersLost && sender == group.front()))
+        lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);
     }
   }

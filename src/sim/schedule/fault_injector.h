@@ -5,10 +5,11 @@
 namespace framelock::schedule::sim {
 
 inline constexpr std::size_t kMostProcesses = 6;
+inline constexpr int kRecoveryTicks = 150;
 
 enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZombie, kFalseAlarm };
 
-enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kDisksStalled, kLastsDiskStalled };
+enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kLedgersLost, kDisksStalled, kLastsDiskStalled };
 
 /// Does to a cluster all that docs/schedule.md says it survives. Its one restraint is one bad disk at a time.
 class FaultInjector {
@@ -17,6 +18,9 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, Chance& chance, bool restarts_replaced)
       : cluster_(cluster), chance_(chance), restarts_replaced_(restarts_replaced) {}
 
+  static constexpr int kRouters = kMembers;
+
+  void begin_spell() {}
   void cause(Mishap mishap, const ProcessPtr& victim);
   /// It is restarted anyway if the router or its disk cannot be spared.
   void crash(const ProcessPtr& victim, bool restart);
@@ -31,10 +35,11 @@ class FaultInjector {
   /// Ends all faults. All three members must then vote and answer, hold every answer, and be rid of zombies.
   void require_recovery();
 
- private:
+ protected:
   /// The member's processes, less the zombies that a settled one has replaced.
   std::vector<ProcessPtr> contenders(int member) const;
   void alarm(Process& victim);
+  void start_spoiled(int member, bool is_in_place);
   Disk spoiled_disk(int member);
   Stored disk_of_another_show();
   bool has_recovered(std::size_t first_fresh_press) const;

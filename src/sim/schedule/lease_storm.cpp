@@ -21,7 +21,7 @@ class LeaseStorm {
  public:
   explicit LeaseStorm(std::uint64_t seed) : chance_(seed) {
     apply_cold_start(state_, kFirstTick);
-    for (int member = 0; member < kMembers; ++member) apply_slot(state_, tick_, member, {declaration(true)});
+    apply_slot(state_, tick_, 0, {adoption(true)});
     for (const Id receiver : kReceivers) start(receiver);
   }
 
@@ -75,11 +75,11 @@ class LeaseStorm {
   FrameNumber up_to(int most) { return static_cast<FrameNumber>(chance_.below(most + 1)); }
   Id fresh_source() { return Id{++sources_}; }
 
-  Declaration declaration(bool has_all) {
-    Declaration declaration;
+  Adopt adoption(bool has_all) {
+    Adopt adopt{.version = state_.adoption.version + 1};
     for (const Id output : std::span(kOutputs).first(has_all ? kOutputs.size() : 1))
-      declaration.outputs[output] = Sources(kLevels, fresh_source());
-    return declaration;
+      adopt.outputs[output] = {Sources(kLevels, fresh_source())};
+    return adopt;
   }
 
   void start(Id receiver) {
@@ -121,8 +121,9 @@ class LeaseStorm {
     std::set<Id> reachable(kReceivers.begin(), kReceivers.end());
     if (chance_.happens(0.02)) reachable.erase(pick(kReceivers));  // It may be wrong.
     batch.holders = lessor.take_changes(state_.leases, reachable);
-    if (needs_declaring(state_, member, declaration(has_all_outputs_).outputs))
-      batch.declaration = declaration(has_all_outputs_);
+    if (has_all_outputs_ != (state_.outputs.size() == kOutputs.size()))
+      batch.adopt = adoption(has_all_outputs_);
+    batch.version = batch.adopt ? batch.adopt->version : state_.adoption.version;
     if (chance_.happens(0.2)) return batch;
     for (Command& command : std::exchange(pending_.at(member), {})) {
       Held held = lessor.held(changes_of(command));

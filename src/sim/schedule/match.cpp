@@ -81,6 +81,7 @@ class Match {
     const FrameNumber was_committed = std::exchange(committed_[process->member], kNoTick);
     const MonoTime was_waking = process->wake;
     for (Packet& packet : cluster_.poll(*process)) send(std::move(packet));
+    if (process->logic->replaced()) return wake(process);
     note_progress(*process, was_committed);
     if (process->saving && !was_saving) {
       after(1ms + draw(10ms) + (suffers(Fault::kSlowDisk, process->member) ? 500ms : 0ms), [=, this] {

@@ -4,7 +4,9 @@ namespace framelock::schedule::sim {
 
 RunCounts RunCounts::of(const Cluster& cluster) {
   const MemberCounters counters = cluster.counters();
-  return {cluster.checker().answers(), counters.joins, counters.freezes, counters.ledgers_loaded};
+  return {
+      cluster.checker().answers(),       counters.joins,           counters.freezes, counters.ledgers_loaded,
+      cluster.checker().starts_on_two(), cluster.checker().moves()};
 }
 
 void RunCounts::add(const RunCounts& other) {
@@ -12,6 +14,8 @@ void RunCounts::add(const RunCounts& other) {
   joins += other.joins;
   freezes += other.freezes;
   ledgers_loaded += other.ledgers_loaded;
+  starts_on_two += other.starts_on_two;
+  moves += other.moves;
   leased_frames += other.leased_frames;
   quick_cuts += other.quick_cuts;
   least_slack = std::min(least_slack, other.least_slack);

@@ -12,6 +12,8 @@ struct RunCounts {
   std::uint64_t joins = 0;
   std::uint64_t freezes = 0;
   std::uint64_t ledgers_loaded = 0;
+  std::uint64_t starts_on_two = 0;
+  std::uint64_t moves = 0;          ///< Of a seat to another router.
   std::uint64_t leased_frames = 0;  ///< Played before their tick was committed.
   std::uint64_t quick_cuts = 0;
   Duration least_slack =
@@ -26,6 +28,9 @@ struct RunCounts {
 /// Anything may happen in any order: any message may arrive at any later time, or again, at any process of
 /// the member that it is for. Checks safety throughout, and progress once the faults stop.
 RunCounts run_storm(std::uint64_t seed);
+
+/// A storm on five routers, whose seats move and are taken by spares. It starts by an era.
+RunCounts run_moves(std::uint64_t seed);
 
 /// Orders of events that are too rare to draw.
 RunCounts run_story(std::uint64_t seed);

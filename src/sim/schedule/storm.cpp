@@ -1,4 +1,4 @@
-#include "sim/schedule/fault_injector.h"
+#include "sim/schedule/mover.h"
 #include "sim/schedule/runs.h"
 
 namespace framelock::schedule::sim {
@@ -18,7 +18,7 @@ struct Mix {
 
   Chance& chance;
   std::vector<Mishap> mishaps;
-  /// At a low rate a ceiling is only a tick or two ahead, and so is often reached.
+  /// At a low rate the horizon is only a tick or two ahead, and so is often reached.
   Rate rate{pick(chance, {1, 2, 4, 4, 10, 50})};
   Duration stride = rate.period() / pick(chance, {2, 6, 20});
   Duration hop = pick(chance, {0ns, stride, 4 * stride});
@@ -40,14 +40,15 @@ struct Mix {
   double leap = pick(chance, {0.0, 0.0, 0.0, 0.05});
 };
 
+template <class Injector>
 class Storm {
  public:
   explicit Storm(std::uint64_t seed) : chance_(seed) {}
 
   RunCounts run() {
     // Most of what can go wrong needs a generation to go wrong in.
-    for (int round = pick(chance_, {0, 8, 8, 8}); round > 0; --round)
-      injector_.converse(cluster_.processes());
+    for (int round = pick(chance_, {0, 12, 12, 12}); round > 0; --round)
+      injector_.converse(std::vector(cluster_.processes()));
     int calm_steps = 0;
     for (int step = 0; step < kSteps; ++step) {
       if (chance_.happens(mix_.new_spell) || awake_.empty() ||
@@ -70,12 +71,13 @@ class Storm {
  private:
   /// For a spell only a few processes run, over some of their links and disks.
   void begin_spell() {
+    injector_.begin_spell();
     if (chance_.happens(mix_.mishap)) {
       injector_.cause(pick(chance_, mix_.mishaps), pick(chance_, cluster_.processes()));
     }
     if (chance_.happens(mix_.leap)) cluster_.pass(pick<Duration>(chance_, {5s, 5s, 1min, 3h}));
     awake_ = cluster_.processes();
-    for (const auto most = pick<std::size_t>(chance_, {2, 3, 3, 6}); awake_.size() > most;) {
+    for (const auto most = pick<std::size_t>(chance_, {2, 3, Injector::kRouters, 6}); awake_.size() > most;) {
       awake_.erase(std::ranges::find(awake_, pick(chance_, awake_)));
     }
     for (std::size_t from = 0; from < awake_.size(); ++from) {
@@ -125,17 +127,20 @@ class Storm {
   Cluster cluster_{{.rate = mix_.rate,
                     .hops = {mix_.hop, mix_.hop, mix_.hop},
                     .clocks_mostly_true = mix_.wrong_clocks <= 1,
-                    .host_clock_error = mix_.host_clock_error},
+                    .host_clock_error = mix_.host_clock_error,
+                    .routers = Injector::kRouters},
                    chance_};
-  FaultInjector injector_{cluster_, chance_, mix_.restarts_replaced};
+  Injector injector_{cluster_, chance_, mix_.restarts_replaced};
   std::vector<ProcessPtr> awake_;
   std::array<std::array<bool, kMostProcesses>, kMostProcesses>
       works_{};                          ///< A link, or a process's own disk.
-  PerMember<std::vector<Packet>> sent_;  ///< By recipient.
+  PerRouter<std::vector<Packet>> sent_;  ///< By recipient.
 };
 
 }  // namespace
 
-RunCounts run_storm(std::uint64_t seed) { return Storm(seed).run(); }
+RunCounts run_storm(std::uint64_t seed) { return Storm<FaultInjector>(seed).run(); }
+
+RunCounts run_moves(std::uint64_t seed) { return Storm<Mover>(seed).run(); }
 
 }  // namespace framelock::schedule::sim

@@ -21,40 +21,82 @@ void Disk::save(Id production, schedule::Save save, std::function<void()> done) 
   if (!holds_up_schedules) enqueue({production, std::move(save), std::move(done)});
 }
 
+void Disk::put(std::string name, std::optional<Buffer> value, std::function<void()> done) {
+  if (!holds_up_schedules) enqueue({Id{}, RecordSave{std::move(name), std::move(value)}, std::move(done)});
+}
+
+RecordTable Disk::with_waiting() const {
+  RecordTable records = contents.records;
+  for (const Waiting& waiting : waiting_) {
+    if (const auto* save = std::get_if<RecordSave>(&waiting.what)) records.put(save->name, save->value);
+  }
+  return records;
+}
+
+void Disk::mark_as_copy() {
+  for (auto& [production, stored] : contents.schedules) stored.is_copy = stored != schedule::Stored{};
+}
+
 void Disk::add(std::vector<AsRun> entries, std::function<void()> done) {
   if (!holds_up_log) enqueue({Id{}, std::move(entries), std::move(done)});
 }
 
+std::shared_ptr<const DiskHoldings> Disk::holdings() const {
+  if (holdings_ && holdings_->losses == losses_ && published_ == contents.log.holdings()) return holdings_;
+  published_ = contents.log.holdings();
+  DiskHoldings held{published_, losses_};
+  for (auto& [volume, rows] : held.holdings.volumes)
+    rows.is_inherited = contents.inherited_days.contains(day_of(rows.rows.front().first_time));
+  return holdings_ = std::make_shared<const DiskHoldings>(std::move(held));
+}
+
 void Disk::read(AsRunQuery query, std::function<void(AsRunPage)> done) {
-  if (!holds_up_reads) done(read_page(contents.log, query));
+  if (!holds_up_reads) done(contents.log.read(query));
 }
 
-void Disk::summarize(ShowTime until, std::function<void(HourSummaries)> done) {
-  if (holds_up_reads) return;
-  HourSummaries hours;
-  for (auto at = contents.log.lower_bound({until, Id{}}); at != contents.log.begin();) {
-    const AsRun& entry = (--at)->second;
-    if (!hours.empty() && entry.time < day_of(hours.begin()->first.first)) break;
-    hours[hour_key(entry)].count(entry);
+void Disk::read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) {
+  if (!holds_up_reads) done(contents.log.read_range(range));
+}
+
+std::vector<AsRun> Disk::remove(const std::function<bool(const AsRun&)>& is_to_go) {
+  std::vector<AsRun> gone;
+  for (const auto& [key, row] : contents.log.rows()) {
+    if (is_to_go(row)) gone.push_back(row);
   }
-  for (auto& [key, hour] : hours) hour.is_inherited = contents.inherited_days.contains(day_of(key.first));
-  done(std::move(hours));
+  for (const AsRun& row : gone) contents.log.erase(row);
+  losses_ += gone.empty() ? 0 : 1;
+  return gone;
 }
 
-void Disk::expire_a_day(ShowTime before, Inherited inherited) {
-  const auto oldest = std::ranges::find_if(contents.log, [&](const auto& row) {
+void Disk::refile(VolumeId volume, WindBack wind_back) {
+  if (holds_up_log || full > 0) return;
+  for (AsRun& row :
+       remove([&](const AsRun& row) { return row.volume == volume && row.is_ahead_of(wind_back); })) {
+    row.file_before(wind_back);
+    contents.log.add(std::move(row));
+  }
+}
+
+void Disk::mark_inherited(ShowTime day) {
+  contents.inherited_days.insert(day);
+  holdings_.reset();
+}
+
+void Disk::expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) {
+  const auto oldest = std::ranges::find_if(contents.log.rows(), [&](const auto& row) {
     return inherited == Inherited::kExpires || !contents.inherited_days.contains(day_of(row.second.time));
   });
-  if (oldest == contents.log.end()) return;
+  if (oldest == contents.log.rows().end()) return;
   const ShowTime day = day_of(oldest->second.time);
   if (day + 24h > before) return;
-  contents.log.erase(oldest, contents.log.lower_bound({day + 24h, Id{}}));
+  Holdings gone;
+  for (const AsRun& row : remove([&](const AsRun& row) { return day_of(row.time) == day; })) gone.add(row);
   contents.inherited_days.erase(day);
+  done(std::move(gone));
 }
 
 void Disk::lose_day(ShowTime day) {
-  contents.log.erase(contents.log.lower_bound({day, Id{}}), contents.log.lower_bound({day + 24h, Id{}}));
-  ++days_lost_;
+  remove([&](const AsRun& row) { return day_of(row.time) == day; });
 }
 
 void Disk::enqueue(Waiting waiting) {
@@ -65,7 +107,9 @@ void Disk::enqueue(Waiting waiting) {
 void Disk::write(const Waiting& waiting) {
   if (const auto* save = std::get_if<schedule::Save>(&waiting.what))
     return contents.schedules[waiting.production].add(*save);
-  for (const AsRun& cut : std::get<std::vector<AsRun>>(waiting.what)) add_entry(contents.log, cut);
+  if (const auto* save = std::get_if<RecordSave>(&waiting.what))
+    return contents.records.put(save->name, save->value);
+  for (const AsRun& cut : std::get<std::vector<AsRun>>(waiting.what)) contents.log.add(cut);
 }
 
 void Disk::crash() {
@@ -89,7 +133,7 @@ void Disk::end_sync() {
   for (; full == 0 && syncing_ > 0; --syncing_, waiting_.pop_front()) {
     const Waiting& saved = waiting_.front();
     write(saved);
-    saved.done();
+    if (saved.done) saved.done();
   }
   if (!waiting_.empty()) begin_sync();
 }

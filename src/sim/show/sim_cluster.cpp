@@ -5,6 +5,7 @@
 #include "receiver/receiver.h"
 #include "router/router.h"
 #include "show/show_file.h"
+#include "sim/show/founding.h"
 #include "venue/venue.h"
 
 namespace framelock::sim {
@@ -13,28 +14,34 @@ namespace {
 using drill::EventKind;
 
 constexpr double kStartWithinMs = 200;
-/// Nodes take up a new show file one by one.
-constexpr double kReloadWithinMs = 300;
+/// A process reads a new version on a thread that may be busy.
+constexpr double kReloadWithinMs = 100;
 
 bool votes_everywhere(const Status& status) {
   return std::ranges::none_of(status.metrics, [](const Metric& metric) {
-    return metric.name == "schedule_votes" && metric.value == 0;
+    return (metric.name == "schedule_votes" || metric.name == "show_version") && metric.value == 0;
   });
 }
 
 }  // namespace
 
 SimCluster::SimCluster(const drill::Drill& drill, const drill::Staging& staging, World& world,
-                       drill::Record& record)
+                       drill::Record& record, bool is_founded)
     : drill_(drill),
       world_(world),
       record_(record),
       staging_(staging),
       lineup_(staging.opening()),
-      show_(parse_show(staging.show_text(lineup_), "the drill's show")),
+      engineer_(drill.seed, staging.show_text(lineup_)),
+      opening_(engineer_.read_alone(staging.show_text(lineup_))),
+      applied_text_(staging.show_text(lineup_)),
       chance_(~drill.seed) {
-  for (const auto& node : show_->nodes) {
-    SimNode& sim_node = *(by_node_[node.first] = &add_node(*show_, node.first));
+  for (const auto& node : opening_->nodes) {
+    SimNode& sim_node = *(by_node_[node.first] = &add_node(*opening_, node.first));
+    if (node.second.role == Role::kRouter && is_founded) {
+      sim_node.disk.contents.records.put(std::string(kVersionRecord), encode(engineer_.first_version()));
+      found_eras(sim_node.disk, *opening_, node.first);
+    }
     world_.after(from_ms(kStartWithinMs * chance_.share()), [this, &sim_node] { start(sim_node); });
   }
   // Only a twin that is in touch can tell a late picture from a late way, and an excuse says there may be
@@ -43,7 +50,7 @@ SimCluster::SimCluster(const drill::Drill& drill, const drill::Staging& staging,
       std::ranges::all_of(drill.events, [](const auto& event) { return event.excuses.empty(); });
   const drill::Terms terms = drill::Terms::of(drill, {});
   for (const Id camera : terms.free_cameras)
-    free_cameras_.emplace_back(world, *show_, camera, drill.seed, is_delayed);
+    free_cameras_.emplace_back(world, *opening_, camera, drill.seed, is_delayed);
 }
 
 SimCluster::~SimCluster() {
@@ -65,6 +72,8 @@ SimCluster::SimNode& SimCluster::add_node(const Show& show, Id node) {
   machine.step_clock(site.clock_offset);
   machine.set_drift(site.clock_drift_ppm);
   SimNode& sim_node = sim_nodes_.emplace_back(SimNode{machine, Disk(world_, machine.random())});
+  machine.show_key = engineer_.first_version().file.show_key;
+  machine.records = &sim_node.disk;
   machine.on_record = [this, &machine](std::string_view lines) {
     for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
          lines.remove_prefix(end + 1)) {
@@ -88,7 +97,9 @@ SimCluster::SimNode& SimCluster::add_node(const Show& show, Id node) {
 
 void SimCluster::start(SimNode& sim_node) {
   Machine& machine = sim_node.machine;
-  const ShowPtr& show = sim_node.own_show ? sim_node.own_show : show_;
+  const auto saved = sim_node.disk.get(kVersionRecord);
+  const ShowPtr show = saved ? engineer_.read(decode<Version>(*saved).value()) : opening_;
+  if (!show->nodes.contains(machine.config().id)) return;
   switch (machine.config().role) {
     case Role::kVenue:
       machine.start<Venue>(show);
@@ -104,7 +115,44 @@ void SimCluster::start(SimNode& sim_node) {
       machine.start<Desk>(show);
       break;
   }
+  machine.node()->set_on_version([this, &sim_node](const VersionPtr& /*version*/) {
+    world_.after(from_ms(kReloadWithinMs * chance_.share()),
+                 [this, &sim_node, run = sim_node.machine.runs()] {
+                   const Node* node = sim_node.machine.node();
+                   if (node != nullptr && sim_node.machine.runs() == run)
+                     use_version(sim_node, *node->version());
+                 });
+  });
   if (sim_node.pauses > 0) machine.pause();
+}
+
+void SimCluster::use_version(SimNode& sim_node, const Version& version) {
+  const ShowPtr& show = engineer_.read(version);
+  const std::pair used(sim_node.machine.runs(), version.number);
+  if (std::exchange(sim_node.version_used, used) == used) return;
+  if (!show->nodes.contains(sim_node.machine.config().id)) return stop(sim_node);
+  add_new_nodes(version);
+  const Show& running = sim_node.machine.node()->show();
+  if (running.rate == show->rate) return sim_node.machine.node()->reload(show);
+  sim_node.machine.kill();
+  start(sim_node);
+}
+
+/// As `framelock join` would.
+void SimCluster::add_new_nodes(const Version& version) {
+  const ShowPtr& show = engineer_.read(version);
+  for (const auto& [id, node] : show->nodes) {
+    if (by_node_.contains(id)) continue;
+    SimNode& added = *(by_node_[id] = &add_node(*show, id));
+    added.disk.contents.records.put(std::string(kVersionRecord), encode(version));
+    start(added);
+  }
+}
+
+void SimCluster::apply(Id through, std::string text, Insistence insistence,
+                       std::function<void(const ApplyAnswer&)> done) {
+  Node& node = *by_node_.at(through)->machine.node();
+  node.apply(engineer_.approve(*node.version(), std::move(text), insistence), std::move(done));
 }
 
 /// As an engineer would, once its twin has been removed.
@@ -134,13 +182,28 @@ void SimCluster::restore_disk(SimNode& sim_node, const SimNode& from, drill::Dis
                                                        : Disk::Contents();
 }
 
-void SimCluster::reload() {
-  show_ = parse_show(staging_.show_text(lineup_), "the drill's show");
-  for (const auto& [id, sim_node] : by_node_) {
-    world_.after(from_ms(kReloadWithinMs * chance_.share()), [this, &machine = sim_node->machine] {
-      if (machine.node() != nullptr) machine.node()->reload(show_);
-    });
-  }
+/// As an engineer would, through any desk that is well, and again until the show has the drill's file.
+void SimCluster::apply_lineup() {
+  const std::string text = staging_.show_text(lineup_);
+  if (text == applied_text_) return;
+  world_.after(50ms, [this] { apply_lineup(); });
+  const auto is_well = [](const auto& entry) {
+    const Machine& machine = entry.second->machine;
+    const VersionPtr version = machine.node() != nullptr ? machine.node()->version() : nullptr;
+    return machine.config().role == Role::kDesk && !machine.paused() && version && !version->proposed;
+  };
+  const auto desk = std::ranges::find_if(by_node_, is_well);
+  if (desk == by_node_.end()) return;
+  const VersionPtr version = desk->second->machine.node()->version();
+  if (version->file.text == text) applied_text_ = text;
+  if (version->file.text == text || (version->number == applying_over_ && world_.now() < applying_until_))
+    return;
+  applying_over_ = version->number;
+  applying_until_ = world_.now() + 20s;
+  apply(desk->first, text, text == refused_text_ ? Insistence::kForce : Insistence::kAsk,
+        [this, text](const ApplyAnswer& answer) {
+          if (answer.result == ApplyResult::kRefused) refused_text_ = text;
+        });
 }
 
 void SimCluster::start_events() {
@@ -167,7 +230,7 @@ void SimCluster::set(const drill::Event& event, bool on) {
   } else if (event.kind >= EventKind::kAddCamera && event.kind <= EventKind::kSetDelay) {
     if (!on) return;
     lineup_.apply(drill_, event, world_.now());
-    reload();
+    apply_lineup();
   } else {
     for (const std::string& node : event.nodes) set_on_node(event, on, *by_node_.at(id_of(node)));
   }
@@ -186,9 +249,9 @@ void SimCluster::set_on_node(const drill::Event& event, bool on, SimNode& sim_no
     case EventKind::kMove: {
       if (on) return stop(sim_node);
       lineup_.apply(drill_, event, world_.now());
-      reload();
+      apply_lineup();
       const Id id = sim_node.machine.config().id;
-      SimNode& moved = *(by_node_[id] = &add_node(*show_, id));
+      SimNode& moved = *(by_node_[id] = &add_node(*parse_show(staging_.show_text(lineup_)), id));
       restore_disk(moved, sim_node, event.disk);
       start(moved);
       return time_rejoin(moved, world_.now());
@@ -224,7 +287,6 @@ void SimCluster::set_twin(const drill::Event& event, bool on, SimNode& sim_node)
   lineup.machines.at(event.nodes.front()) = lineup_.spare_machine(drill_, event);
   const ShowPtr show = parse_show(staging_.show_text(lineup), "the twin's show");
   SimNode& twin = *(twins_[&event] = &add_node(*show, sim_node.machine.config().id));
-  twin.own_show = show;
   restore_disk(twin, sim_node, event.disk);
   start(twin);
 }

@@ -1,4 +1,4 @@
-"""The disk of the last good show files is full. A reload adds a camera, which is taken. The file then gets a slip, and the power is cut.
+"""The disk of the nodes' homes is full. A reload adds a camera, which is taken. The file then gets a slip, and the power is cut.
 
 That camera should be on air again. --control leaves room on the disk. It needs root.
 """
@@ -12,7 +12,7 @@ from twins_rig import HUB
 
 private_mounts()
 with Plant(show_text()) as show:
-    notes = show.path("stores", ".last-good")
+    notes = show.path("stores", ".nodes")
     mount(notes, 1)
     try:
         show.start("v", *HUB)

@@ -1,4 +1,4 @@
-"""Under `framelock up`, the disk of the last good show files hangs. One reload drops an idle camera and adds a venue.
+"""Under `framelock up`, the disk of the nodes' homes hangs. One reload drops an idle camera and adds a venue.
 
 The new gateway should start. --control leaves the disk sound. It needs root.
 """
@@ -13,7 +13,7 @@ from twins_rig import hub_keys
 
 private_mounts()
 with Plant(show_text()) as show:
-    notes, image = show.path("stores", ".last-good"), show.path("disk")
+    notes, image = show.path("stores", ".nodes"), show.path("disk")
     os.makedirs(notes, exist_ok=True)
     tool("truncate", "--size=16M", image)
     tool("mkfs.ext4", "-q", image)

@@ -1,0 +1,85 @@
+# A node, its version and its machine's file
+
+## The problem
+
+Each node ran the show file beside it. So every edit was a copy and a reload on every machine, and a node that started had to guess whether that file was
+the one on air. [The last good file](last-good-file.md) made the guess from six kinds of note, a scout that asked the routers for 2 s, and a search of every
+store that the machine had used. That was 800 lines, and each case that it mended had an exception.
+
+## The rule
+
+A node runs the newest version that it has saved or fetched, and nothing else. Its machine's file has two jobs left. It gives that machine's own settings.
+And where the show's key is beside it, an edit is a wish to apply it, which goes through the catalogue like any other.
+
+The options were weighed against the cases in the old tests, and only the last of each table was built.
+
+### Which settings are a machine's own
+
+| option | what is wrong with it |
+| --- | --- |
+| A second file, with only local keys | A new format, and every machine of an upgraded show would need one written by hand. |
+| The local keys of the machine's copy always win | After the first `apply` every copy is stale. A new `listen` or `metrics` would be applied, reported as everywhere, and ignored. |
+| **Those that differ from the version that the copy last matched** | It needs a note for each node. A stale copy then has no say, and an edited one has. |
+
+So `framelock join` simply writes the version's text as the machine's copy. Nobody need keep it up to date, and the units and `framelock take` work as before.
+
+Addresses are laid over a version in the same way, but only from a start until the next version comes. Otherwise a show whose addresses had all changed could
+never meet to apply them. The design asked for further addresses to try. These replace the version's, so a node that starts on a wrong edit of a peer's address
+lacks that link until it is mended, as it did before.
+
+### Where a node keeps its version
+
+| option | what is wrong with it |
+| --- | --- |
+| An SQLite store under `stores`, for every node | `stores` may be the line that is broken. A store takes 16 MiB at once, and a gateway on a read-only disk would not start. |
+| Notes named for the file's path and the node's name, as before | A renamed file or node loses them. |
+| **A home that is named for the show's id and the node's** | Both come from the bundle, which the file leads to. If the file is broken, the homes are searched for the one that was last started so. |
+
+A router has its version in its store too, so that it is saved before any ledger that names it. Each brings the other up to date. A router with a new store thus
+knows its show, and only a router can be on another show's store: any other node just has a new home.
+
+The mark of an orderly stop is a file that exists while the node is stopped. The old one existed while it ran, and a full disk needed a second kind of note.
+
+### Founding
+
+The design had whoever holds the key write version 1 into each store under its folder. But routers that start together have locked their stores, and a test for
+"under the folder" is true of `/etc/framelock/stores` on every machine. So there is one way, over the network: `apply --new` and a router beside the key both
+ask the catalogue's three routers, which agree only if none has a version. The note beside the key holds the signed file, and is linked into place, so all who
+try at once send the same bytes.
+
+To reach anyone, a node with no version runs its own file as version 0. That has no pins, so in a show whose workers were pinned, its ports on later paths may be
+wrong. `join` and `up` therefore hand a new node the version itself.
+
+### An edit while the show is stopped
+
+A router cannot tell that the whole show was stopped, but in one folder it can see every router's mark. The first to start would remove its own, and the second would
+then judge the same edit as one on air, and refuse it. So a router keeps its mark until the edit is settled. All three then ask for the same signed file.
+
+The show comes up on the old version first, and takes the edit a moment later. Writing the new version straight into the stores would avoid that, but would be a
+second way to change a show, in which no production is asked about its bookings.
+
+A router that must restart for a version waits 1.5 s first. New workers or addresses move its ports, and a node on the old version could then never fetch the new.
+One that is cut off for longer must `join` again.
+
+### How `up` knows which nodes to run
+
+It used to read its nodes' notes, and so did nothing on a hung disk. Now routers append each version to a file in memory, which `up` and new nodes read.
+`up` judges no file, and only passes SIGHUP on. The file is never trimmed, so it grows by one version, with its stills, for each change.
+
+### Telling a copy of a store
+
+The seam first had one flag for the process. But a crash after the new marker was recorded, and before a member had dropped its ticket, would have left a copy that was
+trusted. So the finding is saved with each schedule, in the transaction that records the new marker.
+
+## What was seen
+
+On one busy machine, with 7 nodes on loopback, `apply` of one more camera took 0.65 s from the command to "All 7 nodes have it", and a refusal took 0.44 s. Each is one run.
+After a power cut with an edit on disk and a spare down, pictures were back in 1.9 s in one run, where [the scout](last-good-file.md#left-a-slow-start) had taken 4.3 to 4.5 s.
+
+Two guesses were wrong. `framelock start` first looked once for the catalogue's `start_needs_order`, but that alarm comes 4 s after the production's, so the order was lost.
+It now waits until the catalogue either votes or asks. And `check --from` was first left to `apply`, which would have broken scripts that go by its exit status, so it keeps its forecast.
+
+## What it gives up
+
+- A script that empties every store no longer gets a first start. It must found another show.
+- A production that is renamed in the same stop as an upgrade begins afresh with no order, unless the founding machine has a router's last good file. Its old schedule stays on disk.

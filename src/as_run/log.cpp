@@ -1,0 +1,140 @@
+// The way of a row from the schedule to the disk.
+#include "as_run/log.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kReviewEvery = 1s;
+
+}  // namespace
+
+AsRunLog::AsRunLog(Node& node, Records& records, AsRunDisk& disk)
+    : node_(node),
+      disk_(disk),
+      wording_(node.self().id),
+      waiting_(node, records, disk),
+      volumes_(records),
+      strange_disk_(records, volumes_),
+      first_edition_(node.host().random()) {
+  volumes_.learn(waiting_.rows().holdings());
+}
+
+void AsRunLog::on_show() {
+  const ShowPtr before = std::exchange(show_, node_.shared_show());
+  wording_.on_show(show_);
+  std::map<Id, Followed> held;
+  for (const auto& [id, production] : show_->productions) {
+    if (std::ranges::count(production.routers, node_.self().id) == 0) continue;
+    held[id] = followed_[id];
+    if (before && !before->productions.contains(id)) unstarted_.insert(production.name);
+  }
+  followed_ = std::move(held);
+  std::erase_if(unstarted_, [&](const std::string& name) { return followed(name) == nullptr; });
+  strange_disk_.on_show(*show_, node_.self().id);
+  peers_.ask_again();
+}
+
+void AsRunLog::follow(const Production& production, const ScheduleState& state, FrameNumber confirmed) {
+  Followed& followed = followed_.at(production.id);
+  followed.is_joined = confirmed >= 0 && !state.log.volumes.empty();
+  if (!followed.is_joined) return;
+  const VolumeHead before = followed.follower.head();
+  const LogFollower::News news = followed.follower.follow(state, confirmed);
+  const VolumeHead& head = followed.follower.head();
+  if (head == before) return;
+  if (head.id != before.id) join(production, state.log);
+  if (news.has_skipped) peers_.ask_again();
+  volumes_.take_part({head, production.name, production.routers});
+  for (const NumberedRow& numbered : news.rows) {
+    if (AsRun row = wording_.word(production, numbered); !has(row)) waiting_.add(std::move(row));
+  }
+  waiting_.park();
+}
+
+void AsRunLog::join(const Production& production, const LogNumbers& log) {
+  strange_disk_.on_joined(production, log.volumes.back());
+  unstarted_.erase(production.name);
+  for (const VolumeHead& head : std::span(log.volumes).first(log.volumes.size() - 1)) {
+    const Volume* known = lookup(volumes_.all(), head.id);
+    volumes_.learn({head, production.name, known != nullptr ? known->routers : production.routers, true});
+  }
+  next_review_ = MonoTime::min();
+}
+
+MonoTime AsRunLog::poll(MonoTime now) {
+  time_ = node_.timebase().locked ? std::optional(node_.timebase().show(now)) : std::nullopt;
+  waiting_.poll(now);
+  look_at_disk();
+  if (now >= next_review_) {
+    next_review_ = now + kReviewEvery;
+    review();
+  }
+  expire(now);
+  volumes_.poll(now);
+  if (may_lack_rows_ && on_disk_ && time_ && copier_.is_free(now)) {
+    const std::vector<Wanted> lacking = wanted(holdings());
+    may_lack_rows_ = !lacking.empty();
+    copier_.copy(now, lacking);
+  }
+  return std::min(copier_.poll(now), peers_.poll(now));
+}
+
+bool AsRunLog::on_message(MonoTime now, const Message& message) {
+  auto body = decode<AsRunMessage>(message.body);
+  if (!body || !is_well_formed(*body)) return false;
+  if (const auto* question = std::get_if<AsRunQuestion>(&body->what)) {
+    answer(now, message.from, body->number, *question);
+  } else if (const auto* held_back = std::get_if<StrangeVolumes>(&body->what)) {
+    if (!peers_.take_answer(now, message.from, body->number, std::nullopt)) return true;
+    for (const VolumeId volume : held_back->volumes) strange_disk_.on_known_elsewhere(volume);
+  } else if (auto& found = std::get<AsRunAnswer>(body->what); !found.index) {
+    copier_.on_answer(message.from, body->number, std::move(found.page.entries));
+  } else if (peers_.take_answer(now, message.from, body->number, std::move(found.index))) {
+    learn_from(peers_.indexes().at(message.from));
+  }
+  return true;
+}
+
+Holdings AsRunLog::holdings() const {
+  const auto on_disk = disk_.holdings();
+  Holdings own = on_disk ? on_disk->holdings : Holdings();
+  own.add(waiting_.rows().holdings());
+  return own;
+}
+
+bool AsRunLog::has(const AsRun& row) const {
+  const Volume* volume = lookup(volumes_.all(), row.volume);
+  return (volume != nullptr && row.number <= volume->expired) || (on_disk_ && on_disk_->holdings.has(row)) ||
+         waiting_.rows().holdings().has(row);
+}
+
+const AsRunLog::Followed* AsRunLog::followed(const std::string& production) const {
+  const Production* held = lookup_named(show_->productions, production);
+  return held != nullptr ? lookup(followed_, held->id) : nullptr;
+}
+
+std::uint64_t AsRunLog::edition() const { return first_edition_ + disk_.holdings()->losses; }
+
+bool AsRunLog::has_whole_log(Id production) const {
+  const Holdings own = holdings();
+  return followed_.contains(production) && is_whole(show_->name_of(production), own, wanted(own));
+}
+
+void AsRunLog::add_status(Status& status) const {
+  strange_disk_.add_status(node_.self().name, status);
+  const Holdings own = holdings();
+  const std::vector<Wanted> lacking = wanted(own);
+  const auto has_unknown_past = [&](const auto& each) {
+    const Volume& volume = each.second;
+    return each.first == volume.head.root && !volume.is_past_known && followed(volume.production) != nullptr;
+  };
+  const bool has_all =
+      on_disk_ && peers_.have_all_been_asked() && lacking.empty() &&
+      std::ranges::none_of(volumes_.all(), has_unknown_past) &&
+      std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id, Id{}),
+                          [&](const std::string& production) { return is_whole(production, own, lacking); });
+  status.add("as_run_copying", {}, has_all ? 0 : 1);
+  status.add("as_run_cuts_copied_total", {}, static_cast<double>(copier_.rows_copied()));
+}
+
+}  // namespace framelock

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "as_run/copier.h"
+#include "as_run/follower.h"
+#include "as_run/strange_disk.h"
+#include "as_run/waiting_rows.h"
+#include "as_run/wording.h"
+
+namespace framelock {
+
+/// A router's as-run log, of all its productions. It is too long to be part of a schedule's state, which is
+/// sent whole to a router that rejoins. It lives on disk: memory has only what is on its way there.
+class AsRunLog {
+ public:
+  AsRunLog(Node& node, Records& records, AsRunDisk& disk);
+
+  void on_show();
+  /// Adds what has happened up to `confirmed`, which is negative unless the router is in a generation. Call
+  /// it before the schedule's save of that turn is begun.
+  void follow(const Production& production, const ScheduleState& state, FrameNumber confirmed);
+  /// What the schedule must be told, of the newest file and of earlier rows.
+  std::map<Id, SoundRules> sounds_of(const Production& production, const ScheduleState& state) const {
+    return wording_.sounds_of(production, state.log);
+  }
+  bool follows_another_log(Id production) const { return followed_.at(production).follows_another_log; }
+  /// Takes Topic::kAsRun. False if it makes no sense.
+  bool on_message(MonoTime now, const Message& message);
+  /// Call it in each turn, after `follow`.
+  MonoTime poll(MonoTime now);
+  /// The router stops in good order.
+  void close() { volumes_.save(); }
+  /// Whether it follows that production, and has every row that any router has.
+  bool has_whole_log(Id production) const;
+  void add_status(Status& status) const;
+
+ private:
+  struct Followed {
+    LogFollower follower;
+    bool is_joined = false;
+    bool follows_another_log = false;
+  };
+
+  /// On disk, or on their way there.
+  Holdings holdings() const;
+  bool has(const AsRun& row) const;
+  const Followed* followed(const std::string& production) const;
+  std::uint64_t edition() const;
+  void join(const Production& production, const LogNumbers& log);
+
+  // log_upkeep.cpp
+  void look_at_disk();
+  void learn_from(const LogIndex& index);
+  void review();
+  std::map<VolumeId, bool> left_volumes() const;
+  void end_left_volumes();
+  std::vector<Wanted> wanted(const Holdings& own) const;
+  bool is_whole(const std::string& production, const Holdings& own, std::span<const Wanted> wanted) const;
+  void expire(MonoTime now);
+
+  // log_answers.cpp
+  void answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question);
+  LogIndex index_for(Id asker, const AsRunSearch& search) const;
+
+  Node& node_;
+  AsRunDisk& disk_;
+  Wording wording_;
+  WaitingRows waiting_;
+  VolumeList volumes_;
+  StrangeDisk strange_disk_;
+  LogPeers peers_{node_};
+  Copier copier_{node_, disk_, peers_};
+  std::map<Id, Followed> followed_;  ///< By production.
+  ShowPtr show_;
+  std::set<std::string> unstarted_;              ///< As in LogIndex.
+  std::shared_ptr<const DiskHoldings> on_disk_;  ///< As last looked at.
+  std::uint64_t first_edition_;
+  bool may_lack_rows_ = true;  ///< Something has changed since it last found none to copy.
+  std::optional<ShowTime> time_;
+  MonoTime next_review_ = MonoTime::min();
+  std::optional<MonoTime> next_expiry_;
+};
+
+}  // namespace framelock

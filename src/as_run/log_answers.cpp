@@ -1,0 +1,65 @@
+// What a router answers to desks and other routers.
+#include "as_run/log.h"
+
+namespace framelock {
+
+void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question) {
+  if (const auto& strange = strange_disk_.strange_volumes(); !strange.empty())
+    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, StrangeVolumes{strange}},
+                      Haste::kRoutine);
+  look_at_disk();
+  if (!on_disk_ || strange_disk_.must_wait(show_->nodes.at(asker))) return;
+
+  AsRunAnswer begun{.edition = edition(), .time = time_};
+  const auto* query = std::get_if<AsRunQuery>(&question.what);
+  const auto* range = std::get_if<RowRange>(&question.what);
+  if (query == nullptr && range == nullptr) {
+    begun.index = index_for(asker, {.productions = kept_by(*show_, volumes_.all(), asker, node_.self().id)});
+    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, std::move(begun)}, Haste::kRoutine);
+  }
+  if (query != nullptr && question.wants_index) begun.index = index_for(asker, query->search);
+
+  // On the disk's thread.
+  const auto reply = [this, asker, number, begun = std::move(begun)](AsRunPage page) {
+    AsRunAnswer whole = begun;
+    whole.page = std::move(page);
+    node_.post([this, asker, made_in = whole.edition,
+                body = encode(AsRunMessage{number, std::move(whole)})](MonoTime later) {
+      // The index was made before the disk was read. Whoever asked asks again.
+      if (made_in == edition()) node_.send_bytes(later, asker, Topic::kAsRun, body);
+    });
+  };
+  // The rows that wait are read first, since they may move to the disk meanwhile.
+  if (query != nullptr) {
+    disk_.read(*query, [reply, query = *query, waiting = waiting_.rows().read(*query)](AsRunPage saved) {
+      reply(join_pages(std::move(saved), waiting, query));
+    });
+    return;
+  }
+  disk_.read_range(*range, [reply, waiting = waiting_.rows().read_range(*range)](std::vector<AsRun> rows) {
+    std::ranges::copy(waiting, std::back_inserter(rows));
+    std::ranges::sort(rows, std::greater(),
+                      [](const AsRun& row) { return std::pair(row.number, !row.is_guess); });
+    rows.resize(std::min(rows.size(), kMaxAsRunPage));
+    reply({std::move(rows)});
+  });
+}
+
+/// A router is told all about the logs that it keeps, and a desk about those that it searches.
+LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
+  LogIndex index{.holdings = holdings(), .left = left_volumes(), .unstarted = unstarted_};
+  const bool is_search = show_->nodes.at(asker).role == Role::kDesk;
+  std::set<std::string> in_full = search.productions;
+  if (is_search) {
+    in_full = kept_by(*show_, volumes_.all(), node_.self().id, Id{});
+    for (const auto& [id, held] : index.holdings.volumes) in_full.insert(held.production.name);
+    std::erase_if(in_full, [&](const std::string& production) { return !is_sought(search, production); });
+  }
+  index.volumes =
+      volumes_.select([&](const std::string& production) { return in_full.contains(production); });
+  std::erase_if(index.holdings.volumes,
+                [&](const auto& held) { return !in_full.contains(held.second.production.name); });
+  return index;
+}
+
+}  // namespace framelock

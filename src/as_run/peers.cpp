@@ -1,0 +1,79 @@
+#include "as_run/peers.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kLookEvery = 210ms;
+constexpr Duration kRetry = 500ms;
+constexpr Duration kGiveUp = 2s;
+constexpr Duration kShortestRest = 1s;
+constexpr Duration kLongestRest = 30s;
+
+}  // namespace
+
+void LogPeers::ask_again() {
+  std::erase_if(peers_, [&](const auto& peer) { return !node_.show().nodes.contains(peer.first); });
+  indexes_.clear();
+  for (const auto& [id, config] : node_.show().nodes) {
+    if (config.role == Role::kRouter && id != node_.self().id) ask_again(id);
+  }
+}
+
+void LogPeers::ask_again(Id router) {
+  Peer& peer = peers_[router];
+  peer = {.was_asked = peer.was_asked, .was_heard = peer.was_heard};
+  indexes_.erase(router);
+  due_ = MonoTime::min();
+}
+
+bool LogPeers::take_answer(MonoTime now, Id router, std::uint64_t number, std::optional<LogIndex> index) {
+  Peer* peer = lookup(peers_, router);
+  if (peer == nullptr || peer->asking == 0 || peer->asking != number) return false;
+  end_visit(now, router, *peer);
+  peer->was_heard |= index.has_value();
+  if (index) indexes_[router] = *std::move(index);
+  return true;
+}
+
+void LogPeers::end_visit(MonoTime now, Id router, Peer& peer) {
+  indexes_.erase(router);
+  peer.asking = 0;
+  peer.was_asked = true;
+  peer.rest = std::clamp(2 * peer.rest, kShortestRest, kLongestRest);
+  peer.due = now + peer.rest;
+}
+
+MonoTime LogPeers::poll(MonoTime now) {
+  if (now < due_) return due_;
+  due_ = node_.slow_beat_after(now + kLookEvery / 2);
+  for (auto& [router, peer] : peers_) {
+    if (now >= peer.due) ask(now, router, peer);
+  }
+  return due_;
+}
+
+void LogPeers::ask(MonoTime now, Id router, Peer& peer) {
+  if (peer.asking == 0) {
+    peer.asking = node_.host().random() | 1U;
+    peer.asked = now;
+  }
+  if (now >= peer.asked + kGiveUp) return end_visit(now, router, peer);
+  node_.keep(now, router, Attention::kSteady);
+  if (!node_.link(now, router).up) return;
+  peer.due = now + kRetry;
+  node_.send(now, router, Topic::kAsRun, AsRunMessage{peer.asking}, Haste::kRoutine);
+}
+
+std::set<Id> LogPeers::heard() const {
+  std::set<Id> heard{node_.self().id};
+  for (const auto& [router, peer] : peers_) {
+    if (peer.was_heard) heard.insert(router);
+  }
+  return heard;
+}
+
+bool LogPeers::have_all_been_asked() const {
+  return std::ranges::all_of(peers_, [](const auto& peer) { return peer.second.was_asked; });
+}
+
+}  // namespace framelock

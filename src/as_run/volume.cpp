@@ -1,0 +1,72 @@
+#include "as_run/volume.h"
+
+namespace framelock {
+
+RowRuns Volume::gaps(const RowRuns& held) const {
+  return gaps_in({expired + 1, head.rows, head.from, head.last_row}, held);
+}
+
+void Volume::merge(const Volume& other) {
+  const VolumeHead& theirs = other.head;
+  if (production.empty() || theirs.until > head.until) {
+    production = other.production;
+    routers = other.routers;
+  }
+  const VolumeHead& fixed = other.is_only_found() ? head : theirs;
+  const bool was_wound_further =
+      theirs.wind_back && (!head.wind_back || theirs.wind_back->to < head.wind_back->to);
+  head = {.id = theirs.id,
+          .previous = fixed.previous,
+          .root = fixed.root,
+          .from = fixed.from,
+          .started = fixed.started,
+          .rows = std::max(head.rows, theirs.rows),
+          .until = std::max(head.until, theirs.until),
+          .last_row = std::max(head.last_row, theirs.last_row),
+          .wind_back = was_wound_further ? theirs.wind_back : head.wind_back};
+  has_ended |= other.has_ended;
+  is_past_known |= other.is_past_known;
+  // The day of an upgrade has new volumes too.
+  is_inherited = (is_inherited || other.is_inherited) && is_only_found();
+  expired = std::max(expired, other.expired);
+}
+
+ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now) {
+  return volume.is_inherited && !show.is_as_run_life_set ? ShowTime() : day_of(now - show.as_run_life);
+}
+
+std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router, Id beside) {
+  std::map<std::string, const Volume*> newest;
+  for (const auto& [id, volume] : volumes) {
+    const Volume*& last = newest[volume.production];
+    if (last == nullptr || volume.last_heard_of() > last->last_heard_of()) last = &volume;
+  }
+  std::set<std::string> kept;
+  bool work_together = false;
+  for (const auto& [id, production] : show.productions) {
+    newest.erase(production.name);
+    if (std::ranges::count(production.routers, router) == 0) continue;
+    kept.insert(production.name);
+    work_together |= std::ranges::count(production.routers, beside) > 0;
+  }
+  for (const auto& [name, volume] : newest) {
+    const auto stands_for = [&](Id last) {
+      return last == router || (work_together && !show.nodes.contains(last));
+    };
+    if (std::ranges::any_of(volume->routers, stands_for)) kept.insert(name);
+  }
+  return kept;
+}
+
+/// Any three of the others may have held it. What an older release stored is on two of its own.
+bool could_hide_a_log(const Show& show, const Production& production, const std::set<Id>& heard) {
+  int own = 0;
+  int others = 0;
+  for (const auto& [id, node] : show.nodes) {
+    if (node.role == Role::kRouter && !heard.contains(id))
+      ++(std::ranges::count(production.routers, id) > 0 ? own : others);
+  }
+  return own >= 2 || others >= 3;
+}
+
+}  // namespace framelock

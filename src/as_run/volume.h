@@ -1,0 +1,55 @@
+// What routers know of the log's volumes, and tell each other and the desks. All of it only ever grows, so
+// two accounts of a volume merge into one that is true, in whatever order they come.
+#pragma once
+
+#include "as_run/holdings.h"
+#include "show/show.h"
+
+namespace framelock {
+
+struct Volume {
+  VolumeHead head;
+  std::string production;
+  std::array<Id, 3> routers{};  ///< As of `head.until`.
+  /// It gets no further row, since its generation has been followed by another, or two routers have left it.
+  bool has_ended = false;
+  /// Of a root. Too few routers have yet to be asked for the production to have an earlier log on those
+  /// alone.
+  bool is_past_known = false;
+  bool is_inherited = false;  ///< As in HeldRows.
+  RowNumber expired = 0;      ///< Rows up to this one have been deleted for their age.
+
+  /// No schedule has told of it, and only its rows have been seen. Those of older releases are all like that.
+  bool is_only_found() const { return head.root == VolumeId{}; }
+  ShowTime last_heard_of() const { return std::max(head.until, head.last_row); }
+  /// The rows that should be in the log, and are not among `held`.
+  RowRuns gaps(const RowRuns& held) const;
+  void merge(const Volume& other);
+  bool operator==(const Volume&) const = default;
+};
+
+using Volumes = std::map<VolumeId, Volume>;
+
+/// All that a router says of its log.
+struct LogIndex {
+  Volumes volumes;
+  Holdings holdings;
+  /// The volumes of its own that it is out of, and that are not known to have ended. With each, whether this
+  /// disk took part in it.
+  std::map<VolumeId, bool> left;
+  /// The productions that it has seen come into the show, and that have yet to start.
+  std::set<std::string> unstarted;
+};
+
+/// The volume's rows before this time are too old to be kept.
+ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now);
+
+/// The productions whose logs that router keeps: those that it holds, and those that it was the last to hold.
+/// If one of the last three has left the show, a router that works `beside` another keeps the log too.
+std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router, Id beside);
+
+/// Whether the routers that are not among `heard` could have a log of that production that these know nothing
+/// of.
+bool could_hide_a_log(const Show& show, const Production& production, const std::set<Id>& heard);
+
+}  // namespace framelock

@@ -1,0 +1,142 @@
+#include "as_run/volume_list.h"
+
+#include "as_run/message.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+/// A new volume, or its end, is saved at once. Its count is in the schedule too, and matters only while the
+/// production is off air.
+constexpr Duration kSaveRowsEvery = 2s;
+constexpr Duration kSaveTimeEvery = 1min;
+constexpr std::string_view kPrefix = "as-run/volumes/";
+
+struct Record {
+  Volumes volumes;
+  std::map<VolumeId, std::uint64_t> taken_part;
+};
+
+Volume volume_of(VolumeId id, const HeldRows& held) {
+  return {.head = {.id = id, .rows = held.rows.back().last, .last_row = held.rows.back().last_time},
+          .production = held.production.name,
+          .routers = held.production.routers,
+          .is_inherited = held.is_inherited};
+}
+
+}  // namespace
+
+VolumeList::VolumeList(Records& records) : records_(records) {
+  for (const std::string& name : records_.names(kPrefix)) {
+    Record record = decode<Record>(*records_.get(name)).value_or(Record());
+    if (!is_well_formed(record.volumes)) continue;
+    volumes_.merge(record.volumes);
+    taken_part_.merge(record.taken_part);
+  }
+  for (const auto& [volume, order] : taken_part_) parts_taken_ = std::max(parts_taken_, order);
+}
+
+void VolumeList::learn(const Volume& volume) {
+  Volume& known = volumes_[volume.head.id];
+  Volume before = known;
+  known.merge(volume);
+  if (known == before) return;
+  unsaved_.insert(known.production);
+  const bool has_rows = before.head.rows != known.head.rows;
+  before.head.rows = known.head.rows;
+  before.head.last_row = known.head.last_row;
+  before.head.until = known.head.until;
+  patience_ = std::min(patience_, known != before ? 0ns : has_rows ? kSaveRowsEvery : kSaveTimeEvery);
+}
+
+void VolumeList::learn(const Holdings& holdings) {
+  for (const auto& [id, held] : holdings.volumes) {
+    if (!held.rows.empty()) learn(volume_of(id, held));
+  }
+}
+
+void VolumeList::take_part(const Volume& volume) {
+  learn(volume);
+  if (!taken_part_.try_emplace(volume.head.id, parts_taken_ + 1).second) return;
+  ++parts_taken_;
+  unsaved_.insert(volume.production);
+  patience_ = 0ns;
+}
+
+const Volume* VolumeList::last_taken_part(const std::string& production) const {
+  const Volume* last = nullptr;
+  for (const auto& [id, order] : taken_part_) {
+    const Volume* volume = lookup(volumes_, id);
+    if (volume != nullptr && volume->production == production &&
+        (last == nullptr || order > taken_part_.at(last->head.id)))
+      last = volume;
+  }
+  return last;
+}
+
+void VolumeList::expire(const Holdings& gone) {
+  for (const auto& [id, held] : gone.volumes) {
+    Volume volume = volume_of(id, held);
+    volume.expired = volume.head.rows;
+    learn(volume);
+  }
+}
+
+void VolumeList::forget_old(const Show& show, ShowTime now, const Holdings& holdings) {
+  // The one before a volume that stays shows that nothing came between them.
+  std::set<VolumeId> staying;
+  for (const auto& [id, volume] : volumes_) {
+    if (volume.last_heard_of() >= kept_from(show, volume, now) || holdings.volumes.contains(id))
+      staying.insert({id, volume.head.previous});
+  }
+  std::erase_if(volumes_, [&](const auto& each) {
+    if (staying.contains(each.first)) return false;
+    unsaved_.insert(each.second.production);
+    taken_part_.erase(each.first);
+    return true;
+  });
+  patience_ = 0ns;
+}
+
+Volumes VolumeList::select(const std::function<bool(const std::string&)>& is_wanted) const {
+  Volumes selected;
+  std::map<std::string, bool> wanted;
+  std::map<std::pair<std::string, VolumeId>, const Volume*> newest;
+  const auto age = [](const Volume& volume) {
+    return std::tuple(!volume.head.wind_back, volume.head.started, volume.last_heard_of());
+  };
+  for (const auto& [id, volume] : volumes_) {
+    const auto [is_in_full, is_new] = wanted.try_emplace(volume.production);
+    if (is_new) is_in_full->second = is_wanted(volume.production);
+    if (is_in_full->second) {
+      selected[id] = volume;
+    } else if (const Volume*& last = newest[{volume.production, volume.head.root}];
+               last == nullptr || age(volume) > age(*last)) {
+      last = &volume;
+    }
+  }
+  for (const auto& [root, volume] : newest) selected[volume->head.id] = *volume;
+  return selected;
+}
+
+void VolumeList::poll(MonoTime now) {
+  if (unsaved_.empty() || now - saved_at_ < patience_) return;
+  saved_at_ = now;
+  save();
+}
+
+void VolumeList::save() {
+  for (const std::string& production : std::exchange(unsaved_, {})) {
+    Record record;
+    for (const auto& [id, volume] : volumes_) {
+      if (volume.production != production) continue;
+      record.volumes[id] = volume;
+      if (const std::uint64_t* order = lookup(taken_part_, id)) record.taken_part[id] = *order;
+    }
+    records_.put(std::string(kPrefix) + production,
+                 record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});
+  }
+  patience_ = Duration::max();
+}
+
+}  // namespace framelock

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "as_run/volume.h"
+#include "node/records.h"
+
+namespace framelock {
+
+/// The volumes that a router knows of, with a record for each production.
+class VolumeList {
+ public:
+  explicit VolumeList(Records& records);
+
+  const Volumes& all() const { return volumes_; }
+  void learn(const Volume& volume);
+  /// The volumes of these rows have at least so many.
+  void learn(const Holdings& holdings);
+  /// This router numbers rows in it.
+  void take_part(const Volume& volume);
+  bool took_part(VolumeId volume) const { return taken_part_.contains(volume); }
+  /// The last that it took part in, or null.
+  const Volume* last_taken_part(const std::string& production) const;
+  /// These rows have been deleted for their age.
+  void expire(const Holdings& gone);
+  /// Drops the volumes whose rows are all too old, and that `holdings` have none of.
+  void forget_old(const Show& show, ShowTime now, const Holdings& holdings);
+
+  /// Every volume of the productions that are wanted in full, and of each other the newest from each root.
+  Volumes select(const std::function<bool(const std::string& production)>& is_wanted) const;
+
+  /// Call it after the turn's rows have been parked, so that the disk never counts a row that it lacks.
+  void poll(MonoTime now);
+  void save();
+
+ private:
+  Records& records_;
+  Volumes volumes_;
+  std::map<VolumeId, std::uint64_t> taken_part_;  ///< With the order in which it did.
+  std::uint64_t parts_taken_ = 0;
+  std::set<std::string> unsaved_;  ///< By production.
+  /// The longest that they may wait since the last save.
+  Duration patience_ = Duration::max();
+  MonoTime saved_at_;
+};
+
+}  // namespace framelock

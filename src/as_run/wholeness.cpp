@@ -1,0 +1,163 @@
+#include "as_run/wholeness.h"
+
+namespace framelock {
+namespace {
+
+/// A router that has followed its schedule to within this of the air is up to date. One that has not may have
+/// been cut off from two that go on cutting.
+constexpr Duration kUpToDateWithin = 2s;
+
+/// When a volume that has not been seen to end must have ended.
+ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
+  ShowTime end = kEndOfTime;
+  for (const auto& [id, later] : volumes) {
+    if (later.production != volume.production || later.head.started <= volume.head.started ||
+        later.head.wind_back)
+      continue;
+    // A generation that the schedule has passed over answered nothing.
+    end = std::min(end, later.head.root == volume.head.root ? ShowTime() : later.head.started);
+  }
+  return end;
+}
+
+/// What the routers that have answered a search say between them.
+class Testimony {
+ public:
+  Testimony(const Show& show, const AsRunQuery& query, ShowTime asked, const IndexByRouter& answers)
+      : show_(show),
+        asked_(asked),
+        answers_(answers),
+        volumes_(merge_volumes(answers)),
+        searched_{std::max(query.bounds().first.first, query.search.from),
+                  std::min(query.bounds().second.first + 1ns, query.search.times_at(show.rate).second)} {}
+
+  const Volumes& volumes() const { return volumes_; }
+
+  /// Whether they know of each of its volumes that the search could meet.
+  bool know_all_volumes(const Production& production) const {
+    std::set<Id> answering;
+    int seen_it_come = 0;
+    for (const auto& [router, index] : answers_) {
+      answering.insert(router);
+      seen_it_come += index.unstarted.contains(production.name) ? 1 : 0;
+    }
+    // What another production's routers have heard of it is always a little old.
+    if (std::ranges::none_of(production.routers, [&](Id router) { return answering.contains(router); }))
+      return false;
+    bool is_followed = seen_it_come >= 2;
+    for (const auto& [id, volume] : volumes_) {
+      if (volume.production != production.name) continue;
+      is_followed |= !volume.head.wind_back && volume.head.until >= aired_until(production.name);
+      if (id == volume.head.root && !volume.is_past_known && could_hide_a_log(show_, production, answering) &&
+          meets(volume, {{}, volume.head.started}))
+        return false;
+    }
+    return is_followed;
+  }
+
+  bool have_all_rows(const Volume& volume) const {
+    RowRuns held;
+    std::vector<VolumeHead> accounts;
+    for (const auto& [router, index] : answers_) {
+      for (const RowRun& run : index.holdings.of(volume.head.id).rows) {
+        if (!volume.head.wind_back || run.last_time < volume.head.wind_back->to) add_run(held, run);
+      }
+      if (const Volume* own = lookup(index.volumes, volume.head.id)) accounts.push_back(own->head);
+    }
+    return std::ranges::none_of(unsure_times(volumes_, volume, held, accounts),
+                                [&](const TimeSpan& span) { return meets(volume, span); });
+  }
+
+  /// Two of its routers that answer, and have not heard of it, have lost their stores.
+  bool have_missed(const Volume& seen) const {
+    const auto answers = [&](Id router) { return answers_.contains(router); };
+    return !volumes_.contains(seen.head.id) && std::ranges::count_if(seen.routers, answers) < 2 &&
+           meets(seen, {{}, latest_end(volumes_, seen)});
+  }
+
+  /// A production that leaves the show together with its routers takes its log with it.
+  bool has_left(const Volume& volume) const {
+    return lookup_named(show_.productions, volume.production) == nullptr &&
+           std::ranges::none_of(volume.routers, [&](Id router) { return show_.nodes.contains(router); });
+  }
+
+ private:
+  /// The end of the search, or of what is sure to have aired.
+  ShowTime aired_until(const std::string& name) const {
+    const Production* production = lookup_named(show_.productions, name);
+    return std::min(searched_.until,
+                    asked_ - kUpToDateWithin - (production != nullptr ? production->longest_delay() : 0ns));
+  }
+
+  bool meets(const Volume& volume, const TimeSpan& span) const {
+    const ShowTime kept = kept_from(show_, volume, asked_);
+    return volume.last_heard_of() >= kept &&
+           span.meets({std::max(searched_.from, kept), aired_until(volume.production)});
+  }
+
+  const Show& show_;
+  ShowTime asked_;
+  const IndexByRouter& answers_;
+  Volumes volumes_;
+  TimeSpan searched_;
+};
+
+}  // namespace
+
+std::vector<TimeSpan> unsure_times(const Volumes& volumes, const Volume& volume, const RowRuns& held,
+                                   std::span<const VolumeHead> accounts) {
+  const VolumeHead& head = volume.head;
+  std::vector<TimeSpan> spans;
+  for (const RowRun& gap : volume.gaps(held)) {
+    TimeSpan span{gap.first_time, gap.last_time + 1ns};
+    for (const VolumeHead& account : accounts) {
+      if (account.rows < gap.first) span.from = std::max(span.from, account.until);
+    }
+    if (head.wind_back && span.until > head.wind_back->to)
+      span = {std::min(span.from, head.wind_back->filed_at), head.wind_back->to};
+    spans.push_back(span);
+  }
+  if (volume.is_only_found()) return spans;
+  if (head.previous != VolumeId{} && !volumes.contains(head.previous)) spans.push_back({{}, head.started});
+  if (!volume.has_ended) spans.push_back({head.until, latest_end(volumes, volume)});
+  return spans;
+}
+
+Volumes merge_volumes(const IndexByRouter& answers) {
+  Volumes volumes;
+  for (const auto& [router, index] : answers) {
+    for (const auto& [id, volume] : index.volumes) volumes[id].merge(volume);
+  }
+  return volumes;
+}
+
+bool is_sought(const AsRunSearch& search, const std::string& production) {
+  const auto is_its = [&](const NameOfTheDay& output) { return output.name.starts_with(production + '/'); };
+  return (search.productions.empty() || search.productions.contains(production)) &&
+         (search.outputs.empty() || std::ranges::any_of(search.outputs, is_its));
+}
+
+std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery& query, ShowTime asked,
+                                             const IndexByRouter& answers, const Volumes& seen) {
+  const Testimony routers(show, query, asked, answers);
+  std::set<std::string> unsure;
+  for (const auto& [id, production] : show.productions) {
+    if (!routers.know_all_volumes(production)) unsure.insert(production.name);
+  }
+  for (const auto& [id, volume] : routers.volumes()) {
+    if (!routers.has_left(volume) && !routers.have_all_rows(volume)) unsure.insert(volume.production);
+  }
+  for (const auto& [id, volume] : seen) {
+    if (!routers.has_left(volume) && routers.have_missed(volume)) unsure.insert(volume.production);
+  }
+  std::erase_if(unsure, [&](const std::string& name) { return !is_sought(query.search, name); });
+
+  std::vector<std::string> doubted;
+  for (const Id id : show.production_order) {
+    if (unsure.erase(show.name_of(id)) > 0) doubted.push_back(show.name_of(id));
+  }
+  doubted.insert(doubted.end(), unsure.begin(), unsure.end());
+  return doubted;
+}
+
+}  // namespace framelock

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "as_run/volume.h"
+#include "node/node.h"
+#include "node/records.h"
+
+namespace framelock {
+
+/// A desk's note of the volumes that it has seen in use. A production that begins afresh on new machines
+/// knows nothing of its earlier routers, if those have left the show file without ever meeting the new ones.
+class LogWitness {
+ public:
+  explicit LogWitness(Node& node) : node_(node) {}
+
+  /// Call it before the node's threads start.
+  void keep_in(Records& records);
+
+  /// The last for each production on each set of routers.
+  const Volumes& seen() const { return seen_; }
+  void on_show() { noted_.clear(); }
+  void note(MonoTime now, const Volumes& volumes);
+  /// Asks the routers of a production that it has not seen lately.
+  void poll(MonoTime now);
+
+ private:
+  Node& node_;
+  Records* records_ = nullptr;
+  Volumes seen_;
+  std::map<std::string, MonoTime> noted_;  ///< By production.
+  MonoTime next_asking_ = MonoTime::min();
+  std::size_t askings_ = 0;
+};
+
+}  // namespace framelock

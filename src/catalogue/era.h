@@ -1,0 +1,38 @@
+// A first start and an ordered one are one act, which begins a schedule's next era (docs/catalogue.md).
+#pragma once
+
+#include <array>
+
+#include "wire/id.h"
+
+namespace framelock {
+
+/// A store counts in a production only while it holds a seat's ticket. No ticket is issued twice.
+enum class Ticket : std::uint64_t {};
+inline constexpr Ticket kNoTicket{};
+
+/// What the catalogue records to start a production for the first time, or by an order.
+struct Era {
+  std::uint64_t number = 0;
+  std::array<Id, 3> routers{};
+  std::array<Ticket, 3> tickets{};  ///< As each router drew it. One that is absent has none.
+  bool is_fresh = false;            ///< It begins on no state, whatever the routers hold.
+
+  bool operator==(const Era&) const = default;
+};
+
+/// A production that is added again has later eras than it ever had before, so a router can tell from the
+/// show alone that its disk is of an earlier one. `added` is as in Production.
+constexpr std::uint64_t first_era(std::uint64_t added) { return added << 20; }
+
+/// An order for the catalogue goes on to the next million, so its versions outrank any that routers which
+/// were cut off have made meanwhile.
+inline constexpr std::uint64_t kVersionsInEra = 1'000'000;
+
+constexpr std::uint64_t catalogue_era_of(std::uint64_t version) { return version / kVersionsInEra + 1; }
+/// The version with which the catalogue starts afresh after that one, or is founded after none.
+constexpr std::uint64_t version_after_order(std::uint64_t follows) {
+  return follows == 0 ? 1 : catalogue_era_of(follows) * kVersionsInEra + 1;
+}
+
+}  // namespace framelock

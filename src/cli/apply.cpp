@@ -1,0 +1,298 @@
+// The commands that change a show's file and print it: apply and show.
+#include <fmt/format.h>
+#include <pwd.h>
+
+#include <thread>
+
+#include "catalogue/state.h"
+#include "cli/commands.h"
+#include "cli/desk_client.h"
+#include "io/host_name.h"
+#include "io/platform.h"
+#include "rtp/stills.h"
+#include "setup/founding.h"
+#include "show/change.h"
+#include "show/difference.h"
+#include "show/show_file.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+using nlohmann::json;
+
+/// For every node to fetch a version, and to restart if it must.
+constexpr Duration kSpreadPatience = 5s;
+
+constexpr Duration kCataloguePatience = 8s;
+
+struct ApplyOptions {
+  std::filesystem::path file;
+  bool is_new = false;
+  bool force = false;
+  bool restart = false;
+  bool is_order = false;
+  bool is_dry_run = false;
+  bool is_sure = false;
+};
+
+std::string this_user() {
+  const passwd* const user = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): one thread.
+  return fmt::format("{}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host_name());
+}
+
+[[noreturn]] void refuse(const std::vector<std::string>& causes, std::string_view remedy) {
+  fmt::print("Refused, and nothing has changed:\n  {}\n{}", fmt::join(causes, "\n  "), remedy);
+  throw CLI::RuntimeError(1);
+}
+
+Version fetch_version(const DeskClient& desk) {
+  const std::string body = desk.get("/v1/version").body;
+  std::optional<Version> version = decode<Version>(Buffer(body.begin(), body.end()));
+  if (!version) throw InputError("the desk's version of the show makes no sense");
+  return *std::move(version);
+}
+
+/// A router would only raise an alarm for such a still.
+void check_stills(const Show& show, const Show* before) {
+  Show changed = show;
+  for (auto& [id, output] : changed.outputs) {
+    std::erase_if(output.fallback.sources, [&](Id source) {
+      const Still* const was = before != nullptr ? lookup(before->stills, source) : nullptr;
+      return was != nullptr && was->bytes == show.stills.at(source).bytes;
+    });
+  }
+  for (const auto& [still, fault] : rtp::make_stills(changed).faults) throw InputError(fault);
+}
+
+/// The desk may restart for the file before it has answered. Its version then says what became of that.
+json post_file(const DeskClient& desk, const ShowFile& file) try {
+  return desk.post_bytes("/v1/versions", encode(file));
+} catch (const InputError&) {
+  throw;
+} catch (const std::exception&) {
+  for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
+    std::this_thread::sleep_for(100ms);
+    try {
+      if (const Version version = fetch_version(desk); version.file == file)
+        return {{"result", "applied"}, {"version", version.number}, {"productions", json::array()}};
+    } catch (const std::exception&) {  // It has yet to come back.
+    }
+  }
+  return {{"result", "unknown"}};
+}
+
+/// Returns the version's number.
+std::uint64_t submit(const DeskClient& desk, const ShowFile& file) {
+  std::fflush(stdout);
+  const json answer = post_file(desk, file);
+  if (answer["result"] == "refused")
+    refuse(answer["objections"],
+           file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
+  if (answer["result"] == "overtaken") {
+    refuse({fmt::format("the show is now at version {}", answer["version"].dump())},
+           "`framelock show` prints its file. Make the change to that, and apply it again.\n");
+  }
+  if (answer["result"] != "applied") {
+    fmt::print(
+        "Unknown: the desk or the catalogue's routers did not answer in time. `framelock status` shows the "
+        "version.\n");
+    throw CLI::RuntimeError(1);
+  }
+  fmt::print("Applied as version {}.\n", answer["version"].dump());
+  for (const json& start : answer["productions"]) {
+    fmt::print("  {} takes it at frame {}, {}\n", start["production"].get<std::string>(),
+               start["frame"].dump(), describe_time(start));
+  }
+  std::fflush(stdout);
+  return answer["version"];
+}
+
+/// `before` is null for a founding. A node that the file adds cannot have it until it is started.
+void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before) {
+  std::vector<std::string> behind;
+  std::vector<std::string> fresh;
+  const MonoTime deadline = real_platform().now() + kSpreadPatience;
+  do {
+    std::this_thread::sleep_for(300ms);
+    std::set<std::string> have_it;
+    try {
+      const json status = json::parse(desk.get("/v1/status?metric=show_version").body);
+      for (const json& node : status["nodes"]) {
+        if (node["version"].is_number() && node["version"] >= number) have_it.insert(node["name"]);
+      }
+    } catch (const std::exception&) {  // The desk may be restarting.
+    }
+    behind.clear();
+    fresh.clear();
+    for (const Id id : show.node_order) {
+      if (!have_it.contains(show.name_of(id)))
+        (before != nullptr && !before->nodes.contains(id) ? fresh : behind).push_back(show.name_of(id));
+    }
+  } while (!behind.empty() && real_platform().now() < deadline);
+
+  const std::size_t lacking = behind.size() + fresh.size();
+  if (lacking == 0) return fmt::print("All {} nodes have it.\n", show.nodes.size());
+  fmt::print("{} of {} nodes have it.\n", show.nodes.size() - lacking, show.nodes.size());
+  if (!behind.empty())
+    fmt::print("  These take it when they next reach a router: {}\n", fmt::join(behind, ", "));
+  if (!fresh.empty())
+    fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
+}
+
+/// Routers that have just started take a few seconds to say so.
+bool does_catalogue_wait(const DeskClient& desk) {
+  const auto waits = [](const json& alarm) {
+    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
+  };
+  const auto votes = [](const json& node) {
+    return !node["metrics"].empty() && node["metrics"][0]["value"] == 1;
+  };
+  for (const MonoTime deadline = real_platform().now() + kCataloguePatience;
+       real_platform().now() < deadline;) {
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    if (std::ranges::any_of(status["alarms"], waits)) return true;
+    if (std::ranges::any_of(status["nodes"], votes)) return false;
+    std::this_thread::sleep_for(300ms);
+  }
+  return false;
+}
+
+ShowKey require_key(const Show& show) {
+  if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return *key;
+  throw InputError(show_key_file(show.secrets).string() +
+                   ": is missing; only a machine that has the show's key can change the show");
+}
+
+void found_another(const ApplyOptions& options, const Show& show, const ShowKey& key) {
+  fmt::print(
+      "Show {} has been founded already. --new makes this folder that of another show, which begins with no "
+      "cuts, "
+      "bookings, locks or log. Every node then needs a new bundle.\n",
+      to_string(key.id));
+  if (options.is_dry_run) return;
+  if (!options.is_sure) {
+    fmt::print("Type the show's name, {}, to go on: ", show.name);
+    std::fflush(stdout);
+    if (std::string typed; !std::getline(std::cin, typed) || typed != show.name)
+      refuse({"that is not its name"}, "");
+  }
+  fmt::print(
+      "This is now show {}. Hand out the bundles in {}, run `framelock reset` at each router, and restart "
+      "every "
+      "node. Then run `framelock apply --new` again, which a show in one folder does not need.\n",
+      to_string(become_another_show(show).id), show.secrets.string());
+}
+
+void found(const ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) {
+  if (is_founded(show.secrets)) return found_another(options, show, key);
+  check_stills(show, nullptr);
+  fmt::print("Founding \"{}\" as show {}, with {} nodes.\n", show.name, to_string(key.id), show.nodes.size());
+  if (options.is_dry_run) return;
+  desk.get("/v1/clock");  // The file is not noted until it can be sent, so that it can still be mended.
+  const ShowFile first = begin_founding(options.file, show.secrets, key, this_user());
+  if (first.text != pack_show(options.file, &first).text)
+    fmt::print("An earlier try is resumed, with the file of that time. Apply this one afterwards.\n");
+  const std::uint64_t number = submit(desk, first);
+  finish_founding(show.secrets);
+  print_spread(desk, number, show, nullptr);
+}
+
+void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& key) {
+  const Version in_force = fetch_version(desk);
+  if (in_force.proposed && !options.is_order)
+    refuse({"another file is being applied"}, "Try again in a few seconds.\n");
+  const auto prepare = [&](bool is_off_air) {
+    return prepare_change(in_force, options.file, key,
+                          {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
+  };
+  Change next;
+  std::vector<std::string> bars;
+  try {
+    next = prepare(false);
+  } catch (const InputError& error) {
+    bars.emplace_back(error.what());
+    next = prepare(true);  // What is a mistake even off air is thrown again.
+  }
+  check_stills(*next.to, next.from.get());
+
+  if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order)
+    return fmt::print("Version {} has this file already.\n", in_force.number);
+  std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
+  if (options.is_order)
+    lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
+  if (lines.empty()) lines.emplace_back("changes only comments or layout");
+  std::vector<std::string> restarts;
+  for (const Id id : next.from->node_order) {
+    const NodeConfig& node = next.from->nodes.at(id);
+    const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
+    if (cause) restarts.push_back(node.name);
+    // The other two routers of each production carry on, so a router's restart costs no frame.
+    if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
+  }
+  if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
+  fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
+             fmt::join(lines, "\n  "));
+  if (!bars.empty() && !options.restart)
+    refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
+  if (options.is_dry_run) return;
+  print_spread(desk, submit(desk, next.file), *next.to, next.from.get());
+}
+
+void apply(const ApplyOptions& options, DeskClient desk) {
+  const ShowPtr show = load_show(options.file);
+  const ShowKey key = require_key(*show);
+  desk.use_show_file(options.file);
+  options.is_new ? found(options, desk, *show, key) : change(options, desk, key);
+}
+
+}  // namespace
+
+void order_catalogue_if_it_waits(const DeskClient& desk) {
+  if (!does_catalogue_wait(desk)) return;
+  const ShowKey key = require_key(*load_show(desk.show_file()));
+  Version version = fetch_version(desk);
+  version.file.approval = {.follows = version.number, .by = this_user()};
+  version.file.approval.orders_catalogue = true;
+  sign(version.file, key.id, key.key);
+  fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
+             version.number);
+  const json answer = desk.post_bytes("/v1/versions", encode(version.file));
+  if (answer["result"] != "applied") throw InputError("the catalogue has not started: " + answer.dump());
+}
+
+void add_apply(CLI::App& app) {
+  const auto options = std::make_shared<ApplyOptions>();
+  auto* command = app.add_subcommand("apply", "Put a show file in force at every node");
+  command->add_option("FILE", options->file, "The new show file")->required();
+  auto* is_new =
+      command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
+  auto* force =
+      command->add_flag("--force", options->force, "Take away even what is on air, booked or locked");
+  force->excludes(is_new);
+  command
+      ->add_flag("--start-catalogue", options->is_order,
+                 "Start the catalogue again, when two of its routers are lost")
+      ->needs(force);
+  command->add_flag("--restart", options->restart, "Make a change that costs frames, such as a new rate")
+      ->excludes(is_new);
+  command->add_flag("--dry-run", options->is_dry_run, "Only print what it would do");
+  command->add_flag("--yes", options->is_sure, "Do not ask before leaving a show that has been founded")
+      ->needs(is_new);
+  const auto desk = std::make_shared<DeskClient>(*command);
+  command->remove_option(command->get_option("--show"));
+  command->callback([=] { apply(*options, *desk); });
+}
+
+void add_show(CLI::App& app) {
+  auto* command = app.add_subcommand("show", "Print the show file that is in force");
+  const auto desk = std::make_shared<DeskClient>(*command);
+  command->callback([desk] {
+    const Version version = fetch_version(*desk);
+    fmt::print("{}", version.file.text);
+    fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
+               version.file.approval.by);
+  });
+}
+
+}  // namespace framelock

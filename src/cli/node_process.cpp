@@ -1,0 +1,190 @@
+#include "cli/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/Error.hpp>
+
+#include "io/metrics_server.h"
+#include "router/router.h"
+#include "show/input_error.h"
+#include "show/secrets.h"
+
+namespace framelock {
+namespace {
+
+/// Nodes may start in any order, so one that has no version says nothing of it at first.
+constexpr Duration kFirstVersionPatience = 5s;
+
+/// A router that restarts for a version may then be where nodes on the old one cannot reach it. So it first
+/// gives them time to fetch the new one.
+constexpr Duration kFetchTime = 1500ms;
+
+/// A router that has been replaced must stay down. Any other failure on air is a crash, which a start may
+/// cure.
+[[noreturn]] void end_by(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Replaced&) {
+    throw;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    throw CLI::RuntimeError(1);
+  }
+}
+
+void wake_main_thread() { kill(getpid(), kWakeSignal); }
+
+}  // namespace
+
+NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, const VersionBoard* board)
+    : show_(show),
+      instruments_(instruments),
+      board_(board),
+      config_(show.self()),
+      keyring_(load_bundle(*show.show(), config_)),
+      host_(config_, platform(), instruments_.make_observer) {
+  if (config_.nmos.listen.is_set()) nmos_.emplace(show.show(), config_.id, platform());
+}
+
+NodeSetup NodeProcess::setup(Records& records) {
+  return {show_.show(), config_.id, keyring_, host_, records, show_.identity().key};
+}
+
+NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rtp::Service*> services) {
+  services_ = std::move(services);
+  // The services end before this object does, even by an exception.
+  const auto stop_nmos = [](nmos::Server* server) { server->stop(); };
+  const std::unique_ptr<nmos::Server, decltype(stop_nmos)> serving(nmos_ ? &*nmos_ : nullptr);
+  if (nmos_) nmos_->start(std::bind_front(&NodeProcess::reload_services, this));
+  std::optional<MetricsServer> metrics;
+  if (config_.metrics.is_set()) metrics.emplace(node, config_.metrics);
+  alarms_.publish(show_.alarms(false));
+  node.add_reporter([this](Status& status) { report(status); });
+  node.set_on_version([this](VersionPtr version) {
+    versions_.post(std::move(version));
+    wake_main_thread();
+  });
+  host_.start(node, [this](std::exception_ptr failure) {
+    failures_.post(std::move(failure));
+    kill(getpid(), SIGTERM);
+  });
+
+  Step step = Step::kNone;
+  {
+    const auto stop = [&](ProcessHost* host) {
+      host->stop();
+      if (historian != nullptr) historian->stop();
+    };
+    const std::unique_ptr<ProcessHost, decltype(stop)> running(&host_, stop);
+    step = serve(node);
+  }
+  for (const auto& failure : failures_.take()) end_by(failure);
+  show_.hear({});
+  return step;
+}
+
+NodeShow::Step NodeProcess::serve(Node& node) {
+  constexpr timespec kBetweenLooks{.tv_sec = 1};
+  const MonoTime started = platform().now();
+  show_.note_started();
+  spdlog::info("{} has started", config_.name);
+  tell_up();
+  ask_catalogue(node);
+  prepare(*show_.show());
+  while (true) {
+    alarms_.publish(show_.alarms(platform().now() - started > kFirstVersionPatience));
+    const int signal = sigtimedwait(&signals_, nullptr, &kBetweenLooks);
+    if (signal == SIGINT || signal == SIGTERM) return Step::kNone;
+    for (const ApplyAnswer& answer : answers_.take()) show_.hear(answer);
+    Step step = Step::kNone;
+    if (const auto versions = versions_.take(); !versions.empty())
+      step = take_version(node, *versions.back());
+    if (signal == SIGHUP && step != Step::kNone) kill(getpid(), SIGHUP);  // The next run has it.
+    if (signal == SIGHUP && step == Step::kNone) step = reread(node);
+    if (step != Step::kNone) return step;
+    ask_catalogue(node);
+  }
+}
+
+NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
+  const ShowPtr before = show_.show();
+  const Step step = show_.take(version);
+  tell_up();
+  if (step == Step::kReload) use_show(node);
+  if (before->version > 0 && before->digest != show_.show()->digest)
+    spdlog::info("the new show file is in use, as version {}", version.number);
+  if (step == Step::kRestart && config_.role == Role::kRouter && before->version > 0)
+    std::this_thread::sleep_for(kFetchTime);
+  return step == Step::kReload ? Step::kNone : step;
+}
+
+NodeShow::Step NodeProcess::reread(Node& node) {
+  const Step step = show_.reread();
+  if (step == Step::kReload) use_show(node);
+  if (!reload_bundle()) return Step::kStartAfresh;
+  return step == Step::kReload ? Step::kNone : step;
+}
+
+void NodeProcess::use_show(Node& node) {
+  const ShowPtr show = show_.show();
+  prepare(*show);
+  node.reload(show);
+  nmos_ ? nmos_->reload(show) : reload_services(show);
+}
+
+void NodeProcess::ask_catalogue(Node& node) {
+  const Timebase timebase = *node.shared_timebase().get();
+  const auto now = timebase.locked ? timebase.show(platform().now()) : platform().wall();
+  if (std::optional<ShowFile> file = show_.next_request(now)) {
+    node.apply(*std::move(file), [this](const ApplyAnswer& answer) {
+      answers_.post(answer);
+      wake_main_thread();
+    });
+  }
+}
+
+void NodeProcess::tell_up() {
+  if (board_ == nullptr) return;
+  if (config_.role == Role::kRouter) board_->post(show_.version());
+  kill(getppid(), started_signal());
+}
+
+void NodeProcess::reload_services(const ShowPtr& show) {
+  for (rtp::Service* service : services_) service->reload(show);
+}
+
+bool NodeProcess::reload_bundle() try {
+  const Show& show = *show_.show();
+  if (const ShowIdentity identity = load_identity(show, show_.self()); identity.id != show.id) {
+    if (show.version == 0 || show_.other_show()) return false;
+    throw InputError(fmt::format("{}: is for another show; restart {} if that is meant",
+                                 find_bundle(show, show_.self()).string(), config_.name));
+  }
+  keyring_.replace(load_next_bundle(show, show_.self(), keyring_.bundle()));
+  bundle_refusal_.publish({});
+  return true;
+} catch (const InputError& error) {
+  spdlog::error("{}", error.what());
+  bundle_refusal_.publish(error.what());
+  return true;
+}
+
+void NodeProcess::report(Status& status) {
+  if (const auto refusal = bundle_refusal_.get(); !refusal->empty())
+    status.alarm("bundle_refused", config_.name, "The secret in use stays: " + *refusal);
+  if (const Bundle bundle = keyring_.bundle(); bundle.spare) {
+    status.alarm("replacing_secret", config_.name,
+                 fmt::format("{} has taken step {} of 3 in replacing its secret.", config_.name,
+                             bundle.spare_is_next ? 1 : 2));
+  }
+  const bool is_raised = std::ranges::count(status.alarms, "show_unsaved", &Alarm::kind) > 0;
+  if (const std::string trouble = show_.records().trouble(); !trouble.empty() && !is_raised)
+    status.alarm("show_unsaved", config_.name, trouble + ". It is being tried again.");
+  host_.report(status);
+  for (const rtp::Service* service : services_) service->report(status);
+  if (nmos_) nmos_->report(status);
+  const auto alarms = alarms_.get();
+  status.alarms.insert(status.alarms.end(), alarms->begin(), alarms->end());
+}
+
+}  // namespace framelock

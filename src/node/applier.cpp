@@ -1,0 +1,54 @@
+#include "node/applier.h"
+
+#include "catalogue/state.h"
+#include "node/versions.h"
+
+namespace framelock {
+
+Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done)
+    : node_(node),
+      request_{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
+      done_(std::move(done)),
+      began_(now),
+      ask_at_(now) {
+  if (!request_.file.is_within_limits())
+    answer_ = {ApplyResult::kRefused, 0, {"the show file and its stills are too large"}};
+}
+
+void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
+  if (answer_ || reply.file != request_.file.key() || std::ranges::count(node_.show().catalogue, router) == 0)
+    return;
+  answer_ = reply.answer;
+  if (answer_->result == ApplyResult::kApplied) adoptions_.emplace(node_, now, answer_->version);
+}
+
+void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
+  if (adoptions_) adoptions_->hear(router, reply);
+}
+
+std::optional<MonoTime> Applier::poll(MonoTime now) {
+  const auto wake = !answer_ ? ask_catalogue(now) : adoptions_ ? ask_for_frames(now) : std::nullopt;
+  if (!wake) done_(answer_.value_or(ApplyAnswer{}));
+  return wake;
+}
+
+std::optional<MonoTime> Applier::ask_catalogue(MonoTime now) {
+  if (now >= std::max(began_, node_.versions().parts().last_asked(held_)) + kPatience) return std::nullopt;
+  if (now < ask_at_) return ask_at_;
+  for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kApply, request_);
+  return ask_at_ = now + 100ms;
+}
+
+std::optional<MonoTime> Applier::ask_for_frames(MonoTime now) {
+  // Until this node runs the version, it does not know all the productions, so it waits for one that is none.
+  std::set<Id> productions{catalogue::kId};
+  if (node_.show().version >= answer_->version) {
+    productions.clear();
+    for (const auto& [id, production] : node_.show().productions) productions.insert(id);
+  }
+  const auto wake = adoptions_->poll(now, productions);
+  for (const auto& [id, adopted] : adoptions_->answers()) answer_->frames[id] = adopted.frame;
+  return wake;
+}
+
+}  // namespace framelock

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "node/applier.h"
+
+namespace framelock {
+
+/// Founds a show, or orders its catalogue to start again. No catalogue can record that era, so this does: it
+/// has the routers agree, take the file as their next version and draw tickets, and tells them each other's.
+class FoundingCall {
+ public:
+  /// An order waits this long for the third router. A founding needs all three.
+  static constexpr Duration kWaitForThird = 2s;
+
+  FoundingCall(Node& node, MonoTime now, const Digest& digest, ShowFile file, Applier::Done done);
+
+  void hear(MonoTime now, Id router, const FoundingReply& reply);
+  /// Returns when to be polled next, or nothing once it has called back.
+  std::optional<MonoTime> poll(MonoTime now);
+
+ private:
+  /// Whether it may go on with so many routers.
+  bool are_enough(MonoTime now, std::ptrdiff_t routers);
+
+  Node& node_;
+  Era era_;
+  Parts held_;
+  FoundingRequest request_;
+  Applier::Done done_;
+  MonoTime began_;
+  MonoTime ask_at_;
+  std::set<Id> ready_;
+  MonoTime two_since_ = kNever;
+  std::optional<ApplyAnswer> answer_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,72 @@
+// Keeps a node's newest version of the show: on its disk, and up with the routers'.
+#pragma once
+
+#include <set>
+
+#include "node/node.h"
+#include "node/part_exchange.h"
+#include "node/saving_record.h"
+
+namespace framelock {
+
+/// Only the node's control thread may use it, but for `published`.
+class Versions {
+ public:
+  /// A new version waits this long for the disk. After that the node uses it all the same.
+  static constexpr Duration kSavePatience = 1s;
+
+  Versions(Node& node, Records& records);
+
+  /// Is given each newer version, in order, though some may be skipped.
+  std::function<void(VersionPtr)> on_version = [](const VersionPtr& /*version*/) {};
+  /// The last that it was given, or else the one on disk at the start. Null if there is none.
+  VersionPtr published() const { return *published_.get(); }
+  std::uint64_t published_number() const { return published_number_; }
+  /// Of its file.
+  const Digest& published_digest();
+
+  /// Its number is zero if the node has none. It may still be on its way to the disk.
+  const VersionListing& newest() const { return newest_; }
+  /// Saves and then publishes a version that is newer than the newest, and whose parts are on the shelf.
+  void take(MonoTime now, const VersionListing& listing);
+  PartExchange& parts() { return parts_; }
+
+  /// That router's probes tell of a newer version.
+  void hear_of_newer(Id router) { ahead_.insert(router); }
+  /// Takes Topic::kVersionRequest and kVersion. False for a message that does not decode.
+  bool on_message(MonoTime now, const Message& message);
+  MonoTime poll(MonoTime now);
+  void add_status(MonoTime now, Status& status) const;
+
+ private:
+  struct Copying {
+    VersionListing listing;
+    std::shared_ptr<const PartFetch> fetch;
+  };
+
+  void hear_listing(MonoTime now, Id router, VersionListing listing);
+  MonoTime copy(MonoTime now);
+  std::optional<Id> choose_source(MonoTime now);
+  MonoTime publish(MonoTime now);
+
+  Node& node_;
+  Records& records_;
+  PartExchange parts_;
+
+  VersionListing newest_;
+  Parts held_;
+  Parts held_before_;  ///< For a node that is still fetching them, and for a refused file that comes again.
+  VersionPtr unpublished_;
+  std::optional<SavingRecord> save_;
+  MonoTime unsaved_since_;
+  Latest<VersionPtr> published_;
+  std::uint64_t published_number_ = 0;
+  std::optional<Digest> published_digest_;  ///< Worked out when it is first wanted.
+
+  std::set<Id> ahead_;
+  std::set<Id> tried_;  ///< Those of them that it has asked for this version.
+  MonoTime ask_at_ = MonoTime::min();
+  std::optional<Copying> copying_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,55 @@
+#include "router/catalogue/founder.h"
+
+namespace framelock {
+
+void CatalogueFounder::on_request(MonoTime now, Id from, const FoundingRequest& request,
+                                  CatalogueKeeper* keeper) {
+  Versions& versions = node_.versions();
+  if (versions.published_number() != versions.newest().number) return;
+  const bool has_it = versions.published_number() == version_after_order(request.file.follows) &&
+                      versions.published_digest() == request.file.digest;
+  if (auto reply = has_it ? begin_era(now, request, keeper) : consider(now, from, request)) {
+    reply->file = request.file.file.key();
+    node_.call(now, from, Topic::kFoundingAnswer, *reply);
+  }
+}
+
+std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
+                                                        const FoundingRequest& request) {
+  Versions& versions = node_.versions();
+  const std::uint64_t newest = versions.newest().number;
+  if (newest > request.file.follows) return FoundingReply{.answer = {{ApplyResult::kOvertaken, newest}}};
+  const FileListing& listing = request.file.file;
+  if (!fetch_ || fetching_ != listing.key() || (fetch_->source != from && fetch_->has_stalled(now))) {
+    fetch_ = versions.parts().fetch(now, from, listing.parts());
+    fetching_ = listing.key();
+    is_approved_ = false;
+  }
+  if (!fetch_->is_done()) return std::nullopt;
+  if (!is_approved_) {
+    const auto file = versions.parts().shelf().assemble(listing);
+    const VersionPtr in_force = versions.published();
+    is_approved_ = file && file->approval.follows == request.file.follows && begins_catalogue(*file) &&
+                   is_approved(*file, node_.show().id, in_force ? in_force->file.show_key : node_.show_key());
+  }
+  if (!is_approved_)
+    return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
+  if (request.is_agreed) {
+    versions.take(now, {.show = node_.show().id,
+                        .number = version_after_order(request.file.follows),
+                        .file = listing,
+                        .applied_at = request.time});
+    fetch_.reset();
+  }
+  return FoundingReply{};
+}
+
+std::optional<FoundingReply> CatalogueFounder::begin_era(MonoTime now, const FoundingRequest& request,
+                                                         CatalogueKeeper* keeper) {
+  const std::uint64_t version = node_.versions().published_number();
+  if (keeper == nullptr || node_.show().version != version) return FoundingReply{};
+  if (keeper->is_current(now)) return FoundingReply{.answer = {{ApplyResult::kApplied, version}}};
+  return FoundingReply{.ticket = keeper->member().begin_era(catalogue_era_of(version), request.era)};
+}
+
+}  // namespace framelock

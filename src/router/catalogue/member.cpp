@@ -1,0 +1,110 @@
+#include "router/catalogue/member.h"
+
+#include "node/versions.h"
+#include "router/member_wiring.h"
+
+namespace framelock {
+namespace {
+
+/// No frame waits for a tick, so the lead need only cover the longest round of voting.
+constexpr Duration kLead = 500ms;
+/// A router that starts, or a cold start, takes less than this.
+constexpr Duration kAlarmAfter = 5s;
+
+}  // namespace
+
+CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries)
+    : node_(node),
+      records_(store),
+      entries_(std::move(entries)),
+      member_(setup_of_member(node, catalogue::kId, catalogue::kRate,
+                              [this](FrameNumber tick) { return batch_for(tick); }),
+              store.load(catalogue::kId)),
+      saver_(store, node.host().port(kControlThread)),
+      ran_at_(now) {
+  recall_era(store, catalogue::kId, member_);
+}
+
+void CatalogueMember::on_show() {
+  production_ = {.id = catalogue::kId, .routers = node_.show().catalogue};
+  usual_hops_ = schedule::usual_hops(node_.show(), production_);
+}
+
+bool CatalogueMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
+  if (std::ranges::count(production_.routers, from) == 0) return false;
+  member_.receive(now, from, report);
+  return true;
+}
+
+Ticket CatalogueMember::begin_era(std::uint64_t number, const std::optional<Era>& era) {
+  if (member_.ledger().generation.era >= number && member_.ledger().do_tickets_count()) return kNoTicket;
+  member_.draw_ticket(number);
+  if (era && era->number == number && era->routers == production_.routers)
+    learn_era(records_, catalogue::kId, member_, *era);
+  return member_.papers().drawn.era == number ? member_.drawn_ticket().value_or(kNoTicket) : kNoTicket;
+}
+
+MonoTime CatalogueMember::poll(MonoTime now) {
+  const schedule::PerMember<Id> routers = member_.routers(production_.routers);
+  for (int place = 0; place < schedule::kMembers; ++place) {
+    if (routers.at(place) == node_.self().id) continue;
+    node_.keep(now, routers.at(place), Attention::kSteady);
+    links_.at(place) = measure_hop(links_.at(place), node_.link(now, routers.at(place)));
+  }
+  if (saver_.take_finished()) member_.saved();
+  schedule::Conditions conditions = conditions_of(node_, now, production_, catalogue::kRate);
+  conditions.lead = kLead;
+  conditions.links = links_;
+  conditions.usual = usual_hops_;
+  schedule::Effects effects = member_.poll(now, conditions);
+  for (const auto& report : effects.reports)
+    node_.send(now, report.to, Topic::kSchedule, report, Haste::kPrompt);
+  if (effects.save) saver_.start(catalogue::kId, std::move(*effects.save));
+  // Nothing in its state has a date, so clocks that were ahead leave nothing in doubt.
+  if (member_.doubt() == schedule::Doubt::kAhead) member_.give_order();
+  if (is_running(now)) ran_at_ = now;
+  return std::min(effects.wake, now + 100ms);
+}
+
+CommandBatch CatalogueMember::batch_for(FrameNumber tick) {
+  CommandBatch batch;
+  if (!is_superseded() && (offered_ <= member_.committed() || offered_ > tick)) batch.catalogue = entries_();
+  if (!batch.empty()) offered_ = tick;
+  return batch;
+}
+
+/// The node has a version that an order made, and this is the catalogue from before that.
+bool CatalogueMember::is_superseded() const {
+  return member_.ledger().generation.era < catalogue_era_of(node_.versions().newest().number);
+}
+
+bool CatalogueMember::is_running(MonoTime now) const {
+  return !is_superseded() && member_.trusted() && node_.timebase().locked &&
+         abs(time_of(member_.committed()) - node_.timebase().show(now)) < 2 * kLead;
+}
+
+bool CatalogueMember::is_settled(MonoTime now) const {
+  return is_running(now) && state().changed <= member_.durable();
+}
+
+ShowTime CatalogueMember::time_of(FrameNumber tick) { return catalogue::kRate.capture(tick) - kLead; }
+
+void CatalogueMember::add_status(MonoTime now, Status& status) const {
+  status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
+  if (now <= ran_at_ + kAlarmAfter) return;
+  if (member_.needs_order()) {
+    status.alarm(
+        "start_needs_order", std::string(catalogue::kName),
+        "The catalogue's routers that are here have disks that do not vouch for each other, so the show "
+        "cannot be changed, nor a production be ordered to start. Start the third router, restore a "
+        "disk, or order a start with the show's key.");
+  } else {
+    status.alarm(
+        "catalogue_down", node_.self().name,
+        "This router is not in touch with a running catalogue, so the show may not be open to change. "
+        "Nothing on air depends on that.",
+        "", now - ran_at_);
+  }
+}
+
+}  // namespace framelock

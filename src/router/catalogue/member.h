@@ -1,0 +1,50 @@
+#pragma once
+
+#include "node/node.h"
+#include "router/production/saver.h"
+#include "schedule/member.h"
+
+namespace framelock {
+
+/// Joins the catalogue's Member to the router's links, disk and clock.
+class CatalogueMember {
+ public:
+  using Entries = std::function<std::vector<catalogue::Entry>()>;
+
+  /// `entries` gives what this router has for the catalogue. It is asked again once those have had their
+  /// chance.
+  CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries);
+
+  void on_show();
+  /// False if the sender is not one of the catalogue's other routers.
+  bool on_report(MonoTime now, Id from, const schedule::Report& report);
+  /// Draws a ticket for that era, unless it has run, and founds it once `era` has come. Gives the ticket when
+  /// that is on disk.
+  Ticket begin_era(std::uint64_t number, const std::optional<Era>& era);
+  MonoTime poll(MonoTime now);
+  void add_status(MonoTime now, Status& status) const;
+
+  const catalogue::State& state() const { return member_.state().catalogue; }
+  /// Whether the state is up to date, and on two disks.
+  bool is_settled(MonoTime now) const;
+  /// When that tick was decided.
+  static ShowTime time_of(FrameNumber tick);
+
+ private:
+  CommandBatch batch_for(FrameNumber tick);
+  bool is_superseded() const;
+  bool is_running(MonoTime now) const;
+
+  Node& node_;
+  Records& records_;
+  Entries entries_;
+  schedule::Member member_;
+  Saver saver_;
+  Production production_;
+  schedule::Hops usual_hops_{};
+  schedule::PerMember<schedule::Hop> links_;
+  FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put entries.
+  MonoTime ran_at_;
+};
+
+}  // namespace framelock

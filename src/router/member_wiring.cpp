@@ -1,0 +1,59 @@
+#include "router/member_wiring.h"
+
+#include <fmt/core.h>
+
+namespace framelock {
+namespace {
+
+Era kept_era(const Records& records, Id id) {
+  return decode<Era>(records.get(era_record(id)).value_or(Buffer())).value_or(Era{});
+}
+
+}  // namespace
+
+schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
+                                      std::function<CommandBatch(FrameNumber tick)> batch_for) {
+  return {.production = id,
+          .node = node.self().id,
+          .rate = rate,
+          .random = [&host = node.host()] { return host.random(); },
+          .batch_for = std::move(batch_for),
+          .has_eras = true};
+}
+
+schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& production, Rate rate) {
+  const Duration since_epoch = std::max(node.host().wall(now), ShowTime{}).time_since_epoch();
+  return {.timebase = node.timebase(),
+          .rate = rate,
+          .production = production,
+          .is_time_confirmed = node.is_time_confirmed(),
+          .ready = production.routers,
+          .least_generation = static_cast<std::uint64_t>(since_epoch / 1us)};
+}
+
+schedule::Stored load_schedule(schedule::Store& store, const Production& production) {
+  schedule::Stored stored = store.load(production.id);
+  if (production.added == 1) return stored;  // What an older release stored has no era.
+  const auto ledger = schedule::Ledger::restore(stored);
+  if (!ledger || ledger->generation.era >= first_era(production.added)) return stored;
+  return {.papers = {.number = stored.papers.number, .era = stored.papers.era, .drawn = stored.papers.drawn},
+          .is_copy = stored.is_copy};
+}
+
+schedule::Hop measure_hop(const schedule::Hop& last, const LinkHealth& link) {
+  return {link.up ? link.delay : std::min(last.delay, link.delay), link.up, link.has_time};
+}
+
+std::string era_record(Id id) { return fmt::format("era/{:08x}", static_cast<std::uint32_t>(id)); }
+
+void recall_era(const Records& records, Id id, schedule::Member& member) {
+  if (const Era era = kept_era(records, id); era.number != 0) member.found(era);
+}
+
+void learn_era(Records& records, Id id, schedule::Member& member, const Era& era) {
+  if (era.number < member.papers().era || era.number <= kept_era(records, id).number) return;
+  records.put(era_record(id), encode(era), {});
+  member.found(era);
+}
+
+}  // namespace framelock

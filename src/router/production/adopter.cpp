@@ -1,0 +1,171 @@
+#include "router/production/adopter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "router/production/cold_frames.h"
+#include "router/production/uses.h"
+
+namespace framelock {
+namespace {
+
+/// A router that is out of the schedule for long must not keep every version meanwhile.
+constexpr std::size_t kMostShows = 6;
+
+bool knows(const Show& show, Id output, const Sources& sources) {
+  return show.outputs.contains(output) && std::ranges::all_of(named_sources(sources), [&](Id source) {
+           return show.flows.contains(source) || show.stills.contains(source);
+         });
+}
+
+/// Whether a newer show than the one that judges it may be needed to understand the command.
+bool waits_for_version(const Show& show, const Command& command) {
+  if (command.version <= show.version) return false;
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return !show.outputs.contains(lock->output);
+  return !fits(show, command) || std::ranges::any_of(changes_of(command), [&](const auto& change) {
+    const Output* output = lookup(show.outputs, change.first);
+    return output == nullptr || names_sound(change.second, output->initial.size());
+  });
+}
+
+}  // namespace
+
+void Adopter::on_show(MonoTime now) {
+  const ShowPtr& show = node_.shared_show();
+  if (shows_.empty() || !adoption().is_before(shows_.back()->version)) behind_since_ = now;
+  if (!shows_.empty() && member_.joined() && node_.timebase().locked &&
+      shows_.back()->digest != show->digest) {
+    for (const std::string& loss : find_losses(*shows_.back(), *show, member_.state(), member_.committed()))
+      spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
+  }
+  if (shows_.size() >= kMostShows) {
+    const auto& files = adoption().files;
+    const auto is_needed = [&](const ShowPtr& each) {
+      return each->version == adoption().version ||
+             (!files.empty() && each->digest == files.rbegin()->second);
+    };
+    const auto unneeded = std::ranges::find_if_not(shows_, is_needed);
+    shows_.erase(unneeded != shows_.end() ? unneeded : shows_.begin());
+  }
+  shows_.push_back(show);
+}
+
+void Adopter::follow() {
+  if (shows_.size() == 1 || !member_.joined()) return;
+  const FrameNumber oldest = member_.committed() - member_.state().rate.frames_in(kHistory);
+  const auto& files = adoption().files;
+  if (shows_[1]->version <= adoption().version && !files.empty() && files.rbegin()->first < oldest)
+    shows_.erase(shows_.begin());
+}
+
+/// With one router alone on a version, its death would leave the other two unable to take commands. And a
+/// take of a new camera must not be promised a frame before its gateway knows of it.
+bool Adopter::are_peers_ready(MonoTime now) const {
+  const Show& show = node_.show();
+  const Production& production = show.productions.at(id_);
+  const auto is_ready = [&](Id peer) { return node_.link(now, peer).versions.in_use >= show.version; };
+  const auto is_awaited = [&](Id peer) { return node_.link(now, peer).up && !is_ready(peer); };
+  const auto has_awaited_gateway = [&](Id venue) {
+    return std::ranges::any_of(show.sites.at(venue).gateways, is_awaited);
+  };
+  const bool changes_file = !adoption().files.empty() && adoption().files.rbegin()->second != show.digest;
+  const bool awaits_any = std::ranges::any_of(production.routers, is_awaited) ||
+                          (changes_file && std::ranges::any_of(production.venues, has_awaited_gateway));
+  return std::ranges::any_of(production.routers, is_ready) &&
+         (!awaits_any || now >= behind_since_ + kWaitForThird);
+}
+
+void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch) {
+  if (offered_ > member_.committed() && offered_ <= tick) return;
+  const Show& show = node_.show();
+  const Production& production = show.productions.at(id_);
+  const auto cold_frame = [&](const Changes& sources) {
+    return first_cold_frame(node_, now, production, sources, {node_.timebase().show(now + lead)});
+  };
+  const auto objections = [&](const Show& of) {
+    return of.proposed ? find_objections(of, member_.state(), leaving) : std::vector<std::string>();
+  };
+  if (adoption().is_before(show.version) && are_peers_ready(now)) {
+    Adopt& adopt = batch.adopt.emplace(Adopt{show.version, show.digest, show.rate});
+    Changes initial;
+    for (const Id output : production.outputs) {
+      adopt.outputs[output] = shape_of(show.outputs.at(output));
+      initial[output] = show.outputs.at(output).initial;
+    }
+    adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
+    adopt.objections = objections(show);
+    offered_version_ = show.version;
+    has_objected_ = !adopt.objections.empty();
+    offered_ = tick;
+  } else if (const Show* adopted = show_numbered(adoption().version);
+             adopted != nullptr && !adoption().files.empty() && !adoption().reviewed) {
+    batch.review = {adopted->version, cold_frame(any_cameras(show, production)),
+                    find_misfits(*adopted, member_.state(), member_.committed()), objections(*adopted)};
+    offered_ = tick;
+  }
+}
+
+const Show* Adopter::show_numbered(std::uint64_t version) const {
+  const auto found = std::ranges::find(shows_, version, &Show::version);
+  return found != shows_.end() ? found->get() : nullptr;
+}
+
+void Adopter::judge(CommandBatch& batch) const {
+  const bool is_adopting = offered_ > member_.committed() && offered_version_ > adoption().version;
+  const Show* show = show_numbered(is_adopting ? offered_version_ : adoption().version);
+  if (show == nullptr) {
+    batch.commands.clear();  // They are offered again, and the other routers have them too.
+    return;
+  }
+  batch.version = show->version;
+  const bool is_asking = show->proposed && (is_adopting ? !has_objected_ : adoption().objections.empty());
+  for (auto judged = batch.commands.begin(); judged != batch.commands.end();) {
+    const Command& command = judged->command;
+    if (waits_for_version(*show, command)) {
+      judged = batch.commands.erase(judged);
+      continue;
+    }
+    judged->unknown_camera |= !fits(*show, command);
+    // A dead source is worse than a file that is refused, or than a source that then has to go.
+    judged->is_leaving = is_asking && !command.replaces && would_object(*show, member_.state(), command);
+    ++judged;
+  }
+}
+
+std::optional<Adopted> Adopter::adopted() const {
+  if (!adoption().reviewed || *adoption().reviewed > member_.durable()) return std::nullopt;
+  return Adopted{adoption().version, std::max(adoption().files.rbegin()->first, member_.ledger().first),
+                 adoption().objections};
+}
+
+std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber first) const {
+  std::vector<Cut> cuts;
+  for (auto cut = cut_in_force(output.cuts, first); cut != output.cuts.end(); ++cut)
+    cuts.push_back({cut->first, cut->second.cameras});
+  const auto& files = adoption().files;
+  if (files.empty() || (files.rbegin()->first <= first && files.rbegin()->second == node_.show().digest))
+    return cuts;
+  for (auto file = files.upper_bound(first); file != files.end(); ++file) {
+    const auto after = std::ranges::upper_bound(cuts, file->first, {}, &Cut::frame);
+    if (after == cuts.begin() || std::prev(after)->frame == file->first) continue;
+    const Cut& before = *std::prev(after);
+    cuts.insert(after, {file->first, before.cameras, before.continues.value_or(before.frame)});
+  }
+  for (Cut& cut : cuts) choose_settings(id, std::max(cut.frame, first), cut);
+  return cuts;
+}
+
+/// A source or output that a version adds may be used before that version's frame. It then brings its own
+/// settings.
+void Adopter::choose_settings(Id output, FrameNumber frame, Cut& cut) const {
+  const auto& files = adoption().files;
+  auto file = files.upper_bound(frame);
+  for (file = file == files.begin() ? file : std::prev(file); file != files.end(); ++file) {
+    const auto show = std::ranges::find(shows_, file->second, &Show::digest);
+    cut.lacks_settings = show == shows_.end();
+    if (cut.lacks_settings) return;
+    cut.settings = file->second != node_.show().digest ? *show : nullptr;
+    if (knows(**show, output, cut.cameras)) return;
+  }
+}
+
+}  // namespace framelock

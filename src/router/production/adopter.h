@@ -1,0 +1,49 @@
+// One router's part in bringing a production's schedule to each new version of the show.
+#pragma once
+
+#include "catalogue/messages.h"
+#include "node/node.h"
+#include "router/cut_list.h"
+#include "schedule/member.h"
+
+namespace framelock {
+
+class Adopter {
+ public:
+  /// A version is adopted once every router that is in reach runs it, or after this long, once two do.
+  static constexpr Duration kWaitForThird = 3s;
+
+  Adopter(Node& node, const schedule::Member& member, Id production)
+      : node_(node), member_(member), id_(production) {}
+
+  void on_show(MonoTime now);
+  /// Call it after each poll of the member.
+  void follow();
+
+  /// Adds the entry that the state lacks, if any. `leaving` is the first frame that has yet to leave.
+  void offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch);
+  /// Holds the batch's commands to one version, and names that.
+  void judge(CommandBatch& batch) const;
+  /// Empty until two disks have the review of the state's version.
+  std::optional<Adopted> adopted() const;
+
+  /// An output's cuts from frame `first` on, each with the settings by which it is made.
+  std::vector<Cut> cuts_of(Id id, const OutputState& output, FrameNumber first) const;
+
+ private:
+  const Adoption& adoption() const { return member_.state().adoption; }
+  bool are_peers_ready(MonoTime now) const;
+  const Show* show_numbered(std::uint64_t version) const;
+  void choose_settings(Id output, FrameNumber frame, Cut& cut) const;
+
+  Node& node_;
+  const schedule::Member& member_;
+  Id id_;
+  std::vector<ShowPtr> shows_;  ///< The node's, and before it those that the state may still name.
+  MonoTime behind_since_;       ///< When it got the first of the versions that the state lacks.
+  FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put an entry.
+  std::uint64_t offered_version_ = 0;        ///< Of its last Adopt.
+  bool has_objected_ = false;                ///< In that.
+};
+
+}  // namespace framelock

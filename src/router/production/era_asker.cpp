@@ -1,0 +1,61 @@
+#include "router/production/era_asker.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kAskEvery = 100ms;
+/// A first start needs no order, and the catalogue has begun it by then.
+constexpr Duration kDoubtSettles = 3s;
+/// Long enough for a catalogue that was ordered to start at the same time.
+constexpr Duration kOrderLasts = 15s;
+
+}  // namespace
+
+EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, Id production, MonoTime now)
+    : node_(node), records_(records), member_(member), id_(production), ask_at_(now), doubted_since_(now) {
+  recall_era(records, production, member);
+}
+
+void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
+  if (std::ranges::count(node_.show().catalogue, router) == 0) return;
+  heard_at_ = now;
+  learn_era(records_, id_, member_, reply.era);
+  if (reply.called <= member_.papers().era) return;
+  member_.draw_ticket(reply.called);
+  doubted_since_ = now;
+}
+
+void EraAsker::order(MonoTime now) {
+  // Its tickets are good, so it needs no catalogue to wind the schedule back.
+  if (member_.doubt() == schedule::Doubt::kAhead) return member_.give_order();
+  if (!needs_order(now)) return;
+  ordered_until_ = now + kOrderLasts;
+  ordered_in_ = member_.papers().era;
+}
+
+bool EraAsker::needs_order(MonoTime now) const {
+  const bool has_run = member_.ledger().generation.era >= first_era(node_.show().productions.at(id_).added);
+  return member_.needs_order() && (has_run || now >= doubted_since_ + kDoubtSettles);
+}
+
+bool EraAsker::hears_catalogue(MonoTime now) const { return heard_at_ > now - 1s; }
+
+MonoTime EraAsker::poll(MonoTime now) {
+  if (!member_.needs_order()) doubted_since_ = now;
+  if (member_.joined() && !member_.needs_order()) {
+    ordered_until_ = MonoTime::min();
+    return kNever;
+  }
+  if (now < ask_at_) return ask_at_;
+  const schedule::Papers& papers = member_.papers();
+  const EraRequest request{.production = id_,
+                           .added = node_.show().productions.at(id_).added,
+                           .era = papers.era,
+                           .drawn_for = papers.drawn.era,
+                           .ticket = member_.drawn_ticket().value_or(kNoTicket),
+                           .is_ordered = now < ordered_until_ && ordered_in_ == papers.era};
+  for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kEraRequest, request);
+  return ask_at_ = now + kAskEvery;
+}
+
+}  // namespace framelock

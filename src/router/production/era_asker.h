@@ -1,0 +1,34 @@
+#pragma once
+
+#include "catalogue/messages.h"
+#include "router/member_wiring.h"
+
+namespace framelock {
+
+/// While a router is out of its production's schedule, keeps the catalogue told, in case a new era is due.
+class EraAsker {
+ public:
+  EraAsker(Node& node, Records& records, schedule::Member& member, Id production, MonoTime now);
+
+  void hear(MonoTime now, Id router, const EraReply& reply);
+  /// An engineer's order. It does nothing unless one is needed.
+  void order(MonoTime now);
+  MonoTime poll(MonoTime now);
+
+  /// The member cannot start, and the catalogue is not about to start it.
+  bool needs_order(MonoTime now) const;
+  bool hears_catalogue(MonoTime now) const;
+
+ private:
+  Node& node_;
+  Records& records_;
+  schedule::Member& member_;
+  Id id_;
+  MonoTime ask_at_;
+  MonoTime heard_at_ = MonoTime::min();
+  MonoTime doubted_since_;  ///< Or since an era was last called for.
+  MonoTime ordered_until_ = MonoTime::min();
+  std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
+};
+
+}  // namespace framelock

@@ -1,0 +1,221 @@
+#include "router/production/uses.h"
+
+#include <fmt/core.h>
+
+#include "schedule/sound_levels.h"
+#include "show/reload.h"
+
+namespace framelock {
+namespace {
+
+/// Whether the show allows that source on that level of one of its outputs.
+bool fits(const Show& show, const Output& output, std::size_t level, Id source) {
+  const std::size_t levels = output.initial.size() + output.sound.size();
+  return level >= levels || source == kNotNamed || source == kFollow ||
+         !check_sources(show, show.productions.at(output.production), output, only(level, source, levels));
+}
+
+/// One output's change from a show to the next.
+class OutputChange {
+ public:
+  OutputChange(const Show& running, const Show& next, const Output& was)
+      : running_(running), next_(next), was_(was), output_(successor_of(was, next)) {
+    if (output_ == nullptr) return;
+    before_ = shape_of(was).sound;
+    after_ = shape_of(*output_).sound;
+  }
+
+  bool ends_output() const { return output_ == nullptr; }
+
+  /// Why the next show cannot have these on its levels. One that a forced file has taken is as good as gone.
+  /// `how` is such as "on air".
+  void object_to(const Sources& sources, std::string_view how, std::vector<std::string>& objections) const {
+    for (std::size_t level = 0; level < sources.size(); ++level) {
+      const Id source = sources[level];
+      if (!is_named(sources, level) || source == kFollow) continue;
+      if (ends_level(level)) {
+        objections.push_back(fmt::format("{} is {} on sound level {} of {}, so that level cannot change yet",
+                                         running_.name_of(source), how, level - was_.initial.size() + 1,
+                                         was_.name));
+      } else if (!fits(next_, *output_, level, source) && fits(running_, was_, level, source)) {
+        objections.push_back(removal_refusal(running_, next_, was_, source, how));
+      }
+    }
+  }
+
+  /// Likewise for the sounds that its levels carry by following.
+  void object_to_followed(const Sources& sources, std::string_view how,
+                          std::vector<std::string>& objections) const {
+    for (std::size_t level = 0; level < was_.sound.size(); ++level) {
+      const Id sound = sound_on(running_, was_, sources, level);
+      if (sound != Id{} && sound_entry(was_, sources, level, kFollow) == kFollow &&
+          !may_use(next_, next_.productions.at(was_.production), sound))
+        objections.push_back(removal_refusal(running_, next_, was_, sound, how));
+    }
+  }
+
+  /// Of the breakaways among them, which outlast a stop of the show as a booking does.
+  Sources on_ending_levels(Sources sources) const {
+    for (std::size_t level = 0; level < sources.size(); ++level) {
+      if (!ends_level(level)) sources[level] = kNotNamed;
+    }
+    return sources;
+  }
+
+ private:
+  bool ends_level(std::size_t level) const {
+    return level >= was_.initial.size() && !is_same_level(before_, after_, level - was_.initial.size());
+  }
+
+  const Show& running_;
+  const Show& next_;
+  const Output& was_;
+  const Output* output_;
+  std::vector<LevelMark> before_;
+  std::vector<LevelMark> after_;
+};
+
+std::string booking_of(FrameNumber frame, const Switch& cut) {
+  return fmt::format("booked by {} for frame {}", cut.operator_name, frame);
+}
+
+std::vector<std::string> work_on(const std::string& output, const OutputState& held, FrameNumber from) {
+  std::vector<std::string> work;
+  if (!held.locked_by.empty()) work.push_back(fmt::format("{} is locked by {}", output, held.locked_by));
+  for (auto cut = held.cuts.lower_bound(from); cut != held.cuts.end(); ++cut) {
+    if (cut->second.is_booking())
+      work.push_back(fmt::format("{} is {}", output, booking_of(cut->first, cut->second)));
+  }
+  return work;
+}
+
+void object_to_change(const OutputChange& change, const OutputState& held, FrameNumber from, bool is_off_air,
+                      std::vector<std::string>& objections) {
+  for (auto at = cut_in_force(held.cuts, from - 1); at != held.cuts.end(); ++at) {
+    const auto& [frame, cut] = *at;
+    if (frame >= from && cut.is_booking()) {
+      change.object_to(cut.on_its_levels(cut.cameras), booking_of(frame, cut), objections);
+      change.object_to_followed(cut.on_its_levels(cut.cameras), booking_of(frame, cut), objections);
+    } else if (is_off_air) {
+      change.object_to(change.on_ending_levels(cut.cameras), "on air", objections);
+    } else {
+      change.object_to(cut.cameras, "on air", objections);
+      change.object_to_followed(cut.cameras, "on air", objections);
+    }
+  }
+  if (!is_off_air) change.object_to(held.preview(), "on preview", objections);
+}
+
+std::vector<std::string> find_uses(const Show& running, const Show& next, const ScheduleState& state,
+                                   FrameNumber from, bool is_off_air) {
+  std::vector<std::string> all;
+  for (const auto& [id, held] : state.outputs) {
+    const Output* output = lookup(running.outputs, id);
+    if (output == nullptr) continue;
+    const OutputChange change(running, next, *output);
+    if (!change.ends_output()) {
+      object_to_change(change, held, from, is_off_air, all);
+      continue;
+    }
+    for (const std::string& work : work_on(output->name, held, from))
+      all.push_back(work + ", so it cannot be removed yet");
+  }
+  std::set<std::string> seen;
+  std::erase_if(all, [&](const std::string& objection) { return !seen.insert(objection).second; });
+  catalogue::shorten(all);
+  return all;
+}
+
+void add_soundless_cameras(const Show& show, const Output& output, const Sources& on_air, Status& status) {
+  for (std::size_t level = 0; level < output.sound.size(); ++level) {
+    const SoundLevel& config = output.sound[level];
+    const Camera* camera =
+        config.layer < on_air.size() ? lookup(show.cameras, on_air[config.layer]) : nullptr;
+    if (camera == nullptr || sound_on(show, output, on_air, level) != Id{}) continue;
+    status.alarm("sound_missing", show.name_of(config.flow),
+                 "Silence is on air: it follows " + camera->name + ", which has no sound for it.");
+  }
+}
+
+bool fits(const Show& show, const Output& output, const Sources& sources) {
+  for (std::size_t level = 0; level < sources.size(); ++level) {
+    if (!fits(show, output, level, sources[level])) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, FrameNumber from) {
+  std::set<Misfit> misfits;
+  for (const auto& [id, held] : state.outputs) {
+    const Output* output = lookup(show.outputs, id);
+    if (output == nullptr) continue;
+    std::set<std::pair<Level, Id>> in_use;
+    for (auto cut = cut_in_force(held.cuts, from); cut != held.cuts.end(); ++cut) {
+      for (Level level = 0; const Id source : cut->second.cameras) in_use.emplace(level++, source);
+    }
+    for (const Previewed& preview : held.previews) in_use.emplace(preview.level, preview.source);
+    for (const auto& [level, source] : in_use) {
+      if (!fits(show, *output, level, source))
+        misfits.insert({id, level, source, initial_sources(*output).at(level)});
+    }
+  }
+  return misfits;
+}
+
+bool fits(const Show& show, const Command& command) {
+  return std::ranges::all_of(changes_of(command), [&](const auto& change) {
+    const Output* output = lookup(show.outputs, change.first);
+    return output == nullptr || fits(show, *output, change.second);
+  });
+}
+
+std::vector<std::string> find_objections(const Show& running, const ScheduleState& state, FrameNumber from) {
+  return find_uses(running, *running.proposed, state, from, running.is_proposed_off_air);
+}
+
+bool would_object(const Show& running, const ScheduleState& state, const Command& command) {
+  const auto change_of = [&](Id id) {
+    const Output* output = lookup(running.outputs, id);
+    return output != nullptr ? std::optional(OutputChange(running, *running.proposed, *output))
+                             : std::nullopt;
+  };
+  if (const auto* lock = std::get_if<Lock>(&command.action)) {
+    const auto change = change_of(lock->output);
+    return lock->locked && change && change->ends_output();
+  }
+  return std::ranges::any_of(changes_in(state, command), [&](const auto& named) {
+    const auto change = change_of(named.first);
+    if (!change || change->ends_output()) return change && command.is_booking();
+    std::vector<std::string> objections;
+    change->object_to(named.second, "", objections);
+    return !objections.empty();
+  });
+}
+
+std::vector<std::string> find_losses(const Show& former, const Show& show, const ScheduleState& state,
+                                     FrameNumber from) {
+  return find_uses(former, show, state, from, true);
+}
+
+std::vector<std::string> find_work(const Show& show, const ScheduleState& state) {
+  std::vector<std::string> all;
+  for (const auto& [id, held] : state.outputs)
+    std::ranges::move(work_on(show.name_of(id), held, state.changed), std::back_inserter(all));
+  return all;
+}
+
+void add_source_alarms(const Show& show, const ScheduleState& state, FrameNumber leaving, Status& status) {
+  for (const auto& [id, held] : state.outputs) {
+    const Output* output = lookup(show.outputs, id);
+    if (output == nullptr) continue;
+    const Sources& on_air = cut_in_force(held.cuts, leaving)->second.cameras;
+    add_soundless_cameras(show, *output, on_air, status);
+    if (!fits(show, *output, on_air))
+      status.alarm("camera_removed", output->name,
+                   "It is on a camera that this router's show file does not give it. Cut it to another.");
+  }
+}
+
+}  // namespace framelock

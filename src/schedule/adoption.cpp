@@ -1,0 +1,200 @@
+#include "schedule/adoption.h"
+
+#include <ranges>
+
+#include "schedule/actions.h"
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+/// Takes sources off one output's levels. What has aired, or may have, stays as it was.
+class Sweep {
+ public:
+  /// Gives what must replace a source on a level, or kNotNamed if it may stay.
+  using Replacement = std::function<Id(Level level, Id source)>;
+
+  Sweep(OutputState& output, Replacement replacement)
+      : output_(output), replacement_(std::move(replacement)) {}
+
+  /// Cuts from `open` on may be undone, and the replacements arrive from `cold` on.
+  void run(std::uint64_t version, FrameNumber open, FrameNumber cold) {
+    std::erase_if(output_.previews, [&](const Previewed& preview) {
+      return replacement_(preview.level, preview.source) != kNotNamed;
+    });
+    cancel_cuts(open);
+    cut_away(version, std::max(open, cold));
+  }
+
+ private:
+  /// For each level: its replacement, or kNotNamed.
+  Sources replacements_in(const Sources& sources) const {
+    Sources replacements(sources.size(), kNotNamed);
+    for (std::size_t level = 0; level < sources.size(); ++level) {
+      if (is_named(sources, level))
+        replacements[level] = replacement_(static_cast<Level>(level), sources[level]);
+    }
+    return replacements;
+  }
+
+  static bool names_any(const Sources& sources) {
+    return std::ranges::count(sources, kNotNamed) != std::ssize(sources);
+  }
+
+  /// A cut goes whole, since a key without its fill is not what anyone asked for.
+  void cancel_cuts(FrameNumber open) {
+    Cuts& cuts = output_.cuts;
+    for (auto cut = cuts.lower_bound(std::max(open, cuts.begin()->first + 1)); cut != cuts.end();) {
+      const FrameNumber frame = cut->first;
+      if (!names_any(replacements_in(cut->second.on_its_levels(cut->second.cameras)))) {
+        ++cut;
+        continue;
+      }
+      cut = cuts.erase(cut);
+      carry_forward(output_, frame);
+    }
+  }
+
+  void cut_away(std::uint64_t version, FrameNumber frame) {
+    while (output_.cuts.contains(frame)) ++frame;
+    const Sources replacements = replacements_in(cut_in_force(output_.cuts, frame)->second.cameras);
+    if (!names_any(replacements)) return;
+    const std::string name(kShowFileOperator);
+    Switch& cut =
+        output_.cuts[frame] = {.cameras = replacements, .id = {name, version}, .operator_name = name};
+    for (std::size_t level = 0; level < replacements.size(); ++level) {
+      if (!is_named(replacements, level)) cut.kept.push_back(static_cast<Level>(level));
+    }
+    carry_forward(output_, frame);
+    output_.swept = std::max(output_.swept, frame);
+  }
+
+  OutputState& output_;
+  Replacement replacement_;
+};
+
+/// A level that is added follows, in every cut so far.
+void set_sound_levels(OutputState& output, std::size_t sound_levels) {
+  const std::size_t levels = output.layers() + sound_levels;
+  for (auto& [frame, cut] : output.cuts) {
+    for (std::size_t level = cut.cameras.size(); level < levels; ++level)
+      cut.kept.push_back(static_cast<Level>(level));
+    std::erase_if(cut.kept, [&](Level level) { return level >= levels; });
+    cut.cameras.resize(levels, kFollow);
+    if (!cut.lost.empty()) cut.lost.resize(levels, kNotNamed);
+  }
+  std::erase_if(output.previews, [&](const Previewed& preview) { return preview.level >= levels; });
+  output.sound_levels = static_cast<Level>(sound_levels);
+}
+
+/// Ends the breakaways of the sound levels that are no longer the same.
+void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open) {
+  // A release that kept no marks has run the very file that is now adopted.
+  const std::vector<LevelMark> before =
+      output.marks.size() == output.sound_levels ? std::move(output.marks) : shape.sound;
+  output.marks = shape.sound;
+  const auto places = std::views::iota(std::size_t{0}, before.size());
+  if (!std::ranges::all_of(places,
+                           [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
+    output.levels_since = adopt.version;
+    const std::size_t layers = output.layers();
+    Sweep(output, [&](Level level, Id source) {
+      return level < layers || source == kFollow || is_same_level(before, shape.sound, level - layers)
+                 ? kNotNamed
+                 : kFollow;
+    }).run(adopt.version, open, adopt.cold);
+  }
+  set_sound_levels(output, shape.sound.size());
+}
+
+void change_file(ScheduleState& state, FrameNumber tick, FrameNumber frame, std::uint64_t file) {
+  auto& files = state.adoption.files;
+  if (files.empty()) files[0] = file;
+  if (files.rbegin()->second == file) return;
+  files.erase(files.lower_bound(frame), files.end());
+  if (files.empty() || files.rbegin()->second != file) files[frame] = file;
+  const FrameNumber oldest = tick - state.rate.frames_in(kHistory);
+  while (files.size() > 1 && std::next(files.begin())->first <= oldest) files.erase(files.begin());
+}
+
+bool is_well_formed(const Adopt& adopt) {
+  return Rate::parse(adopt.rate.to_string()) == adopt.rate && is_frame(adopt.cold) &&
+         std::ranges::all_of(adopt.outputs, [](const auto& output) {
+           return output.second.initial.size() <= kMaxLayers && output.second.sound.size() <= kMaxSoundLevels;
+         });
+}
+
+}  // namespace
+
+std::uint64_t Adoption::file_at(FrameNumber frame) const {
+  const auto after = files.upper_bound(frame);
+  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
+}
+
+void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+  Adoption& adoption = state.adoption;
+  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  state.rate = adopt.rate;
+  adoption.version = adopt.version;
+  adoption.reviewed.reset();
+  adoption.objections = adopt.objections;
+  const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
+  change_file(state, tick, std::max(open, adopt.cold), adopt.file);
+
+  std::erase_if(state.outputs, [&](const auto& output) {
+    const OutputShape* shape = lookup(adopt.outputs, output.first);
+    return shape == nullptr || shape->initial.size() != output.second.layers();
+  });
+  for (const auto& [id, shape] : adopt.outputs) {
+    const auto [entry, is_new] = state.outputs.try_emplace(id);
+    OutputState& output = entry->second;
+    if (is_new) {
+      output.cuts[0].cameras = shape.initial;
+      output.warm_from = adopt.cold;
+      output.first_frame = open;
+    }
+    reshape(output, shape, adopt, open);
+  }
+  note_adoption(state, adopt);
+}
+
+void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
+  Adoption& adoption = state.adoption;
+  if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return;
+  adoption.reviewed = tick;
+  if (!review.objections.empty()) adoption.objections = review.objections;
+
+  std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;
+  for (const Misfit& misfit : review.misfits)
+    by_output[misfit.output][{misfit.level, misfit.source}] = misfit.replacement;
+  for (const auto& [id, replacements] : by_output) {
+    OutputState* output = lookup(state.outputs, id);
+    if (output == nullptr) continue;
+    Sweep(*output, [&replacements = replacements](Level level, Id source) {
+      const Id* replacement = lookup(replacements, std::pair(level, source));
+      return replacement != nullptr ? *replacement : kNotNamed;
+    }).run(review.version, first_unleased_frame(state.leases, state.rate, tick), review.cold);
+  }
+}
+
+bool names_sound(const Sources& sources, std::size_t layers) {
+  return sources.size() > layers && std::ranges::any_of(std::span(sources).subspan(layers),
+                                                        [](Id source) { return source != kNotNamed; });
+}
+
+bool is_leaving(const ScheduleState& state, const JudgedCommand& judged) {
+  return judged.is_leaving || std::ranges::any_of(changes_of(judged.command), [&](const auto& change) {
+           const OutputState* output = lookup(state.outputs, change.first);
+           return output != nullptr && judged.command.version < output->levels_since &&
+                  names_sound(change.second, output->layers());
+         });
+}
+
+void restart_adoption(ScheduleState& state, FrameNumber first_tick) {
+  Adoption& adoption = state.adoption;
+  if (!adoption.files.empty()) adoption.files = {{0, adoption.files.rbegin()->second}};
+  if (adoption.reviewed) adoption.reviewed = first_tick - 1;
+  for (auto& [id, output] : state.outputs) output.swept = std::min(output.swept, first_tick - 1);
+}
+
+}  // namespace framelock

@@ -1,0 +1,46 @@
+// Which of the routers that are starting may found a generation together, and in which seats.
+#pragma once
+
+#include <span>
+
+#include "schedule/ledger.h"
+
+namespace framelock::schedule {
+
+/// What one life brings to a start.
+struct Offer {
+  Id node{};
+  Life life;
+  Starting terms;
+  FrameNumber closing = 0;  ///< By its clock.
+  const Ledger* ledger = nullptr;
+};
+
+/// By the places that they would have. It holds no router twice.
+using Gathering = PerMember<std::optional<Offer>>;
+
+std::vector<Offer> offers_in(const Gathering& gathering);
+
+/// Generations can be compared only within one origin. With one bad disk at most, two have the right one.
+const Offer& most_advanced(std::span<const Offer> offers);
+
+/// The seat whose ticket it holds in that ledger, unless its store is known to have fallen behind the ticket.
+std::optional<int> seat_held(const Starting& terms, const Ledger& ledger);
+int count_seats_held(std::span<const Offer> offers, const Ledger& ledger);
+
+/// The holders of two or three tickets in the most advanced of the states. Two are joined by the router that
+/// has that state, or else by the third seat's. Those that are `wanted` get the places that they have there.
+std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMember<Id>& wanted);
+/// Whether holders that have gathered need no order: every seat's router is there, or two vouch for each
+/// other.
+bool may_start(std::span<const Offer> gathered, const Point& note);
+/// Those of these routers that have made an offer.
+Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers);
+
+/// Seats the holders in a ledger that has just begun a generation. `before` is the one that it came from.
+void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& before);
+/// Seats all who have gathered, with these tickets. An absent router's seat has none.
+void seat_anew(Ledger& opening, const Gathering& gathering, const PerMember<Id>& routers,
+               const PerMember<Ticket>& tickets);
+
+}  // namespace framelock::schedule

@@ -1,0 +1,285 @@
+#include "schedule/founding.h"
+
+namespace framelock::schedule {
+namespace {
+
+/// Two routers wait this long for the third, whose disk could show that one of theirs is old.
+constexpr Duration kWaitForUnheard = 2s;
+/// One that is heard is alive, and may only be waiting for its clock.
+constexpr Duration kWaitForHeard = 6s;
+/// Each router leaves proposing to those in lower places for this long, since two tries spoil each other.
+constexpr Duration kTurnToPropose = 1s;
+/// It doubles with each try, so that slow disks get there in the end.
+constexpr Duration kFirstTryLasts = 3s;
+constexpr int kMostDoublings = 3;
+constexpr Duration kVerdictLasts = 250ms;
+/// Two clocks that are further apart cannot air anything, and nothing says which is wrong.
+constexpr Duration kClocksAgreeWithin = 2s;
+
+/// Routers report once a tick, so no wait may be shorter than a few of those.
+Duration at_this_rate(Duration wait, Rate rate) { return wait + 2 * rate.period(); }
+
+PerMember<Life> lives_in(const Gathering& gathering) {
+  PerMember<Life> lives{};
+  for (int place = 0; place < kMembers; ++place) {
+    if (gathering[place]) lives[place] = gathering[place]->life;
+  }
+  return lives;
+}
+
+bool names(const Proposal& proposal, Life life) { return std::ranges::count(proposal.lives, life) > 0; }
+
+bool has_taken_up(const Caller* caller, const Proposal& proposal) {
+  return caller != nullptr && caller->is_starting() && caller->standing.starting->proposal == proposal;
+}
+
+/// An offer counts once its router has heard this life, so that its clock was read after both had stopped.
+std::vector<Offer> offers_of(const Founding::Scene& scene) {
+  std::vector<Offer> offers{
+      {scene.setup.node, scene.mine.life, *scene.mine.starting, *scene.mine.closing, &scene.ledger}};
+  for (const Caller* caller : scene.callers.current()) {
+    const Standing& theirs = caller->standing;
+    const Ledger* ledger = caller->ledger_of(theirs.generation);
+    if (caller->offers() && caller->hears(scene.mine.life) && ledger != nullptr)
+      offers.push_back({caller->node, theirs.life, *theirs.starting, *theirs.closing, ledger});
+  }
+  return offers;
+}
+
+/// Of three clocks the median, so that a wrong one neither darkens the show nor airs a frame again. Of two
+/// the later, if they agree.
+std::optional<FrameNumber> first_tick(std::vector<Offer> offers, Rate rate) {
+  std::ranges::sort(offers, {}, &Offer::closing);
+  const FrameNumber apart = offers[1].closing - offers[0].closing;
+  if (offers.size() == 2 && apart > rate.frames_in(at_this_rate(kClocksAgreeWithin, rate)))
+    return std::nullopt;
+  return offers[1].closing + 1;
+}
+
+Generation next_generation(const Founding::Scene& scene, std::span<const Offer> offers) {
+  std::uint64_t highest = scene.mine.note.generation;
+  for (const Offer& offer : offers)
+    highest = std::max({highest, offer.terms.number, offer.ledger->generation.number});
+  return {scene.mine.era, std::max(highest + 1, scene.conditions.least_generation), scene.setup.draw()};
+}
+
+}  // namespace
+
+std::uint64_t name_of_order(std::span<const Life> lives) {
+  std::uint64_t name = 0;
+  for (const Life& life : lives) name += life.process;
+  return name;
+}
+
+void Founding::forget_try() {
+  if (try_) failed_tries_ = std::min(failed_tries_ + 1, kMostDoublings);
+  try_.reset();
+  verdict_ = {};
+  ready_since_.reset();
+}
+
+void Founding::finish() {
+  forget_try();
+  failed_tries_ = 0;
+  order_ = 0;
+  partnered_since_.reset();
+}
+
+void Founding::give_order() {
+  if (doubt() != Doubt::kNone) order_ = name_of_order(verdict_.lives);
+}
+
+void Founding::describe(Starting& starting, std::uint64_t number_on_disk) const {
+  starting.objects = doubt() == Doubt::kFileLoses;
+  starting.order = order_;
+  if (!try_) return;
+  starting.proposal = try_->proposal;
+  starting.has_promised = number_on_disk >= try_->proposal.generation.number;
+}
+
+bool Founding::wants_ledger(const Caller& caller, Life mine) const {
+  if (try_ || !caller.is_starting()) return false;
+  if (const auto& proposal = caller.standing.starting->proposal)
+    return names(*proposal, mine) && caller.ledger_of(proposal->generation) == nullptr;
+  return caller.ledger_of(caller.standing.generation) == nullptr;
+}
+
+Founding::Outcome Founding::poll(const Scene& scene) {
+  if (try_) return pursue(scene);
+  take_up_a_proposal(scene);
+  if (!try_) propose(scene);
+  return Outcome::kWaits;
+}
+
+Founding::Outcome Founding::pursue(const Scene& scene) const {
+  const Proposal& proposal = try_->proposal;
+  bool have_all_promised = scene.mine.starting->has_promised;
+  bool is_hopeless = scene.now >= try_->ends || proposal.generation.era < scene.mine.era;
+  for (int place = 0; place < kMembers; ++place) {
+    const Life life = proposal.lives[place];
+    if (life == kNoLife || life == scene.mine.life) continue;
+    const Caller* caller = scene.callers.of(life);
+    // It has opened the generation, so it has seen every promise.
+    if (caller != nullptr && !caller->is_starting() && caller->standing.generation == proposal.generation)
+      return Outcome::kOpens;
+    have_all_promised &= has_taken_up(caller, proposal) && caller->standing.starting->has_promised;
+    const Caller* successor = scene.callers.of(try_->opening.state.seats[place].node);
+    if (caller == nullptr) {
+      is_hopeless |= successor != nullptr;
+    } else {
+      const Standing& theirs = caller->standing;
+      is_hopeless |= theirs.life != life || !theirs.starting ||
+                     (theirs.starting->proposal && !has_taken_up(caller, proposal));
+    }
+  }
+  // One that is no founder must keep its promise in view until the founders have seen it.
+  if (have_all_promised && try_->opening.state.seats.place_of(scene.mine.life)) return Outcome::kOpens;
+  return is_hopeless ? Outcome::kGivesUp : Outcome::kWaits;
+}
+
+void Founding::take_up_a_proposal(const Scene& scene) {
+  for (const Caller* caller : scene.callers.current()) {
+    if (!caller->is_starting() || !caller->standing.starting->proposal) continue;
+    const Proposal& proposal = *caller->standing.starting->proposal;
+    const Ledger* opening = caller->ledger_of(proposal.generation);
+    if (opening == nullptr || !names(proposal, scene.mine.life) || proposal.generation.era < scene.mine.era)
+      continue;
+    // One router's show file may be a slip, and holds up no two others.
+    const auto is_for_it = [&](Life life) { return has_taken_up(scene.callers.of(life), proposal); };
+    if (proposal.is_ordered || std::ranges::count_if(proposal.lives, is_for_it) >= 2 ||
+        !scene.setup.would_lose(opening->state))
+      return take_up(scene, proposal, *opening);
+  }
+}
+
+void Founding::take_up(const Scene& scene, const Proposal& proposal, Ledger opening) {
+  const Duration lasts = (kFirstTryLasts + 4 * scene.setup.rate.period()) * (1 << failed_tries_);
+  try_ = {proposal, std::move(opening), scene.now + lasts};
+  verdict_ = {};
+}
+
+std::optional<Founding::Plan> Founding::plan_for(const Scene& scene, std::vector<Offer> offers) const {
+  const Ledger& best = *most_advanced(offers).ledger;
+  if (best.generation.era == scene.mine.era) {
+    if (const auto holders = gather_holders(offers, scene.conditions.wanted)) {
+      const Ledger& theirs = *most_advanced(offers_in(*holders)).ledger;
+      if (theirs.generation.era == scene.mine.era) return Plan{*holders, Plan::Right::kTickets};
+    }
+  }
+  // With eras this gives no right to start, but only shows who is waiting for one.
+  const Plan waiting{gather_routers(offers, scene.conditions.wanted), Plan::Right::kWanted};
+  if (!scene.setup.has_eras) return waiting;
+  // An era's own tickets found it only until it has run.
+  if (!era_ || era_->number != scene.mine.era ||
+      (best.generation.era == era_->number && best.do_tickets_count()))
+    return waiting;
+  Gathering gathering = gather_routers(offers, era_->routers);
+  for (int place = 0; place < kMembers; ++place) {
+    const DrawnTicket recorded{era_->number, era_->tickets[place]};
+    if (recorded.ticket == kNoTicket) {
+      gathering[place].reset();
+    } else if (!gathering[place] || gathering[place]->terms.drawn != recorded) {
+      return waiting;
+    }
+  }
+  return Plan{gathering, Plan::Right::kEra};
+}
+
+bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
+  const std::vector<Offer> offers = offers_in(plan.gathering);
+  if (!partnered_since_) partnered_since_ = scene.now;
+  if (offers.size() == kMembers || plan.right == Plan::Right::kEra) return false;
+  const PerMember<Id> routers = plan.right == Plan::Right::kTickets
+                                    ? most_advanced(offers).ledger->state.seats.routers()
+                                    : scene.conditions.wanted;
+  const bool is_heard = std::ranges::any_of(routers, [&](Id router) {
+    return std::ranges::count(offers, router, &Offer::node) == 0 && scene.callers.of(router) != nullptr;
+  });
+  return scene.now <
+         *partnered_since_ + at_this_rate(is_heard ? kWaitForHeard : kWaitForUnheard, scene.setup.rate);
+}
+
+Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& fresh,
+                       FrameNumber first) const {
+  const std::vector<Offer> offers = offers_in(plan.gathering);
+  const Rate rate = scene.setup.rate;
+  if (plan.right == Plan::Right::kEra) {
+    Opening opening{open_era(offers, era_->is_fresh, fresh, rate, first)};
+    seat_anew(opening.ledger, plan.gathering, era_->routers, era_->tickets);
+    return opening;
+  }
+  const bool has_tickets = plan.right == Plan::Right::kTickets;
+  const bool lacks_third = has_tickets ? !may_start(offers, scene.mine.note) : offers.size() < kMembers;
+  Opening opening = open_generation(offers, lacks_third, fresh, rate, first);
+  if (has_tickets) {
+    seat_holders(opening.ledger, plan.gathering, *most_advanced(offers).ledger);
+  } else {
+    const auto draw = [&] { return Ticket{scene.setup.draw()}; };
+    seat_anew(opening.ledger, plan.gathering, scene.conditions.wanted, {draw(), draw(), draw()});
+  }
+  if (!has_tickets && scene.setup.has_eras && !lacks_third) opening.doubt = Doubt::kDisksLost;
+  const Doubt doubt = opening.doubt;
+  if (scene.setup.would_lose(opening.ledger.state) &&
+      (doubt == Doubt::kNone || doubt == Doubt::kLevelsMoved || doubt == Doubt::kAhead))
+    opening.doubt = Doubt::kFileLoses;
+  return opening;
+}
+
+void Founding::propose(const Scene& scene) {
+  if (std::ranges::none_of(scene.callers.current(), &Caller::is_starting)) partnered_since_.reset();
+  const auto is_mine = [&](const std::optional<Offer>& offer) {
+    return offer && offer->node == scene.setup.node;
+  };
+  const auto is_whole = [&](const std::optional<Plan>& plan) {
+    return plan && std::ranges::any_of(plan->gathering, is_mine) && offers_in(plan->gathering).size() >= 2;
+  };
+  const auto rest = [&] {
+    verdict_ = {};
+    ready_since_.reset();
+  };
+  if (!scene.mine.closing) return rest();
+
+  std::vector<Offer> offers = offers_of(scene);
+  std::optional<Plan> plan = plan_for(scene, offers);
+  if (!is_whole(plan) || waits_for_the_third(scene, *plan)) return rest();
+  // A router whose disk is stuck cannot promise, so it is left out if the others can do without it.
+  const auto is_stuck = [&](const Offer& offer) {
+    return (offer.node == scene.setup.node ? scene.mine : scene.callers.of(offer.life)->standing)
+        .is_disk_stuck;
+  };
+  if (std::erase_if(offers, is_stuck) > 0 && offers.size() >= 2) {
+    const std::optional<Plan> without = plan_for(scene, offers);
+    if (without && without->right == Plan::Right::kTickets &&
+        may_start(offers_in(without->gathering), scene.mine.note))
+      plan = without;
+    if (!is_whole(plan)) return rest();
+  }
+  offers = offers_in(plan->gathering);
+  const std::optional<FrameNumber> first = first_tick(offers, scene.setup.rate);
+  const bool is_first_start = std::ranges::all_of(offers, [](const Offer& offer) {
+    return !offer.ledger->has_history() && offer.terms.custody == Custody::kKept;
+  });
+  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start &&
+                 !scene.setup.has_eras))
+    return rest();
+
+  const PerMember<Life> lives = lives_in(plan->gathering);
+  const bool is_ordered =
+      plan->right == Plan::Right::kEra || std::ranges::any_of(offers, [&](const Offer& offer) {
+        return offer.terms.order == name_of_order(lives);
+      });
+  if (verdict_.lives != lives || scene.now >= verdict_.expires)
+    verdict_ = {lives, open(scene, *plan, {}, *first).doubt, scene.now + kVerdictLasts};
+  if (!is_ordered) std::erase_if(offers, [](const Offer& offer) { return offer.terms.objects; });
+  if (!is_ordered && (verdict_.doubt != Doubt::kNone || offers.size() < 2)) return ready_since_.reset();
+
+  if (!ready_since_) ready_since_ = scene.now;
+  const auto turn = std::ranges::find(offers, scene.setup.node, &Offer::node) - offers.begin();
+  if (scene.now < *ready_since_ + turn * at_this_rate(kTurnToPropose, scene.setup.rate)) return;
+  const Generation fresh = next_generation(scene, offers_in(plan->gathering));
+  Opening opening = open(scene, *plan, fresh, *first);
+  if (is_ordered || opening.doubt == Doubt::kNone)
+    take_up(scene, {fresh, lives, is_ordered}, std::move(opening.ledger));
+}
+
+}  // namespace framelock::schedule

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "schedule/callers.h"
+#include "schedule/cold_start.h"
+#include "schedule/setup.h"
+#include "schedule/timing.h"
+
+namespace framelock::schedule {
+
+/// Names some processes, so that an order to start with them holds for no others.
+std::uint64_t name_of_order(std::span<const Life> lives);
+
+/// One router's part in founding a generation: it weighs the offers, proposes or takes up a proposal, and
+/// waits for the promises. The member saves the number, and begins each new life.
+class Founding {
+ public:
+  /// All that it goes by at one moment.
+  struct Scene {
+    MonoTime now;
+    const MemberSetup& setup;
+    const Conditions& conditions;
+    const Standing& mine;
+    const Ledger& ledger;  ///< The one that this life offers.
+    const Callers& callers;
+  };
+  enum class Outcome : std::uint8_t {
+    kWaits,
+    kOpens,    ///< All have promised. `opening()` is the generation's first ledger.
+    kGivesUp,  ///< This life has promised in vain.
+  };
+
+  Outcome poll(const Scene& scene);
+  /// Call it for each new life.
+  void forget_try();
+  /// Call it when the router has joined a generation.
+  void finish();
+
+  /// Null until this life has taken up a proposal.
+  const Proposal* proposal() const { return try_ ? &try_->proposal : nullptr; }
+  const Ledger& opening() const { return try_->opening; }
+  void describe(Starting& starting, std::uint64_t number_on_disk) const;
+  bool wants_ledger(const Caller& caller, Life mine) const;
+
+  /// Why the start that it could make waits for an order.
+  Doubt doubt() const { return verdict_.doubt; }
+  /// It counts only while there is a doubt, and then until one of the processes ends.
+  void give_order();
+  void give_order(std::uint64_t name) { order_ = name; }
+  void judge_again() { verdict_.expires = {}; }
+  void set_era(const Era& era) { era_ = era; }
+
+ private:
+  struct Try {
+    Proposal proposal;
+    Ledger opening;
+    MonoTime ends;
+  };
+  /// Who would found a generation, and by what right.
+  struct Plan {
+    Gathering gathering;
+    enum class Right : std::uint8_t { kTickets, kEra, kWanted } right;
+  };
+  /// Of the last plan. It is kept for a while, since judging copies the whole state.
+  struct Verdict {
+    PerMember<Life> lives{};
+    Doubt doubt = Doubt::kNone;
+    MonoTime expires;
+  };
+
+  Outcome pursue(const Scene& scene) const;
+  void take_up_a_proposal(const Scene& scene);
+  void take_up(const Scene& scene, const Proposal& proposal, Ledger opening);
+  void propose(const Scene& scene);
+  std::optional<Plan> plan_for(const Scene& scene, std::vector<Offer> offers) const;
+  bool waits_for_the_third(const Scene& scene, const Plan& plan);
+  Opening open(const Scene& scene, const Plan& plan, const Generation& fresh, FrameNumber first) const;
+
+  std::optional<Era> era_;
+  std::optional<Try> try_;
+  int failed_tries_ = 0;
+  Verdict verdict_;
+  std::uint64_t order_ = 0;
+  std::optional<MonoTime> partnered_since_;  ///< Since when it has had another router to start with.
+  std::optional<MonoTime> ready_since_;      ///< Since when this life could have proposed.
+};
+
+}  // namespace framelock::schedule

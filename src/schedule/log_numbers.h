@@ -1,0 +1,118 @@
+// The schedule numbers the rows of the as-run log, so a log is whole if no number is missing from it.
+#pragma once
+
+#include <span>
+
+#include "schedule/command.h"
+
+namespace framelock {
+
+struct ScheduleState;
+
+/// No cut is as late as this.
+inline constexpr ShowTime kEndOfTime{std::chrono::days(250 * 365)};
+
+constexpr bool is_in_log(ShowTime time) { return time >= ShowTime() && time <= kEndOfTime; }
+
+/// Each generation numbers its rows from 1, in a volume of its own. A tick can air and then be lost with the
+/// power, so the next generation cannot know how far the numbers had really come.
+enum class VolumeId : std::uint64_t {};
+using RowNumber = std::uint64_t;
+
+/// The numbers are on disk.
+enum class RowCause : std::uint8_t {
+  kTake = 0,
+  kExactTake = 1,
+  kFallback = 2,
+  kRestart = 3,   ///< A notice of a new generation.
+  kShowFile = 4,  ///< A notice of a change that came from the show file.
+  kBlank = 5,     ///< Its output had left the show. It holds its number, and no search finds it.
+};
+
+/// The schedule ran on clocks that were ahead, and was wound back.
+struct WindBack {
+  ShowTime to;        ///< Rows from this time on are dated ahead.
+  ShowTime filed_at;  ///< Such a row belongs its number of nanoseconds after this, which is just before `to`.
+
+  bool operator==(const WindBack&) const = default;
+};
+
+/// How far one volume has been numbered.
+struct VolumeHead {
+  VolumeId id{};
+  VolumeId previous{};  ///< None if the schedule began from nothing.
+  VolumeId root{};      ///< The volume in which it did.
+  ShowTime from;        ///< No row is earlier. Bookings that fell due off air come before `started`.
+  ShowTime started;
+  RowNumber rows = 0;
+  ShowTime until;  ///< Any further row is of this time or later.
+  ShowTime last_row;
+  std::optional<WindBack> wind_back;
+
+  bool operator==(const VolumeHead&) const = default;
+};
+
+/// A row as the schedule knows it. Its names, and the sounds that follow, come from a show file.
+struct NumberedRow {
+  VolumeId volume{};
+  RowNumber number = 0;
+  FrameNumber frame = 0;
+  Rate rate;
+  RowCause cause = RowCause::kTake;
+  Id output{};
+  Sources sources;
+  Level sound_levels = 0;
+  std::string operator_name;
+  CommandId id;             ///< A restart has only a sequence, which is the first frame that was not saved.
+  bool is_off_air = false;  ///< A booking that fell due between two generations.
+  std::uint64_t file = 0;   ///< The digest of the show file by which its frame is made. Zero if not known.
+  FrameNumber kept_since = 0;  ///< The tick that numbered it, or that began a generation since.
+
+  /// A notice is a moment after its frame's capture, so that it follows a cut on that frame.
+  ShowTime time() const;
+};
+
+struct DueNotice {
+  FrameNumber frame = 0;
+  RowCause cause = RowCause::kShowFile;
+  FrameNumber unsure_from = 0;
+};
+
+struct LoggedOutput {
+  std::uint64_t file = 0;      ///< The last that was adopted.
+  std::uint64_t sound = 0;     ///< Its SoundRules::digest.
+  FrameNumber added_from = 0;  ///< The frame of the file that added the output, which words earlier rows too.
+  FrameNumber first_frame = 0;  ///< As in OutputState. It changes if the output begins afresh.
+  bool has_row = false;
+  std::optional<DueNotice> notice;
+};
+
+/// Part of ScheduleState.
+struct LogNumbers {
+  std::vector<VolumeHead> volumes;  ///< The last few, oldest first. New rows go in the last.
+  std::vector<NumberedRow> recent;  ///< In order. They stay until every router in step has seen them.
+  std::map<Id, LoggedOutput> outputs;
+  bool follows_another_log = false;
+};
+
+/// Numbers the rows of all frames before `tick`. Call it before that tick changes anything.
+void number_rows(ScheduleState& state, FrameNumber tick);
+/// Call it after each slot that may have changed the outputs.
+void note_outputs(ScheduleState& state, FrameNumber tick, bool follows_another_log);
+/// The state has just adopted that.
+void note_adoption(ScheduleState& state, const Adopt& adopt);
+
+/// For a new generation, before anything else changes the state that it inherits. The last one had committed
+/// the ticks before `saved`. Cuts from there up to `now` have fallen due meanwhile.
+void begin_volume(ScheduleState& state, VolumeId id, FrameNumber saved, ShowTime now);
+/// The generation's first tick is known. Each output gets a notice there.
+void start_volume(ScheduleState& state, FrameNumber first_tick);
+
+/// The rows of the last volume that `number_rows(state, tick)` would add, but for those up to `after`. An
+/// empty tick changes no state, so this is how a router learns of the cuts that air on one.
+std::vector<NumberedRow> rows_before(const ScheduleState& state, FrameNumber tick, RowNumber after);
+
+bool is_well_formed(const VolumeHead& head);
+bool is_well_formed(const LogNumbers& log);
+
+}  // namespace framelock

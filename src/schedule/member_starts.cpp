@@ -1,0 +1,190 @@
+// How a member comes into a generation, and when it leaves one.
+#include "schedule/member.h"
+#include "schedule/vouching.h"
+#include "wire/codec.h"
+
+namespace framelock::schedule {
+namespace {
+
+/// A router that has committed nothing for this long stops waiting for a silent peer, if it can start anew
+/// with the other.
+constexpr Duration kStalledAfter = 2s;
+/// A router that cannot be reached for this long is no longer waited for to confirm the time.
+constexpr Duration kWaitForClocks = 2s;
+
+}  // namespace
+
+Doubt Member::doubt() const {
+  if (is_in_generation_) return unfit_partner_ ? Doubt::kThirdMissing : Doubt::kNone;
+  return applicant_.would_end() ? Doubt::kRejoinLoses : founding_.doubt();
+}
+
+void Member::give_order() {
+  applicant_.give_order();
+  founding_.give_order();
+  if (!is_in_generation_ || !unfit_partner_ || setup_.has_eras) return;
+  founding_.give_order(name_of_order(std::array{life_, *unfit_partner_}));
+  is_ordered_to_leave_ = true;
+}
+
+Starting Member::offer() const {
+  Starting starting{.ticket = papers_.ticket,
+                    .number = papers_.number,
+                    .point = ledger_.point(),
+                    .seen = papers_.seen,
+                    .custody = archive_.custody(),
+                    .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{}};
+  founding_.describe(starting, archive_.on_disk().number);
+  if (!starting.proposal) starting.request = applicant_.request();
+  return starting;
+}
+
+void Member::begin_life() {
+  ++life_.count;
+  is_in_generation_ = false;
+  closing_.reset();
+  slots_ = Slots(self_, ledger_.next);
+  founding_.forget_try();
+  applicant_ = {};
+}
+
+/// Until the last router has locked, its host may yet help to overrule a time that is only a guess.
+bool Member::may_found(MonoTime now, const Conditions& conditions) const {
+  const auto is_settled = [&](int peer) {
+    const Hop& link = conditions.links[peer];
+    return link.has_time || (!link.up && now >= *starting_since_ + kWaitForClocks);
+  };
+  return conditions.timebase.locked && conditions.may_cold_start &&
+         (conditions.is_time_confirmed || std::ranges::all_of(peers_of(self_), is_settled));
+}
+
+void Member::start(MonoTime now, const Conditions& conditions, Effects& effects) {
+  if (!starting_since_) starting_since_ = now;
+  closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
+  if (founding_.proposal() == nullptr) {
+    if (auto ledger = applicant_.poll(setup_, standing(now), callers_))
+      return enter(now, *std::move(ledger), effects);
+  }
+  const Founding::Outcome outcome =
+      founding_.poll({now, setup_, conditions, standing(now), ledger_, callers_});
+  if (const Proposal* proposal = founding_.proposal())
+    papers_.number = std::max(papers_.number, proposal->generation.number);
+  if (outcome == Founding::Outcome::kWaits) return;
+  if (outcome == Founding::Outcome::kOpens && founding_.opening().state.seats.place_of(life_))
+    return enter(now, founding_.opening(), effects);
+  begin_life();
+}
+
+void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
+  const bool is_ordered = founding_.proposal() != nullptr && founding_.proposal()->is_ordered;
+  if (ledger.lacks(papers_.answered)) {
+    if (!is_ordered) effects.other_history = encode(ledger_);
+    papers_.answered = {};
+  }
+  if (ledger.origin != ledger_.origin) papers_.note = {};
+  ledger_ = std::move(ledger);
+  self_ = *seats().place_of(life_);
+  first_ = seats()[self_].first;
+  papers_.ticket = seats()[self_].ticket;
+  papers_.number = std::max(papers_.number, ledger_.generation.number);
+  papers_.era = std::max(papers_.era, ledger_.generation.era);
+  archive_.enter(self_);
+  slots_ = Slots(self_, ledger_.next);
+  cross_check_ = CrossCheck(self_);
+  cross_check_.follow(ledger_);
+  const PerMember<Peer> earlier = std::exchange(peers_, {});
+  for (const int peer : peers_of(self_)) {
+    const Seat& seat = seats()[peer];
+    track(now, peer, seat.node, seat.life, seat.first);
+    if (earlier[peer].node == seat.node) peers_[peer].third_hop = earlier[peer].third_hop;
+  }
+  callers_.forget_ledgers();
+  founding_.finish();
+  applicant_ = {};
+  starting_since_.reset();
+  is_in_generation_ = true;
+  has_heard_a_vote_ = is_unseated_ = is_ordered_to_leave_ = false;
+  unfit_partner_.reset();
+  committed_at_ = now;
+  claim_offered_ = kNoTick;
+  unanswered_ = {};
+  horizons_ = {};
+  contest_ = {};
+  ++counters_.joins;
+}
+
+/// A peer that votes knows that they have saved, though one of them may have said nothing since.
+bool Member::awaits_founders_disks() const {
+  if (ledger_.do_tickets_count()) return false;
+  const auto is_unsaved = [&](int place) {
+    return seats()[place].life != kNoLife && archive_.saved(place) == kNoTick;
+  };
+  return is_unsaved(self_) || (!has_heard_a_vote_ && std::ranges::any_of(peers_of(self_), is_unsaved));
+}
+
+/// Two machines under one name would take the seat from each other for ever, so the one that loses it exits.
+void Member::check_seats(const Generation& generation, const Seats& theirs) {
+  if (counters_.joins == 0 || generation < ledger_.generation) return;
+  const bool is_later = generation > ledger_.generation;
+  if (is_in_generation_ && !is_later) is_unseated_ |= theirs[self_].first > first_;
+  const std::optional<int> place = theirs.place_of(setup_.node);
+  if (!place) return;
+  const Seat& seat = theirs[*place];
+  replaced_ |=
+      seat.life != kNoLife && seat.life.process != life_.process && (is_later || seat.first > first_);
+}
+
+bool Member::must_leave(MonoTime now) {
+  unfit_partner_.reset();
+  if (cross_check_.is_outvoted()) {
+    ++counters_.divergences;
+    return true;
+  }
+  const auto runs_a_later_one = [&](const Caller* caller) {
+    const Standing& theirs = caller->standing;
+    return !theirs.starting && theirs.origin == ledger_.origin && theirs.generation > ledger_.generation;
+  };
+  if (!is_seated() || is_unseated_ || is_ordered_to_leave_ || papers_.era > ledger_.generation.era ||
+      std::ranges::any_of(callers_.current(), runs_a_later_one))
+    return true;
+
+  FrameNumber uncommitted = ledger_.next;
+  for (const int peer : peers_of(self_)) uncommitted = std::max(uncommitted, peers_[peer].next);
+  int voters = first_ <= uncommitted ? 1 : 0;
+  std::vector<const Standing*> present;
+  for (const int peer : peers_of(self_)) {
+    const Peer& other = peers_[peer];
+    const Caller* caller = callers_.of(other.node);
+    if (caller != nullptr) peers_[peer].missed_since = std::max(other.missed_since, caller->heard);
+    if (is_heard(peer, now)) {
+      voters += other.first <= uncommitted ? 1 : 0;
+      present.push_back(&other.standing);
+    } else if (caller != nullptr && callers_.is_heard(*caller)) {
+      const Standing& theirs = caller->standing;
+      const bool is_on_its_way =
+          theirs.life == other.life && (seats()[peer].claimed == kNoTick || !theirs.starting);
+      if (is_on_its_way) return false;
+      if (!caller->hears(life_)) continue;
+      // That founder's new ticket was never saved, as far as this router can tell.
+      if (awaits_founders_disks() && other.life != kNoLife) return true;
+      present.push_back(&theirs);
+    }
+  }
+  if (voters >= 2 || present.empty()) return false;
+  return present.size() == 2 || must_start_with(now, *present.front());
+}
+
+/// The silent peer may come back, and then this generation goes on with no help from any disk. So it is given
+/// up only for a start that can be made.
+bool Member::must_start_with(MonoTime now, const Standing& partner) {
+  if (now < committed_at_ + kStalledAfter + silence()) return false;
+  if (partner.starting &&
+      !(seat_held(*partner.starting, ledger_) && do_vouch(papers_.note, offer(), *partner.starting))) {
+    unfit_partner_ = partner.life;
+    return false;
+  }
+  const bool is_elsewhere = !partner.starting && partner.generation != ledger_.generation;
+  return !is_elsewhere && !partner.is_disk_stuck && !archive_.is_stuck(now);
+}
+
+}  // namespace framelock::schedule

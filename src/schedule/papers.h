@@ -1,0 +1,88 @@
+// What a router's disk says of its part in one production, beside the schedule itself.
+#pragma once
+
+#include "schedule/seats.h"
+
+namespace framelock::schedule {
+
+/// One run of a production, from a start to the next. The default value means that there has been none.
+struct Generation {
+  std::uint64_t era = 0;
+  /// Above any that its founders had saved. It is at least the time in microseconds, so that it also outranks
+  /// what followed a backup, but no promise rests on that.
+  std::uint64_t number = 0;
+  std::uint64_t draw = 0;  ///< Random, since two tries can share a number.
+
+  auto operator<=>(const Generation&) const = default;
+};
+
+/// How far a production has come.
+struct Point {
+  std::uint64_t era = 0;
+  std::uint64_t generation = 0;
+  Duration age{};  ///< The time that its ticks cover, through all generations.
+
+  auto operator<=>(const Point&) const = default;
+};
+
+/// How many commands a production had decided, at some moment of one generation.
+struct Milestone {
+  Generation generation;
+  std::uint64_t commands = 0;
+
+  bool operator==(const Milestone&) const = default;
+};
+
+struct DrawnTicket {
+  std::uint64_t era = 0;
+  Ticket ticket{};
+
+  bool operator==(const DrawnTicket&) const = default;
+};
+
+/// How far the store with that ticket has said that it had saved.
+struct SeenSave {
+  Ticket ticket{};
+  Point point;
+
+  bool operator==(const SeenSave&) const = default;
+};
+
+struct Papers {
+  Ticket ticket{};
+  std::uint64_t number = 0;  ///< The highest generation that it has promised to found, or has joined.
+  std::uint64_t era = 0;     ///< The latest that it has heard of.
+  DrawnTicket drawn;         ///< For an era that has been called for.
+  Point note;                ///< The furthest that it has reached or heard of.
+  Milestone answered;        ///< The last that it knew to be on two disks.
+  PerMember<SeenSave> seen{};
+
+  /// For a store that is damaged, or was copied from elsewhere.
+  void drop_tickets() {
+    ticket = kNoTicket;
+    drawn = {};
+  }
+
+  bool operator==(const Papers&) const = default;
+};
+
+/// Drawn at a production's first start, and inherited by every later generation. It tells one show's disks
+/// from those of another, such as a rehearsal's, whose generations count from elsewhere.
+using Origin = std::uint32_t;
+inline constexpr Origin kNoOrigin = 0;
+/// Three routers migrate their stores apart, and must come to the same one.
+inline constexpr Origin kOriginOfOlderFormats = 1;
+
+/// What has become of a production's schedule on one disk, since its router last joined and saved.
+/// The numbers are on disk.
+enum class Custody : std::uint8_t {
+  kKept = 0,         ///< Nothing. A new disk has this too.
+  kLost = 1,         ///< There may have been one that this disk cannot give.
+  kElsewhere = 2,    ///< The router has run a show file that gave the production to other routers or stores.
+  kRemoved = 3,      ///< The router has run a show file without the production.
+  kSuccessor = 4,    ///< The production came in the same file that removed another, which had work on it.
+  kLevelsMoved = 5,  ///< It is kept, but the show file has removed or reordered levels under a breakaway.
+  kPutBack = 6,      ///< It was removed, and has come back in place of a successor that never started.
+};
+
+}  // namespace framelock::schedule

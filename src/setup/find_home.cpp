@@ -1,0 +1,47 @@
+#include "setup/find_home.h"
+
+#include "show/secrets.h"
+#include "show/show_file.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+Home home_by_file(const fs::path& file, std::string_view name, Role role, const std::optional<Home>& last,
+                  const NameService& names) {
+  const std::optional<Version> version = last ? last->version() : std::nullopt;
+  const ShowPtr show =
+      read_show({.file = pack_show_without_stills(file, version ? &version->file : nullptr, names)}, {file});
+  const NodeConfig* const named = lookup_named(show->nodes, name);
+  // A service keeps the name that it was started under, though that may have passed to another node.
+  const NodeConfig* renamed = last ? lookup(show->nodes, last->node()) : nullptr;
+  if (renamed != nullptr && named != nullptr &&
+      (last->is_in_use() || Home(file, last->show(), named->id).exists()))
+    renamed = nullptr;
+  if (renamed == nullptr && named == nullptr) renamed = lookup(show->nodes, id_of(name));
+  const NodeConfig& node = find_node(*show, renamed != nullptr ? renamed->name : name, role);
+  return {file, load_identity(*show, node).id, node.id};
+}
+
+}  // namespace
+
+Home find_home(const fs::path& file, std::string_view name, Role role, const std::optional<Version>& offered,
+               const NameService& names) {
+  if (offered) return {file, offered->show, find_node(*read_show(*offered, {file}), name, role).id};
+  const std::vector<Home> homes = Home::all_for(file, name);
+  const std::optional<Home> last = homes.empty() ? std::nullopt : std::optional(homes.front());
+  try {
+    return home_by_file(file, name, role, last, names);
+  } catch (const InputError&) {
+    if (last && last->version()) return *last;
+    // It has been renamed since it was last started.
+    for (const Home& home : Home::all_for(file)) {
+      const std::optional<Version> version = home.version();
+      if (version && read_show(*version, {file})->name_of(home.node()) == name) return home;
+    }
+    throw;
+  }
+}
+
+}  // namespace framelock

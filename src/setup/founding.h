@@ -1,0 +1,30 @@
+// A show is founded once: its first version goes to routers that have none. An empty store never means a
+// first start, so a note beside the show's key says whether that has happened.
+#pragma once
+
+#include "show/show_key.h"
+#include "show/version.h"
+
+namespace framelock {
+
+/// Version 0, on which a node that has no other can reach the routers. It has no stills.
+Version provisional_version(const std::filesystem::path& file, const ShowIdentity& show,
+                            const NameService& names = ask_system);
+
+/// By the notes beside the key. Both are false where there is no key.
+bool is_founded(const std::filesystem::path& secrets);
+bool is_being_founded(const std::filesystem::path& secrets);
+
+/// The file of version 1, signed. The first call notes it beside the key, and later ones give the same, so a
+/// founding that was interrupted resumes. Throws an InputError if the note cannot be written, or the file
+/// takes anything from the one that an earlier release last ran here.
+ShowFile begin_founding(const std::filesystem::path& file, const std::filesystem::path& secrets,
+                        const ShowKey& key, const std::string& by, const NameService& names = ask_system);
+/// The routers have a version. Throws an InputError if that cannot be noted.
+void finish_founding(const std::filesystem::path& secrets);
+
+/// Draws a new id and key, and puts that id in the folder's bundles. They are then of a show that is yet to
+/// be founded. The old key is kept, under the old id.
+ShowKey become_another_show(const Show& show);
+
+}  // namespace framelock

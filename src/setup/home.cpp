@@ -1,0 +1,105 @@
+#include "setup/home.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+
+#include "io/record_folder.h"
+#include "show/private_file.h"
+#include "show/show_key.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path homes_folder(const fs::path& show_file) { return resolved(state_folder(show_file) / ".nodes"); }
+
+Descriptor open_folder(const fs::path& folder) {
+  return Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+template <class T>
+std::optional<T> decoded(const std::optional<Buffer>& record) {
+  return record ? decode<T>(*record) : std::nullopt;
+}
+
+}  // namespace
+
+fs::path state_folder(const fs::path& show_file) {
+  const char* const state = secure_getenv("STATE_DIRECTORY");
+  return state != nullptr ? fs::path(state) : show_file.parent_path() / "stores";
+}
+
+fs::path resolved(const fs::path& path) {
+  std::error_code unknown;
+  const fs::path real = path.empty() ? path : fs::weakly_canonical(path, unknown);
+  return unknown ? path : real;
+}
+
+bool is_locked(const fs::path& path) {
+  const Descriptor folder = open_folder(path);
+  return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
+}
+
+Home::Home(const fs::path& show_file, ShowId show, Id node)
+    : show_(show),
+      node_(node),
+      folder_(homes_folder(show_file) /
+              fmt::format("{}-{:08x}", to_string(show), static_cast<std::uint32_t>(node))) {}
+
+std::vector<Home> Home::all_for(const fs::path& show_file, std::string_view name) {
+  std::multimap<fs::file_time_type, Home, std::greater<>> by_time;
+  std::error_code unreadable;
+  for (const fs::directory_entry& folder : fs::directory_iterator(homes_folder(show_file), unreadable)) {
+    const auto identity = decoded<Identity>(RecordFolder::read(folder, kIdentityRecord));
+    if (identity && identity->file == show_file.filename() && (name.empty() || identity->name == name))
+      by_time.emplace(folder.last_write_time(unreadable), Home(show_file, identity->show, identity->node));
+  }
+  std::vector<Home> homes;
+  for (const auto& [time, home] : by_time) homes.push_back(home);
+  return homes;
+}
+
+bool Home::exists() const { return RecordFolder::read(folder_, kIdentityRecord).has_value(); }
+
+std::optional<Version> Home::version() const {
+  return decoded<Version>(RecordFolder::read(folder_, kVersionRecord));
+}
+
+bool Home::is_stopped() const {
+  std::error_code unreadable;
+  return fs::exists(folder_ / "stopped", unreadable);
+}
+
+void Home::set_stopped(bool is_stopped) const {
+  save_at_once([&] {
+    if (is_stopped) return write_private_file(folder_ / "stopped", "");
+    if (fs::remove(folder_ / "stopped")) sync_folder(folder_);
+  });
+}
+
+Descriptor Home::use() const {
+  Descriptor folder = open_folder(folder_);
+  ::flock(folder.get(), LOCK_SH);
+  return folder;
+}
+
+bool Home::is_in_use() const { return is_locked(folder_); }
+
+std::optional<Version> saved_version(const Records& records) {
+  return decoded<Version>(records.get(kVersionRecord));
+}
+
+std::optional<Version> newest_version_here(const fs::path& show_file) {
+  std::optional<Version> newest;
+  for (const Home& home : Home::all_for(show_file)) {
+    if (newest && newest->show != home.show()) continue;
+    if (auto version = home.version(); version && (!newest || version->number > newest->number))
+      newest = std::move(version);
+  }
+  return newest;
+}
+
+}  // namespace framelock

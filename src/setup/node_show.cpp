@@ -1,0 +1,211 @@
+#include "setup/node_show.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "migration/notes.h"
+#include "setup/find_home.h"
+#include "setup/founding.h"
+#include "show/change.h"
+#include "show/secrets.h"
+#include "show/show_file.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+/// A sound disk thus has what a start has noted before the node is said to have started.
+constexpr Duration kSavePatience = 1s;
+
+void save(Records& records, const Version& version) {
+  if (version.number > 0) records.put(std::string(kVersionRecord), encode(version), {});
+}
+
+}  // namespace
+
+NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Role role,
+                   const std::optional<Version>& offered, const NameService& names)
+    : names_(names),
+      given_name_(name),
+      home_(find_home(file, name, role, offered, names)),
+      records_(home_.folder()),
+      file_(file, home_.node(), records_, names),
+      version_(saved_version(records_).value_or(Version{})),
+      is_marked_stopped_(home_.is_stopped()),
+      wish_(file_, names) {
+  follows_crash_ = records_.get(kIdentityRecord) && !is_marked_stopped_;
+  if (offered && offered->number > version_.number) save(records_, version_ = *offered);
+  if (version_.number > 0 && !read_show(version_, {file})->nodes.contains(home_.node())) {
+    records_.put(std::string(kVersionRecord), std::nullopt, {});  // It may have been added again since.
+    version_ = {};
+  }
+  if (version_.number == 0) version_ = provisional_version(file, {.id = home_.show()}, names);
+
+  file_.read(version_.file);
+  show_ =
+      file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
+  find_node(*show_, show_->nodes.contains(home_.node()) ? self().name : name, role);
+  show_ = with_store_resolved(show_);
+  identity_ = load_identity(*show_, self());
+  if (identity_.id != version_.show) {
+    throw InputError(fmt::format("{}: is for show {}, and {} has run show {}",
+                                 find_bundle(*show_, self()).string(), to_string(identity_.id), self().name,
+                                 to_string(version_.show)));
+  }
+  if (version_.number == 0) version_.file.show_key = identity_.key;
+  migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
+
+  if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets)))
+    wish_.make(Wish::Kind::kFound);
+  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_)
+    wish_.make(have_all_routers_stopped() ? Wish::Kind::kStartOffAir : Wish::Kind::kStart);
+  if (!file_.error().empty()) wish_.refuse(file_.error());
+}
+
+bool NodeShow::have_all_routers_stopped() const {
+  return std::ranges::all_of(show_->nodes, [&](const auto& node) {
+    const Home home(file_.path(), home_.show(), node.first);
+    // A spare that has never run is not on air, unless it is on another machine.
+    const bool is_here = home.exists() || std::ranges::count(show_->catalogue, node.first) > 0 ||
+                         std::ranges::any_of(show_->productions, [&](const auto& production) {
+                           return std::ranges::count(production.second.routers, node.first) > 0;
+                         });
+    return node.second.role != Role::kRouter || !is_here || home.is_stopped();
+  });
+}
+
+NodeShow::Step NodeShow::meet(Records& store) {
+  std::optional<Version> stored = saved_version(store);
+  other_show_ = stored && stored->show != version_.show ? std::optional(stored->show) : std::nullopt;
+  if (other_show_) wish_.make(Wish::Kind::kNone);
+  if (other_show_ || (stored && stored->number == version_.number)) return Step::kNone;
+  if (!stored || stored->number < version_.number) {
+    save(store, version_);
+    return Step::kNone;
+  }
+  const std::filesystem::path opened = self().store;
+  take(*std::move(stored));
+  return self().store == opened ? Step::kNone : Step::kRestart;
+}
+
+void NodeShow::note_started() {
+  if (std::exchange(has_started_, true)) return;
+  const Identity identity{home_.show(), home_.node(), file_.path().filename(), given_name_};
+  records_.put(std::string(kIdentityRecord), encode(identity), {});
+  records_.wait(kSavePatience);
+  use_of_home_ = home_.use();
+  if (follows_crash_ && file_.is_edited() && !file_.matches()) wish_.judge(version_, *show_);
+}
+
+void NodeShow::note_stopped() {
+  if (has_started_) home_.set_stopped(true);
+  records_.finish();
+}
+
+/// Files in a store are opened all the time, so a link that is pointed elsewhere would split it in two.
+ShowPtr NodeShow::with_store_resolved(ShowPtr show) {
+  const std::filesystem::path& given = show->nodes.at(home_.node()).store;
+  if (std::exchange(store_as_given_, given) != given) store_ = resolved(given);
+  if (store_ == given) return show;
+  Show changed = *show;
+  changed.nodes.at(home_.node()).store = store_;
+  return std::make_shared<const Show>(std::move(changed));
+}
+
+NodeShow::Step NodeShow::use(ShowPtr next) {
+  const ShowPtr before = std::exchange(show_, with_store_resolved(std::move(next)));
+  const std::optional<std::string> cause = why_restart(*before, before->nodes.at(home_.node()), *show_);
+  if (cause && has_started_) spdlog::warn("{}, so it restarts by itself", *cause);
+  return cause ? Step::kRestart : Step::kReload;
+}
+
+NodeShow::Step NodeShow::take(Version version) {
+  if (version.number <= version_.number) return Step::kNone;
+  const bool is_first = version_.number == 0;
+  const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
+  version_ = std::move(version);
+  // A router has saved it in its store, and any other node here.
+  if (saved_version(records_).value_or(Version{}).number < version_.number) save(records_, version_);
+
+  const std::string name = self().name;
+  const std::string error = file_.error();
+  file_.read(version_.file);
+  ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
+  if (!next->nodes.contains(home_.node()))
+    throw InputError(
+        fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
+  if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
+  return use(std::move(next));
+}
+
+NodeShow::Step NodeShow::reread() {
+  file_.read(version_.file);
+  if (!file_.error().empty()) {
+    if (wish_.kind() != Wish::Kind::kFound) wish_.make(Wish::Kind::kNone);
+    wish_.refuse(file_.error());
+    return Step::kNone;
+  }
+  // Such a node gives nobody anything, so it loses nothing by looking at everything again.
+  if (other_show_ || (version_.number == 0 && file_.show() && !file_.is_text_of(version_.file)))
+    return Step::kStartAfresh;
+  if (version_.number == 0) {
+    wish_.forget_refusal();
+    return Step::kNone;
+  }
+
+  wish_.make(Wish::Kind::kReload);
+  try {
+    return use(file_.lay_over(version_, OwnFile::Moment::kReload));
+  } catch (const InputError& error) {
+    // Beside the key, the file becomes a version, and the node restarts for that.
+    if (!has_show_key(show_->secrets) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());
+    return Step::kNone;
+  }
+}
+
+std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
+  // Routers that start a moment later must still see that all had stopped, or they would ask for another
+  // file.
+  const auto clear_mark = [&] {
+    const bool is_wanted = wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited();
+    if (!is_wanted && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
+  };
+  clear_mark();
+  std::optional<ShowFile> request = wish_.next_request(version_, *show_, now);
+  clear_mark();
+  return request;
+}
+
+void NodeShow::hear(const ApplyAnswer& answer) { wish_.hear(answer); }
+
+std::vector<Alarm> NodeShow::alarms(bool is_late) const {
+  std::vector<Alarm> alarms;
+  const std::string& name = self().name;
+  if (other_show_) {
+    alarms.push_back(
+        {"other_show", name,
+         fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
+                     "`framelock reset` sets that store aside.",
+                     self().store.string(), to_string(*other_show_), name, to_string(version_.show))});
+  } else if (!wish_.founding_trouble().empty()) {
+    alarms.push_back({"no_version", name, "The show cannot be founded: " + wish_.founding_trouble()});
+  } else if (version_.number == 0 && is_late) {
+    alarms.push_back(
+        {"no_version", name,
+         "No router has given it a version of the show. If the show is new, or every router's disk "
+         "has been lost, `framelock apply --new` founds it."});
+  }
+  if (!wish_.refusal().empty()) {
+    alarms.push_back({"show_refused", name, wish_.refusal()});
+  } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&
+             !version_.proposed) {
+    alarms.push_back(
+        {"show_differs", name,
+         fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
+                     "file in force, and `framelock show` prints the one that is.",
+                     file_.path().string(), name, version_.number)});
+  }
+  return alarms;
+}
+
+}  // namespace framelock

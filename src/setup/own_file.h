@@ -1,0 +1,64 @@
+// The show file on a node's own machine. The node runs a version, and never this file, which may be stale or
+// missing. The file gives the settings that are this machine's own, and an edit of it is a wish to apply it.
+#pragma once
+
+#include "node/records.h"
+#include "show/version.h"
+
+namespace framelock {
+
+class OwnFile {
+ public:
+  /// What is known of it is kept in `records`.
+  OwnFile(std::filesystem::path path, Id node, Records& records, NameService names = ask_system);
+
+  const std::filesystem::path& path() const { return path_; }
+  /// Reads it, as a file that might follow `in_force`.
+  void read(const ShowFile& in_force);
+  /// Why the last reading failed. Empty if it did not, or if there is no file.
+  const std::string& error() const { return error_; }
+  /// Null if it failed, or there is no file.
+  const ShowPtr& show() const { return show_; }
+
+  enum class Moment : std::uint8_t {
+    kStart,
+    kStartAfterCrash,  ///< A crash is no consent to leave a store behind.
+    kReload,
+    kNewVersion,
+  };
+  /// The version with this machine's settings, which now include any that the last reading has changed.
+  /// kReload throws an InputError and changes nothing if the node would have to restart.
+  ShowPtr lay_over(const Version& version, Moment moment);
+
+  /// Whether it says what the version that was last laid over does, but for this machine's own settings.
+  bool matches() const { return matches_; }
+  /// Whether it has changed since it last matched, as opposed to the show having moved on without it.
+  bool is_edited() const;
+  bool is_text_of(const ShowFile& file) const;
+  /// Whether the last version that it matched has that file. Only then can applying it undo nobody's change.
+  bool was_made_from(const ShowFile& file) const;
+
+ private:
+  struct Note {
+    Digest own{};        ///< Of this file, when it last matched or was first read.
+    Digest matched{};    ///< Of the file of that version. Zeros if it has matched none.
+    LocalValues seen;    ///< As this file last gave them.
+    LocalValues differ;  ///< Those that are this machine's own.
+
+    bool operator==(const Note&) const = default;
+  };
+
+  Note next_note(const Version& version, const Show& plain, Moment moment) const;
+
+  std::filesystem::path path_;
+  Id node_;
+  Records& records_;
+  NameService names_;
+  std::optional<Note> note_;
+  ShowPtr show_;
+  Digest digest_{};
+  std::string error_;
+  bool matches_ = false;
+};
+
+}  // namespace framelock

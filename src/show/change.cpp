@@ -1,0 +1,51 @@
+#include "show/change.h"
+
+#include <fmt/core.h>
+
+#include "show/input_error.h"
+#include "show/reload.h"
+#include "show/secrets.h"
+
+namespace framelock {
+
+Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
+                      const ChangeOptions& options, const NameService& names) {
+  if (key.id != in_force.show || key.key.public_key() != in_force.file.show_key) {
+    throw InputError(fmt::format("the key here is that of show {}, and this is show {}", to_string(key.id),
+                                 to_string(in_force.show)));
+  }
+  ShowFile before = in_force.file;
+  if (options.is_off_air) before.pins.workers.clear();
+  Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
+  const ShowPtr from = read_show(in_force, {file});
+  const ShowPtr to = read_show(next, {file});
+
+  if (!options.is_off_air) check_reload(*from, *to, nullptr, options.now);
+  for (const auto& [id, node] : to->nodes) {
+    const NodeConfig* const was = lookup(from->nodes, id);
+    // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.
+    if (was != nullptr) check_numbering(*to, *was, node);
+    // Bundles are made beside the key, so one that is not here is nowhere.
+    if (was == nullptr || was->key() != node.key()) load_bundle(*to, node);
+  }
+
+  next.file.approval = {.follows = in_force.number, .is_off_air = options.is_off_air, .by = options.by};
+  next.file.approval.orders_catalogue = options.orders_catalogue;
+  if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
+  sign(next.file, key.id, key.key);
+  return {std::move(next.file), from, to};
+}
+
+std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to) {
+  const auto fabric = [](const Show& show) {
+    return std::tie(show.name, show.rate, show.paths, show.mtu, show.protection);
+  };
+  const NodeConfig* const next = lookup(to.nodes, node.id);
+  if (next != nullptr && fabric(from) != fabric(to))
+    return fmt::format("{} must be restarted to change the show's name, rate or network", node.name);
+  if (next != nullptr && (next->role != node.role || next->workers != node.workers))
+    return fmt::format("{} must be restarted to change its role or workers", node.name);
+  return restart_cause(from, node, to);
+}
+
+}  // namespace framelock

@@ -1,0 +1,31 @@
+// A file, made ready to follow a version. `framelock apply` and a reload both prepare one so.
+#pragma once
+
+#include "show/show_key.h"
+#include "show/version.h"
+
+namespace framelock {
+
+struct ChangeOptions {
+  /// The nodes may restart for it, so it need not be possible on air, and workers are counted afresh.
+  bool is_off_air = false;
+  bool force = false;  ///< No production is asked.
+  std::string by;
+  std::optional<ShowTime> now;    ///< As for `check_reload`.
+  bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
+};
+
+struct Change {
+  ShowFile file;  ///< Signed.
+  ShowPtr from;
+  ShowPtr to;
+};
+
+/// Throws an InputError if the file has a mistake, or may not follow `in_force`.
+Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
+                      const ChangeOptions& options, const NameService& names = ask_system);
+
+/// Why the node must start again to go from one show to the other. Empty if a reload will do.
+std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to);
+
+}  // namespace framelock

@@ -1,0 +1,144 @@
+#include "show/difference.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "show/setting.h"
+
+namespace framelock {
+namespace {
+
+using Lines = std::vector<std::string>;
+/// What there is of one kind, by id.
+using Names = std::map<Id, std::string>;
+
+constexpr std::size_t kMostNames = 8;
+
+std::string list_of(const std::set<std::string>& names) {
+  const std::vector<std::string> first(
+      names.begin(),
+      std::next(names.begin(), static_cast<std::ptrdiff_t>(std::min(names.size(), kMostNames))));
+  const std::string rest =
+      names.size() > kMostNames ? fmt::format(" and {} more", names.size() - kMostNames) : "";
+  return fmt::format("{}{}", fmt::join(first, ", "), rest);
+}
+
+template <class Thing>
+Names names_of(const std::map<Id, Thing>& things, const auto& counts) {
+  Names names;
+  for (const auto& [id, thing] : things) {
+    if (counts(thing)) names[id] = thing.name;
+  }
+  return names;
+}
+
+/// By what an engineer calls one. An output that is cascaded is also a site and a camera, and is named once.
+std::vector<std::pair<std::string_view, Names>> things_of(const Show& show) {
+  const auto all = [](const auto& /*thing*/) { return true; };
+  const auto nodes = [&](Role role) {
+    return names_of(show.nodes, [&](const NodeConfig& node) { return node.role == role; });
+  };
+  return {{"hub", names_of(show.sites, [](const Site& site) { return site.gateways.empty(); })},
+          {"venue",
+           names_of(show.sites, [](const Site& site) { return !site.gateways.empty() && !site.is_cascade; })},
+          {"gateway", nodes(Role::kVenue)},
+          {"router", nodes(Role::kRouter)},
+          {"receiver", nodes(Role::kReceiver)},
+          {"desk", nodes(Role::kDesk)},
+          {"camera",
+           names_of(show.cameras, [&](const Camera& camera) { return !show.outputs.contains(camera.id); })},
+          {"sound", names_of(show.sounds, [](const Sound& sound) { return sound.camera == Id{}; })},
+          {"still", names_of(show.stills, all)},
+          {"production", names_of(show.productions, all)},
+          {"output", names_of(show.outputs, all)}};
+}
+
+void compare_things(std::string_view kind, const Names& from, const Names& to, Lines& lines) {
+  const auto only_in = [&](std::string_view verb, const Names& one, const Names& other) {
+    std::set<std::string> names;
+    for (const auto& [id, name] : one) {
+      if (!other.contains(id)) names.insert(name);
+    }
+    if (!names.empty())
+      lines.push_back(fmt::format("{} {}{} {}", verb, kind, names.size() > 1 ? "s" : "", list_of(names)));
+  };
+  only_in("adds", to, from);
+  only_in("removes", from, to);
+  for (const auto& [id, name] : to) {
+    if (const std::string* was = lookup(from, id); was != nullptr && *was != name)
+      lines.push_back(fmt::format("renames {} {} to {}", kind, *was, name));
+  }
+}
+
+void compare_routers(std::string_view what, const Show& from, const std::array<Id, 3>& was, const Show& to,
+                     const std::array<Id, 3>& now, Lines& lines) {
+  for (std::size_t seat = 0; seat < now.size(); ++seat) {
+    if (was[seat] != now[seat])
+      lines.push_back(
+          fmt::format("moves {} from {} to {}", what, from.name_of(was[seat]), to.name_of(now[seat])));
+  }
+}
+
+/// A whole venue, hub or production that comes or goes has been named already.
+void compare_settings(const FlatSettings& from, const FlatSettings& to, Lines& lines) {
+  const auto is_named_already = [](const std::vector<std::string>& key, const FlatSettings& other) {
+    const std::string& table = key.front();
+    const auto next = other.lower_bound({table});
+    return (table.starts_with("venue ") || table.starts_with("hub ") || table.starts_with("production ")) &&
+           (next == other.end() || next->first.front() != table);
+  };
+  for (const auto& [key, value] : to) {
+    const std::string* was = lookup(from, key);
+    if (was == nullptr && !is_named_already(key, from))
+      lines.push_back(fmt::format("sets {} = {}", fmt::join(key, ": "), value));
+    if (was != nullptr && *was != value)
+      lines.push_back(fmt::format("changes {} from {} to {}", fmt::join(key, ": "), *was, value));
+  }
+  for (const auto& [key, value] : from) {
+    if (!to.contains(key) && !is_named_already(key, to))
+      lines.push_back(fmt::format("takes out {} = {}", fmt::join(key, ": "), value));
+  }
+}
+
+std::map<std::string, std::string> addresses_in(const std::string& hosts) {
+  std::map<std::string, std::string> addresses;
+  std::istringstream lines(hosts);
+  for (std::string ip, name; lines >> ip >> name;) addresses[name] = ip;
+  return addresses;
+}
+
+}  // namespace
+
+Lines describe_difference(const ShowFile& from_file, const Show& from, const ShowFile& to_file,
+                          const Show& to) {
+  Lines lines;
+  const auto before = things_of(from);
+  const auto after = things_of(to);
+  for (std::size_t kind = 0; kind < after.size(); ++kind)
+    compare_things(after[kind].first, before[kind].second, after[kind].second, lines);
+
+  for (const Id id : to.production_order) {
+    if (const Production* was = lookup(from.productions, id))
+      compare_routers(was->name, from, was->routers, to, to.productions.at(id).routers, lines);
+  }
+  compare_routers("the catalogue", from, from.catalogue, to, to.catalogue, lines);
+  for (const Id id : to.node_order) {
+    const NodeConfig& node = to.nodes.at(id);
+    if (const NodeConfig* was = lookup(from.nodes, id); was != nullptr && was->workers != node.workers)
+      lines.push_back(fmt::format("takes {} from {} workers to {}", node.name, was->workers, node.workers));
+  }
+  for (const auto& [id, still] : to.stills) {
+    if (from.stills.contains(id) && from.stills.at(id).bytes != still.bytes)
+      lines.push_back("changes the picture of " + still.name);
+  }
+  const auto old_addresses = addresses_in(from_file.hosts);
+  for (const auto& [host, ip] : addresses_in(to_file.hosts)) {
+    if (const std::string* was = lookup(old_addresses, host); was != nullptr && *was != ip)
+      lines.push_back(fmt::format("finds {} at {}, and no longer at {}", host, ip, *was));
+  }
+  compare_settings(flatten_settings(from_file.text), flatten_settings(to_file.text), lines);
+  return lines;
+}
+
+}  // namespace framelock

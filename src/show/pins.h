@@ -1,0 +1,35 @@
+// The defaults that must not shift as a show grows. A version records each as it was first chosen, and it
+// stays so until the file says otherwise.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "wire/id.h"
+
+namespace framelock {
+
+/// The number of one of an output's RTP destinations, which names its SDP file and its NMOS sender.
+struct DestinationNumber {
+  Id flow{};
+  std::string to;
+  std::string from;
+  int number = 0;
+
+  bool operator==(const DestinationNumber&) const = default;
+};
+
+struct Pins {
+  std::array<Id, 3> catalogue{};
+  std::map<Id, std::array<Id, 3>> routers;  ///< By production. Its outputs' replicas follow from them.
+  std::map<Id, int> workers;                ///< By node.
+  std::map<Id, std::vector<DestinationNumber>> destinations;  ///< By receiver, or the first of two twins.
+  std::map<Id, std::uint64_t> added;                          ///< As in Production.
+  std::uint64_t additions = 0;  ///< How many files have added a production, this one included.
+
+  bool operator==(const Pins&) const = default;
+};
+
+}  // namespace framelock

@@ -1,0 +1,129 @@
+#include "show/version.h"
+
+#include <openssl/sha.h>
+
+#include "show/destination_numbers.h"
+#include "show/setting.h"
+#include "show/show_file.h"
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+/// What a signature covers.
+struct Signed {
+  std::string purpose = "framelock show file";
+  ShowId show{};
+  Digest digest{};
+  Approval approval;
+};
+
+Buffer signed_bytes(const ShowFile& file, ShowId show) {
+  Signed what{.show = show, .digest = digest_of(file), .approval = file.approval};
+  what.approval.signature = {};
+  return encode(what);
+}
+
+std::optional<std::vector<Address>> no_names(const std::string& /*name*/) { return std::vector<Address>(); }
+
+Pins pins_of(const Show& show, const Pins& before) {
+  Pins pins{.catalogue = show.catalogue, .destinations = destination_numbers(show)};
+  pins.additions = std::max<std::uint64_t>(before.additions, 1);
+  for (const auto& [id, production] : show.productions) {
+    pins.routers[id] = production.routers;
+    const std::uint64_t* added = lookup(before.added, id);
+    pins.added[id] = added != nullptr ? * added : pins.additions = before.additions + 1;
+  }
+  for (const auto& [id, node] : show.nodes) pins.workers[id] = node.workers;
+  return pins;
+}
+
+/// Returns the show too, so that the caller can find its stills.
+std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& origin,
+                               const ShowFile* in_force, const NameService& names) {
+  static const ShowFile kNone;
+  const ShowFile& before = in_force != nullptr ? *in_force : kNone;
+  Hosts hosts(names, before.hosts);
+  Show show = parse_pinned_show(text, origin, &hosts, before.pins);
+  ShowFile file{.text = std::move(text),
+                .hosts = hosts.to_text(),
+                .pins = pins_of(show, before.pins),
+                .show_key = before.show_key};
+  return {std::move(file), std::move(show)};
+}
+
+Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
+  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
+  Show show = parse_pinned_show(file.text, local.origin, &hosts, file.pins);
+  lay_over(show, local);
+  for (auto& [production_id, production] : show.productions) {
+    if (const std::uint64_t* added = lookup(file.pins.added, production_id)) production.added = *added;
+  }
+  show.id = id;
+  show.version = number;
+  show.digest = 0;
+  const Digest digest = digest_of(file);
+  for (const std::uint8_t byte : std::span(digest).first<8>()) show.digest = show.digest << 8 | byte;
+  for (auto& [still_id, still] : show.stills) {
+    if (const Buffer* bytes = lookup(file.stills, still.name)) still.bytes = *bytes;
+  }
+  return show;
+}
+
+}  // namespace
+
+Digest digest_of(const ShowFile& file) {
+  ShowFile unapproved = file;
+  unapproved.approval = {};
+  const Buffer bytes = encode(unapproved);
+  Digest digest{};
+  SHA256(bytes.data(), bytes.size(), digest.data());
+  return digest;
+}
+
+void sign(ShowFile& file, ShowId show, const SigningKey& key) {
+  file.approval.signature = key.sign(signed_bytes(file, show));
+}
+
+bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key) {
+  return is_signed_by(key, signed_bytes(file, show), file.approval.signature);
+}
+
+ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, const NameService& names) {
+  auto [packed, show] = pack(read_text_file(file), file, in_force, names);
+  for (const auto& [id, still] : show.stills) {
+    if (still.file.empty()) continue;
+    try {
+      const std::string bytes = read_text_file(still.file);
+      packed.stills[still.name].assign(bytes.begin(), bytes.end());
+    } catch (const InputError&) {
+      // A still is no reason to keep a show off the air. Routers raise an alarm for one that they lack.
+      if (const Buffer* kept = in_force != nullptr ? lookup(in_force->stills, still.name) : nullptr)
+        packed.stills[still.name] = *kept;
+    }
+  }
+  return packed;
+}
+
+ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
+                                  const NameService& names) {
+  return pack(read_text_file(file), file, in_force, names).first;
+}
+
+ShowFile pack_show_text(std::string text, const ShowFile* in_force) {
+  return pack(std::move(text), LocalSettings{}.origin, in_force, no_names).first;
+}
+
+ShowPtr read_show(const Version& version, const LocalSettings& local) {
+  Show show = read_file(version.file, version.show, version.number, local);
+  show.applied_by = version.file.approval.by;
+  show.applied_at = version.applied_at;
+  if (version.proposed) {
+    show.proposed =
+        std::make_shared<const Show>(read_file(*version.proposed, version.show, version.number + 1, local));
+    show.is_proposed_off_air = version.proposed->approval.is_off_air;
+  }
+  return std::make_shared<const Show>(std::move(show));
+}
+
+}  // namespace framelock

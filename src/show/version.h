@@ -1,0 +1,80 @@
+// A version of a show: all that its nodes must agree on, in a form that can be saved, sent and signed.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "show/hosts.h"
+#include "show/local_settings.h"
+#include "show/pins.h"
+#include "show/show.h"
+#include "wire/signature.h"
+
+namespace framelock {
+
+/// The word of whoever has the show's key, that a file may follow one version.
+struct Approval {
+  std::uint64_t follows = 0;  ///< Zero for the first.
+  /// The productions that may object to it. A forced change asks none.
+  std::set<Id> asked;
+  /// The nodes restart for it, so bookings, locks and breakaways object, but not what is on air or previewed.
+  bool is_off_air = false;
+  std::string by;  ///< Who applied it.
+  Signature signature{};
+  /// The catalogue is to start again on the file's routers, whatever has become of it. Nobody is asked.
+  bool orders_catalogue = false;
+
+  bool operator==(const Approval&) const = default;
+};
+
+struct ShowFile {
+  std::string text;
+  std::map<std::string, Buffer> stills;  ///< By name, such as "still/slate.png".
+  std::string hosts;                     ///< As Hosts::to_text gives them.
+  Pins pins;
+  PublicKey show_key{};  ///< It must sign the next file.
+  Approval approval;     ///< No part of the digest.
+
+  bool operator==(const ShowFile&) const = default;
+};
+
+struct Version {
+  ShowId show{};
+  /// The first is 1. A node that has yet to get any runs its own file as version 0, to reach the routers.
+  std::uint64_t number = 0;
+  ShowFile file;
+  std::optional<ShowFile> proposed;
+  ShowTime applied_at{};
+
+  bool operator==(const Version&) const = default;
+};
+
+/// The record in which a node keeps its newest Version, encoded.
+inline constexpr std::string_view kVersionRecord = "show/version";
+
+/// SHA-256.
+using Digest = std::array<std::uint8_t, 32>;
+Digest digest_of(const ShowFile& file);
+
+/// Signs `file` with its approval, whose other members are already set.
+void sign(ShowFile& file, ShowId show, const SigningKey& key);
+/// `key` is the `show_key` of the file that it follows. Whether `approval.follows` is the version in force is
+/// the caller's question.
+bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key);
+
+// Each of the rest throws an InputError for a mistake in the file.
+
+/// Reads the file and its stills, and asks the name service. It keeps the pins and the key of `in_force`, if
+/// there is one, and its stills and addresses of hosts that cannot be found now.
+ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
+                   const NameService& names = ask_system);
+/// The same, with no stills, which may be slow to read.
+ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
+                                  const NameService& names = ask_system);
+/// The same with no disk or name service, so with no stills' files and no host names.
+ShowFile pack_show_text(std::string text, const ShowFile* in_force = nullptr);
+
+/// Touches no disk or name service.
+ShowPtr read_show(const Version& version, const LocalSettings& local = {});
+
+}  // namespace framelock

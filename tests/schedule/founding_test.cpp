@@ -1,0 +1,220 @@
+#include <gtest/gtest-spi.h>
+
+#include "schedule/member_rig.h"
+#include "schedule/vouching.h"
+
+namespace framelock::schedule::sim {
+namespace {
+
+class Starts : public MemberRig {
+ protected:
+  using MemberRig::MemberRig;
+
+  std::uint64_t acknowledged_take(std::initializer_list<int> members = {0, 1, 2}) {
+    const std::uint64_t take = press();
+    run(200ms, members);
+    EXPECT_TRUE(cluster.pressed(take).answered);
+    return take;
+  }
+};
+
+TEST_F(Starts, TwoRoutersStartAfterAPowerCutAndTheThirdJoinsLater) {
+  const std::uint64_t take = acknowledged_take({1, 2});
+  const Disk third = process(2)->disk;
+  cut_power({0, 1});
+  run(1900ms, {0, 1});
+  EXPECT_FALSE(logic(0).joined()) << "they wait a moment for the third";
+  run(300ms, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
+  acknowledged_take({0, 1});
+  cluster.start(2, third);
+  run(1s);
+  EXPECT_TRUE(logic(2).votes());
+  EXPECT_EQ(logic(0).counters().joins, 1);
+  EXPECT_EQ(cluster.forks(), 0);
+}
+
+TEST_F(Starts, OneOfTheLastTwoRestarts) {
+  run(30s, {0, 1});
+  const std::uint64_t take = acknowledged_take({0, 1});
+  restart(0);
+  run(4500ms, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
+}
+
+TEST_F(Starts, TheThirdIsFencedOffAndReturnsByAClaim) {
+  restart(0);
+  restart(1);
+  run(3s, {0, 1});
+  const std::uint64_t take = acknowledged_take({0, 1});
+  run(1s, {2});
+  EXPECT_FALSE(on_time(2));
+  run(1s);
+  EXPECT_TRUE(logic(2).votes() && has(2, take));
+  EXPECT_EQ(logic(0).counters().joins, 1);
+}
+
+TEST_F(Starts, ARouterThatWasLongAwayDoesNotStartWithAnotherWithoutAnOrder) {
+  run(kVouchingAllowance + 2s, {1, 2});
+  const std::uint64_t take = acknowledged_take({1, 2});
+  cut_power({0, 1});
+  run(5s, {0, 1});
+  for (const int member : {0, 1}) EXPECT_EQ(logic(member).doubt(), Doubt::kThirdMissing);
+  logic(1).give_order();
+  run(200ms, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
+}
+
+TEST_F(Starts, AnOrderForTwoDoesNotOutliveEither) {
+  run(kVouchingAllowance + 2s, {1, 2});
+  cut_power({0, 1});
+  run(5s, {0, 1});
+  logic(1).give_order();
+  restart(0);
+  run(10s, {0, 1});
+  EXPECT_FALSE(logic(0).joined() || logic(1).joined());
+}
+
+TEST_F(Starts, ASurvivorBesideAnEmptyDiskWaitsForTheThirdInItsGeneration) {
+  replace(0, {});
+  run(5s, {0, 1});
+  EXPECT_EQ(logic(1).doubt(), Doubt::kThirdMissing);
+  run(1s);
+  EXPECT_TRUE(logic(0).votes() && !logic(1).needs_order());
+  EXPECT_EQ(logic(1).counters().joins, 1);
+}
+
+TEST_F(Starts, ASurvivorBesideAnEmptyDiskStartsOnAnOrder) {
+  const std::uint64_t take = acknowledged_take();
+  replace(0, {});
+  run(5s, {0, 1});
+  logic(1).give_order();
+  run(3s, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
+  acknowledged_take({0, 1});
+}
+
+TEST_F(Starts, TwoEmptyDisksAreNoFirstStart) {
+  replace(0, {});
+  replace(1, {});
+  run(10s, {0, 1});
+  EXPECT_FALSE(logic(0).joined() || logic(0).needs_order());
+}
+
+TEST_F(Starts, TwoClocksThatDisagreeStartNothing) {
+  cut_power({0, 1});
+  process(1)->clock_error = 1h;
+  run(10s, {0, 1});
+  EXPECT_FALSE(logic(0).joined());
+  process(1)->clock_error = {};
+  run(200ms, {0, 1});
+  EXPECT_TRUE(on_time(0));
+}
+
+TEST_F(Starts, AHungDiskHoldsUpNoStart) {
+  cut_power();
+  run(4s, {0, 1, 2}, Hitch::kLastsDiskStalled);
+  EXPECT_TRUE(on_time(0) && on_time(1));
+  run(1s, {0, 1, 2}, Hitch::kLastsDiskStalled);
+  EXPECT_TRUE(logic(2).votes());
+}
+
+TEST_F(Starts, ALongStallEndsWithNoDiskAtAll) {
+  for (const int member : {0, 1, 2}) run(20s, {member}, Hitch::kDisksStalled);
+  run(20ms, {0, 1}, Hitch::kDisksStalled);
+  EXPECT_TRUE(on_time(0) && on_time(1));
+  EXPECT_EQ(logic(0).counters().joins, 1);
+}
+
+// Expected to fail: journal/seats.md shows why. The router that held the take says so when it comes back.
+TEST_F(Starts, KnownBugADiskThatIsPutBackToWhenItsPartnerDroppedOutLosesATake) {
+  run(2s);
+  const Stored backup = *process(0)->disk;
+  const std::uint64_t take = acknowledged_take({0, 2});
+  run(2s, {0, 2});
+  cluster.checker().forgive_losses();
+  replace(0, backup);
+  restart(1);
+  restart(2);
+  run(3s, {0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!logic(0).joined() || has(0, take)), "has");
+  run(1s);
+  EXPECT_TRUE(logic(2).votes());
+  EXPECT_EQ(cluster.forks(), 1);
+}
+
+TEST_F(Starts, ADiskThatIsPutBackToBeforeItsPartnerLastHeardItIsFoundOut) {
+  const Stored backup = *process(0)->disk;
+  run(3s);
+  acknowledged_take({0, 2});
+  replace(0, backup);
+  restart(1);
+  run(5s, {0, 1});
+  EXPECT_EQ(logic(1).doubt(), Doubt::kThirdMissing);
+}
+
+class StartsWithHostClocks : public Starts {
+ protected:
+  StartsWithHostClocks() : Starts({.host_clock_error = 0s}) {}
+};
+
+TEST_F(StartsWithHostClocks, ARestoredShowOutranksWhatFollowedItsBackup) {
+  const PerMember<Stored> backups{*process(0)->disk, *process(1)->disk, *process(2)->disk};
+  for (int starts = 0; starts < 3; ++starts) {
+    cut_power();
+    run(200ms);
+  }
+  const Generation abandoned = logic(0).ledger().generation;
+  for (int member = 0; member < kMembers; ++member) replace(member, backups[member]);
+  run(200ms);
+  EXPECT_GT(logic(0).ledger().generation, abandoned);
+}
+
+class NewLayers : public MemberRig {
+ protected:
+  void start(PerMember<bool> has_new_layers) {
+    cluster.has_harmful_file = has_new_layers;
+    cut_power();
+    run(5s);
+  }
+  int count_joined() const {
+    return static_cast<int>(
+        std::ranges::count_if(std::array{0, 1, 2}, [&](int member) { return logic(member).joined(); }));
+  }
+};
+
+TEST_F(NewLayers, OneRouterOnTheOldFileIsNoOrder) {
+  start({true, true, false});
+  EXPECT_EQ(count_joined(), 0);
+  for (const int member : {0, 1}) EXPECT_EQ(logic(member).doubt(), Doubt::kFileLoses);
+  logic(0).give_order();
+  run(200ms);
+  EXPECT_EQ(count_joined(), 3);
+}
+
+TEST_F(NewLayers, AnOrderToOneRouterStartsAll) {
+  start({true, true, true});
+  EXPECT_EQ(count_joined(), 0);
+  logic(1).give_order();
+  run(200ms);
+  EXPECT_EQ(count_joined(), 3);
+}
+
+TEST_F(NewLayers, OneRouterOnTheNewFileHoldsNobodyUp) {
+  start({true, false, false});
+  EXPECT_EQ(count_joined(), 3);
+}
+
+TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {
+  const Point note{.generation = 5, .age = 100s};
+  const Starting near{.number = 5, .point = {.age = 95s}};
+  EXPECT_TRUE(do_vouch(note, near, {.number = 4, .point = {.age = 110s}}));
+  for (const Duration age : {89s, 111s}) {
+    EXPECT_FALSE(do_vouch(note, near, {.number = 5, .point = {.age = age}}));
+    EXPECT_FALSE(do_vouch(note, {.number = 5, .point = {.age = age}}, near));
+  }
+  EXPECT_FALSE(do_vouch(note, {.number = 4, .point = {.age = 100s}}, {.number = 4, .point = {.age = 100s}}));
+}
+
+}  // namespace
+}  // namespace framelock::schedule::sim

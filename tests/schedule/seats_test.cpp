@@ -1,0 +1,145 @@
+#include "schedule/member_rig.h"
+
+namespace framelock::schedule::sim {
+namespace {
+
+constexpr FrameNumber kReach = 25;
+
+Claim claim_of(std::uint8_t place, std::uint64_t process) {
+  return {place, Id{place + 1U}, {process}, Ticket{1}};
+}
+
+TEST(Seats, AClaimIsSeatedPastTheHorizonAndNoOtherComesSooner) {
+  Seats seats;
+  change_seats(seats, 100, kReach, {claim_of(0, 7)});
+  EXPECT_EQ(seats[0].first, 126);
+  change_seats(seats, 125, kReach, {claim_of(1, 8)});
+  EXPECT_EQ(seats[1].life, kNoLife);
+  change_seats(seats, 126, kReach, {claim_of(1, 8)});
+  EXPECT_EQ(seats[1].first, 152);
+}
+
+TEST(Seats, TheHorizonDoesNotFallWithTheLead) {
+  Seats seats;
+  change_seats(seats, 100, 3 * kReach, {});
+  change_seats(seats, 101, kReach, {claim_of(0, 7), 50});
+  EXPECT_EQ(seats[0].first, 176);
+  EXPECT_EQ(horizon_of(seats, 102, kReach), 175);
+}
+
+using Claims = MemberRig;
+
+TEST_F(Claims, NoTicketIsIssuedWhileAStayersOwnIsNotOnDisk) {
+  replace(2, {});
+  run(800ms, {0, 1, 2}, Hitch::kLastsDiskStalled);
+  ASSERT_TRUE(logic(2).votes());
+  const Ticket ticket = logic(1).state().seats[0].ticket;
+  replace(0, {});
+  run(2s, {0, 1, 2}, Hitch::kLastsDiskStalled);
+  EXPECT_EQ(logic(1).state().seats[0].ticket, ticket);
+  run(1s);
+  EXPECT_TRUE(logic(0).votes());
+}
+
+TEST_F(Claims, ALateRequestOfADeadLifeUnseatsNobody) {
+  restart(0);
+  cluster.pass(2ms);
+  injector.converse({process(0), process(1)});
+  const std::vector<Packet> requests = cluster.poll(*process(0));
+  ASSERT_TRUE(std::ranges::count(requests, 1, &Packet::to) > 0);
+  restart(0);
+  run(1s);
+  const Life life = logic(0).life();
+  for (int turns = 0; turns < 50; ++turns) {
+    for (const Packet& packet : requests) injector.deliver(packet, process(1));
+    run(2ms);
+  }
+  EXPECT_EQ(logic(1).state().seats[0].life, life);
+}
+
+/// Five routers, of which the first three have founded an era.
+class Moves : public MemberRig {
+ protected:
+  Moves() : MemberRig({.routers = kMostRouters}) { found(1, {0, 1, 2}); }
+
+  void run_all(Duration span) { run(span, {0, 1, 2, 3, 4}); }
+  void want(PerMember<int> members) {
+    for (const ProcessPtr& each : cluster.processes())
+      std::ranges::transform(members, each->wanted.begin(), node_of);
+  }
+  /// Those of `members` that are `present` found it.
+  void found(std::uint64_t number, PerMember<int> members,
+             std::initializer_list<int> present = {0, 1, 2, 3, 4}) {
+    want(members);
+    Era era{number, process(0)->wanted};
+    for (const int member : present) logic(member).draw_ticket(number);
+    run(10ms, present);
+    for (int place = 0; place < kMembers; ++place) {
+      if (std::ranges::count(present, members[place]) > 0)
+        era.tickets[place] = logic(members[place]).drawn_ticket().value();
+    }
+    for (const int member : present) logic(member).found(era);
+    run(200ms, present);
+  }
+  std::set<int> voters() const {
+    std::set<int> members;
+    for (const ProcessPtr& each : cluster.processes()) {
+      if (each->logic->votes()) members.insert(each->member);
+    }
+    return members;
+  }
+};
+
+TEST_F(Moves, SeatsGoToNewRoutersOneAtATimeWhileTwoAlwaysAir) {
+  const std::uint64_t take = press();
+  want({3, 4, 2});
+  for (int turns = 0; turns < 1000; ++turns) {
+    run_all(2ms);
+    ASSERT_GE(std::ranges::count_if(std::array{0, 1, 2, 3, 4}, [&](int member) { return on_time(member); }),
+              2);
+  }
+  EXPECT_EQ(voters(), (std::set{2, 3, 4}));
+  EXPECT_TRUE(has(3, take) && has(4, take));
+}
+
+TEST_F(Moves, NothingMovesUntilBothStayersWantIt) {
+  process(1)->wanted = process(3)->wanted = {node_of(3), node_of(1), node_of(2)};
+  run_all(2s);
+  EXPECT_EQ(voters(), (std::set{0, 1, 2}));
+}
+
+TEST_F(Moves, ASpareTakesADeadSeatAndKeepsItWhenTheRouterReturns) {
+  cluster.spares = {node_of(4), node_of(3)};
+  run(29s, {1, 2, 3, 4});
+  EXPECT_FALSE(logic(4).joined());
+  run(2s, {1, 2, 3, 4});
+  run_all(3s);
+  EXPECT_EQ(voters(), (std::set{1, 2, 4}));
+}
+
+TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
+  const Era era{
+      1, process(0)->wanted, {*logic(0).drawn_ticket(), *logic(1).drawn_ticket(), *logic(2).drawn_ticket()}};
+  want({3, 4, 2});
+  run_all(2s);
+  press();
+  run(200ms, {3, 4});
+  cut_power({0, 1, 2});
+  for (const int member : {0, 1, 2}) logic(member).found(era);
+  run(10s);
+  EXPECT_EQ(voters(), std::set<int>());
+}
+
+TEST_F(Moves, AnEraStartsFromWhatItsRoutersHoldAndEndsTheLastOne) {
+  const std::uint64_t take = press();
+  run_all(200ms);
+  found(2, {2, 3, 4}, {2, 3});
+  EXPECT_TRUE(on_time(2) && on_time(3) && has(3, take));
+  want({2, 3, 4});
+  run_all(2s);
+  EXPECT_EQ(voters(), (std::set{2, 3, 4}));
+  EXPECT_FALSE(logic(0).joined() || logic(1).joined());
+}
+
+}  // namespace
+}  // namespace framelock::schedule::sim

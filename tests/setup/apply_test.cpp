@@ -1,0 +1,212 @@
+// A show on several machines, each of which is a folder here, as the manual has an engineer run it.
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "setup/token_in.h"
+#include "show/shows.h"
+#include "support/command.h"
+
+namespace framelock {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+const std::vector<std::string> kRouters{"h/r1", "h/r2", "h/r3"};
+
+class LiveApply : public testing::Test {
+ protected:
+  void SetUp() override {
+    fs::create_directory(scratch / "engineer");
+    edit(first);
+    scratch.write(
+        "engineer/secrets/engineer.token",
+        token_in(succeed({"token", "add", "-s", file, "anna", "--production", "*", "--supervisor"})));
+    for (const std::string name : {"h/r1", "h/r2", "h/r3", "h/desk"}) {
+      hand_out(name);
+      fs::copy(file, folder_of(name));
+    }
+    fs::copy(scratch / "engineer/secrets/tokens.json", folder_of("h/desk") / "secrets");
+    start("desk", "h/desk");
+    for (const std::string& router : kRouters) start("router", router);
+    ASSERT_TRUE(eventually([&] { return status().find("no_version") != std::string::npos; })) << logs();
+    ASSERT_THAT(succeed({"apply", "--new", file}), HasSubstr("Applied as version 1")) << logs();
+    join("venue", "v1");
+    join("receiver", "h/receiver");
+    ASSERT_TRUE(can_take("world/out1", "v1/cam2")) << logs();
+  }
+
+  static std::string succeed(const std::vector<std::string>& words) {
+    const Outcome outcome = run_framelock(words);
+    EXPECT_EQ(outcome.status, 0) << outcome.output;
+    return outcome.output;
+  }
+  void edit(const std::string& text) {
+    scratch.write("engineer/show.toml", text);
+    succeed({"secrets", file});
+  }
+  Outcome apply(const std::string& text, std::vector<std::string> flags = {}) {
+    edit(text);
+    flags.insert(flags.begin(), {"apply", file});
+    return run_framelock(flags);
+  }
+  fs::path folder_of(const std::string& node) const { return scratch / "machines" / node; }
+  fs::path bundle_of(const std::string& node) const {
+    return scratch / "engineer/secrets" / (node + ".bundle");
+  }
+  void hand_out(const std::string& node) const {
+    const fs::path copy = folder_of(node) / "secrets" / (node + ".bundle");
+    fs::create_directories(copy.parent_path());
+    fs::copy(bundle_of(node), copy, fs::copy_options::overwrite_existing);
+  }
+  void start(const std::string& role, const std::string& node) {
+    nodes.erase(node);
+    nodes.try_emplace(node,
+                      std::vector<std::string>{FRAMELOCK_PROGRAM, role, folder_of(node) / "show.toml", node},
+                      scratch / "log");
+  }
+  void join(const std::string& role, const std::string& node) {
+    EXPECT_THAT(succeed({"join", ip + ":7100", bundle_of(node), "--show", folder_of(node) / "show.toml"}),
+                HasSubstr("framelock " + role));
+    start(role, node);
+  }
+  bool can_take(const std::string& output, const std::string& camera) const {
+    return eventually([&] { return run_framelock({"take", "-s", file, output, camera}).status == 0; });
+  }
+  std::string status() const { return run_framelock({"status", "-s", file}).output; }
+  bool status_says(const std::string& text) const {
+    return eventually([&] { return status().find(text) != std::string::npos; });
+  }
+  json output(int index) const {
+    return json::parse(run_framelock({"status", "--json", "-s", file}).output)["outputs"][index];
+  }
+  std::string logs() const { return read_text_file(scratch / "log"); }
+
+  Scratch scratch;
+  std::string ip = fmt::format("127.{}.{}.{}", 100 + (getpid() >> 16), (getpid() >> 8) & 255, getpid() & 255);
+  std::string file = scratch / "engineer/show.toml";
+  std::string first = fmt::format(R"(name = "cup"
+video.mbps = 0.2
+network = {{ paths = 2, delay_ms = 5 }}
+[[venue]]
+name = "v1"
+cameras = 4
+address = "{0}:7000"
+[[hub]]
+name = "h"
+router = [{{ address = "{0}:7100" }}, {{ address = "{0}:7200" }}, {{ address = "{0}:7300" }}]
+receiver = {{ address = "{0}:7400" }}
+desk = {{ address = "{0}:7500", listen = "{0}:8080" }}
+[[production]]
+name = "world"
+outputs = 2
+)",
+                                  ip);
+  std::map<std::string, Child> nodes;
+};
+
+TEST_F(LiveApply, AddsAVenueAndASlateEverywhereAndReachesANodeThatWasDown) {
+  nodes.erase("h/receiver");
+  ASSERT_EQ(run_command({"ffmpeg", "-f", "lavfi", "-i", "nullsrc=s=640x360,geq=random(1)*255:128:128",
+                         "-frames:v", "1", scratch / "engineer/slate.png"})
+                .status,
+            0);
+  ASSERT_GT(fs::file_size(scratch / "engineer/slate.png"), 256 << 10)
+      << "which is the most for other requests";
+  const std::string next =
+      first +
+      fmt::format("fallback = \"slate.png\"\n[[venue]]\nname = \"v2\"\ncameras = 1\naddress = \"{}:7600\"\n",
+                  ip);
+  EXPECT_THAT(apply(next, {"--dry-run"}).output,
+              AllOf(HasSubstr("adds venue v2"), Not(HasSubstr("Applied"))));
+  EXPECT_THAT(apply(next).output,
+              AllOf(HasSubstr("From version 1"), HasSubstr("adds still still/slate.png"),
+                    HasSubstr("Applied as version 2"), HasSubstr("world takes it at frame"),
+                    HasSubstr("5 of 7 nodes have it"), HasSubstr("next reach a router: h/receiver"),
+                    HasSubstr("join or be started: v2")));
+  join("venue", "v2");
+  start("receiver", "h/receiver");
+  EXPECT_TRUE(can_take("world/out2", "v2/cam1")) << logs();
+  EXPECT_TRUE(
+      eventually([&] { return logs().find("[h/receiver] [info] the new show file") != std::string::npos; }));
+  EXPECT_THAT(status(),
+              AllOf(HasSubstr("Version 2 of the show"), Not(HasSubstr("show_")), Not(HasSubstr("still_"))));
+  EXPECT_THAT(succeed({"show", "-s", file}), HasSubstr(next));
+  EXPECT_THAT(apply(next).output, HasSubstr("Version 2 has this file already"));
+}
+
+TEST_F(LiveApply, RefusesByNameWhatIsInUseUnlessItIsForced) {
+  ASSERT_TRUE(can_take("world/out1", "v1/cam4"));
+  const std::string fewer = replaced(first, "cameras = 4", "cameras = 3");
+  const Outcome refused = apply(fewer);
+  EXPECT_EQ(refused.status, 1);
+  EXPECT_THAT(refused.output, HasSubstr("v1/cam4 is on air on world/out1"));
+  EXPECT_THAT(succeed({"show", "-s", file}), HasSubstr(first));
+  EXPECT_THAT(apply(fewer, {"--force"}).output, HasSubstr("All 6 nodes have it"));
+  EXPECT_TRUE(eventually([&] { return output(0)["program"] == json{"v1/cam1"}; })) << status();
+}
+
+TEST_F(LiveApply, RestartsTheNodesForANewRateOnlyIfToldToAndKeepsCutsAndLocks) {
+  succeed({"lock", "-s", file, "world/out1"});
+  const std::string slower = replaced(first, "video.mbps = 0.2", "video = { mbps = 0.2, fps = 25 }");
+  EXPECT_THAT(apply(slower).output,
+              AllOf(HasSubstr("video.fps cannot change on air"), HasSubstr("--restart")));
+  EXPECT_THAT(apply(slower, {"--restart"}).output, HasSubstr("restarts v1, h/r1"));
+  EXPECT_TRUE(status_says("Version 2 of the show")) << logs();
+  EXPECT_TRUE(can_take("world/out2", "v1/cam3")) << logs();
+  EXPECT_EQ(output(0)["program"], json{"v1/cam2"});
+  EXPECT_EQ(output(0)["locked_by"], "anna");
+}
+
+TEST_F(LiveApply, ComesBackFromAPowerCutOnItsVersionWithNoFile) {
+  ASSERT_THAT(apply(replaced(first, "outputs = 2", "outputs = 3")).output, HasSubstr("All 6 nodes have it"));
+  ASSERT_TRUE(can_take("world/out3", "v1/cam4"));
+  nodes.clear();
+  for (const auto& [role, node] : std::multimap<std::string, std::string>{
+           {"venue", "v1"}, {"router", "h/r1"}, {"router", "h/r2"}, {"router", "h/r3"}, {"desk", "h/desk"}}) {
+    fs::remove(folder_of(node) / "show.toml");
+    start(role, node);
+  }
+  EXPECT_TRUE(can_take("world/out1", "v1/cam3")) << logs();
+  EXPECT_EQ(output(2)["program"], json{"v1/cam4"});
+}
+
+TEST_F(LiveApply, WaitsForAnOrderWhenEveryRouterHasLostItsSchedules) {
+  for (const std::string& router : kRouters) nodes.erase(router);
+  for (const std::string& router : kRouters) {
+    fs::remove_all(folder_of(router) / "stores" / router);
+    start("router", router);
+  }
+  ASSERT_TRUE(status_says("start_needs_order")) << status();
+  EXPECT_THAT(succeed({"start", "-s", file, "world"}), HasSubstr("The catalogue waits for an order too"));
+  EXPECT_TRUE(can_take("world/out1", "v1/cam3")) << status();
+}
+
+TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {
+  EXPECT_THAT(
+      run_command({"sh", "-c", fmt::format("echo no | '{}' apply --new '{}'", FRAMELOCK_PROGRAM, file)})
+          .output,
+      HasSubstr("nothing has changed"));
+  succeed({"apply", "--new", "--yes", file});
+  nodes.clear();
+  for (const auto& [role, node] : std::multimap<std::string, std::string>{
+           {"venue", "v1"}, {"router", "h/r1"}, {"router", "h/r2"}, {"router", "h/r3"}, {"desk", "h/desk"}}) {
+    hand_out(node);
+    start(role, node);
+  }
+  EXPECT_TRUE(status_says("other_show")) << status();
+  for (const std::string& router : kRouters) {
+    EXPECT_THAT(succeed({"reset", folder_of(router) / "show.toml"}),
+                HasSubstr(router + " had the store of show"));
+    nodes.at(router).signal(SIGHUP);
+  }
+  EXPECT_THAT(succeed({"apply", "--new", file}), HasSubstr("Applied as version 1")) << logs();
+  EXPECT_TRUE(can_take("world/out2", "v1/cam3")) << logs();
+  EXPECT_EQ(output(0)["program"], json{"v1/cam1"});
+}
+
+}  // namespace
+}  // namespace framelock
